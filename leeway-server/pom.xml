@@ -1,0 +1,38 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+         xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.leeway</groupId>
+    <artifactId>leeway</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>leeway-server</artifactId>
+  <description>Runs relays and coordinators on real sockets, and serves the HTTP API.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.leeway</groupId>
+      <artifactId>leeway-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.leeway</groupId>
+      <artifactId>leeway-catalog</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.vertx</groupId>
+      <artifactId>vertx-web</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+  </dependencies>
+</project>
