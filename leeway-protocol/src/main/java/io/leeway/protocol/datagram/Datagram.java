@@ -1,0 +1,24 @@
+package io.leeway.protocol.datagram;
+
+import io.leeway.protocol.wire.Vocabulary;
+
+/** A message between an agent and a relay. Any of them may be lost, repeated or reordered. */
+public sealed interface Datagram extends Vocabulary.Message
+    permits Hello, Report, Alarm, Ask, Order {
+  /** Leaves room in a 1,500-byte packet for IPv6, UDP and an authentication tag. */
+  int MAX_BYTES = 1_400;
+
+  /** As many as fit one report. */
+  int MAX_GAUGES = 32;
+
+  Vocabulary<Datagram> WIRE =
+      new Vocabulary<Datagram>(1)
+          .with(1, Hello.class, Hello::read)
+          .with(2, Report.class, Report::read)
+          .with(3, Alarm.class, Alarm::read)
+          .with(4, Ask.class, Ask::read)
+          .with(5, Order.class, Order::read);
+
+  /** The id of the source that sends this, or to which it is sent. */
+  String source();
+}

@@ -1,0 +1,38 @@
+package io.leeway.protocol.datagram;
+
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.List;
+import java.util.SortedMap;
+
+/**
+ * An agent introduces itself, and asks the time.
+ *
+ * @param incarnation drawn at random when the agent starts, to tell a restart or a twin
+ * @param gauges metric names, in the order that its other messages use
+ */
+public record Hello(
+    String source,
+    long incarnation,
+    long sentAtUs,
+    SortedMap<String, String> labels,
+    List<String> gauges)
+    implements Datagram {
+
+  public Hello {
+    Names.checkSource(source, labels);
+    if (gauges.size() > MAX_GAUGES) {
+      throw new IllegalArgumentException("a source can have at most " + MAX_GAUGES + " gauges");
+    }
+    gauges.forEach(gauge -> Names.checkIdentifier("metric name", gauge));
+  }
+
+  @Override
+  public void write(WireWriter out) {
+    out.text(source).fixed64(incarnation).signed(sentAtUs).labels(labels).texts(gauges);
+  }
+
+  static Hello read(WireReader in) {
+    return new Hello(in.text(), in.fixed64(), in.signed(), in.labels(), in.texts());
+  }
+}

@@ -1,0 +1,43 @@
+package io.leeway.protocol.datagram;
+
+import io.leeway.protocol.time.Echo;
+import io.leeway.protocol.time.Rhythm;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.List;
+
+/**
+ * All that a relay has to tell an agent: the time, the lease and how to filter.
+ *
+ * @param id rises with each change of rules, and is confirmed by the next report
+ * @param enrolled whether the source is on the roster; one that is leaving may go once it is not
+ * @param rules one for each gauge, or none to leave the agent's rules as they are
+ */
+public record Order(
+    String source,
+    long incarnation,
+    Echo echo,
+    Rhythm rhythm,
+    boolean enrolled,
+    long id,
+    List<FilterRule> rules)
+    implements Datagram {
+
+  @Override
+  public void write(WireWriter out) {
+    out.text(source).fixed64(incarnation);
+    echo.write(out);
+    out.unsigned(rhythm.leaseUs()).flag(enrolled).unsigned(id).list(rules, FilterRule::write);
+  }
+
+  static Order read(WireReader in) {
+    return new Order(
+        in.text(),
+        in.fixed64(),
+        Echo.read(in),
+        new Rhythm(in.unsigned()),
+        in.flag(),
+        in.unsigned(),
+        in.list(FilterRule::read));
+  }
+}

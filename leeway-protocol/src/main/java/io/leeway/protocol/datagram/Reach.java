@@ -1,0 +1,38 @@
+package io.leeway.protocol.datagram;
+
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+
+/** How far a filter may extend on either side of a value: a fixed amount, or a share of it. */
+public record Reach(float amount, boolean relative) {
+  public static final Reach NONE = new Reach(0, false);
+  public static final Reach UNLIMITED = new Reach(Float.POSITIVE_INFINITY, false);
+
+  public Reach {
+    if (!(amount >= 0) || (relative && Float.isInfinite(amount))) {
+      throw new IllegalArgumentException("not a reach: " + amount);
+    }
+  }
+
+  /** The reach that is {@code distance} at {@code value}, and follows the value if asked to. */
+  public static Reach of(double distance, double value, boolean relative) {
+    float share = (float) (distance / Math.abs(value));
+    return relative && Float.isFinite(share)
+        ? new Reach(share, true)
+        : new Reach((float) distance, false);
+  }
+
+  public double at(double value) {
+    return relative ? amount * Math.abs(value) : amount;
+  }
+
+  /** The sign bit says "relative". */
+  public void write(WireWriter out) {
+    out.float32(relative ? -amount : amount);
+  }
+
+  public static Reach read(WireReader in) {
+    float signed = in.float32();
+    return new Reach(Math.abs(signed), signed < 0);
+  }
+}

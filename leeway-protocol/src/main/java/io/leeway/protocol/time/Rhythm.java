@@ -1,0 +1,56 @@
+package io.leeway.protocol.time;
+
+/**
+ * The cluster's timetable, all of which follows from the lease. Beat n is at Unix time n times the
+ * beat's length.
+ *
+ * <pre>
+ * beat    reports sent   lease runs out   verdict      orders for the next beat    next beat
+ *  0 ms    0 to 50 ms      about 200 ms    550 ms           from 550 ms            1,800 ms
+ * </pre>
+ */
+public record Rhythm(long leaseUs) {
+  public static final Rhythm DEFAULT = new Rhythm(2_000_000);
+
+  /** Sources spread their reports over this long, so that a relay's socket is not overrun. */
+  public static final long SPREAD_US = 50_000;
+
+  /** An instant that has no bounded answer this long afterwards gets a widened one. */
+  public static final long VERDICT_US = 550_000;
+
+  private static final long SHORTEST_LEASE_US = 2_000_000;
+  private static final long LONGEST_LEASE_US = 60_000_000;
+
+  /** The part of a lease that is left for asking again for a lost report. */
+  private static final long GRACE_US = 200_000;
+
+  /** How long after its lease a silent source may go unnoticed by a client. */
+  private static final long NOTICE_US = 1_000_000;
+
+  public Rhythm {
+    if (leaseUs < SHORTEST_LEASE_US || leaseUs > LONGEST_LEASE_US) {
+      throw new IllegalArgumentException("the lease must be between 2 s and 60 s");
+    }
+  }
+
+  public long beatUs() {
+    return leaseUs - GRACE_US;
+  }
+
+  /** How long after its timestamp an answer counts as current. */
+  public long shelfLifeUs() {
+    return leaseUs + NOTICE_US;
+  }
+
+  public long beatAtOrBefore(long instantUs) {
+    return instantUs - Math.floorMod(instantUs, beatUs());
+  }
+
+  public long beatAfter(long instantUs) {
+    return beatAtOrBefore(instantUs) + beatUs();
+  }
+
+  public boolean isBeat(long instantUs) {
+    return beatAtOrBefore(instantUs) == instantUs;
+  }
+}

@@ -1,0 +1,61 @@
+package io.leeway.protocol.time;
+
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How an agent or a relay knows the time: by round trips to the tier above it, narrowed by its own
+ * wall clock if that has a declared error and no round trip has contradicted it.
+ */
+public final class Timekeeper {
+  private final Clock clock;
+  private final WallClock wall;
+  private final boolean errorDeclared;
+  private @Nullable TimeFix measured;
+  private boolean wallRefuted;
+  private int stepsSeen;
+
+  /** Round trips begun before this may have spanned a halt of the monotonic clock. */
+  private long soundSinceUs;
+
+  public Timekeeper(Clock clock, OptionalLong declaredErrorUs) {
+    this.clock = clock;
+    this.wall = new WallClock(clock, declaredErrorUs.orElse(0));
+    this.errorDeclared = declaredErrorUs.isPresent();
+    this.soundSinceUs = clock.monotonicUs();
+  }
+
+  /** The time now, or null until a round trip has been made since the start or the last step. */
+  public @Nullable TimeFix now() {
+    TimeFix own = readWall();
+    if (measured == null) {
+      return null;
+    }
+    Bracket byRoundTrip = measured.at(own.monotonicUs());
+    wallRefuted |= !byRoundTrip.overlaps(own.time());
+    boolean believeWall = errorDeclared && !wallRefuted;
+    return new TimeFix(
+        own.monotonicUs(), believeWall ? byRoundTrip.intersect(own.time()) : byRoundTrip);
+  }
+
+  public void onEcho(Echo echo) {
+    readWall();
+    long nowUs = clock.monotonicUs();
+    if (echo.askedAtUs() < soundSinceUs || echo.askedAtUs() > nowUs) {
+      return;
+    }
+    Bracket fresh = echo.arrivingAt(nowUs).time();
+    Bracket known = measured == null ? fresh : measured.at(nowUs);
+    measured = new TimeFix(nowUs, known.overlaps(fresh) ? known.intersect(fresh) : fresh);
+  }
+
+  private TimeFix readWall() {
+    TimeFix own = wall.read();
+    if (wall.steps() != stepsSeen) {
+      stepsSeen = wall.steps();
+      soundSinceUs = own.monotonicUs();
+      measured = null;
+    }
+    return own;
+  }
+}

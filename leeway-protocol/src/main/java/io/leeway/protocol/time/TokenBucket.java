@@ -1,0 +1,26 @@
+package io.leeway.protocol.time;
+
+/** A budget that refills at a steady rate, up to a limit. It starts full. */
+public final class TokenBucket {
+  private final double capacity;
+  private final double tokensPerUs;
+  private double tokens;
+  private long filledAtUs;
+
+  public TokenBucket(double capacity, double tokensPerSecond, long nowUs) {
+    this.capacity = capacity;
+    this.tokensPerUs = tokensPerSecond / 1e6;
+    this.tokens = capacity;
+    this.filledAtUs = nowUs;
+  }
+
+  public boolean tryTake(long nowUs) {
+    tokens = Math.min(capacity, tokens + (nowUs - filledAtUs) * tokensPerUs);
+    filledAtUs = nowUs;
+    if (tokens < 1) {
+      return false;
+    }
+    tokens--;
+    return true;
+  }
+}

@@ -1,0 +1,72 @@
+package io.leeway.protocol.time;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A wall clock with a declared error, watched for steps against the monotonic clock.
+ *
+ * <p>A step does not say which clock was at fault: the wall clock may have been set wrongly, or the
+ * monotonic one may have stood still while the host slept. So for a while afterwards the time is
+ * taken to be anywhere between the two accounts.
+ */
+public final class WallClock {
+  /** How long a wall clock must run without a step before it is believed on its own again. */
+  public static final long PROBATION_US = 30_000_000;
+
+  /** The two clocks are each read to the microsecond, and may tick more coarsely than that. */
+  private static final long READING_ERROR_US = 20;
+
+  private final Clock clock;
+  private final long errorUs;
+  private TimeFix lastReading;
+  private @Nullable TimeFix beforeStep;
+  private long lastStepAtUs;
+  private int steps;
+
+  public WallClock(Clock clock, long errorUs) {
+    this.clock = clock;
+    this.errorUs = errorUs;
+    this.lastReading = takeReading();
+  }
+
+  /** The true time now, if the declared error holds or held until the recent steps. */
+  public TimeFix read() {
+    TimeFix reading = takeReading();
+    long nowUs = reading.monotonicUs();
+    if (!lastReading.at(nowUs).overlaps(reading.time())) {
+      steps++;
+      lastStepAtUs = nowUs;
+      if (beforeStep == null) {
+        beforeStep = withDeclaredError(lastReading);
+      }
+    } else if (nowUs - lastStepAtUs > PROBATION_US) {
+      beforeStep = null;
+    }
+    lastReading = reading;
+    TimeFix declared = withDeclaredError(reading);
+    return beforeStep == null
+        ? declared
+        : new TimeFix(nowUs, declared.time().hull(beforeStep.at(nowUs)));
+  }
+
+  /** How many steps {@link #read} has seen. */
+  public int steps() {
+    return steps;
+  }
+
+  /** The thread may be descheduled between readings, so the wall clock is read between two. */
+  private TimeFix takeReading() {
+    long beforeUs = clock.monotonicUs();
+    long wallUs = clock.wallUs();
+    long afterUs = clock.monotonicUs();
+    return new TimeFix(
+        afterUs,
+        new Bracket(wallUs - READING_ERROR_US, wallUs + (afterUs - beforeUs) + READING_ERROR_US));
+  }
+
+  private TimeFix withDeclaredError(TimeFix reading) {
+    Bracket time = reading.time();
+    return new TimeFix(
+        reading.monotonicUs(), new Bracket(time.earliestUs() - errorUs, time.latestUs() + errorUs));
+  }
+}

@@ -1,0 +1,158 @@
+package io.leeway.protocol.wire;
+
+import io.leeway.protocol.time.Bracket;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads what {@link WireWriter} wrote. It trusts nothing: no length may exceed the bytes that
+ * remain, so a message cannot make its reader allocate much more than its own size.
+ */
+public final class WireReader {
+  private final ByteBuffer bytes;
+
+  private WireReader(ByteBuffer bytes) {
+    this.bytes = bytes;
+  }
+
+  /**
+   * Reads one whole message.
+   *
+   * @throws MalformedMessageException if it is cut short, has bytes left over, or holds a value
+   *     that its type refuses
+   */
+  public static <T> T decode(ByteBuffer bytes, Function<WireReader, T> read) {
+    try {
+      T message = read.apply(new WireReader(bytes));
+      require(!bytes.hasRemaining(), "bytes are left over");
+      return message;
+    } catch (BufferUnderflowException e) {
+      throw new MalformedMessageException("the message is cut short");
+    } catch (IllegalArgumentException e) {
+      throw new MalformedMessageException(String.valueOf(e.getMessage()));
+    }
+  }
+
+  public static void require(boolean condition, String problem) {
+    if (!condition) {
+      throw new MalformedMessageException(problem);
+    }
+  }
+
+  public int octet() {
+    return bytes.get() & 0xFF;
+  }
+
+  public boolean flag() {
+    return octet() != 0;
+  }
+
+  public <E extends Enum<E>> E choice(E[] choices) {
+    int ordinal = octet();
+    require(ordinal < choices.length, "an unknown choice");
+    return choices[ordinal];
+  }
+
+  public long unsigned() {
+    long value = raw();
+    require(value >= 0, "a number is too large");
+    return value;
+  }
+
+  /** An unsigned number that fits an int. */
+  public int index() {
+    long value = unsigned();
+    require(value <= Integer.MAX_VALUE, "an index is too large");
+    return (int) value;
+  }
+
+  public long signed() {
+    long zigzag = raw();
+    return (zigzag >>> 1) ^ -(zigzag & 1);
+  }
+
+  public long fixed64() {
+    return bytes.getLong();
+  }
+
+  public double float64() {
+    return bytes.getDouble();
+  }
+
+  public float float32() {
+    return bytes.getFloat();
+  }
+
+  /** The length of something whose every element takes at least a byte. */
+  public int length() {
+    int length = index();
+    require(length <= bytes.remaining(), "a length exceeds the message");
+    return length;
+  }
+
+  public byte[] bytes() {
+    byte[] value = new byte[length()];
+    bytes.get(value);
+    return value;
+  }
+
+  public String text() {
+    return new String(bytes(), StandardCharsets.UTF_8);
+  }
+
+  public BitSet bits() {
+    return BitSet.valueOf(bytes());
+  }
+
+  public Bracket bracket() {
+    long earliestUs = signed();
+    long latestUs = earliestUs + unsigned();
+    require(earliestUs <= latestUs, "a time overflows");
+    return new Bracket(earliestUs, latestUs);
+  }
+
+  public SortedMap<String, String> labels() {
+    SortedMap<String, String> labels = new TreeMap<>();
+    for (int left = length(); left > 0; left--) {
+      labels.put(text(), text());
+    }
+    return labels;
+  }
+
+  public <T> List<T> list(Function<WireReader, T> read) {
+    int length = length();
+    List<T> items = new ArrayList<>(length);
+    for (int i = 0; i < length; i++) {
+      items.add(read.apply(this));
+    }
+    return items;
+  }
+
+  public List<String> texts() {
+    return list(WireReader::text);
+  }
+
+  public <T> @Nullable T optional(Function<WireReader, T> read) {
+    return flag() ? read.apply(this) : null;
+  }
+
+  private long raw() {
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      int next = octet();
+      value |= (long) (next & 0x7F) << shift;
+      if (next < 0x80) {
+        return value;
+      }
+    }
+    throw new MalformedMessageException("a number does not end");
+  }
+}

@@ -1,0 +1,117 @@
+package io.leeway.protocol.wire;
+
+import io.leeway.protocol.time.Bracket;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.SortedMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the primitives of Leeway's binary formats. Integers are LEB128, zigzagged if signed;
+ * floating point is big-endian IEEE 754; text, bytes and lists start with their length.
+ */
+public final class WireWriter {
+  private byte[] bytes = new byte[128];
+  private int size;
+
+  public WireWriter octet(int value) {
+    if (size == bytes.length) {
+      bytes = Arrays.copyOf(bytes, 2 * size);
+    }
+    bytes[size++] = (byte) value;
+    return this;
+  }
+
+  public WireWriter flag(boolean value) {
+    return octet(value ? 1 : 0);
+  }
+
+  public WireWriter choice(Enum<?> value) {
+    return octet(value.ordinal());
+  }
+
+  public WireWriter unsigned(long value) {
+    long rest = value;
+    while ((rest & ~0x7FL) != 0) {
+      octet((int) (rest & 0x7F) | 0x80);
+      rest >>>= 7;
+    }
+    return octet((int) rest);
+  }
+
+  public WireWriter signed(long value) {
+    return unsigned((value << 1) ^ (value >> 63));
+  }
+
+  public WireWriter fixed64(long value) {
+    return fixed(value, Long.BYTES);
+  }
+
+  public WireWriter float64(double value) {
+    return fixed64(Double.doubleToLongBits(value));
+  }
+
+  public WireWriter float32(float value) {
+    return fixed(Float.floatToIntBits(value), Float.BYTES);
+  }
+
+  public WireWriter bytes(byte[] value) {
+    unsigned(value.length);
+    for (byte b : value) {
+      octet(b);
+    }
+    return this;
+  }
+
+  public WireWriter text(String value) {
+    return bytes(value.getBytes(StandardCharsets.UTF_8));
+  }
+
+  public WireWriter bits(BitSet value) {
+    return bytes(value.toByteArray());
+  }
+
+  public WireWriter bracket(Bracket value) {
+    return signed(value.earliestUs()).unsigned(value.widthUs());
+  }
+
+  public WireWriter labels(SortedMap<String, String> labels) {
+    unsigned(labels.size());
+    labels.forEach((name, value) -> text(name).text(value));
+    return this;
+  }
+
+  public <T> WireWriter list(Collection<T> items, BiConsumer<T, WireWriter> write) {
+    unsigned(items.size());
+    for (T item : items) {
+      write.accept(item, this);
+    }
+    return this;
+  }
+
+  public WireWriter texts(Collection<String> items) {
+    return list(items, (item, out) -> out.text(item));
+  }
+
+  public <T> WireWriter optional(@Nullable T item, BiConsumer<T, WireWriter> write) {
+    flag(item != null);
+    if (item != null) {
+      write.accept(item, this);
+    }
+    return this;
+  }
+
+  public byte[] toBytes() {
+    return Arrays.copyOf(bytes, size);
+  }
+
+  private WireWriter fixed(long value, int length) {
+    for (int shift = 8 * (length - 1); shift >= 0; shift -= 8) {
+      octet((int) (value >>> shift));
+    }
+    return this;
+  }
+}
