@@ -1,0 +1,71 @@
+package io.leeway.cli;
+
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/**
+ * The root of the command line.
+ *
+ * <p>Every subcommand inherits {@code --help}, and may have options of type {@link Duration} and
+ * {@link InetSocketAddress}. To fail, it throws: {@link Failures} says what the user then sees.
+ */
+@Command(
+    name = "leeway",
+    description = "Standing queries over a large fleet, answered within a guaranteed bound.",
+    synopsisSubcommandLabel = "COMMAND",
+    versionProvider = Leeway.Version.class,
+    exitCodeListHeading = "%nExit codes:%n",
+    subcommands = {
+      CompletionCommand.class,
+    })
+public final class Leeway {
+  private static final int HELP_COLUMNS = 100;
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean help;
+
+  @Option(
+      names = {"-V", "--version"},
+      versionHelp = true,
+      description = "Show the version.")
+  boolean version;
+
+  private Leeway() {}
+
+  public static void main(String[] args) {
+    System.exit(commandLine().execute(args));
+  }
+
+  /** The whole command line, ready to execute. */
+  public static CommandLine commandLine() {
+    CommandLine line =
+        new CommandLine(new Leeway())
+            .registerConverter(Duration.class, new DurationConverter())
+            .registerConverter(InetSocketAddress.class, new AddressConverter())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .setUsageHelpWidth(HELP_COLUMNS)
+            .setParameterExceptionHandler(Failures::explainUsage)
+            .setExecutionExceptionHandler(
+                (failure, command, parsed) -> Failures.explain(failure, command));
+    line.getCommandSpec().usageMessage().exitCodeList(Exit.meanings());
+    return line;
+  }
+
+  static final class Version implements IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      String version = Leeway.class.getPackage().getImplementationVersion();
+      return new String[] {"leeway " + Objects.requireNonNullElse(version, "(not packaged)")};
+    }
+  }
+}

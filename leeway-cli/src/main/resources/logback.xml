@@ -1,0 +1,20 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<configuration>
+  <!-- Logs go to stderr, so that stdout holds only what a command was asked for. -->
+  <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
+    <target>System.err</target>
+    <encoder>
+      <pattern>%date{"yyyy-MM-dd'T'HH:mm:ss.SSSX", UTC} %-5level %logger{0}: %message%n</pattern>
+    </encoder>
+  </appender>
+
+  <logger name="io.leeway" level="${LEEWAY_LOG:-info}"/>
+
+  <!-- These two warn, with a stack trace, of every attempt to reconnect. -->
+  <logger name="org.apache.zookeeper" level="${LEEWAY_ZOOKEEPER_LOG:-error}"/>
+  <logger name="org.apache.curator" level="${LEEWAY_ZOOKEEPER_LOG:-error}"/>
+
+  <root level="warn">
+    <appender-ref ref="stderr"/>
+  </root>
+</configuration>
