@@ -1,0 +1,20 @@
+package io.leeway.workload;
+
+/** A change to the standing queries. Its index in the workload's list is its line in a record. */
+public sealed interface Operation {
+  /** When to send it. Operations of step 0 may be sent before the start. */
+  int step();
+
+  String id();
+
+  /** Registers a query, or changes its bound. */
+  record Put(int step, String id, Expression expression, Bound bound) implements Operation {
+
+    /** The query in Leeway's language. */
+    public String text() {
+      return expression.text() + " " + bound.text();
+    }
+  }
+
+  record Delete(int step, String id) implements Operation {}
+}

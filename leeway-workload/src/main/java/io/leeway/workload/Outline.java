@@ -1,0 +1,29 @@
+package io.leeway.workload;
+
+import java.util.List;
+
+/** The content of workload.json. Figures leave out the first {@code warmupSteps}. */
+public record Outline(
+    String name, double stepMs, int steps, int warmupSteps, List<Metric> metrics) {
+
+  public long stepUs() {
+    return Math.round(stepMs * 1_000);
+  }
+
+  public long durationUs() {
+    return steps * stepUs();
+  }
+
+  public long warmupUs() {
+    return warmupSteps * stepUs();
+  }
+
+  public int metricIndex(String metric) {
+    for (int i = 0; i < metrics.size(); i++) {
+      if (metrics.get(i).name().equals(metric)) {
+        return i;
+      }
+    }
+    throw new IllegalArgumentException("workload.json declares no metric " + metric);
+  }
+}

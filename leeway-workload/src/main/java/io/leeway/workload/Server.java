@@ -1,0 +1,23 @@
+package io.leeway.workload;
+
+import java.util.Map;
+
+/**
+ * One source of the fleet.
+ *
+ * @param phaseUs how long after each step begins it takes that step's values
+ * @param labels its labels, which include {@code site} but not {@code id}
+ */
+public record Server(String id, long phaseUs, Map<String, String> labels) {
+  public static final String ID = "id";
+  public static final String SITE = "site";
+
+  public String site() {
+    return label(SITE);
+  }
+
+  /** What a selector sees under this name: the id, a label's value, or else the empty string. */
+  public String label(String name) {
+    return name.equals(ID) ? id : labels.getOrDefault(name, "");
+  }
+}

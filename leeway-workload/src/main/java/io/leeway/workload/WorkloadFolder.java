@@ -1,0 +1,164 @@
+package io.leeway.workload;
+
+import io.leeway.workload.files.Json;
+import io.leeway.workload.files.JsonLines;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and writes the files of a workload. */
+public final class WorkloadFolder {
+  private static final String OUTLINE = "workload.json";
+  private static final String SOURCES = "sources.csv";
+
+  private WorkloadFolder() {}
+
+  public static Workload read(Path folder) throws IOException {
+    if (!Files.exists(folder.resolve(OUTLINE))) {
+      throw new IOException(folder + " is not a workload folder: it has no " + OUTLINE);
+    }
+    Outline outline = readOutline(folder);
+    Fleet fleet = SourcesCsv.read(folder.resolve(SOURCES));
+    return new Workload(
+        outline,
+        fleet,
+        Values.open(folder, outline, fleet.size()),
+        readOperations(folder),
+        faultLines(folder).read().stream().map(FaultLine::toFault).toList());
+  }
+
+  /** Writes all but the values, which {@link Values#create} has put in the folder already. */
+  public static void write(Path folder, Workload workload) throws IOException {
+    Json.write(folder.resolve(OUTLINE), workload.outline());
+    SourcesCsv.write(folder.resolve(SOURCES), workload.fleet());
+    operationLines(folder).write(workload.operations().stream().map(OperationLine::of).toList());
+    faultLines(folder).write(workload.faults().stream().map(FaultLine::of).toList());
+  }
+
+  /** A workload may name labels and metrics freely, but the query language may not. */
+  static String identifier(String name) {
+    return name.replaceAll("[^A-Za-z0-9_:]", "_").replaceFirst("^[0-9]", "_$0");
+  }
+
+  private static Outline readOutline(Path folder) throws IOException {
+    Outline raw = Json.read(folder.resolve(OUTLINE), Outline.class);
+    List<Metric> metrics =
+        raw.metrics().stream()
+            .map(m -> new Metric(identifier(m.name()), m.min(), m.max(), m.resolution()))
+            .toList();
+    return new Outline(raw.name(), raw.stepMs(), raw.steps(), raw.warmupSteps(), metrics);
+  }
+
+  private static List<Operation> readOperations(Path folder) throws IOException {
+    Map<String, Expression> expressions = new HashMap<>();
+    List<Operation> operations = new ArrayList<>();
+    for (OperationLine line : operationLines(folder).read()) {
+      if (line.op().equals(OperationLine.DELETE)) {
+        operations.add(new Operation.Delete(line.step(), line.id()));
+      } else {
+        // A later put replaces the bound and nothing else.
+        Expression expression = expressions.computeIfAbsent(line.id(), id -> line.expression());
+        Bound bound = new Bound(orZero(line.abs()), orZero(line.rel()));
+        operations.add(new Operation.Put(line.step(), line.id(), expression, bound));
+      }
+    }
+    return operations;
+  }
+
+  private static JsonLines<OperationLine> operationLines(Path folder) {
+    return new JsonLines<>(folder.resolve("queries.jsonl"), OperationLine.class);
+  }
+
+  private static JsonLines<FaultLine> faultLines(Path folder) {
+    return new JsonLines<>(folder.resolve("faults.jsonl"), FaultLine.class);
+  }
+
+  private static Selector selector(@Nullable Map<String, List<String>> where) {
+    Map<String, List<String>> renamed = new TreeMap<>();
+    if (where != null) {
+      where.forEach((label, values) -> renamed.put(identifier(label), values));
+    }
+    return new Selector(renamed);
+  }
+
+  private static double orZero(@Nullable Double number) {
+    return number == null ? 0 : number;
+  }
+
+  private static @Nullable Double unlessZero(double number) {
+    return number == 0 ? null : number;
+  }
+
+  private record OperationLine(
+      int step,
+      String op,
+      String id,
+      @Nullable Aggregate agg,
+      @Nullable Double q,
+      @Nullable String metric,
+      @Nullable Map<String, List<String>> where,
+      @Nullable Double abs,
+      @Nullable Double rel) {
+    static final String DELETE = "delete";
+
+    static OperationLine of(Operation operation) {
+      if (!(operation instanceof Operation.Put put)) {
+        return new OperationLine(
+            operation.step(), DELETE, operation.id(), null, null, null, null, null, null);
+      }
+      Expression expression = put.expression();
+      return new OperationLine(
+          put.step(),
+          "put",
+          put.id(),
+          expression.aggregate(),
+          expression.aggregate() == Aggregate.QUANTILE ? expression.quantile() : null,
+          expression.metric(),
+          new TreeMap<>(expression.selector().where()),
+          unlessZero(put.bound().absolute()),
+          unlessZero(put.bound().relative()));
+    }
+
+    Expression expression() {
+      if (agg == null || metric == null) {
+        throw new IllegalArgumentException(
+            "queries.jsonl: the first put of " + id + " needs \"agg\" and \"metric\"");
+      }
+      return new Expression(agg, orZero(q), identifier(metric), selector(where));
+    }
+  }
+
+  private record FaultLine(
+      int step,
+      int forSteps,
+      Fault.Kind fault,
+      @Nullable Map<String, List<String>> where,
+      @Nullable List<String> ids,
+      @Nullable Double ms,
+      @Nullable Double percent,
+      boolean wipe) {
+
+    static FaultLine of(Fault fault) {
+      return new FaultLine(
+          fault.step(),
+          fault.forSteps(),
+          fault.kind(),
+          fault.kind().strikesProcess() ? null : new TreeMap<>(fault.sources().where()),
+          null,
+          unlessZero(fault.ms()),
+          unlessZero(fault.percent()),
+          fault.wipe());
+    }
+
+    Fault toFault() {
+      Selector sources = ids == null ? selector(where) : Selector.of(Server.ID, ids);
+      return new Fault(step, forSteps, fault, sources, orZero(ms), orZero(percent), wipe);
+    }
+  }
+}

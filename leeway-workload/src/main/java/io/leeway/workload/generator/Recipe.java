@@ -1,0 +1,74 @@
+package io.leeway.workload.generator;
+
+/**
+ * What to generate. Start from {@link #of} and change what matters.
+ *
+ * @param seconds the whole length, warm-up included
+ * @param noise multiplies how far values move
+ * @param boundScale multiplies every query's bound
+ * @param churn whether queries come, go and change their bounds during the run
+ */
+public record Recipe(
+    int sources,
+    int seconds,
+    int warmupSeconds,
+    long seed,
+    int queries,
+    int metrics,
+    Profile profile,
+    double noise,
+    double boundScale,
+    boolean churn) {
+
+  public static final int STEPS_PER_SECOND = 5;
+
+  private static final int SOURCES_PER_QUERY = 12;
+  private static final int LONGEST_WARMUP_SECONDS = 40;
+
+  public Recipe {
+    if (sources < 1 || queries < 1 || metrics < 1) {
+      throw new IllegalArgumentException("a workload needs a source, a query and a metric");
+    }
+    if (warmupSeconds < 0 || seconds <= warmupSeconds) {
+      throw new IllegalArgumentException("a workload must last longer than its warm-up");
+    }
+    if (!(noise >= 0 && boundScale > 0)) {
+      throw new IllegalArgumentException("noise must be at least 0, and the bound scale above 0");
+    }
+  }
+
+  /** An everyday fleet with three metrics, whose first third is warm-up. */
+  public static Recipe of(int sources, int seconds) {
+    int warmup = Math.min(LONGEST_WARMUP_SECONDS, seconds / 3);
+    int queries = Math.max(20, sources / SOURCES_PER_QUERY);
+    return new Recipe(sources, seconds, warmup, 1, queries, 3, Profile.EVERYDAY, 1, 1, false);
+  }
+
+  public Recipe withWarmup(int warmupSeconds) {
+    return new Recipe(
+        sources, seconds, warmupSeconds, seed, queries, metrics, profile, noise, boundScale, churn);
+  }
+
+  public Recipe withSeed(long seed) {
+    return new Recipe(
+        sources, seconds, warmupSeconds, seed, queries, metrics, profile, noise, boundScale, churn);
+  }
+
+  public Recipe withQueries(int queries, double boundScale, boolean churn) {
+    return new Recipe(
+        sources, seconds, warmupSeconds, seed, queries, metrics, profile, noise, boundScale, churn);
+  }
+
+  public Recipe withValues(int metrics, Profile profile, double noise) {
+    return new Recipe(
+        sources, seconds, warmupSeconds, seed, queries, metrics, profile, noise, boundScale, churn);
+  }
+
+  public int steps() {
+    return seconds * STEPS_PER_SECOND;
+  }
+
+  public int warmupSteps() {
+    return warmupSeconds * STEPS_PER_SECOND;
+  }
+}

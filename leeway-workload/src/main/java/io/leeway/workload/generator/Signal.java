@@ -1,0 +1,63 @@
+package io.leeway.workload.generator;
+
+/** One metric of one server, step by step. */
+final class Signal {
+  /** The share of its distance from its level that a value keeps at each step. */
+  private static final double MEMORY = 0.97;
+
+  /** The standard deviation that such a walk settles at, in steps. */
+  private static final double SETTLED_DEVIATION = 1 / Math.sqrt(1 - MEMORY * MEMORY);
+
+  private final Quantity quantity;
+  private final Profile profile;
+  private final double noise;
+  private final Dice dice;
+  private final double level;
+  private final double jitter;
+  private final double whiteShare;
+  private double wander;
+  private double spike;
+
+  Signal(Quantity quantity, Recipe recipe, Dice dice) {
+    this.quantity = quantity;
+    this.profile = recipe.profile();
+    this.noise = recipe.noise();
+    this.dice = dice;
+    this.level = quantity.typical * dice.factor(0.6);
+    this.jitter = noise * quantity.jitter * dice.factor(0.8);
+    this.whiteShare = noise * dice.between(0.2, 1);
+    this.wander = SETTLED_DEVIATION * dice.normal();
+  }
+
+  /** A walk that many signals can follow together, with a standard deviation of 1. */
+  static double[] tide(int steps, Dice dice) {
+    double[] tide = new double[steps];
+    for (int step = 1; step < steps; step++) {
+      tide[step] = MEMORY * tide[step - 1] + dice.normal() / SETTLED_DEVIATION;
+    }
+    return tide;
+  }
+
+  double next(double siteTide, double fleetTide) {
+    wander = MEMORY * wander + dice.normal();
+    return switch (profile) {
+      case EVERYDAY ->
+          level * Math.exp(jitter * wander + 0.01 * noise * siteTide)
+              + (quantity == Quantity.ERROR_RATE ? nextSpike(0.0001) : 0);
+      case WHITE_NOISE -> level * (1 + whiteShare * dice.normal());
+      case SPIKES -> nextSpike(0.002 * noise);
+      case NEAR_ZERO -> level * jitter * wander;
+      case LOCKSTEP -> level * Math.exp(0.15 * noise * fleetTide);
+    };
+  }
+
+  /** A spike is several times the typical value, and lasts four steps on average. */
+  private double nextSpike(double chance) {
+    if (spike == 0 && dice.chance(chance)) {
+      spike = quantity.typical * dice.between(4, 20);
+    } else if (spike != 0 && dice.chance(0.25)) {
+      spike = 0;
+    }
+    return spike;
+  }
+}

@@ -1,0 +1,4 @@
+package io.leeway.workload.record;
+
+/** A query that the cluster listed at the end of the run. */
+public record CatalogRow(String id, long revision) {}

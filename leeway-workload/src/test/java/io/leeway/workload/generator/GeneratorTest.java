@@ -1,0 +1,76 @@
+package io.leeway.workload.generator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.workload.Fault;
+import io.leeway.workload.Metric;
+import io.leeway.workload.Operation;
+import io.leeway.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class GeneratorTest {
+  private static final Recipe SMALL = Recipe.of(120, 20);
+
+  @TempDir Path folder;
+
+  @Test
+  void theSameRecipeGivesTheSameFolder() throws IOException {
+    Recipe recipe = SMALL.withQueries(30, 1, true);
+    Generator.write(recipe, List.of(), folder.resolve("a"));
+    Generator.write(recipe, List.of(), folder.resolve("b"));
+
+    for (String file : List.of("values.f32", "sources.csv", "queries.jsonl")) {
+      assertThat(folder.resolve("a").resolve(file))
+          .hasSameBinaryContentAs(folder.resolve("b").resolve(file));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void valuesStayInRangeAndEveryQueryHasMembers(Profile profile) throws IOException {
+    Workload workload = Generator.write(SMALL.withValues(4, profile, 3), List.of(), folder);
+
+    for (int index = 0; index < 4; index++) {
+      Metric metric = workload.outline().metrics().get(index);
+      var seen = all(workload, index).summaryStatistics();
+      assertThat(seen.getMin()).isGreaterThanOrEqualTo(metric.min());
+      assertThat(seen.getMax()).isGreaterThan(seen.getMin()).isLessThanOrEqualTo(metric.max());
+    }
+    assertThat(workload.operations())
+        .map(operation -> ((Operation.Put) operation).expression().selector())
+        .noneMatch(selector -> workload.fleet().select(selector).isEmpty());
+  }
+
+  @Test
+  void spikyValuesAreMostlyZero() throws IOException {
+    Workload workload = Generator.write(SMALL.withValues(1, Profile.SPIKES, 1), List.of(), folder);
+
+    assertThat(all(workload, 0).filter(value -> value != 0).count()).isBetween(10L, 300L);
+  }
+
+  @Test
+  void aStormSurvivesTheFolderAndItsSurgeMovesValues() throws IOException {
+    Recipe recipe = Recipe.of(30, 140);
+    List<Fault> storm = Storm.during(recipe);
+    Workload workload = Generator.write(recipe, storm, folder);
+
+    assertThat(workload.faults()).isEqualTo(storm).hasSize(7);
+    int surge = storm.get(0).step();
+    assertThat(workload.values().get(surge + 5, 0, 0))
+        .isGreaterThan(2 * workload.values().get(surge - 1, 0, 0));
+  }
+
+  private static DoubleStream all(Workload workload, int metric) {
+    int sources = workload.fleet().size();
+    return IntStream.range(0, workload.outline().steps() * sources)
+        .mapToDouble(i -> workload.values().get(i / sources, i % sources, metric));
+  }
+}
