@@ -1,0 +1,106 @@
+package io.leeway.workload.judge;
+
+import io.leeway.workload.Aggregate;
+import io.leeway.workload.Expression;
+import io.leeway.workload.record.NoticeRow;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The promise that what is said about values is true, in answers and in notices. */
+final class Containment {
+  /** How far a timestamp may be ahead of the client's clock. */
+  private static final long FUTURE_GRACE_US = 1_000;
+
+  private final History history;
+  private final Truth truth;
+  private final Offences offences;
+
+  private record Claim(QueryHistory query, Seen answer) {}
+
+  Containment(History history, Truth truth, Offences offences) {
+    this.history = history;
+    this.truth = truth;
+    this.offences = offences;
+  }
+
+  void checkAnswers() {
+    Map<Long, List<Claim>> byTimestamp = new HashMap<>();
+    for (QueryHistory query : history.queries.values()) {
+      query
+          .answers()
+          .filter(answer -> answer.claimsAnInterval() && makesSense(answer))
+          .forEach(
+              answer ->
+                  byTimestamp
+                      .computeIfAbsent(answer.timestampUs(), instant -> new ArrayList<>())
+                      .add(new Claim(query, answer)));
+    }
+    List.copyOf(byTimestamp.entrySet()).parallelStream()
+        .forEach(
+            entry -> {
+              Snapshot snapshot = new Snapshot(history.workload, truth, entry.getKey());
+              entry.getValue().forEach(claim -> check(claim.query(), claim.answer(), snapshot));
+            });
+  }
+
+  void checkNotices(List<NoticeRow> notices) {
+    notices.parallelStream()
+        .filter(notice -> !hasWitness(notice))
+        .forEach(notice -> offences.add(Offence.FALSE_NOTICE, notice, "no member went that far"));
+  }
+
+  private boolean makesSense(Seen answer) {
+    long latestUs = answer.receivedUs() + history.run.clockSlackUs() + FUTURE_GRACE_US;
+    if (answer.timestampUs() == Seen.NONE || !(answer.lo() <= answer.hi())) {
+      offences.add(Offence.NONSENSE, answer, "it has no timestamp, or its interval is inverted");
+    } else if (answer.bounded() && !Double.isFinite(answer.hi() - answer.lo())) {
+      offences.add(Offence.NONSENSE, answer, "it is bounded but not finite");
+    } else if (answer.bounded() && answer.timestampUs() > latestUs) {
+      offences.add(Offence.NONSENSE, answer, "it is stamped after it arrived");
+    } else {
+      return true;
+    }
+    return false;
+  }
+
+  private void check(QueryHistory query, Seen answer, Snapshot snapshot) {
+    Expression expression = query.expression;
+    if (query.members.length == 0 && expression.aggregate() != Aggregate.SUM) {
+      if (answer.bounded()) {
+        offences.add(Offence.CONTAINMENT, answer, "the query has no members, and so no value");
+      }
+      return;
+    }
+    Possibilities held = snapshot.of(expression, query.members, !answer.bounded());
+    if (answer.bounded() && held.blanks() > 0) {
+      offences.add(Offence.CONTAINMENT, answer, held.blanks() + " members had no value yet");
+    } else if (!held.admit(expression, answer.lo(), answer.hi())) {
+      offences.add(
+          Offence.CONTAINMENT, answer, expression.text() + " was " + held.example(expression));
+    }
+  }
+
+  private boolean hasWitness(NoticeRow notice) {
+    QueryHistory query = history.queries.get(notice.query());
+    if (query == null) {
+      return false;
+    }
+    Aggregate aggregate = query.expression.aggregate();
+    int metric = history.workload.outline().metricIndex(query.expression.metric());
+    for (int source : query.members) {
+      int newest = truth.newestStep(source, notice.untilUs());
+      for (int step = Math.max(0, truth.oldestStep(source, notice.fromUs()));
+          step <= newest;
+          step++) {
+        double value = history.workload.values().get(step, source, metric);
+        if ((aggregate == Aggregate.MAX && notice.lo() != null && value >= notice.lo())
+            || (aggregate == Aggregate.MIN && notice.hi() != null && value <= notice.hi())) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+}

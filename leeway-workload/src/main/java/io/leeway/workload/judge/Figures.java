@@ -1,0 +1,55 @@
+package io.leeway.workload.judge;
+
+import io.leeway.workload.Fault;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How useful a run was, from the end of its warm-up. A figure is null where there was nothing to
+ * measure, or where what it waits for never happened. docs/bench.md defines each.
+ */
+public record Figures(
+    long answersBounded,
+    long answersWidened,
+    long answersUnavailable,
+    int notices,
+    @Nullable Double boundedShare,
+    @Nullable Double boundedShareCalm,
+    @Nullable Seconds age,
+    @Nullable Seconds ack,
+    @Nullable Seconds putToBounded,
+    long operationsUnacked,
+    Traffic traffic,
+    double applyLagMaxS,
+    double clockSlackS,
+    List<OfFault> faults) {
+
+  /** A distribution of delays. */
+  public record Seconds(double p50, double p99, double max) {}
+
+  /** Percentages are of what streaming every change would send. */
+  public record Traffic(
+      double sourceMessagesPercent,
+      double coordinatorMessagesPercent,
+      double coordinatorReportsPercent,
+      double allMessagesPercent,
+      double coordinatorBytesPerS,
+      Peak peak) {}
+
+  /** The busiest second. */
+  public record Peak(double sourceMessagesPercent, double coordinatorMessagesPercent) {}
+
+  /** Dependent queries are those with a member that the fault affected. */
+  public record OfFault(
+      int line,
+      Fault.Kind fault,
+      double startS,
+      double durationS,
+      int sources,
+      int dependentQueries,
+      @Nullable Double flaggedS,
+      @Nullable Double recoveredS,
+      @Nullable Double boundedShareDependent,
+      @Nullable Double boundedShareIndependent,
+      Peak peak) {}
+}

@@ -1,0 +1,110 @@
+package io.leeway.workload.judge;
+
+import io.leeway.workload.Fault;
+import io.leeway.workload.Operation;
+import io.leeway.workload.Outline;
+import io.leeway.workload.Selector;
+import io.leeway.workload.Workload;
+import io.leeway.workload.record.AnswerRow;
+import io.leeway.workload.record.FaultRow;
+import io.leeway.workload.record.OperationRow;
+import io.leeway.workload.record.RecordFolder;
+import io.leeway.workload.record.Run;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** A record joined with its workload, and sorted by query. */
+final class History {
+  final Workload workload;
+  final Run run;
+  final Map<String, QueryHistory> queries = new LinkedHashMap<>();
+  final List<Request<Operation>> requests = new ArrayList<>();
+  final List<Incident> incidents = new ArrayList<>();
+
+  History(Workload workload, RecordFolder record, Offences offences) throws IOException {
+    this.workload = workload;
+    this.run = record.readRun();
+    addOperations(
+        byLine(record.operations().read(), OperationRow::line, workload.operations(), "operation"));
+    addFaults(byLine(record.faults().read(), FaultRow::line, workload.faults(), "fault"));
+    for (AnswerRow row : record.answers().read()) {
+      QueryHistory query = queries.get(row.query());
+      if (query == null) {
+        offences.add(Offence.NONSENSE, new Seen(row), "no such query was put");
+      } else {
+        query.add(new Seen(row));
+      }
+    }
+  }
+
+  /** From the end of the warm-up to the end of the last step. */
+  Span measured() {
+    Outline outline = workload.outline();
+    return new Span(
+        run.startUs() + outline.warmupUs(),
+        Math.min(run.endUs(), run.startUs() + outline.durationUs()));
+  }
+
+  private void addOperations(List<OperationRow> rows) {
+    Map<Selector, int[]> members = new HashMap<>();
+    for (OperationRow row : rows) {
+      Operation operation = workload.operations().get(row.line());
+      requests.add(new Request<>(operation, row));
+      QueryHistory query = queries.get(operation.id());
+      if (operation instanceof Operation.Put put) {
+        if (query == null) {
+          int[] picked =
+              members.computeIfAbsent(
+                  put.expression().selector(), s -> workload.fleet().select(s).stream().toArray());
+          query = new QueryHistory(put.id(), put.expression(), picked);
+          queries.put(put.id(), query);
+        }
+        query.puts.add(new Request<>(put, row));
+      } else if (query != null && operation instanceof Operation.Delete delete) {
+        query.delete = new Request<>(delete, row);
+      }
+    }
+  }
+
+  private void addFaults(List<FaultRow> rows) {
+    for (FaultRow row : rows) {
+      Fault fault = workload.faults().get(row.line());
+      BitSet affected = new BitSet();
+      if (row.sources() == null) {
+        affected.or(workload.fleet().select(fault.sources()));
+      } else {
+        row.sources().forEach(affected::set);
+      }
+      Set<QueryHistory> dependent =
+          queries.values().stream()
+              .filter(query -> Arrays.stream(query.members).anyMatch(affected::get))
+              .collect(Collectors.toSet());
+      Span span = new Span(row.startUs(), row.endUs());
+      incidents.add(
+          new Incident(row.line(), fault.kind(), span, affected.cardinality(), dependent));
+    }
+  }
+
+  private static <T> List<T> byLine(
+      List<T> rows, ToIntFunction<T> line, List<?> planned, String what) throws IOException {
+    rows.sort(Comparator.comparingInt(line));
+    if (!Arrays.equals(
+        rows.stream().mapToInt(line).toArray(), IntStream.range(0, planned.size()).toArray())) {
+      throw new IOException(
+          "the record must account once for each of the workload's %d %ss"
+              .formatted(planned.size(), what));
+    }
+    return rows;
+  }
+}

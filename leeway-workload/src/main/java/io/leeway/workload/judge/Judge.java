@@ -1,0 +1,56 @@
+package io.leeway.workload.judge;
+
+import io.leeway.workload.Workload;
+import io.leeway.workload.record.Applied;
+import io.leeway.workload.record.NoticeRow;
+import io.leeway.workload.record.RecordFolder;
+import java.io.IOException;
+import java.util.List;
+
+/** Judges the record of a run. */
+public final class Judge {
+  private Judge() {}
+
+  /**
+   * Checks every promise, and measures the run.
+   *
+   * @throws IOException if the record is incomplete or contradicts its workload
+   */
+  public static Verdict judge(Workload workload, RecordFolder record) throws IOException {
+    Offences offences = new Offences();
+    History history = new History(workload, record, offences);
+    Applied applied = record.openApplied(workload.outline().steps(), workload.fleet().size());
+    Truth truth = new Truth(workload, applied, history.run);
+    long worstLagUs = truth.worstLagUs();
+    List<NoticeRow> notices = record.notices().read();
+
+    Containment containment = new Containment(history, truth, offences);
+    containment.checkAnswers();
+    containment.checkNotices(notices);
+    Widths.check(history, offences);
+    Leases.check(history, offences);
+    Durability.check(history, record.catalog().read(), offences);
+    for (QueryHistory query : history.queries.values()) {
+      query.streams().forEach(stream -> checkOrder(stream, offences));
+    }
+
+    Measurer measurer = new Measurer(history, new TrafficCurve(record.traffic().read()));
+    return new Verdict(
+        workload.outline().name(),
+        offences.counts(),
+        offences.examples(),
+        measurer.figures(notices.size(), worstLagUs));
+  }
+
+  private static void checkOrder(List<Seen> stream, Offences offences) {
+    long previousUs = Seen.NONE;
+    for (Seen answer : stream) {
+      if (answer.timestampUs() != Seen.NONE) {
+        if (answer.timestampUs() < previousUs) {
+          offences.add(Offence.ORDER, answer, "it follows one stamped " + previousUs);
+        }
+        previousUs = answer.timestampUs();
+      }
+    }
+  }
+}

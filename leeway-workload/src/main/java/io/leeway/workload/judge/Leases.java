@@ -1,0 +1,74 @@
+package io.leeway.workload.judge;
+
+import java.util.List;
+
+/** The promise that a silent source is not vouched for, and that clients learn of it in 3 s. */
+final class Leases {
+  static final long FLAG_WITHIN_US = 3_000_000;
+
+  /** A silence must outlast the 2 s lease by a little before it has to be flagged. */
+  private static final long MUST_FLAG_AFTER_US = 2_100_000;
+
+  /** A report that was already on its way may vouch for the first moments of a silence. */
+  private static final long IN_FLIGHT_US = 50_000;
+
+  private final Span silence;
+  private final long slackUs;
+  private final Offences offences;
+
+  private Leases(Span silence, long slackUs, Offences offences) {
+    this.silence = silence;
+    this.slackUs = slackUs;
+    this.offences = offences;
+  }
+
+  static void check(History history, Offences offences) {
+    for (Incident incident : history.incidents) {
+      if (incident.kind().silences()) {
+        Leases leases = new Leases(incident.span(), history.run.clockSlackUs(), offences);
+        for (QueryHistory query : incident.dependent()) {
+          long owedUntilUs = Math.min(query.closedUs(), history.run.endUs());
+          query.streams().forEach(stream -> leases.check(stream, owedUntilUs));
+        }
+      }
+    }
+  }
+
+  private void check(List<Seen> stream, long owedUntilUs) {
+    boolean mustFlag = silence.lengthUs() > MUST_FLAG_AFTER_US;
+    long deadlineUs = silence.fromUs() + FLAG_WITHIN_US + slackUs;
+    Span unheard =
+        new Span(silence.fromUs() + IN_FLIGHT_US + slackUs + 1, silence.untilUs() - slackUs);
+    for (Seen answer : stream) {
+      if (!answer.bounded() || answer.receivedUs() >= unheard.untilUs()) {
+        continue;
+      }
+      if (unheard.holds(answer.timestampUs())) {
+        offences.add(Offence.LEASE, answer, "it vouches for sources silent during " + silence);
+      } else if (mustFlag && answer.receivedUs() > deadlineUs) {
+        offences.add(Offence.LEASE, answer, "it came over 3 s into the silence " + silence);
+      }
+    }
+    if (mustFlag && deadlineUs < owedUntilUs) {
+      checkFlagged(stream, deadlineUs, deadlineUs < unheard.untilUs());
+    }
+  }
+
+  private void checkFlagged(List<Seen> stream, long deadlineUs, boolean stillSilent) {
+    int atStart = latestAt(stream, silence.fromUs() - slackUs);
+    int atDeadline = latestAt(stream, deadlineUs);
+    if (atDeadline < 0 || !stream.get(atDeadline).bounded()) {
+      return;
+    }
+    boolean neverFlagged =
+        atStart >= 0 && stream.subList(atStart, atDeadline).stream().allMatch(Seen::bounded);
+    if (stillSilent || neverFlagged) {
+      offences.add(
+          Offence.LEASE, stream.get(atDeadline), "it stood 3 s into the silence " + silence);
+    }
+  }
+
+  private static int latestAt(List<Seen> stream, long instantUs) {
+    return (int) stream.stream().takeWhile(answer -> answer.receivedUs() <= instantUs).count() - 1;
+  }
+}

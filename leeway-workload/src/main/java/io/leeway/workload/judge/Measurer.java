@@ -1,0 +1,141 @@
+package io.leeway.workload.judge;
+
+import io.leeway.workload.record.AnswerRow.Status;
+import io.leeway.workload.record.TrafficRow;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Works out a run's {@link Figures}. */
+final class Measurer {
+  /** How long after a fault the system is not expected to be calm. */
+  private static final long AFTERMATH_US = 6_000_000;
+
+  private final History history;
+  private final TrafficCurve traffic;
+  private final Collection<QueryHistory> queries;
+  private final Span measured;
+
+  Measurer(History history, TrafficCurve traffic) {
+    this.history = history;
+    this.traffic = traffic;
+    this.queries = history.queries.values();
+    this.measured = history.measured();
+  }
+
+  Figures figures(int notices, long worstLagUs) {
+    List<Span> troubled = history.incidents.stream().map(Measurer::withAftermath).toList();
+    return new Figures(
+        count(Status.BOUNDED),
+        count(Status.WIDENED),
+        count(Status.UNAVAILABLE),
+        notices,
+        Beliefs.boundedShare(queries, List.of(measured)),
+        Beliefs.boundedShare(queries, measured.without(troubled)),
+        seconds(
+            answers()
+                .filter(answer -> answer.bounded() && measured.holds(answer.receivedUs()))
+                .mapToLong(answer -> answer.receivedUs() - answer.timestampUs())),
+        seconds(
+            history.requests.stream()
+                .filter(this::isMeasured)
+                .mapToLong(request -> request.ackedUs() - request.sentUs())),
+        seconds(queries.stream().flatMapToLong(this::waitsForBoundedUs)),
+        history.requests.stream().filter(request -> !request.acked()).count(),
+        new Figures.Traffic(
+            meanPercent(TrafficRow::sourceMessages),
+            meanPercent(TrafficRow::coordinatorMessages),
+            meanPercent(TrafficRow::coordinatorReports),
+            meanPercent(TrafficRow::allMessages),
+            traffic.meanPerSecond(TrafficRow::coordinatorBytes, measured),
+            peak(measured)),
+        worstLagUs / 1e6,
+        history.run.clockSlackUs() / 1e6,
+        history.incidents.parallelStream().map(this::figures).toList());
+  }
+
+  private Figures.OfFault figures(Incident incident) {
+    Span span = incident.span();
+    boolean silences = incident.kind().silences();
+    List<QueryHistory> standing =
+        incident.dependent().stream().filter(q -> q.firstAckUs() <= span.fromUs()).toList();
+    List<QueryHistory> independent =
+        queries.stream().filter(query -> !incident.dependent().contains(query)).toList();
+    Span toFlag =
+        new Span(span.fromUs(), Math.max(span.untilUs(), span.fromUs() + Leases.FLAG_WITHIN_US));
+    Span toRecover = new Span(silences ? span.untilUs() : span.fromUs(), history.run.endUs());
+    List<Span> troubled = List.of(withAftermath(incident).within(measured));
+    return new Figures.OfFault(
+        incident.line(),
+        incident.kind(),
+        (span.fromUs() - history.run.startUs()) / 1e6,
+        span.lengthUs() / 1e6,
+        incident.sources(),
+        incident.dependent().size(),
+        silences ? Beliefs.secondsUntilFlagged(standing, toFlag) : null,
+        Beliefs.secondsUntilBounded(standing, toRecover, span.fromUs()),
+        Beliefs.boundedShare(incident.dependent(), troubled),
+        Beliefs.boundedShare(independent, troubled),
+        peak(span));
+  }
+
+  private Stream<Seen> answers() {
+    return queries.stream().flatMap(QueryHistory::answers);
+  }
+
+  private long count(Status status) {
+    return answers().filter(answer -> answer.row().status() == status).count();
+  }
+
+  private boolean isMeasured(Request<?> request) {
+    int firstStep = Math.max(1, history.workload.outline().warmupSteps());
+    return request.acked() && request.operation().step() >= firstStep;
+  }
+
+  /** For each put, the time from its ack to the first bounded answer at its revision, if any. */
+  private LongStream waitsForBoundedUs(QueryHistory query) {
+    return query.puts.stream()
+        .filter(this::isMeasured)
+        .flatMapToLong(
+            put ->
+                query
+                    .answers()
+                    .filter(answer -> answer.bounded() && answer.revision() == put.revision())
+                    .mapToLong(answer -> Math.max(0, answer.receivedUs() - put.ackedUs()))
+                    .min()
+                    .stream());
+  }
+
+  private double meanPercent(ToLongFunction<TrafficRow> counter) {
+    return percent(traffic.meanPerSecond(counter, measured));
+  }
+
+  private Figures.Peak peak(Span span) {
+    return new Figures.Peak(
+        percent(traffic.peakPerSecond(TrafficRow::sourceMessages, span)),
+        percent(traffic.peakPerSecond(TrafficRow::coordinatorMessages, span)));
+  }
+
+  private double percent(double messagesPerSecond) {
+    return 100 * messagesPerSecond / history.workload.streamingMessagesPerSecond();
+  }
+
+  private static Span withAftermath(Incident incident) {
+    return new Span(incident.span().fromUs(), incident.span().untilUs() + AFTERMATH_US);
+  }
+
+  private static Figures.@Nullable Seconds seconds(LongStream delaysUs) {
+    long[] sorted = delaysUs.sorted().toArray();
+    return sorted.length == 0
+        ? null
+        : new Figures.Seconds(
+            percentile(sorted, 50), percentile(sorted, 99), percentile(sorted, 100));
+  }
+
+  private static double percentile(long[] sortedUs, long percent) {
+    return sortedUs[(int) ((percent * sortedUs.length + 99) / 100) - 1] / 1e6;
+  }
+}

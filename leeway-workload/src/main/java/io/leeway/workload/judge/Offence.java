@@ -1,0 +1,29 @@
+package io.leeway.workload.judge;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Locale;
+
+/** A way of breaking a promise. */
+public enum Offence {
+  /** The true value at the timestamp is outside a bounded or widened interval. */
+  CONTAINMENT,
+  /** An answer that cannot be right: inverted, stamped in the future, or for no known query. */
+  NONSENSE,
+  /** A bounded answer is wider than the bound in force. */
+  WIDTH,
+  /** A bounded answer names a revision that nobody had asked for. */
+  REVISION,
+  /** An answer vouched for a source that could not be heard, or was not withdrawn in time. */
+  LEASE,
+  /** A client saw a query's timestamps go backwards. */
+  ORDER,
+  /** An acknowledged put or delete was lost, or a query appeared from nowhere. */
+  DURABILITY,
+  /** No member reached the level that a notice claims. */
+  FALSE_NOTICE;
+
+  @JsonValue
+  public String text() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,50 @@
+package io.leeway.workload.judge;
+
+import io.leeway.workload.Expression;
+import io.leeway.workload.Operation;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Everything that was asked and answered under one query id. */
+final class QueryHistory {
+  final String id;
+  final Expression expression;
+  final int[] members;
+  final List<Request<Operation.Put>> puts = new ArrayList<>();
+  @Nullable Request<Operation.Delete> delete;
+
+  private final Map<Integer, List<Seen>> answersByClient = new HashMap<>();
+
+  QueryHistory(String id, Expression expression, int[] members) {
+    this.id = id;
+    this.expression = expression;
+    this.members = members;
+  }
+
+  void add(Seen answer) {
+    answersByClient.computeIfAbsent(answer.row().client(), c -> new ArrayList<>()).add(answer);
+  }
+
+  /** What each client received, in order. If nobody received anything, that is one empty stream. */
+  Collection<List<Seen>> streams() {
+    return answersByClient.isEmpty() ? List.of(List.of()) : answersByClient.values();
+  }
+
+  Stream<Seen> answers() {
+    return answersByClient.values().stream().flatMap(List::stream);
+  }
+
+  long firstAckUs() {
+    return puts.stream().mapToLong(Request::ackedUs).min().orElse(Span.NEVER);
+  }
+
+  /** From this moment no answer is owed. */
+  long closedUs() {
+    return delete == null ? Span.NEVER : delete.sentUs();
+  }
+}

@@ -1,0 +1,64 @@
+package io.leeway.workload.judge;
+
+import io.leeway.workload.Operation.Put;
+import java.util.Comparator;
+import java.util.List;
+
+/** The promise that a bounded answer is no wider than was asked for. */
+final class Widths {
+  private Widths() {}
+
+  static void check(History history, Offences offences) {
+    long slackUs = history.run.clockSlackUs();
+    for (QueryHistory query : history.queries.values()) {
+      query.answers().filter(Seen::bounded).forEach(a -> check(query, a, slackUs, offences));
+    }
+  }
+
+  private static void check(QueryHistory query, Seen answer, long slackUs, Offences offences) {
+    List<Request<Put>> sent =
+        query.puts.stream().filter(put -> put.sentUs() <= answer.receivedUs() + slackUs).toList();
+    List<Request<Put>> named = named(sent, answer.revision());
+    if (named.isEmpty()) {
+      offences.add(Offence.REVISION, answer, "no put with that revision had been sent");
+    } else if (named.stream().noneMatch(put -> meets(answer, put))) {
+      offences.add(Offence.WIDTH, answer, "it is not " + named.get(0).operation().bound().text());
+    } else {
+      sent.stream()
+          .filter(put -> put.revision() > answer.revision())
+          .filter(put -> put.ackedUs() + slackUs < answer.timestampUs())
+          .max(Comparator.comparingLong(Request::revision))
+          .filter(newer -> sent.stream().noneMatch(put -> isFrom(newer, put) && meets(answer, put)))
+          .ifPresent(
+              newer ->
+                  offences.add(
+                      Offence.WIDTH,
+                      answer,
+                      "it ignores the bound of revision " + newer.revision()));
+    }
+  }
+
+  /** The put that got this revision, or else any that might have got it without our hearing. */
+  private static List<Request<Put>> named(List<Request<Put>> puts, long revision) {
+    List<Request<Put>> exact =
+        puts.stream().filter(put -> put.acked() && put.revision() == revision).toList();
+    if (!exact.isEmpty()) {
+      return exact;
+    }
+    return puts.stream()
+        .filter(put -> !put.acked() && revision > Durability.revisionBefore(put, puts))
+        .toList();
+  }
+
+  /** Whether {@code put} is {@code first} itself, or may have come after it. */
+  private static boolean isFrom(Request<Put> first, Request<Put> put) {
+    return put.acked() ? put.revision() >= first.revision() : put.row().line() > first.row().line();
+  }
+
+  private static boolean meets(Seen answer, Request<Put> put) {
+    double rounding =
+        Possibilities.ROUNDING * Math.max(Math.abs(answer.lo()), Math.abs(answer.hi()));
+    double allowed = put.operation().bound().allowedWidth(answer.lo(), answer.hi());
+    return answer.hi() - answer.lo() <= allowed + rounding;
+  }
+}

@@ -1,0 +1,145 @@
+package io.leeway.workload.judge;
+
+import static io.leeway.workload.record.AnswerRow.Status.BOUNDED;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.leeway.workload.Aggregate;
+import io.leeway.workload.Bound;
+import io.leeway.workload.record.CatalogRow;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each offence, beside the nearest thing that is allowed. {@link Story} gives the true values. */
+class JudgeTest {
+  @TempDir Path folder;
+
+  @Test
+  void everyAggregateMustHoldTheTruth() throws IOException {
+    double[] truthAtOneSecond = {63, 21, 11, 31, 21};
+    for (Aggregate aggregate : Aggregate.values()) {
+      double truth = truthAtOneSecond[aggregate.ordinal()];
+      passes(new Story(aggregate).bounded(1.5, truth, truth));
+      commits(Offence.CONTAINMENT, new Story(aggregate).bounded(1.5, truth + 0.001, truth + 1));
+      commits(Offence.CONTAINMENT, new Story(aggregate).widened(1.5, 0, truth - 0.001));
+    }
+  }
+
+  @Test
+  void duringAHandoverEitherValueCountsButNothingInBetween() throws IOException {
+    passes(sum().bounded(1.005, 61, 61).bounded(1.005, 63, 63));
+    commits(Offence.CONTAINMENT, sum().bounded(1.005, 61.2, 61.8));
+    commits(Offence.CONTAINMENT, sum().bounded(1.011, 61, 62));
+    passes(sum().bounded(1.011, 61, 62).slack(0.002));
+    passes(new Story(Aggregate.MAX).bounded(1.005, 30, 30).bounded(1.005, 31, 31));
+    commits(Offence.CONTAINMENT, new Story(Aggregate.MAX).bounded(1.005, 30.2, 30.8));
+  }
+
+  @Test
+  void beforeTheFirstValuesOnlyAWidenedAnswerCanBeRight() throws IOException {
+    passes(sum().widened(-1, 250, 300));
+    commits(Offence.CONTAINMENT, sum().widened(-1, 301, 400));
+    commits(Offence.CONTAINMENT, sum().bounded(-1, 60, 60));
+  }
+
+  @Test
+  void invertedAndFutureAnswersAreNonsense() throws IOException {
+    commits(Offence.NONSENSE, sum().bounded(1.5, 64, 62));
+    commits(Offence.NONSENSE, sum().answer(BOUNDED, 1, 1.5, 1.498, 63, 63));
+  }
+
+  @Test
+  void aBoundedAnswerMeetsItsBound() throws IOException {
+    passes(sum().bounded(1.5, 62, 64).widened(1.5, 0, 300));
+    commits(Offence.WIDTH, sum().bounded(1.5, 62, 64.001));
+    Bound tenth = new Bound(0, 0.1);
+    passes(listedAt(2, sum().put(0, tenth, 2L)).answer(BOUNDED, 2, 1.5, 2, 60, 72));
+    commits(Offence.WIDTH, listedAt(2, sum().put(0, tenth, 2L)).answer(BOUNDED, 2, 1.5, 2, 60, 73));
+  }
+
+  @Test
+  void aNewBoundBindsOnceItIsAcknowledged() throws IOException {
+    Bound tight = new Bound(0.1, 0);
+    passes(listedAt(2, sum().put(1.45, tight, 2L)).bounded(1.5, 62, 64));
+    commits(Offence.WIDTH, listedAt(2, sum().put(1.35, tight, 2L)).bounded(1.5, 62, 64));
+  }
+
+  @Test
+  void aRevisionMustHaveBeenAskedFor() throws IOException {
+    commits(Offence.REVISION, sum().answer(BOUNDED, 7, 1.5, 2, 63, 63));
+    passes(sum().put(1, new Bound(1, 0), null).answer(BOUNDED, 7, 1.5, 2, 63, 63));
+  }
+
+  @Test
+  void aSilentSourceIsFlaggedInThreeSecondsAndNeverVouchedFor() throws IOException {
+    passes(sum().bounded(1.5, 63, 63).cut(2, 8).widened(4.8, 0, 300));
+    commits(Offence.LEASE, sum().bounded(1.5, 63, 63).cut(2, 8).widened(4.95, 0, 300));
+    commits(Offence.LEASE, sum().bounded(1.5, 63, 63).cut(2, 4.2).bounded(4.5, 72, 72));
+    passes(sum().bounded(1.5, 63, 63).cut(2, 4).bounded(4.5, 72, 72));
+    commits(Offence.LEASE, sum().cut(2, 3).bounded(2.5, 66, 66));
+    commits(Offence.LEASE, sum().cut(2, 8).answer(BOUNDED, 1, 1.5, 6, 63, 63));
+  }
+
+  @Test
+  void timestampsMayRepeatButNotGoBack() throws IOException {
+    passes(sum().widened(2.5, 0, 300).bounded(2.5, 66, 66));
+    commits(Offence.ORDER, sum().bounded(2.5, 66, 66).answer(BOUNDED, 1, 1.5, 3, 63, 63));
+  }
+
+  @Test
+  void acknowledgedWritesStayWritten() throws IOException {
+    commits(Offence.DURABILITY, sum().put(1, new Bound(2, 0), 2L));
+    commits(Offence.DURABILITY, sum().put(1, new Bound(2, 0), 1L));
+    commits(Offence.DURABILITY, sum().delete(1, 2));
+    Story lost = sum();
+    lost.catalog.clear();
+    commits(Offence.DURABILITY, lost);
+    passes(lost.delete(1, 2));
+    lost.catalog.add(new CatalogRow("stranger", 3));
+    commits(Offence.DURABILITY, lost);
+  }
+
+  @Test
+  void aNoticeNeedsAWitnessInItsSpan() throws IOException {
+    passes(new Story(Aggregate.MAX).notice(1.5, 2.5, 32.0, null));
+    commits(Offence.FALSE_NOTICE, new Story(Aggregate.MAX).notice(1.5, 1.9, 32.0, null));
+    passes(new Story(Aggregate.MIN).notice(1.5, 2.5, null, 11.0));
+    commits(Offence.FALSE_NOTICE, new Story(Aggregate.MIN).notice(2.1, 2.5, null, 11.0));
+  }
+
+  @Test
+  void measuresAvailabilityRecoveryAndTraffic() throws IOException {
+    Story story = sum().bounded(1.5, 63, 63).cut(2, 8).widened(3.9, 0, 300).bounded(8.9, 84, 84);
+
+    Figures figures = story.judge(folder).figures();
+
+    assertThat(figures.boundedShare()).isCloseTo((2.4 + 2.9) / 20, within(1e-9));
+    assertThat(figures.boundedShareCalm()).isCloseTo(0.4 / 8, within(1e-9));
+    assertThat(figures.age()).isEqualTo(new Figures.Seconds(0.1, 0.1, 0.1));
+    assertThat(figures.faults().get(0).flaggedS()).isEqualTo(2);
+    assertThat(figures.faults().get(0).recoveredS()).isEqualTo(1);
+    assertThat(figures.traffic().sourceMessagesPercent()).isCloseTo(10, within(1e-9));
+    assertThat(figures.traffic().peak().sourceMessagesPercent()).isCloseTo(105, within(1e-9));
+  }
+
+  private static Story sum() {
+    return new Story(Aggregate.SUM);
+  }
+
+  private static Story listedAt(long revision, Story story) {
+    story.catalog.set(0, new CatalogRow("q", revision));
+    return story;
+  }
+
+  private void passes(Story story) throws IOException {
+    assertThat(story.judge(Files.createTempDirectory(folder, "run")).examples()).isEmpty();
+  }
+
+  private void commits(Offence offence, Story story) throws IOException {
+    assertThat(story.judge(Files.createTempDirectory(folder, "run")).offences())
+        .containsOnlyKeys(offence);
+  }
+}
