@@ -10,9 +10,8 @@
 
   <logger name="io.leeway" level="${LEEWAY_LOG:-info}"/>
 
-  <!-- These two warn, with a stack trace, of every attempt to reconnect. -->
+  <!-- ZooKeeper warns, with a stack trace, of every attempt to reconnect. -->
   <logger name="org.apache.zookeeper" level="${LEEWAY_ZOOKEEPER_LOG:-error}"/>
-  <logger name="org.apache.curator" level="${LEEWAY_ZOOKEEPER_LOG:-error}"/>
 
   <root level="warn">
     <appender-ref ref="stderr"/>

@@ -22,6 +22,7 @@ import picocli.CommandLine.ScopeType;
     versionProvider = Leeway.Version.class,
     exitCodeListHeading = "%nExit codes:%n",
     subcommands = {
+      CatalogCommand.class,
       CompletionCommand.class,
     })
 public final class Leeway {

@@ -1,0 +1,54 @@
+package io.leeway.cli;
+
+import io.leeway.catalog.CatalogMember;
+import io.leeway.catalog.MemberConfig;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "catalog",
+    description = "Run one member of the catalog, which keeps the queries and the roster.")
+final class CatalogCommand implements Callable<Integer> {
+  @Option(
+      names = "--id",
+      required = true,
+      paramLabel = "N",
+      description = "This member's place in --members, counting from 1.")
+  int id;
+
+  @Option(
+      names = "--members",
+      required = true,
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description =
+          "All 1, 3 or 5 members, in the same order everywhere. Coordinators use this port, and"
+              + " the members use the next three among themselves.")
+  List<InetSocketAddress> members;
+
+  @Option(
+      names = "--data",
+      required = true,
+      paramLabel = "DIR",
+      description = "This member's own folder.")
+  Path dataDir;
+
+  @Option(
+      names = "--bootstrap",
+      description = "Found a new catalog if every member's folder is empty.")
+  boolean bootstrap;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try (CatalogMember member =
+        CatalogMember.start(new MemberConfig(id, members, dataDir, bootstrap))) {
+      member.awaitStop();
+    }
+    return Exit.OK.code();
+  }
+}
