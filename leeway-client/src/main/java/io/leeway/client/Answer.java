@@ -1,0 +1,87 @@
+package io.leeway.client;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is known of a query's value at one instant. Unless the answer is unavailable, the true value
+ * at {@code timestampUs} lies between {@code lo} and {@code hi}.
+ *
+ * @param revision the revision of the query whose bound the status refers to
+ * @param expiresUs when the answer stops being current, by the coordinators' clocks
+ * @param allowedWidth the widest interval that would count as bounded
+ * @param members how many sources the query selects
+ * @param missing how many of them gave no evidence for this instant
+ * @param reason why the answer is not bounded
+ * @param missingSources the ids of up to ten missing members
+ * @param reported the interval over the members that did report, if some are missing
+ * @param peak for max and min, the most extreme value seen since the previous answer
+ */
+public record Answer(
+    String query,
+    long revision,
+    Status status,
+    long timestampUs,
+    long expiresUs,
+    @Nullable Double lo,
+    @Nullable Double hi,
+    @Nullable Double allowedWidth,
+    int members,
+    int missing,
+    @Nullable String reason,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> missingSources,
+    @Nullable Interval reported,
+    @Nullable Double peak) {
+
+  /** The reason given for an answer that expired before a newer one came. */
+  public static final String EXPIRED = "expired";
+
+  /** From the least that an answer can say to the most. */
+  public enum Status {
+    /** Nothing is known. */
+    UNAVAILABLE,
+    /** The interval holds the true value, but it is not as narrow or as complete as asked. */
+    WIDENED,
+    /** The interval holds the true value, and is no wider than asked. */
+    BOUNDED;
+
+    @JsonValue
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  public Answer {
+    missingSources = missingSources == null ? List.of() : List.copyOf(missingSources);
+  }
+
+  /** The interval, but only if the answer is bounded: what a controller should act on. */
+  public Optional<Interval> bounded() {
+    return status == Status.BOUNDED && lo != null && hi != null
+        ? Optional.of(new Interval(lo, hi))
+        : Optional.empty();
+  }
+
+  Answer expiredAt(long instantUs) {
+    return new Answer(
+        query,
+        revision,
+        Status.UNAVAILABLE,
+        instantUs,
+        expiresUs,
+        null,
+        null,
+        null,
+        members,
+        missing,
+        EXPIRED,
+        missingSources,
+        null,
+        null);
+  }
+}

@@ -1,0 +1,38 @@
+package io.leeway.client;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cluster as one coordinator sees it.
+ *
+ * @param problem why that coordinator is not healthy
+ */
+public record ClusterStatus(
+    String coordinator,
+    boolean healthy,
+    @Nullable String problem,
+    long nowUs,
+    int sources,
+    int silentSources,
+    int queries,
+    AnswerCounts answers,
+    List<Coordinator> coordinators,
+    List<Zone> zones) {
+
+  /** How many queries' latest answers have each status. */
+  public record AnswerCounts(int bounded, int widened, int unavailable) {}
+
+  /** A coordinator, with the number of zones and of sources that it owns. */
+  public record Coordinator(
+      String id,
+      String http,
+      boolean active,
+      boolean draining,
+      boolean reachable,
+      int zones,
+      int sources) {}
+
+  /** A zone, with its number of sources and how many of them are silent. */
+  public record Zone(String name, @Nullable String owner, int sources, int silent) {}
+}

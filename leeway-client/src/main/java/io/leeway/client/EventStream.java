@@ -1,0 +1,218 @@
+package io.leeway.client;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodySubscriber;
+import java.net.http.HttpResponse.BodySubscribers;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Flow;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection to one coordinator's {@code /v1/watch}. It is used, and calls its owner, only on
+ * the watch's executor.
+ *
+ * <p>Until the first heartbeat neither the coordinator's time nor its health is known, so whatever
+ * comes sooner is held back.
+ */
+final class EventStream {
+  private static final int MAX_HELD_BACK = 500_000;
+
+  interface Owner {
+    void onHeartbeat(EventStream stream);
+
+    void onEvent(EventStream stream, Event event);
+
+    void onBroken(EventStream stream, String why);
+  }
+
+  private final URI coordinator;
+  private final Selection selection;
+  private final LocalClock clock;
+  private final Executor executor;
+  private final Owner owner;
+  private final long openedUs;
+  private final EventParser parser = new EventParser(this::handleEvent);
+  private final ArrayList<Event> heldBack = new ArrayList<>();
+
+  private @Nullable CompletableFuture<?> exchange;
+  private Flow.@Nullable Subscription bytes;
+  private @Nullable ServerTime time;
+  private long heardUs;
+  private long doubtUs;
+  private boolean healthy;
+  private boolean closed;
+
+  EventStream(
+      URI coordinator, Selection selection, LocalClock clock, Executor executor, Owner owner) {
+    this.coordinator = coordinator;
+    this.selection = selection;
+    this.clock = clock;
+    this.executor = executor;
+    this.owner = owner;
+    this.openedUs = clock.nowUs();
+    this.heardUs = openedUs;
+  }
+
+  void open(HttpClient http) {
+    // No resume point is sent. It is one timestamp for the whole stream, and would hold back the
+    // current answer of a query that lags the others; LatestAnswers drops what is really old.
+    HttpRequest request =
+        HttpRequest.newBuilder(coordinator.resolve("/v1/watch"))
+            .header("Content-Type", "application/json")
+            .header("Accept", "text/event-stream")
+            .POST(
+                HttpRequest.BodyPublishers.ofString(Json.write(Map.of("queries", selection.ids()))))
+            .build();
+    CompletableFuture<HttpResponse<String>> sent = http.sendAsync(request, this::readBody);
+    exchange = sent;
+    sent.whenCompleteAsync(
+        (response, failure) ->
+            breakOff(failure == null ? response.body() : Transport.describe(failure)),
+        executor);
+  }
+
+  void close() {
+    closed = true;
+    if (bytes != null) {
+      bytes.cancel();
+    }
+    if (exchange != null) {
+      exchange.cancel(true);
+    }
+  }
+
+  URI coordinator() {
+    return coordinator;
+  }
+
+  Selection selection() {
+    return selection;
+  }
+
+  long openedUs() {
+    return openedUs;
+  }
+
+  long heardUs() {
+    return heardUs;
+  }
+
+  boolean healthy() {
+    return healthy;
+  }
+
+  /** How much later than its last heartbeat said the coordinator's clock might have been. */
+  long doubtUs() {
+    return doubtUs;
+  }
+
+  /** Known by the time that the owner is handed anything. */
+  ServerTime time() {
+    return Objects.requireNonNull(time);
+  }
+
+  /** The body's value is the reason why the stream ended. */
+  private BodySubscriber<String> readBody(HttpResponse.ResponseInfo response) {
+    int status = response.statusCode();
+    if (status != 200) {
+      return BodySubscribers.mapping(
+          BodySubscribers.ofByteArray(), body -> Requests.refusal(status, body).getMessage());
+    }
+    return BodySubscribers.fromSubscriber(new Reader(), reader -> "the stream ended");
+  }
+
+  private void handleBytes(List<ByteBuffer> buffers) {
+    try {
+      for (ByteBuffer buffer : buffers) {
+        parser.feed(buffer);
+      }
+    } catch (IOException e) {
+      breakOff("unreadable stream: " + e.getMessage());
+    }
+    // Taken afterwards, so that a slow listener is not mistaken for a silent coordinator.
+    heardUs = clock.nowUs();
+    if (!closed) {
+      Objects.requireNonNull(bytes).request(1);
+    }
+  }
+
+  private void handleEvent(String name, byte[] data) throws IOException {
+    Event event = closed ? null : Event.read(name, data);
+    if (event == null) {
+      return;
+    }
+    if (event instanceof Event.Heartbeat heartbeat) {
+      handleHeartbeat(heartbeat);
+    } else if (time != null) {
+      owner.onEvent(this, event);
+    } else if (heldBack.size() < MAX_HELD_BACK) {
+      heldBack.add(event);
+    } else {
+      throw new IOException("no heartbeat among the first " + MAX_HELD_BACK + " events");
+    }
+  }
+
+  private void handleHeartbeat(Event.Heartbeat heartbeat) {
+    heardUs = clock.nowUs();
+    time =
+        time == null
+            ? new ServerTime(openedUs, heartbeat.nowUs())
+            : time.having(heartbeat.nowUs(), heardUs);
+    doubtUs = time.latestAt(heardUs) - heartbeat.nowUs();
+    healthy = heartbeat.healthy();
+    owner.onHeartbeat(this);
+    if (!closed) {
+      heldBack.forEach(event -> owner.onEvent(this, event));
+    }
+    heldBack.clear();
+    heldBack.trimToSize();
+  }
+
+  private void breakOff(String why) {
+    if (!closed) {
+      close();
+      owner.onBroken(this, why);
+    }
+  }
+
+  /** Carries bytes from the socket's thread to the executor, one batch at a time. */
+  private final class Reader implements Flow.Subscriber<List<ByteBuffer>> {
+    @Override
+    public void onSubscribe(Flow.Subscription subscription) {
+      executor.execute(
+          () -> {
+            bytes = subscription;
+            if (closed) {
+              subscription.cancel();
+            } else {
+              subscription.request(1);
+            }
+          });
+    }
+
+    @Override
+    public void onNext(List<ByteBuffer> buffers) {
+      executor.execute(() -> handleBytes(buffers));
+    }
+
+    @Override
+    public void onError(Throwable failure) {
+      executor.execute(() -> breakOff(Transport.describe(failure)));
+    }
+
+    @Override
+    public void onComplete() {
+      // The exchange completes too, and that is where the end is noticed.
+    }
+  }
+}

@@ -1,0 +1,4 @@
+package io.leeway.client;
+
+/** The values from {@code lo} to {@code hi}, both included. */
+public record Interval(double lo, double hi) {}

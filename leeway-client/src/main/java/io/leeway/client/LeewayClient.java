@@ -1,0 +1,236 @@
+package io.leeway.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.leeway.client.LatestAnswers.Held;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client of a Leeway cluster.
+ *
+ * <pre>{@code
+ * LeewayClient leeway = LeewayClient.builder(List.of(first, second, third)).build();
+ * leeway.putQuery("eu", "sum(egress_mbps{region=\"eu-west\"}) within 1%");
+ * leeway.watch(List.of("eu"), answer -> answer.bounded().ifPresent(egress -> steer(egress.hi())));
+ * }</pre>
+ *
+ * <p>It fails over between the coordinators by itself. Across all its reads and watches a query's
+ * timestamps never go back, and an answer that has expired is given as unavailable.
+ *
+ * <p>Any thread may call. A request blocks until it is served, and otherwise throws {@link
+ * LeewayException}. A write that returns is durable.
+ */
+public final class LeewayClient implements AutoCloseable {
+  private static final int MAX_QUERIES_REMEMBERED = 200_000;
+
+  record Queries(List<Query> queries) {}
+
+  record Metrics(List<Metric> metrics) {}
+
+  record Deletion(long revision) {}
+
+  record Retirement(long effectiveUs) {}
+
+  private final LocalClock clock = new LocalClock();
+  private final LatestAnswers latest = new LatestAnswers(MAX_QUERIES_REMEMBERED);
+  private final Set<Watch> watches = ConcurrentHashMap.newKeySet();
+  private final Coordinators coordinators;
+  private final Transport transport;
+  private final Requests requests;
+
+  private LeewayClient(Coordinators coordinators, Transport transport, Duration timeout) {
+    this.coordinators = coordinators;
+    this.transport = transport;
+    this.requests = new Requests(transport.http(), coordinators, clock, timeout);
+  }
+
+  /**
+   * Starts a client of these coordinators, such as {@code http://10.0.0.1:7400}. It uses the first
+   * until that fails, so give clients different orders to spread them.
+   */
+  public static Builder builder(List<URI> coordinators) {
+    return new Builder(coordinators);
+  }
+
+  /** Registers a query, or replaces the one with this id. */
+  public Query putQuery(String id, String query) {
+    return requests.put(path("queries", id), Map.of("query", query), Query.class);
+  }
+
+  public Query getQuery(String id) {
+    return requests.get(path("queries", id), Query.class).body();
+  }
+
+  public List<Query> listQueries() {
+    return requests.get("/v1/queries", Queries.class).body().queries();
+  }
+
+  /** Deletes a query if it exists, and returns the revision from which it does not. */
+  public long deleteQuery(String id) {
+    return requests.delete(path("queries", id), Deletion.class).revision();
+  }
+
+  /** The query's latest answer. This costs the sources nothing. */
+  public Answer answer(String id) {
+    return read(path("queries", id) + "/answer");
+  }
+
+  /** An answer for now and not for the last beat. This costs a message from each member. */
+  public Answer freshAnswer(String id) {
+    return read(path("queries", id) + "/answer?fresh=true");
+  }
+
+  /** Watches these queries, which need not exist yet. The set may be empty, and changed later. */
+  public Watch watch(Collection<String> ids, WatchListener listener) {
+    return start(new Selection(false, Set.copyOf(ids)), listener);
+  }
+
+  /** Watches every query, including those that are registered later. */
+  public Watch watchAll(WatchListener listener) {
+    return start(Selection.ALL, listener);
+  }
+
+  public void putMetric(Metric metric) {
+    Map<String, Object> declaration =
+        Map.of(
+            "unit",
+            metric.unit(),
+            "min",
+            metric.min(),
+            "max",
+            metric.max(),
+            "resolution",
+            metric.resolution());
+    requests.put(path("metrics", metric.name()), declaration, Object.class);
+  }
+
+  public List<Metric> listMetrics() {
+    return requests.get("/v1/metrics", Metrics.class).body().metrics();
+  }
+
+  public SourcePage listSources(SourcePage.Filter filter) {
+    String zone = filter.zone();
+    String path =
+        "/v1/sources?limit="
+            + filter.limit()
+            + (filter.silentOnly() ? "&silent=true" : "")
+            + (zone == null ? "" : "&zone=" + escape(zone));
+    return requests.get(path, SourcePage.class).body();
+  }
+
+  /** Takes a source out of every query, and returns the Unix microsecond from which it is out. */
+  public long retireSource(String id) {
+    return requests.delete(path("sources", id), Retirement.class).effectiveUs();
+  }
+
+  public Settings getSettings() {
+    return requests.get("/v1/settings", Settings.class).body();
+  }
+
+  public void putSettings(Settings settings) {
+    requests.put("/v1/settings", settings, Object.class);
+  }
+
+  /** Has a coordinator hand its zones to the others, so that it can be stopped unnoticed. */
+  public void drain(String coordinator) {
+    requests.put(path("coordinators", coordinator) + "/drain", Map.of(), Object.class);
+  }
+
+  /** Lets a drained coordinator own zones again. */
+  public void undrain(String coordinator) {
+    requests.delete(path("coordinators", coordinator) + "/drain", Object.class);
+  }
+
+  /** Removes from the catalog a coordinator that is gone for good. */
+  public void forgetCoordinator(String coordinator) {
+    requests.delete(path("coordinators", coordinator), Object.class);
+  }
+
+  public ClusterStatus status() {
+    return requests.get("/v1/status", ClusterStatus.class).body();
+  }
+
+  /** Closes this client's watches. */
+  @Override
+  public void close() {
+    watches.forEach(Watch::close);
+  }
+
+  private Answer read(String path) {
+    Requests.Reply<Answer> reply = requests.get(path, Answer.class);
+    return latest.admit(Held.of(reply.body(), reply.time())).at(clock.nowUs()).answer();
+  }
+
+  private Watch start(Selection selection, WatchListener listener) {
+    Watch watch =
+        new Watch(selection, listener, transport, coordinators, latest, clock, watches::remove);
+    watches.add(watch);
+    watch.changed();
+    return watch;
+  }
+
+  private static String path(String collection, String id) {
+    if (id.isEmpty() || id.equals(".") || id.equals("..")) {
+      throw new IllegalArgumentException("'" + id + "' cannot be a name: use letters and digits");
+    }
+    return "/v1/" + collection + "/" + escape(id);
+  }
+
+  private static String escape(String text) {
+    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+  }
+
+  /** The options of a client. None is required. */
+  public static final class Builder {
+    private final List<URI> coordinators;
+    private Duration timeout = Duration.ofSeconds(10);
+    private @Nullable HttpClient http;
+    private @Nullable ScheduledExecutorService scheduler;
+
+    private Builder(List<URI> coordinators) {
+      this.coordinators = List.copyOf(coordinators);
+    }
+
+    /** How long a request may take over all its attempts; 10 s by default. */
+    public Builder timeout(Duration timeout) {
+      if (timeout.isZero() || timeout.isNegative()) {
+        throw new IllegalArgumentException("the timeout must be above zero");
+      }
+      this.timeout = timeout;
+      return this;
+    }
+
+    /** For a proxy or a trust store. By default all the clients of a process share one. */
+    public Builder httpClient(HttpClient http) {
+      this.http = http;
+      return this;
+    }
+
+    /**
+     * Where timers and listeners run. By default all the clients of a process share a small pool.
+     */
+    public Builder scheduler(ScheduledExecutorService scheduler) {
+      this.scheduler = scheduler;
+      return this;
+    }
+
+    public LeewayClient build() {
+      Transport transport =
+          new Transport(
+              Objects.requireNonNullElseGet(http, Transport::sharedHttp),
+              Objects.requireNonNullElseGet(scheduler, Transport::sharedScheduler));
+      return new LeewayClient(new Coordinators(coordinators), transport, timeout);
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package io.leeway.client;
+
+import java.util.OptionalInt;
+
+/** A request that was refused, or that no coordinator could serve. The message says what to do. */
+public final class LeewayException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  /** What went wrong, as far as a caller can act on it. */
+  public enum Kind {
+    /** The request itself is wrong. Nothing was changed. */
+    BAD_REQUEST,
+    NOT_FOUND,
+    /** The change conflicts with what is registered. Nothing was changed. */
+    CONFLICT,
+    /** No coordinator served the request in time. A write may still have taken effect. */
+    UNAVAILABLE
+  }
+
+  private final Kind kind;
+  private final String code;
+  private final int column;
+
+  LeewayException(Kind kind, String code, String message, int column) {
+    super(message);
+    this.kind = kind;
+    this.code = code;
+    this.column = column;
+  }
+
+  static LeewayException unavailable(String message) {
+    return new LeewayException(Kind.UNAVAILABLE, "unavailable", message, 0);
+  }
+
+  public Kind kind() {
+    return kind;
+  }
+
+  /** The API's own, finer name for the error. */
+  public String code() {
+    return code;
+  }
+
+  /** Where the query's text is wrong, counting from 1. */
+  public OptionalInt column() {
+    return column > 0 ? OptionalInt.of(column) : OptionalInt.empty();
+  }
+}

@@ -1,0 +1,156 @@
+package io.leeway.client;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import io.leeway.client.LeewayException.Kind;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a request to one coordinator after another until one serves it or time is up.
+ *
+ * <p>A paused coordinator accepts a connection and says nothing, so each attempt has a short limit
+ * of its own. It may also wake up and carry out the write long afterwards, which is why every
+ * attempt at a write carries the same idempotency key.
+ */
+final class Requests {
+  /** The limit grows by this much with each round, in case the coordinators are only slow. */
+  private static final long ATTEMPT_US = 1_000_000;
+
+  private static final long PAUSE_BETWEEN_ROUNDS_US = 100_000;
+  private static final String SERVER_TIME_HEADER = "Leeway-Now-Us";
+
+  /** A successful reply, and what it tells of the coordinator's clock. */
+  record Reply<T>(T body, ServerTime time) {}
+
+  record Refusal(@Nullable Detail error) {
+    record Detail(String code, String message, int column) {}
+  }
+
+  private final HttpClient http;
+  private final Coordinators coordinators;
+  private final LocalClock clock;
+  private final long timeoutUs;
+
+  Requests(HttpClient http, Coordinators coordinators, LocalClock clock, Duration timeout) {
+    this.http = http;
+    this.coordinators = coordinators;
+    this.clock = clock;
+    this.timeoutUs = MICROSECONDS.convert(timeout);
+  }
+
+  <T> Reply<T> get(String path, Class<T> type) {
+    return send(HttpRequest.newBuilder().GET(), path, type);
+  }
+
+  <T> T put(String path, Object body, Class<T> type) {
+    HttpRequest.Builder request =
+        write()
+            .header("Content-Type", "application/json")
+            .PUT(BodyPublishers.ofString(Json.write(body)));
+    return send(request, path, type).body();
+  }
+
+  <T> T delete(String path, Class<T> type) {
+    return send(write().DELETE(), path, type).body();
+  }
+
+  private static HttpRequest.Builder write() {
+    return HttpRequest.newBuilder().header("Idempotency-Key", UUID.randomUUID().toString());
+  }
+
+  private <T> Reply<T> send(HttpRequest.Builder request, String path, Class<T> type) {
+    long deadlineUs = clock.nowUs() + timeoutUs;
+    Map<URI, String> failures = new LinkedHashMap<>();
+    try {
+      for (int round = 1; clock.nowUs() < deadlineUs; round++) {
+        for (URI coordinator : coordinators.inOrder()) {
+          long limitUs = Math.min(round * ATTEMPT_US, deadlineUs - clock.nowUs());
+          if (limitUs <= 0) {
+            break;
+          }
+          try {
+            return attempt(request.uri(coordinator.resolve(path)).build(), limitUs, type);
+          } catch (IOException e) {
+            failures.put(coordinator, String.valueOf(e.getMessage()));
+          } catch (ExecutionException e) {
+            failures.put(coordinator, Transport.describe(e));
+          } catch (TimeoutException e) {
+            // The last attempt is cut short, and that must not hide what an earlier one was told.
+            failures.putIfAbsent(coordinator, Transport.describe(e));
+          }
+          coordinators.failed(coordinator);
+        }
+        MICROSECONDS.sleep(PAUSE_BETWEEN_ROUNDS_US);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw LeewayException.unavailable("interrupted while waiting for a coordinator");
+    }
+    StringBuilder message = new StringBuilder("no coordinator could serve the request");
+    failures.forEach((coordinator, why) -> message.append("\n  " + coordinator + ": " + why));
+    throw LeewayException.unavailable(message.toString());
+  }
+
+  private <T> Reply<T> attempt(HttpRequest request, long limitUs, Class<T> type)
+      throws IOException, ExecutionException, TimeoutException, InterruptedException {
+    long sentUs = clock.nowUs();
+    // The request's own timeout would stop counting at the headers, and miss a stalled body.
+    Future<HttpResponse<byte[]>> exchange = http.sendAsync(request, BodyHandlers.ofByteArray());
+    HttpResponse<byte[]> response;
+    try {
+      response = exchange.get(limitUs, MICROSECONDS);
+    } finally {
+      exchange.cancel(true);
+    }
+    if (response.statusCode() / 100 == 2) {
+      long serverUs =
+          response
+              .headers()
+              .firstValueAsLong(SERVER_TIME_HEADER)
+              .orElse(System.currentTimeMillis() * 1_000);
+      return new Reply<>(Json.read(response.body(), type), new ServerTime(sentUs, serverUs));
+    }
+    LeewayException refusal = refusal(response.statusCode(), response.body());
+    if (refusal.kind() == Kind.UNAVAILABLE) {
+      throw new IOException(refusal.getMessage());
+    }
+    throw refusal;
+  }
+
+  /**
+   * Reads an error reply. One that is not in the API's form came from something else on the way.
+   */
+  static LeewayException refusal(int httpStatus, byte[] body) {
+    Refusal.Detail error;
+    try {
+      error = Json.read(body, Refusal.class).error();
+    } catch (IOException e) {
+      error = null;
+    }
+    if (error == null) {
+      return LeewayException.unavailable(
+          "HTTP " + httpStatus + ", and not from a Leeway coordinator");
+    }
+    Kind kind =
+        switch (httpStatus) {
+          case 404 -> Kind.NOT_FOUND;
+          case 409 -> Kind.CONFLICT;
+          default -> httpStatus / 100 == 4 ? Kind.BAD_REQUEST : Kind.UNAVAILABLE;
+        };
+    return new LeewayException(kind, error.code(), error.message(), error.column());
+  }
+}

@@ -1,0 +1,9 @@
+package io.leeway.client;
+
+/**
+ * The cluster's settings.
+ *
+ * @param leaseMs how long a source may be silent before its queries are widened
+ * @param retireAfterMs how long it may be silent before it is retired, or 0 for ever
+ */
+public record Settings(long leaseMs, long retireAfterMs) {}

@@ -1,0 +1,58 @@
+package io.leeway.client;
+
+import java.net.ConnectException;
+import java.net.http.HttpClient;
+import java.util.Objects;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeoutException;
+
+/**
+ * The threads behind clients: one that reads every socket, and a few that run timers and listeners.
+ * All the clients of a process share them unless told otherwise, so a client costs no thread.
+ */
+record Transport(HttpClient http, ScheduledExecutorService scheduler) {
+  private static final int MAX_THREADS = 8;
+
+  static HttpClient sharedHttp() {
+    return Shared.HTTP;
+  }
+
+  static ScheduledExecutorService sharedScheduler() {
+    return Shared.SCHEDULER;
+  }
+
+  /** A few words on why an exchange failed; the JDK's own exceptions often have none. */
+  static String describe(Throwable failure) {
+    if (failure instanceof TimeoutException) {
+      return "no reply in time";
+    }
+    if (failure instanceof ConnectException) {
+      return "cannot connect";
+    }
+    Throwable cause = failure.getCause();
+    return cause != null
+        ? describe(cause)
+        : Objects.requireNonNullElse(failure.getMessage(), "connection lost");
+  }
+
+  /** Made on first use. The threads are daemons, and so never keep a program running. */
+  private static final class Shared {
+    // HTTP/1.1 gives each stream its own connection. The socket thread only hands buffers on, so a
+    // pool between it and the scheduler would add nothing but a hop.
+    static final HttpClient HTTP =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .executor(Runnable::run)
+            .build();
+
+    static final ScheduledExecutorService SCHEDULER =
+        Executors.newScheduledThreadPool(
+            Math.max(2, Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors())),
+            task -> {
+              Thread thread = new Thread(task, "leeway-client");
+              thread.setDaemon(true);
+              return thread;
+            });
+  }
+}

@@ -1,0 +1,27 @@
+package io.leeway.client;
+
+import java.net.URI;
+
+/**
+ * Receives what a {@link Watch} learns. Calls come one at a time, on threads that watches share: a
+ * listener may call the client, but one that blocks for long delays other watches too.
+ */
+@FunctionalInterface
+public interface WatchListener {
+  /**
+   * The query's current answer has changed. This one stands until the next call for the same query,
+   * which will be an unavailable answer if nothing newer comes before it expires.
+   */
+  void onAnswer(Answer answer);
+
+  default void onNotice(Notice notice) {}
+
+  /** The query was deleted, so its last answer no longer stands. It is still watched. */
+  default void onDeleted(String query) {}
+
+  /** A healthy coordinator now serves the watch. */
+  default void onConnected(URI coordinator) {}
+
+  /** A coordinator failed. For information only: the watch goes on trying until it is closed. */
+  default void onTrouble(URI coordinator, String why) {}
+}

@@ -1,0 +1,134 @@
+package io.leeway.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A coordinator that says what a test tells it to. Its clock is decades from this machine's. */
+final class FakeCoordinator implements AutoCloseable {
+  record Request(String method, String target, @Nullable String idempotencyKey, String body) {}
+
+  private static final long START_NS = System.nanoTime();
+
+  final List<Request> requests = new CopyOnWriteArrayList<>();
+
+  /** The events with which each new stream starts, ahead of its first heartbeat. */
+  final List<String> opening = new CopyOnWriteArrayList<>();
+
+  volatile boolean healthy = true;
+
+  /** As if stopped by a signal: connections are accepted, and nothing is said. */
+  volatile boolean paused;
+
+  /** How long what it says has been under way, as when a buffer fills. */
+  volatile long lagUs;
+
+  private final List<HttpExchange> streams = new CopyOnWriteArrayList<>();
+  private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
+  private final HttpServer server;
+  private volatile int replyStatus = 200;
+  private volatile String replyBody = "{}";
+
+  FakeCoordinator() {
+    try {
+      server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    server.createContext("/", this::handle);
+    server.setExecutor(thread);
+    server.start();
+    thread.scheduleWithFixedDelay(() -> send(heartbeat(lagUs)), 50, 50, TimeUnit.MILLISECONDS);
+  }
+
+  static long nowUs() {
+    return 1_000_000_000 + (System.nanoTime() - START_NS) / 1_000;
+  }
+
+  static String answer(String query, String status, long timestampUs, long expiresUs) {
+    return """
+        {"query":"%s","revision":7,"status":"%s","timestamp_us":%d,"expires_us":%d,\
+        "lo":1,"hi":2,"members":3,"missing":0,"a_later_field":true}"""
+        .formatted(query, status, timestampUs, expiresUs);
+  }
+
+  /** An answer that outlasts any test. */
+  static String answer(String query, String status, long timestampUs) {
+    return answer(query, status, timestampUs, nowUs() + 600_000_000);
+  }
+
+  static String event(String name, String data) {
+    return "event: " + name + "\ndata: " + data + "\n\n";
+  }
+
+  URI address() {
+    return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+  }
+
+  void replyWith(int status, String body) {
+    replyStatus = status;
+    replyBody = body;
+  }
+
+  int openStreams() {
+    return streams.size();
+  }
+
+  synchronized void send(String events) {
+    if (!paused) {
+      streams.forEach(stream -> write(stream, events));
+    }
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+    thread.shutdownNow();
+  }
+
+  private synchronized void handle(HttpExchange exchange) throws IOException {
+    requests.add(
+        new Request(
+            exchange.getRequestMethod(),
+            exchange.getRequestURI().toString(),
+            exchange.getRequestHeaders().getFirst("Idempotency-Key"),
+            new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
+    if (paused) {
+      return;
+    }
+    exchange.getResponseHeaders().add("Leeway-Now-Us", Long.toString(nowUs()));
+    exchange.sendResponseHeaders(replyStatus, 0);
+    if (replyStatus == 200 && exchange.getRequestURI().getPath().equals("/v1/watch")) {
+      streams.add(exchange);
+      write(exchange, String.join("", opening) + heartbeat(0));
+    } else {
+      write(exchange, replyBody);
+      exchange.close();
+    }
+  }
+
+  private String heartbeat(long ageUs) {
+    return event("heartbeat", "{\"now_us\":%d,\"healthy\":%b}".formatted(nowUs() - ageUs, healthy));
+  }
+
+  private void write(HttpExchange exchange, String text) {
+    try {
+      exchange.getResponseBody().write(text.getBytes(UTF_8));
+      exchange.getResponseBody().flush();
+    } catch (IOException clientLeft) {
+      streams.remove(exchange);
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package io.leeway.client;
+
+import static io.leeway.client.FakeCoordinator.answer;
+import static io.leeway.client.FakeCoordinator.nowUs;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import io.leeway.client.LeewayException.Kind;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class RequestsTest {
+  private static final String REGISTERED =
+      "{\"id\":\"q\",\"query\":\"sum(x) within 1\",\"revision\":9}";
+  private static final String NO_QUORUM =
+      "{\"error\":{\"code\":\"no_quorum\",\"message\":\"no quorum\"}}";
+
+  private final FakeCoordinator first = new FakeCoordinator();
+  private final FakeCoordinator second = new FakeCoordinator();
+  private final LeewayClient client =
+      LeewayClient.builder(List.of(first.address(), second.address())).build();
+
+  @AfterEach
+  void stop() {
+    first.close();
+    second.close();
+  }
+
+  @Test
+  void aWriteMovesPastAPausedCoordinatorUnderTheSameKey() {
+    first.paused = true;
+    second.replyWith(200, REGISTERED);
+
+    assertThat(client.putQuery("q", "sum(x) within 1"))
+        .isEqualTo(new Query("q", "sum(x) within 1", 9));
+
+    assertThat(second.requests.get(0).idempotencyKey()).isNotBlank();
+    assertThat(first.requests.get(0)).isEqualTo(second.requests.get(0));
+  }
+
+  @Test
+  void theNextWriteAvoidsTheCoordinatorThatFailedAndHasANewKey() {
+    first.replyWith(503, NO_QUORUM);
+    second.replyWith(200, REGISTERED);
+
+    client.putQuery("q", "sum(x) within 1");
+    client.putQuery("q", "sum(x) within 1");
+
+    assertThat(first.requests).hasSize(1);
+    assertThat(second.requests)
+        .extracting(FakeCoordinator.Request::idempotencyKey)
+        .hasSize(2)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aRefusalIsFinalAndSaysWhere() {
+    first.replyWith(
+        400, "{\"error\":{\"code\":\"syntax\",\"message\":\"expected )\",\"column\":6}}");
+
+    assertThatExceptionOfType(LeewayException.class)
+        .isThrownBy(() -> client.putQuery("q", "sum(x"))
+        .withMessage("expected )")
+        .satisfies(e -> assertThat(e.kind()).isEqualTo(Kind.BAD_REQUEST))
+        .satisfies(e -> assertThat(e.column()).hasValue(6));
+    assertThat(second.requests).isEmpty();
+  }
+
+  @Test
+  void givingUpSaysWhatEachCoordinatorDid() {
+    first.replyWith(503, NO_QUORUM);
+    second.close();
+    LeewayClient hasty =
+        LeewayClient.builder(List.of(first.address(), second.address()))
+            .timeout(Duration.ofSeconds(2))
+            .build();
+
+    assertThatExceptionOfType(LeewayException.class)
+        .isThrownBy(hasty::listQueries)
+        .withMessageContaining(first.address() + ": no quorum")
+        .withMessageContaining(second.address() + ": cannot connect")
+        .satisfies(e -> assertThat(e.kind()).isEqualTo(Kind.UNAVAILABLE));
+  }
+
+  @Test
+  void aReadFromALaggingCoordinatorDoesNotGoBack() {
+    first.replyWith(200, answer("q", "bounded", 200));
+    second.replyWith(200, answer("q", "bounded", 100));
+    Answer before = client.answer("q");
+    first.close();
+
+    assertThat(client.answer("q")).isEqualTo(before);
+    assertThat(before.bounded()).contains(new Interval(1, 2));
+    assertThat(second.requests).isNotEmpty();
+  }
+
+  @Test
+  void aReadThatHasExpiredByTheCoordinatorsClockIsUnavailable() {
+    first.replyWith(200, answer("q", "bounded", 200, nowUs()));
+
+    Answer answer = client.answer("q");
+
+    assertThat(answer.status()).isEqualTo(Answer.Status.UNAVAILABLE);
+    assertThat(answer.lo()).isNull();
+    assertThat(answer.timestampUs()).isEqualTo(200);
+  }
+
+  @Test
+  void anIdCannotEscapeItsPlaceInThePath() {
+    client.deleteQuery("a/b c?");
+
+    assertThat(first.requests.get(0).target()).isEqualTo("/v1/queries/a%2Fb%20c%3F");
+  }
+}

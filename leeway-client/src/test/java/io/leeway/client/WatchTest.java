@@ -1,0 +1,213 @@
+package io.leeway.client;
+
+import static io.leeway.client.FakeCoordinator.answer;
+import static io.leeway.client.FakeCoordinator.event;
+import static io.leeway.client.FakeCoordinator.nowUs;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(30)
+class WatchTest {
+  private final FakeCoordinator first = new FakeCoordinator();
+  private final FakeCoordinator second = new FakeCoordinator();
+  private final LeewayClient client =
+      LeewayClient.builder(List.of(first.address(), second.address())).build();
+  private final BlockingQueue<String> heard = new LinkedBlockingQueue<>();
+  private final WatchListener listener =
+      new WatchListener() {
+        @Override
+        public void onAnswer(Answer answer) {
+          heard.add(answer.query() + " " + answer.status() + " " + answer.timestampUs());
+        }
+
+        @Override
+        public void onNotice(Notice notice) {
+          heard.add(notice.query() + " spike " + notice.lo());
+        }
+
+        @Override
+        public void onDeleted(String query) {
+          heard.add(query + " deleted");
+        }
+      };
+
+  @AfterEach
+  void stop() {
+    client.close();
+    first.close();
+    second.close();
+  }
+
+  @Test
+  void movesOffAPausedCoordinatorWithoutRepeatingOrGoingBack() throws InterruptedException {
+    String replayed = answered("a", "bounded", 200);
+    first.opening.addAll(List.of(replayed, answered("b", "bounded", 200)));
+    client.watch(List.of("a", "b"), listener);
+    expect("a bounded 200", "b bounded 200");
+
+    second.opening.addAll(
+        List.of(replayed, answered("b", "bounded", 100), answered("b", "widened", 300)));
+    first.paused = true;
+
+    expect("b widened 300");
+  }
+
+  @Test
+  void movesOffADeadCoordinator() throws InterruptedException {
+    watchOnFirst();
+    second.opening.add(answered("a", "bounded", 200));
+
+    first.close();
+
+    expect("a bounded 200");
+  }
+
+  @Test
+  void movesOffAnUnhealthyCoordinator() throws InterruptedException {
+    watchOnFirst();
+    second.opening.add(answered("a", "bounded", 200));
+
+    first.healthy = false;
+
+    expect("a bounded 200");
+    await(() -> first.openStreams() == 0);
+  }
+
+  @Test
+  void showsWhatUnhealthyCoordinatorsSayWhenThereIsNoOther() throws InterruptedException {
+    for (FakeCoordinator coordinator : List.of(first, second)) {
+      coordinator.healthy = false;
+      coordinator.opening.add(answered("a", "widened", 100));
+    }
+    client.watch(List.of("a"), listener);
+    expect("a widened 100");
+
+    second.opening.add(answered("a", "bounded", 200));
+    second.healthy = true;
+    second.send(answered("a", "bounded", 200));
+
+    expect("a bounded 200");
+  }
+
+  @Test
+  void withdrawsAnAnswerThatExpiresWhileNoCoordinatorIsLeft() throws InterruptedException {
+    watchOnFirst();
+    first.send(event("answer", answer("a", "bounded", 200, nowUs() + 2_500_000)));
+    expect("a bounded 200");
+
+    first.close();
+    second.close();
+
+    expect("a unavailable 200");
+  }
+
+  @Test
+  void anAnswerThatSatInABufferIsNotTakenAsCurrent() throws InterruptedException {
+    watchOnFirst();
+
+    first.lagUs = 10_000_000;
+    first.send(
+        event("heartbeat", "{\"now_us\":%d,\"healthy\":true}".formatted(nowUs() - first.lagUs))
+            + event("answer", answer("a", "bounded", 200, nowUs() - first.lagUs + 3_000_000)));
+
+    expect("a unavailable 200");
+  }
+
+  @Test
+  void aStreamThatLagsIsReplaced() throws InterruptedException {
+    watchOnFirst();
+    first.opening.add(answered("a", "bounded", 200));
+
+    first.lagUs = 1_000_000;
+
+    expect("a bounded 200");
+  }
+
+  @Test
+  void theQueriesChangeWithoutDisturbingTheOthers() throws InterruptedException {
+    Watch watch = watchOnFirst();
+    first.opening.add(answered("b", "bounded", 50));
+
+    watch.add("b");
+    expect("b bounded 50");
+    watch.remove("b");
+    first.opening.add(answered("b", "bounded", 200));
+    first.opening.add(answered("a", "bounded", 200));
+    first.send(answered("b", "bounded", 200) + answered("a", "bounded", 200));
+    expect("a bounded 200");
+
+    watch.remove("a");
+    await(() -> first.openStreams() == 0);
+    watch.add("a");
+    expect("a bounded 200");
+  }
+
+  @Test
+  void aWatchDoesNotGoBackBehindARead() throws InterruptedException {
+    watchOnFirst();
+    first.replyWith(200, answer("a", "bounded", 300));
+    client.freshAnswer("a");
+
+    first.send(answered("a", "bounded", 200));
+
+    expect("a bounded 300");
+  }
+
+  @Test
+  void passesOnNoticesOnceAndDeletions() throws InterruptedException {
+    watchOnFirst();
+    String spike =
+        event(
+            "notice", "{\"query\":\"a\",\"source\":\"s\",\"from_us\":1,\"until_us\":2,\"lo\":7.5}");
+
+    first.send(spike + spike + event("novelty", "{}") + event("deleted", "{\"query\":\"a\"}"));
+
+    expect("a spike 7.5", "a deleted");
+  }
+
+  @Test
+  void outlivesAListenerThatThrows() throws InterruptedException {
+    first.opening.addAll(List.of(answered("a", "bounded", 100), answered("b", "bounded", 100)));
+
+    client.watchAll(
+        answer -> {
+          listener.onAnswer(answer);
+          if (answer.query().equals("a")) {
+            throw new IllegalStateException("thrown on purpose by a test");
+          }
+        });
+
+    expect("a bounded 100", "b bounded 100");
+  }
+
+  private Watch watchOnFirst() throws InterruptedException {
+    first.opening.add(answered("a", "bounded", 100));
+    Watch watch = client.watch(List.of("a"), listener);
+    expect("a bounded 100");
+    return watch;
+  }
+
+  private static String answered(String query, String status, long timestampUs) {
+    return event("answer", answer(query, status, timestampUs));
+  }
+
+  private void expect(String... calls) throws InterruptedException {
+    for (String call : calls) {
+      assertThat(heard.poll(20, TimeUnit.SECONDS)).isEqualTo(call);
+    }
+  }
+
+  private static void await(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(10);
+    }
+  }
+}
