@@ -15,12 +15,16 @@ public final class TokenBucket {
   }
 
   public boolean tryTake(long nowUs) {
+    return tryTake(1, nowUs);
+  }
+
+  public boolean tryTake(int count, long nowUs) {
     tokens = Math.min(capacity, tokens + (nowUs - filledAtUs) * tokensPerUs);
     filledAtUs = nowUs;
-    if (tokens < 1) {
+    if (tokens < count) {
       return false;
     }
-    tokens--;
+    tokens -= count;
     return true;
   }
 }

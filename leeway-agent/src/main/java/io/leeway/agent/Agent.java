@@ -1,0 +1,70 @@
+package io.leeway.agent;
+
+import io.leeway.protocol.time.Clock;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+
+/**
+ * Reports one server's gauges to Leeway, from a daemon thread of its own.
+ *
+ * <pre>{@code
+ * Agent agent = Agent.start(SourceConfig.builder("cache-17")
+ *     .label("site", "ams-3")
+ *     .relay(new InetSocketAddress("relay-a.ams-3", 7420))
+ *     .gauges("egress_mbps")
+ *     .build());
+ * agent.gauge("egress_mbps").set(1520.4);
+ * }</pre>
+ */
+public final class Agent implements AutoCloseable {
+  private static final long RETIREMENT_CHECK_MS = 20;
+
+  private final AgentLoop loop;
+  private final Source source;
+
+  private Agent(AgentLoop loop, SourceConfig config) {
+    this.loop = loop;
+    this.source = loop.add(config, Clock.SYSTEM, datagram -> true);
+  }
+
+  /** Returns at once; the server is enrolled as soon as a relay can be reached. */
+  public static Agent start(SourceConfig config) throws IOException {
+    for (InetSocketAddress relay : config.relays()) {
+      if (relay.isUnresolved()) {
+        throw new IOException("cannot resolve the relay " + relay.getHostString());
+      }
+    }
+    return new Agent(new AgentLoop(new InetSocketAddress(0), "leeway-agent"), config);
+  }
+
+  public Gauge gauge(String name) {
+    return source.gauge(name);
+  }
+
+  /** Whether the server counts towards answers, as far as it has been told. */
+  public boolean isEnrolled() {
+    return source.isEnrolled();
+  }
+
+  /**
+   * Takes the server off the roster before a planned shutdown, so that its silence widens nothing.
+   * It takes two or three beats, during which the gauges must stay valid.
+   *
+   * @return whether the cluster confirmed it in time
+   */
+  public boolean retire(Duration timeout) throws InterruptedException {
+    source.leave();
+    long startNs = System.nanoTime();
+    while (source.isEnrolled() && System.nanoTime() - startNs < timeout.toNanos()) {
+      Thread.sleep(RETIREMENT_CHECK_MS);
+    }
+    return !source.isEnrolled();
+  }
+
+  /** Stops reporting. Unless it was retired, the server will be reported as missing. */
+  @Override
+  public void close() {
+    loop.close();
+  }
+}

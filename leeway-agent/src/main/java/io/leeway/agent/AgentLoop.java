@@ -1,0 +1,215 @@
+package io.leeway.agent;
+
+import io.leeway.protocol.datagram.Datagram;
+import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.wire.MalformedMessageException;
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.DatagramChannel;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.security.SecureRandom;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A thread and a socket that run sources: one on a real server, or thousands in a simulated fleet.
+ * Each still sends its own datagrams. Any thread may call.
+ */
+public final class AgentLoop implements AutoCloseable {
+  private static final System.Logger LOG = System.getLogger(AgentLoop.class.getName());
+  private static final int SOCKET_BUFFER_BYTES = 4 << 20;
+
+  /** Then the timers get a turn, so that a flood of datagrams cannot hold up the reports. */
+  private static final int DATAGRAMS_PER_TURN = 256;
+
+  private static final long IDLE_US = 1_000_000;
+
+  private final DatagramChannel channel;
+  private final Selector selector;
+  private final Thread thread;
+  private final ByteBuffer received = ByteBuffer.allocateDirect(2 * Datagram.MAX_BYTES);
+  private final Map<String, Hosted> hosted = new ConcurrentHashMap<>();
+  private final PriorityQueue<Timer> timers =
+      new PriorityQueue<>(Comparator.comparingLong(Timer::dueUs));
+
+  /** A stack linked through the sources themselves, so that waking one allocates nothing. */
+  private final AtomicReference<@Nullable Hosted> woken = new AtomicReference<>();
+
+  private final AtomicLong sent = new AtomicLong();
+  private volatile boolean running = true;
+
+  private record Timer(long dueUs, Hosted hosted) {}
+
+  public AgentLoop(InetSocketAddress bindAddress, String threadName) throws IOException {
+    selector = Selector.open();
+    channel = DatagramChannel.open();
+    try {
+      channel.setOption(StandardSocketOptions.SO_RCVBUF, SOCKET_BUFFER_BYTES);
+      channel.setOption(StandardSocketOptions.SO_SNDBUF, SOCKET_BUFFER_BYTES);
+      channel.bind(bindAddress).configureBlocking(false).register(selector, SelectionKey.OP_READ);
+    } catch (IOException e) {
+      channel.close();
+      selector.close();
+      throw e;
+    }
+    thread = new Thread(this::run, threadName);
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  /**
+   * Starts a source.
+   *
+   * @param clock its monotonic time must be the system's
+   * @param passes which datagrams get through, either way; a test can cut the source off with it
+   */
+  public Source add(SourceConfig config, Clock clock, Predicate<Datagram> passes) {
+    Hosted entry = new Hosted(config, clock, passes);
+    if (hosted.putIfAbsent(config.id(), entry) != null) {
+      throw new IllegalArgumentException("a source named " + config.id() + " is already running");
+    }
+    entry.wake();
+    return entry.source;
+  }
+
+  /** Stops a source without a word, as a crash would. */
+  public void remove(Source source) {
+    hosted.computeIfPresent(source.id(), (id, entry) -> entry.source == source ? null : entry);
+  }
+
+  /** How many datagrams the sources have sent, whether or not they got through. */
+  public long sent() {
+    return sent.get();
+  }
+
+  @Override
+  public void close() {
+    running = false;
+    selector.wakeup();
+    try {
+      thread.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void run() {
+    try (channel;
+        selector) {
+      while (running) {
+        receive();
+        pollWoken();
+        long waitUs = pollTimers();
+        selector.select(key -> {}, (waitUs + 999) / 1_000);
+      }
+    } catch (IOException e) {
+      LOG.log(Level.ERROR, "the agent's socket failed; its sources are now silent", e);
+    }
+  }
+
+  private void receive() throws IOException {
+    for (int i = 0; i < DATAGRAMS_PER_TURN; i++) {
+      if (!(channel.receive(received.clear()) instanceof InetSocketAddress from)) {
+        return;
+      }
+      try {
+        Datagram datagram = Datagram.WIRE.decode(received.flip());
+        Hosted entry = hosted.get(datagram.source());
+        if (entry != null && entry.passes.test(datagram)) {
+          entry.source.onDatagram(from, datagram);
+          entry.poll();
+        }
+      } catch (MalformedMessageException e) {
+        LOG.log(Level.DEBUG, "ignored a datagram from {0}: {1}", from, e.getMessage());
+      }
+    }
+  }
+
+  private void pollWoken() {
+    Hosted entry = woken.getAndSet(null);
+    while (entry != null) {
+      Hosted next = entry.nextWoken;
+      entry.isWoken.set(false);
+      entry.poll();
+      entry = next;
+    }
+  }
+
+  /** Returns the time until the next one, which is never zero. */
+  private long pollTimers() {
+    while (!timers.isEmpty()) {
+      Timer timer = timers.element();
+      long waitUs = timer.dueUs() - Clock.SYSTEM.monotonicUs();
+      if (waitUs > 0) {
+        return waitUs;
+      }
+      timers.remove();
+      if (timer.hosted().dueUs == timer.dueUs()) {
+        timer.hosted().dueUs = Long.MAX_VALUE;
+        timer.hosted().poll();
+      }
+    }
+    return IDLE_US;
+  }
+
+  private final class Hosted {
+    final Source source;
+    final Predicate<Datagram> passes;
+    final AtomicBoolean isWoken = new AtomicBoolean();
+    @Nullable Hosted nextWoken;
+    long dueUs = Long.MAX_VALUE;
+
+    Hosted(SourceConfig config, Clock clock, Predicate<Datagram> passes) {
+      this.passes = passes;
+      this.source = new Source(config, clock, new SplittableRandom(seed()), this::send, this::wake);
+    }
+
+    void wake() {
+      if (isWoken.compareAndSet(false, true)) {
+        do {
+          nextWoken = woken.get();
+        } while (!woken.compareAndSet(nextWoken, this));
+        selector.wakeup();
+      }
+    }
+
+    void poll() {
+      if (hosted.get(source.id()) != this) {
+        return;
+      }
+      long nextUs = source.poll();
+      if (nextUs < dueUs) {
+        dueUs = nextUs;
+        timers.add(new Timer(nextUs, this));
+      }
+    }
+
+    private void send(InetSocketAddress to, Datagram datagram) {
+      sent.incrementAndGet();
+      try {
+        if (passes.test(datagram)) {
+          channel.send(ByteBuffer.wrap(Datagram.WIRE.encode(datagram)), to);
+        }
+      } catch (IOException e) {
+        LOG.log(Level.DEBUG, "a datagram to {0} was not sent: {1}", to, e.getMessage());
+      }
+    }
+  }
+
+  /** Servers cloned from one image and started together must still draw different incarnations. */
+  private static long seed() {
+    return new SecureRandom().nextLong();
+  }
+}

@@ -1,0 +1,268 @@
+package io.leeway.agent;
+
+import io.leeway.agent.Tracker.Spike;
+import io.leeway.protocol.datagram.Alarm;
+import io.leeway.protocol.datagram.Ask;
+import io.leeway.protocol.datagram.Datagram;
+import io.leeway.protocol.datagram.DatagramPort;
+import io.leeway.protocol.datagram.Hello;
+import io.leeway.protocol.datagram.Order;
+import io.leeway.protocol.datagram.Reading;
+import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.time.Bracket;
+import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.time.Machine;
+import io.leeway.protocol.time.Rhythm;
+import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.Timekeeper;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * The protocol of one source. It says hello until a relay tells it the time, and from then on sends
+ * one report a beat, another whenever it is asked, and an alarm when a gauge spikes.
+ *
+ * <p>Reports are not acknowledged, since that would double the traffic. The relay asks again for
+ * one that is overdue, and the source reports to whichever relay last spoke to it.
+ */
+public final class Source implements Machine {
+  private static final long FIRST_HELLO_RETRY_US = 50_000;
+  private static final long LAST_HELLO_RETRY_US = 1_000_000;
+
+  /** The time is checked about this often even if nothing suggests that it is needed. */
+  private static final long TIME_CHECK_US = 55_000_000;
+
+  /** And sooner if drift has added this much to the doubt about it. */
+  private static final long TOLERABLE_DRIFT_US = 8_000;
+
+  /** After this many unanswered requests for the time, the other relays are tried too. */
+  private static final int PATIENCE_BEATS = 3;
+
+  /** A request this soon after the report that it asks for has crossed it on the way. */
+  private static final long CROSSING_US = 15_000;
+
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final SourceConfig config;
+  private final Clock clock;
+  private final RandomGenerator random;
+  private final DatagramPort port;
+  private final Timekeeper time;
+  private final AlarmBudget alarms;
+  private final List<Tracker> trackers = new ArrayList<>();
+  private final long incarnation;
+  private final long offsetUs;
+  private final Runnable wakeUp;
+
+  private InetSocketAddress relay;
+  private Rhythm rhythm = Rhythm.DEFAULT;
+  private long orderId;
+  private long nextBeatUs = NEVER;
+  private long lastBeatUs = Long.MIN_VALUE;
+  private long askedForUs = NEVER;
+  private long reportedForUs = NEVER;
+  private long reportedAtUs;
+  private long nextHelloAtUs;
+  private long helloRetryUs = FIRST_HELLO_RETRY_US;
+  private long timeCheckAtUs;
+  private long doubtAtTimeCheckUs;
+  private int unansweredBeats;
+  private volatile boolean leaving;
+  private volatile boolean enrolled;
+
+  /**
+   * Makes a source that has not yet said anything.
+   *
+   * @param wakeUp called, on any thread, when the source wants to be polled at once
+   */
+  public Source(
+      SourceConfig config,
+      Clock clock,
+      RandomGenerator random,
+      DatagramPort port,
+      Runnable wakeUp) {
+    this.config = config;
+    this.clock = clock;
+    this.random = random;
+    this.port = port;
+    this.wakeUp = wakeUp;
+    this.time = new Timekeeper(clock, config.clockErrorUs());
+    this.alarms = new AlarmBudget(config.gauges().size(), clock.monotonicUs());
+    this.incarnation = random.nextLong();
+    this.offsetUs = random.nextLong(Rhythm.SPREAD_US);
+    this.relay = config.relays().get(0);
+    this.nextHelloAtUs = clock.monotonicUs();
+    for (int i = 0; i < config.gauges().size(); i++) {
+      Gauge gauge = new Gauge(new History(clock, config.historySlots()), wakeUp);
+      trackers.add(new Tracker(gauge, config.maxAgeUs()));
+    }
+  }
+
+  public String id() {
+    return config.id();
+  }
+
+  /** May be called on any thread. */
+  public Gauge gauge(String name) {
+    int index = config.gauges().indexOf(name);
+    if (index < 0) {
+      throw new IllegalArgumentException(
+          "no gauge is named " + name + ": this source has " + config.gauges());
+    }
+    return trackers.get(index).gauge();
+  }
+
+  /** Whether the relay last said that this source is on the roster. Any thread may ask. */
+  public boolean isEnrolled() {
+    return enrolled;
+  }
+
+  /** Asks to be retired; the source counts, and reports, until it is not enrolled. Any thread. */
+  public void leave() {
+    leaving = true;
+    wakeUp.run();
+  }
+
+  public void onDatagram(InetSocketAddress from, Datagram datagram) {
+    if (datagram instanceof Ask ask) {
+      onAsk(from, ask);
+    } else if (datagram instanceof Order order && order.incarnation() == incarnation) {
+      relay = from;
+      obey(order);
+    }
+  }
+
+  @Override
+  public long poll() {
+    TimeFix now = time.now();
+    if (now == null) {
+      return pollHello();
+    }
+    raiseAlarms(now);
+    return Math.min(pollBeat(now), pollAsk(now));
+  }
+
+  private void onAsk(InetSocketAddress from, Ask ask) {
+    if (ask.introduce() || !from.equals(relay)) {
+      reportedForUs = NEVER;
+    }
+    relay = from;
+    askedForUs = ask.instantUs();
+    if (ask.introduce()) {
+      port.send(relay, hello());
+    }
+  }
+
+  private void obey(Order order) {
+    time.onEcho(order.echo());
+    TimeFix now = time.now();
+    if (now != null) {
+      // Spread out, so that sources which started together do not all ask together.
+      timeCheckAtUs = now.monotonicUs() + random.nextLong(TIME_CHECK_US / 2, TIME_CHECK_US * 3 / 2);
+      doubtAtTimeCheckUs = now.time().widthUs();
+      helloRetryUs = FIRST_HELLO_RETRY_US;
+      nextHelloAtUs = now.monotonicUs();
+      unansweredBeats = 0;
+    }
+    rhythm = order.rhythm();
+    enrolled = order.enrolled();
+    if (order.id() != orderId && order.rules().size() == trackers.size()) {
+      orderId = order.id();
+      for (int i = 0; i < trackers.size(); i++) {
+        trackers.get(i).obey(order.rules().get(i));
+      }
+    }
+  }
+
+  private long pollHello() {
+    long nowUs = clock.monotonicUs();
+    if (nowUs >= nextHelloAtUs) {
+      // After a step of the clock the relay in use is known, and the others need not be bothered.
+      boolean relayKnown = lastBeatUs != Long.MIN_VALUE && helloRetryUs == FIRST_HELLO_RETRY_US;
+      greet(relayKnown ? List.of(relay) : config.relays());
+      nextHelloAtUs = nowUs + random.nextLong(helloRetryUs, helloRetryUs * 3 / 2);
+      helloRetryUs = Math.min(2 * helloRetryUs, LAST_HELLO_RETRY_US);
+    }
+    return nextHelloAtUs;
+  }
+
+  private long pollBeat(TimeFix now) {
+    long earliestUs = now.time().earliestUs();
+    if (nextBeatUs > rhythm.beatAfter(now.time().latestUs()) || !rhythm.isBeat(nextBeatUs)) {
+      nextBeatUs = rhythm.beatAfter(earliestUs);
+    }
+    if (now.monotonicUs() >= reportDueAtUs(now)) {
+      lastBeatUs = rhythm.beatAtOrBefore(earliestUs);
+      nextBeatUs = rhythm.beatAfter(lastBeatUs);
+      trackers.forEach(tracker -> tracker.closeBeat(now.monotonicUs()));
+      boolean wantsTime = wantsTime(now);
+      report(now, lastBeatUs, wantsTime);
+      if (wantsTime && ++unansweredBeats > PATIENCE_BEATS) {
+        greet(config.relays());
+      }
+    }
+    return reportDueAtUs(now);
+  }
+
+  /** Doubt about the time already delays a report, so it comes out of the source's offset. */
+  private long reportDueAtUs(TimeFix now) {
+    return now.monotonicAfter(nextBeatUs + Math.max(0, offsetUs - now.time().widthUs()));
+  }
+
+  private long pollAsk(TimeFix now) {
+    if (askedForUs == NEVER) {
+      return NEVER;
+    }
+    long dueAtUs = now.monotonicAfter(askedForUs);
+    if (now.monotonicUs() < dueAtUs) {
+      return dueAtUs;
+    }
+    if (askedForUs != reportedForUs || now.monotonicUs() - reportedAtUs > CROSSING_US) {
+      report(now, askedForUs, false);
+    }
+    askedForUs = NEVER;
+    return NEVER;
+  }
+
+  private boolean wantsTime(TimeFix now) {
+    return leaving
+        || now.monotonicUs() >= timeCheckAtUs
+        || now.time().widthUs() > doubtAtTimeCheckUs + TOLERABLE_DRIFT_US;
+  }
+
+  private void report(TimeFix now, long instantUs, boolean wantsTime) {
+    long fromUs = now.monotonicBefore(instantUs);
+    long untilUs = now.monotonicAfter(instantUs);
+    List<Reading> readings = new ArrayList<>(trackers.size());
+    for (Tracker tracker : trackers) {
+      readings.add(tracker.read(fromUs, untilUs, instantUs == lastBeatUs));
+    }
+    reportedForUs = instantUs;
+    reportedAtUs = clock.monotonicUs();
+    port.send(
+        relay,
+        new Report(
+            id(), incarnation, reportedAtUs, instantUs, orderId, wantsTime, leaving, readings));
+  }
+
+  private void raiseAlarms(TimeFix now) {
+    for (int i = 0; i < trackers.size(); i++) {
+      Spike spike = trackers.get(i).takeSpike(now.monotonicUs());
+      if (spike != null && alarms.tryTake(i, now.monotonicUs())) {
+        Bracket when =
+            new Bracket(now.at(spike.fromUs()).earliestUs(), now.at(spike.untilUs()).latestUs());
+        port.send(relay, new Alarm(id(), incarnation, i, spike.value(), when));
+      }
+    }
+  }
+
+  private void greet(List<InetSocketAddress> relays) {
+    relays.forEach(address -> port.send(address, hello()));
+  }
+
+  private Hello hello() {
+    return new Hello(id(), incarnation, clock.monotonicUs(), config.labels(), config.gauges());
+  }
+}

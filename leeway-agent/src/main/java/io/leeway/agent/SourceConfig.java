@@ -1,0 +1,112 @@
+package io.leeway.agent;
+
+import io.leeway.protocol.datagram.Datagram;
+import io.leeway.protocol.datagram.Hello;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Who a source is and where it reports.
+ *
+ * @param relays the relays of its zone
+ * @param clockErrorUs how far the host's wall clock is promised to be from true time, if at all
+ * @param maxAgeUs how long a gauge's value stands without being set again
+ * @param historySlots how finely each gauge remembers its last three seconds
+ */
+public record SourceConfig(
+    String id,
+    SortedMap<String, String> labels,
+    List<InetSocketAddress> relays,
+    List<String> gauges,
+    OptionalLong clockErrorUs,
+    long maxAgeUs,
+    int historySlots) {
+
+  public SourceConfig {
+    labels = Collections.unmodifiableSortedMap(new TreeMap<>(labels));
+    relays = List.copyOf(relays);
+    gauges = List.copyOf(gauges);
+    if (relays.isEmpty()) {
+      throw new IllegalArgumentException("name at least one relay to report to");
+    }
+    if (Set.copyOf(gauges).size() < gauges.size()) {
+      throw new IllegalArgumentException("a gauge is named twice in " + gauges);
+    }
+    if (clockErrorUs.orElse(0) < 0 || maxAgeUs <= 0 || historySlots < 4) {
+      throw new IllegalArgumentException(
+          "the clock error must be 0 or more, the maximum age over 0, and the slots 4 or more");
+    }
+    Hello largest = new Hello(id, 0, Long.MIN_VALUE, labels, gauges);
+    if (Datagram.WIRE.encode(largest).length > Datagram.MAX_BYTES) {
+      throw new IllegalArgumentException(
+          "the id, labels and gauge names must fit " + Datagram.MAX_BYTES + " bytes: shorten them");
+    }
+  }
+
+  public static Builder builder(String id) {
+    return new Builder(id);
+  }
+
+  /** Needs a relay and some gauges; the rest is optional. */
+  public static final class Builder {
+    private final String id;
+    private final SortedMap<String, String> labels = new TreeMap<>();
+    private final List<InetSocketAddress> relays = new ArrayList<>();
+    private final List<String> gauges = new ArrayList<>();
+    private OptionalLong clockErrorUs = OptionalLong.empty();
+    private long maxAgeUs = Long.MAX_VALUE;
+    private int historySlots = 1024;
+
+    private Builder(String id) {
+      this.id = id;
+    }
+
+    public Builder label(String name, String value) {
+      labels.put(name, value);
+      return this;
+    }
+
+    public Builder relay(InetSocketAddress address) {
+      relays.add(address);
+      return this;
+    }
+
+    /** Adds gauges, each named as its metric is declared in the cluster. */
+    public Builder gauges(String... names) {
+      gauges.addAll(List.of(names));
+      return this;
+    }
+
+    /**
+     * Promises that the wall clock is this close to true time. Without it the agent relies on round
+     * trips to its relay alone, which is safe anywhere but less sharp.
+     */
+    public Builder clockError(Duration error) {
+      clockErrorUs = OptionalLong.of(error.toNanos() / 1_000);
+      return this;
+    }
+
+    /** Makes a gauge unknown once it has not been set for this long. By default it stands. */
+    public Builder maxAge(Duration age) {
+      maxAgeUs = age.toNanos() / 1_000;
+      return this;
+    }
+
+    /** Values set closer together than three seconds over this number are remembered as a range. */
+    public Builder historySlots(int slots) {
+      historySlots = slots;
+      return this;
+    }
+
+    public SourceConfig build() {
+      return new SourceConfig(id, labels, relays, gauges, clockErrorUs, maxAgeUs, historySlots);
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package io.leeway.agent;
+
+import io.leeway.agent.History.Hull;
+import io.leeway.agent.History.Slot;
+import io.leeway.protocol.datagram.FilterRule;
+import io.leeway.protocol.datagram.Reading;
+import org.jspecify.annotations.Nullable;
+
+/** The agent's side of one gauge: its filter, and the spikes that broke through it. */
+final class Tracker {
+  /** A value that the gauge held at some time between two readings of the monotonic clock. */
+  record Spike(double value, long fromUs, long untilUs) {}
+
+  private final Gauge gauge;
+  private final long maxAgeUs;
+  private final Filter filter = new Filter();
+  private @Nullable Hull latest;
+  private long searchedUntilUs = Long.MIN_VALUE;
+  private Extremes sinceBeat = Extremes.NONE;
+
+  /** Kept for a whole beat, in case the report has to be sent again. */
+  private Extremes beforeBeat = Extremes.NONE;
+
+  private record Extremes(float peak, float trough) {
+    static final Extremes NONE = new Extremes(Float.NaN, Float.NaN);
+  }
+
+  Tracker(Gauge gauge, long maxAgeUs) {
+    this.gauge = gauge;
+    this.maxAgeUs = maxAgeUs;
+  }
+
+  Gauge gauge() {
+    return gauge;
+  }
+
+  void obey(FilterRule rule) {
+    filter.obey(rule);
+    resetTripPoints();
+  }
+
+  void closeBeat(long nowUs) {
+    beforeBeat = sinceBeat;
+    sinceBeat = Extremes.NONE;
+    searchedUntilUs = nowUs;
+  }
+
+  /** What to report for an instant that fell between two readings of the monotonic clock. */
+  Reading read(long fromUs, long untilUs, boolean withExtremes) {
+    Hull values = gauge.history().between(fromUs, untilUs, maxAgeUs);
+    if (values == null) {
+      return Reading.UNKNOWN;
+    }
+    latest = values;
+    filter.admit(values);
+    resetTripPoints();
+    Extremes extremes = withExtremes ? beforeBeat : Extremes.NONE;
+    return new Reading(
+        values.lo(),
+        values.hi(),
+        filter.lo(),
+        filter.hi(),
+        extremes.peak() > values.hi() ? extremes.peak() : Float.NaN,
+        extremes.trough() < values.lo() ? extremes.trough() : Float.NaN);
+  }
+
+  /**
+   * The furthest that the value has gone beyond a trip point since the last call, if it has. The
+   * trip point moves beyond it, so a steady climb wakes the agent once for each margin climbed.
+   */
+  @Nullable Spike takeSpike(long nowUs) {
+    if (!gauge.takeTripped()) {
+      return null;
+    }
+    Spike spike = null;
+    for (Slot slot : gauge.history().since(searchedUntilUs)) {
+      if (slot.min() < gauge.tripBelow()) {
+        spike = new Spike(slot.min(), slot.firstUs(), slot.lastUs());
+        gauge.tripOutside(tripBelow(slot.min()), gauge.tripAbove());
+        float trough = Floats.atLeast(slot.min());
+        if (!(sinceBeat.trough() < trough)) {
+          sinceBeat = new Extremes(sinceBeat.peak(), trough);
+        }
+      }
+      if (slot.max() > gauge.tripAbove()) {
+        spike = new Spike(slot.max(), slot.firstUs(), slot.lastUs());
+        gauge.tripOutside(gauge.tripBelow(), tripAbove(slot.max()));
+        float peak = Floats.atMost(slot.max());
+        if (!(sinceBeat.peak() > peak)) {
+          sinceBeat = new Extremes(peak, sinceBeat.trough());
+        }
+      }
+    }
+    searchedUntilUs = nowUs;
+    return spike;
+  }
+
+  private void resetTripPoints() {
+    if (latest != null) {
+      boolean exact = Float.isNaN(filter.lo());
+      gauge.tripOutside(
+          tripBelow(exact ? latest.lo() : filter.lo()),
+          tripAbove(exact ? latest.hi() : filter.hi()));
+    }
+  }
+
+  private double tripBelow(double level) {
+    return level - filter.rule().alarmBelow().at(level);
+  }
+
+  private double tripAbove(double level) {
+    return level + filter.rule().alarmAbove().at(level);
+  }
+}

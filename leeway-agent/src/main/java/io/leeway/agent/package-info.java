@@ -1,0 +1,6 @@
+/**
+ * The library that a server embeds. Describe the server with a {@link
+ * io.leeway.agent.SourceConfig}, start an {@link io.leeway.agent.Agent}, and set its {@link
+ * io.leeway.agent.Gauge}s.
+ */
+package io.leeway.agent;
