@@ -1,0 +1,87 @@
+package io.leeway.core.metric;
+
+import io.leeway.protocol.datagram.Names;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+
+/**
+ * A declared metric. A value outside its range counts as unknown, and an unknown value may be
+ * anywhere in the range.
+ *
+ * <p>Beyond the relay, values are whole numbers of ticks. A tick is a fraction of the resolution
+ * where the range allows, so that rounding does not use up the bound of a sum that is near zero.
+ */
+public record Metric(String name, String unit, double min, double max, double resolution) {
+  /** So that a sum over {@code Roster.MAX_SOURCES}, and its width, fit a long. */
+  private static final double MAX_TICKS = 0x1p40;
+
+  private static final int MAX_TICKS_PER_STEP = 256;
+  private static final double FINEST_RESOLUTION = 1e-12;
+  private static final double LARGEST_MAGNITUDE = 1e30;
+
+  public Metric {
+    Names.checkIdentifier("metric name", name);
+    if (!unit.isEmpty()) {
+      Names.checkText("unit", unit);
+    }
+    double magnitude = Math.max(Math.abs(min), Math.abs(max));
+    if (!(min < max && magnitude <= LARGEST_MAGNITUDE)) {
+      throw new IllegalArgumentException(name + " needs a min below its max, both within 1e30");
+    }
+    double finest = Math.max(FINEST_RESOLUTION, magnitude / MAX_TICKS);
+    if (!(resolution >= finest && resolution <= LARGEST_MAGNITUDE)) {
+      throw new IllegalArgumentException(
+          "%s needs a resolution of at least %.3g, or a smaller range".formatted(name, finest));
+    }
+  }
+
+  /** The size of a tick: the resolution over a power of two, and so exact. */
+  public double tick() {
+    double room = MAX_TICKS * resolution / Math.max(Math.abs(min), Math.abs(max));
+    return resolution
+        / Integer.highestOneBit((int) Math.max(1, Math.min(room, MAX_TICKS_PER_STEP)));
+  }
+
+  public boolean admits(double lo, double hi) {
+    return min <= lo && hi <= max;
+  }
+
+  /** The least interval of ticks that holds what lies both between lo and hi and in the range. */
+  public Interval ticks(double lo, double hi) {
+    double tick = tick();
+    return new Interval(floor(Math.max(lo, min), tick), -floor(-Math.min(hi, max), tick));
+  }
+
+  /** All that can be said of an unknown value. */
+  public Interval anyValue() {
+    return ticks(min, max);
+  }
+
+  public Range range(Interval ticks) {
+    double tick = tick();
+    return new Range(productAtMost(ticks.lo(), tick), 0 - productAtMost(-ticks.hi(), tick));
+  }
+
+  public void write(WireWriter out) {
+    out.text(name).text(unit).float64(min).float64(max).float64(resolution);
+  }
+
+  public static Metric read(WireReader in) {
+    return new Metric(in.text(), in.text(), in.float64(), in.float64(), in.float64());
+  }
+
+  /** A fused multiply-add rounds once, so its sign tells exactly which way a division erred. */
+  private static long floor(double value, double tick) {
+    double ticks = Math.floor(value / tick);
+    return (long) (Math.fma(ticks, tick, -value) > 0 ? ticks - 1 : ticks);
+  }
+
+  private static double productAtMost(long ticks, double tick) {
+    double count = (double) ticks;
+    if ((long) count > ticks) {
+      count = Math.nextDown(count);
+    }
+    double product = count * tick;
+    return Math.fma(count, tick, -product) < 0 ? Math.nextDown(product) : product;
+  }
+}

@@ -1,0 +1,71 @@
+package io.leeway.core.query;
+
+import com.google.re2j.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** A test of one label. As in PromQL, a label that is absent has the empty value. */
+public final class Matcher {
+  /** A regular expression must match the whole value. */
+  public enum Operator {
+    EQUALS("="),
+    DIFFERS("!="),
+    MATCHES("=~"),
+    MISMATCHES("!~");
+
+    private final String symbol;
+
+    Operator(String symbol) {
+      this.symbol = symbol;
+    }
+
+    public String symbol() {
+      return symbol;
+    }
+  }
+
+  private final String label;
+  private final Operator operator;
+  private final String value;
+  private final @Nullable Pattern pattern;
+
+  /** Throws {@link com.google.re2j.PatternSyntaxException} for a bad regular expression. */
+  public Matcher(String label, Operator operator, String value) {
+    this.label = label;
+    this.operator = operator;
+    this.value = value;
+    boolean regular = operator == Operator.MATCHES || operator == Operator.MISMATCHES;
+    this.pattern = regular ? Pattern.compile(value) : null;
+  }
+
+  public String label() {
+    return label;
+  }
+
+  /** The one value that passes, if the test is plain equality. */
+  public @Nullable String onlyValue() {
+    return operator == Operator.EQUALS ? value : null;
+  }
+
+  public boolean accepts(String candidate) {
+    boolean alike = pattern == null ? value.equals(candidate) : pattern.matches(candidate);
+    return alike == (operator == Operator.EQUALS || operator == Operator.MATCHES);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Matcher that
+        && label.equals(that.label)
+        && operator == that.operator
+        && value.equals(that.value);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * (31 * label.hashCode() + operator.ordinal()) + value.hashCode();
+  }
+
+  @Override
+  public String toString() {
+    return label + operator.symbol + '"' + value.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
+  }
+}

@@ -1,0 +1,20 @@
+package io.leeway.core.query;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Which sources are members: those that pass every matcher. The order given does not matter. */
+public record Selector(List<Matcher> matchers) {
+  public Selector {
+    matchers =
+        matchers.stream().distinct().sorted(Comparator.comparing(Matcher::toString)).toList();
+  }
+
+  @Override
+  public String toString() {
+    return matchers.isEmpty()
+        ? ""
+        : matchers.stream().map(Matcher::toString).collect(Collectors.joining(", ", "{", "}"));
+  }
+}

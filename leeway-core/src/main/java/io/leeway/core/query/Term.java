@@ -1,0 +1,24 @@
+package io.leeway.core.query;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+
+/** A reduction of one metric over some sources: the work that queries with any bound can share. */
+public record Term(Reduction reduction, String metric, Selector selector) {
+  /** The term's name between coordinators, which each can work out without asking another. */
+  public long key() {
+    try {
+      byte[] text = toString().getBytes(StandardCharsets.UTF_8);
+      return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(text)).getLong();
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return reduction + "(" + metric + selector + ")";
+  }
+}

@@ -1,0 +1,111 @@
+package io.leeway.core.roster;
+
+import io.leeway.core.query.Matcher;
+import io.leeway.core.query.Selector;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * One version of what a pair of relays serves: a site, or several small ones. It is the unit that
+ * coordinators own. Not thread-safe, since it builds its label index on demand.
+ */
+public final class Zone {
+  public static final int MAX_SOURCES = 20_000;
+
+  private final int number;
+  private final String name;
+  private final long version;
+  private final List<Member> members;
+  private final Map<String, Map<String, Positions>> byLabel = new HashMap<>();
+
+  Zone(int number, String name, long version, Collection<Member> members) {
+    this.number = number;
+    this.name = name;
+    this.version = version;
+    this.members = members.stream().sorted(Comparator.comparing(Member::id)).toList();
+  }
+
+  /** Its index in every roster that has it. */
+  public int number() {
+    return number;
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public long version() {
+    return version;
+  }
+
+  /** In order of id. */
+  public List<Member> members() {
+    return members;
+  }
+
+  public int size() {
+    return members.size();
+  }
+
+  /** Negative if the source is not here. */
+  public int positionOf(String id) {
+    return Collections.binarySearch(
+        members, new Member(id, new TreeMap<>()), Comparator.comparing(Member::id));
+  }
+
+  /** The members that have each value of a label. */
+  public Map<String, Positions> byValueOf(String label) {
+    return byLabel.computeIfAbsent(label, this::index);
+  }
+
+  BitSet select(Selector selector) {
+    BitSet chosen = new BitSet();
+    chosen.set(0, size());
+    for (Matcher matcher : selector.matchers()) {
+      if (!chosen.isEmpty()) {
+        chosen.and(passing(matcher));
+      }
+    }
+    return chosen;
+  }
+
+  private BitSet passing(Matcher matcher) {
+    BitSet passing = new BitSet();
+    Map<String, Positions> byValue = byValueOf(matcher.label());
+    String onlyValue = matcher.onlyValue();
+    for (String value : onlyValue == null ? byValue.keySet() : Set.of(onlyValue)) {
+      Positions positions = byValue.get(value);
+      if (positions != null && matcher.accepts(value)) {
+        positions.addTo(passing);
+      }
+    }
+    return passing;
+  }
+
+  private Map<String, Positions> index(String label) {
+    Map<String, BitSet> sets = new HashMap<>();
+    for (int position = 0; position < size(); position++) {
+      sets.computeIfAbsent(members.get(position).label(label), value -> new BitSet()).set(position);
+    }
+    Map<String, Positions> index = new HashMap<>();
+    sets.forEach((value, set) -> index.put(value, Positions.of(set)));
+    return index;
+  }
+
+  void write(WireWriter out) {
+    out.unsigned(number).text(name).unsigned(version).list(members, Member::write);
+  }
+
+  static Zone read(WireReader in) {
+    return new Zone(in.index(), in.text(), in.unsigned(), in.list(Member::read));
+  }
+}
