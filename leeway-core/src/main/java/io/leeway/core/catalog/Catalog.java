@@ -1,0 +1,171 @@
+package io.leeway.core.catalog;
+
+import io.leeway.core.catalog.Command.Activate;
+import io.leeway.core.catalog.Command.Announce;
+import io.leeway.core.catalog.Command.Configure;
+import io.leeway.core.catalog.Command.DeclareMetric;
+import io.leeway.core.catalog.Command.DeleteQuery;
+import io.leeway.core.catalog.Command.Drain;
+import io.leeway.core.catalog.Command.Enrol;
+import io.leeway.core.catalog.Command.Evict;
+import io.leeway.core.catalog.Command.Forget;
+import io.leeway.core.catalog.Command.PutQuery;
+import io.leeway.core.catalog.Command.Retire;
+import io.leeway.core.catalog.LogEntry.Request;
+import io.leeway.core.catalog.Outcome.Kind;
+import io.leeway.core.catalog.Rosters.Occasion;
+import io.leeway.core.metric.Metric;
+import io.leeway.core.query.Query;
+import io.leeway.core.roster.Roster;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** The state that the log adds up to. Read it only on its coordinator's thread. */
+public final class Catalog {
+  private static final int SNAPSHOT_VERSION = 1;
+  private static final int MAX_QUERIES = 200_000;
+
+  /** A paused coordinator can wake with a write that its client has long since made elsewhere. */
+  private static final int OUTCOMES_KEPT = 100_000;
+
+  private final SortedMap<String, StandingQuery> queries = new TreeMap<>();
+  private final LinkedHashMap<String, Outcome> outcomes = new LinkedHashMap<>();
+  private final Rosters rosters;
+  private final Placement placement;
+  private Settings settings;
+  private long revision;
+
+  Catalog() {
+    this(0, Settings.DEFAULT, new Rosters(Long.MIN_VALUE, Roster.EMPTY), new Placement());
+  }
+
+  private Catalog(long revision, Settings settings, Rosters rosters, Placement placement) {
+    this.revision = revision;
+    this.settings = settings;
+    this.rosters = rosters;
+    this.placement = placement;
+  }
+
+  /** How many commands have been applied. */
+  public long revision() {
+    return revision;
+  }
+
+  /** By id. */
+  public SortedMap<String, StandingQuery> queries() {
+    return Collections.unmodifiableSortedMap(queries);
+  }
+
+  public Rosters rosters() {
+    return rosters;
+  }
+
+  public Placement placement() {
+    return placement;
+  }
+
+  public Settings settings() {
+    return settings;
+  }
+
+  Outcome apply(Request request, long stampUs) {
+    Outcome earlier = outcomes.get(request.key());
+    if (earlier != null) {
+      return earlier;
+    }
+    revision++;
+    Outcome outcome = apply(request.command(), stampUs);
+    if (!request.key().isEmpty()) {
+      outcomes.put(request.key(), outcome);
+      if (outcomes.size() > OUTCOMES_KEPT) {
+        outcomes.remove(outcomes.keySet().iterator().next());
+      }
+    }
+    return outcome;
+  }
+
+  private Outcome apply(Command command, long stampUs) {
+    Occasion occasion = Occasion.of(revision, stampUs, settings.rhythm());
+    if (command instanceof PutQuery put) {
+      return put(put.id(), put.query(), stampUs);
+    } else if (command instanceof DeleteQuery delete) {
+      queries.remove(delete.id());
+      return Outcome.done(revision);
+    } else if (command instanceof Configure configure) {
+      settings = configure.settings();
+      return Outcome.done(revision);
+    } else if (command instanceof DeclareMetric declare) {
+      return rosters.declare(declare.metric(), occasion);
+    } else if (command instanceof Retire retire) {
+      return rosters.retire(retire.sources(), occasion);
+    } else if (command instanceof Enrol enrol) {
+      return thenPlace(rosters.enrol(enrol.zone(), enrol.members(), occasion), false);
+    } else if (command instanceof Announce announce) {
+      return placement.announce(announce, revision);
+    } else if (command instanceof Activate activate) {
+      return thenPlace(placement.activate(activate.coordinator(), revision), true);
+    } else if (command instanceof Evict evict) {
+      return thenPlace(placement.evict(evict, revision), false);
+    } else if (command instanceof Drain drain) {
+      return thenPlace(placement.drain(drain.coordinator(), drain.draining(), revision), true);
+    }
+    return placement.forget(((Forget) command).coordinator(), revision);
+  }
+
+  private Outcome thenPlace(Outcome outcome, boolean evenOut) {
+    placement.place(rosters.latest().zones(), evenOut);
+    return outcome;
+  }
+
+  private Outcome put(String id, Query query, long stampUs) {
+    if (rosters.latest().metricIndex(query.metric()) < 0) {
+      List<String> declared = rosters.latest().metrics().stream().map(Metric::name).toList();
+      return Outcome.failed(
+          Kind.INVALID,
+          "no metric is named %s; declare it with `leeway metric add`, or use one of %s"
+              .formatted(query.metric(), declared));
+    }
+    StandingQuery old = queries.get(id);
+    if (old != null && old.query().equals(query)) {
+      return Outcome.done(old.revision());
+    }
+    if (old == null && queries.size() >= MAX_QUERIES) {
+      return Outcome.failed(Kind.INVALID, "there are " + MAX_QUERIES + " queries; delete some");
+    }
+    boolean sameTerm = old != null && old.query().term().equals(query.term());
+    long sinceUs = old != null && sameTerm ? old.sinceUs() : stampUs;
+    queries.put(id, new StandingQuery(id, query, revision, sinceUs));
+    return Outcome.done(revision);
+  }
+
+  byte[] toSnapshot() {
+    WireWriter out = new WireWriter().octet(SNAPSHOT_VERSION).unsigned(revision);
+    settings.write(out);
+    rosters.write(out);
+    placement.write(out);
+    out.list(queries.values(), StandingQuery::write);
+    out.list(outcomes.entrySet(), (entry, o) -> entry.getValue().write(o.text(entry.getKey())));
+    return out.toBytes();
+  }
+
+  static Catalog fromSnapshot(byte[] snapshot) {
+    return WireReader.decode(ByteBuffer.wrap(snapshot), Catalog::read);
+  }
+
+  private static Catalog read(WireReader in) {
+    WireReader.require(in.octet() == SNAPSHOT_VERSION, "the catalog is from a newer Leeway");
+    Catalog catalog =
+        new Catalog(in.unsigned(), Settings.read(in), Rosters.read(in), Placement.read(in));
+    in.list(StandingQuery::read).forEach(query -> catalog.queries.put(query.id(), query));
+    for (int left = in.length(); left > 0; left--) {
+      catalog.outcomes.put(in.text(), Outcome.read(in));
+    }
+    return catalog;
+  }
+}

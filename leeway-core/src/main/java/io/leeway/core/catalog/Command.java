@@ -1,0 +1,128 @@
+package io.leeway.core.catalog;
+
+import io.leeway.core.metric.Metric;
+import io.leeway.core.query.Query;
+import io.leeway.core.roster.Member;
+import io.leeway.protocol.datagram.Names;
+import io.leeway.protocol.wire.Vocabulary;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.List;
+
+/** A change to the catalog. Whether it is allowed is decided when it is applied, in log order. */
+public sealed interface Command extends Vocabulary.Message {
+  Vocabulary<Command> WIRE =
+      new Vocabulary<Command>(1)
+          .with(1, PutQuery.class, in -> new PutQuery(in.text(), Query.parse(in.text())))
+          .with(2, DeleteQuery.class, in -> new DeleteQuery(in.text()))
+          .with(3, DeclareMetric.class, in -> new DeclareMetric(Metric.read(in)))
+          .with(4, Enrol.class, in -> new Enrol(in.text(), in.list(Member::read)))
+          .with(5, Retire.class, in -> new Retire(in.texts()))
+          .with(6, Configure.class, in -> new Configure(Settings.read(in)))
+          .with(7, Announce.class, in -> new Announce(in.text(), in.text(), in.text()))
+          .with(8, Activate.class, in -> new Activate(in.text()))
+          .with(9, Evict.class, in -> new Evict(in.text(), in.text(), in.unsigned(), in.flag()))
+          .with(10, Drain.class, in -> new Drain(in.text(), in.flag()))
+          .with(11, Forget.class, in -> new Forget(in.text()));
+
+  /** Registers a query or replaces it. Putting the same query again makes no new revision. */
+  record PutQuery(String id, Query query) implements Command {
+    public PutQuery {
+      Names.checkText("query id", id);
+    }
+
+    @Override
+    public void write(WireWriter out) {
+      out.text(id).text(query.toString());
+    }
+  }
+
+  /** Succeeds whether or not the query exists. */
+  record DeleteQuery(String id) implements Command {
+    @Override
+    public void write(WireWriter out) {
+      out.text(id);
+    }
+  }
+
+  /** Declares a metric, or changes its declaration. */
+  record DeclareMetric(Metric metric) implements Command {
+    @Override
+    public void write(WireWriter out) {
+      metric.write(out);
+    }
+  }
+
+  /** Adds sources to a zone, or changes their labels. Opens the zone if it is new. */
+  record Enrol(String zone, List<Member> members) implements Command {
+    public Enrol {
+      Names.checkText("zone name", zone);
+    }
+
+    @Override
+    public void write(WireWriter out) {
+      out.text(zone).list(members, Member::write);
+    }
+  }
+
+  /** Takes sources off the roster. Refused only if none of them is on it. */
+  record Retire(List<String> sources) implements Command {
+    @Override
+    public void write(WireWriter out) {
+      out.texts(sources);
+    }
+  }
+
+  /** Replaces the cluster's settings. */
+  record Configure(Settings settings) implements Command {
+    @Override
+    public void write(WireWriter out) {
+      settings.write(out);
+    }
+  }
+
+  /** A coordinator gives its addresses, and so shows that it is alive. */
+  record Announce(String coordinator, String address, String httpAddress) implements Command {
+    @Override
+    public void write(WireWriter out) {
+      out.text(coordinator).text(address).text(httpAddress);
+    }
+  }
+
+  /** A coordinator takes its share of the zones. */
+  record Activate(String coordinator) implements Command {
+    @Override
+    public void write(WireWriter out) {
+      out.text(coordinator);
+    }
+  }
+
+  /**
+   * Moves a coordinator's zones to the others. Of two that evict each other, the first in the log
+   * wins, since an evicted coordinator cannot evict.
+   *
+   * @param ifSeenAt the target's {@link Seat#seenAt}; a later sign of life voids the eviction
+   * @param usurp lets one that is not active evict, when no active one shows any sign of life
+   */
+  record Evict(String by, String target, long ifSeenAt, boolean usurp) implements Command {
+    @Override
+    public void write(WireWriter out) {
+      out.text(by).text(target).unsigned(ifSeenAt).flag(usurp);
+    }
+  }
+
+  /** An operator has a coordinator give up its zones and clients, or take them again. */
+  record Drain(String coordinator, boolean draining) implements Command {
+    @Override
+    public void write(WireWriter out) {
+      out.text(coordinator).flag(draining);
+    }
+  }
+
+  /** An operator removes a coordinator that is gone for good. */
+  record Forget(String coordinator) implements Command {
+    @Override
+    public void write(WireWriter out) {
+      out.text(coordinator);
+    }
+  }
+}

@@ -1,0 +1,195 @@
+package io.leeway.core.catalog;
+
+import io.leeway.core.catalog.Command.Announce;
+import io.leeway.core.catalog.Command.Evict;
+import io.leeway.core.catalog.Outcome.Kind;
+import io.leeway.core.roster.Zone;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The coordinators, and which owns each zone. Few zones move, since a move costs a full digest. */
+public final class Placement {
+  private static final String NOBODY = "";
+  private static final int MAX_SEATS = 128;
+
+  /** A zone costs a connection and a digest whatever its size: about as much as so many sources. */
+  private static final int ZONE_OVERHEAD = 10;
+
+  /** Zones are moved for balance while one coordinator has this much more than another. */
+  private static final double TOLERABLE_IMBALANCE = 1.15;
+
+  private final SortedMap<String, Seat> seats = new TreeMap<>();
+  private final List<String> owners = new ArrayList<>();
+
+  public Collection<Seat> seats() {
+    return Collections.unmodifiableCollection(seats.values());
+  }
+
+  public @Nullable Seat seat(String id) {
+    return seats.get(id);
+  }
+
+  public @Nullable Seat ownerOf(int zone) {
+    return zone < owners.size() ? seats.get(owners.get(zone)) : null;
+  }
+
+  public boolean owns(String id, int zone) {
+    return zone < owners.size() && owners.get(zone).equals(id);
+  }
+
+  public boolean isActive(String id) {
+    Seat seat = seats.get(id);
+    return seat != null && seat.active();
+  }
+
+  Outcome announce(Announce announce, long revision) {
+    Seat old = seats.get(announce.coordinator());
+    if (old == null && seats.size() >= MAX_SEATS) {
+      return Outcome.failed(Kind.INVALID, "too many coordinators; forget those that are gone");
+    }
+    return put(
+        new Seat(
+            announce.coordinator(),
+            announce.address(),
+            announce.httpAddress(),
+            old != null && old.active(),
+            old != null && old.draining(),
+            revision),
+        revision);
+  }
+
+  Outcome activate(String id, long revision) {
+    Seat seat = seats.get(id);
+    return seat == null ? unknown(id) : put(seat.with(true, seat.draining(), revision), revision);
+  }
+
+  Outcome evict(Evict evict, long revision) {
+    Seat seat = seats.get(evict.target());
+    if (seat == null
+        || seat.seenAt() != evict.ifSeenAt()
+        || !(evict.usurp() || isActive(evict.by()))) {
+      return Outcome.failed(Kind.CONFLICT, "the eviction was overtaken");
+    }
+    return put(seat.with(false, seat.draining(), seat.seenAt()), revision);
+  }
+
+  Outcome drain(String id, boolean draining, long revision) {
+    Seat seat = seats.get(id);
+    if (seat == null) {
+      return unknown(id);
+    }
+    if (draining && serving().stream().allMatch(id::equals)) {
+      return Outcome.failed(Kind.CONFLICT, "no other coordinator could take over; add one first");
+    }
+    return put(seat.with(seat.active(), draining, seat.seenAt()), revision);
+  }
+
+  Outcome forget(String id, long revision) {
+    if (isActive(id)) {
+      return Outcome.failed(Kind.CONFLICT, id + " is active; drain it and stop it first");
+    }
+    return seats.remove(id) == null ? unknown(id) : Outcome.done(revision);
+  }
+
+  /** Gives an owner to each zone that has none fit to own it, and evens the loads if asked. */
+  void place(List<Zone> zones, boolean evenOut) {
+    while (owners.size() < zones.size()) {
+      owners.add(NOBODY);
+    }
+    Map<String, Integer> loads = new TreeMap<>();
+    (serving().isEmpty() ? active() : serving()).forEach(id -> loads.put(id, 0));
+    List<Zone> orphans = new ArrayList<>();
+    for (Zone zone : zones) {
+      if (loads.computeIfPresent(owners.get(zone.number()), (id, n) -> n + load(zone)) == null) {
+        orphans.add(zone);
+      }
+    }
+    orphans.sort(Comparator.comparingInt(Zone::size).reversed());
+    for (Zone zone : orphans) {
+      String owner = loads.isEmpty() ? NOBODY : lightest(loads).getKey();
+      owners.set(zone.number(), owner);
+      loads.computeIfPresent(owner, (id, n) -> n + load(zone));
+    }
+    boolean moved = evenOut && !loads.isEmpty();
+    while (moved) {
+      moved = moveOneZone(zones, loads);
+    }
+  }
+
+  /** Whether evening out would move anything. */
+  public boolean isLopsided(List<Zone> zones) {
+    Placement trial = new Placement();
+    trial.seats.putAll(seats);
+    trial.owners.addAll(owners);
+    trial.place(zones, true);
+    return !trial.owners.equals(owners);
+  }
+
+  /** Each move narrows the gap between two loads, so repeating it ends. */
+  private boolean moveOneZone(List<Zone> zones, Map<String, Integer> loads) {
+    Map.Entry<String, Integer> from =
+        Collections.max(loads.entrySet(), Map.Entry.comparingByValue());
+    Map.Entry<String, Integer> to = lightest(loads);
+    int gap = from.getValue() - to.getValue();
+    Zone best =
+        zones.stream()
+            .filter(zone -> owns(from.getKey(), zone.number()) && load(zone) < gap)
+            .min(Comparator.comparingInt(zone -> Math.abs(2 * load(zone) - gap)))
+            .orElse(null);
+    if (best == null || from.getValue() <= TOLERABLE_IMBALANCE * to.getValue()) {
+      return false;
+    }
+    owners.set(best.number(), to.getKey());
+    from.setValue(from.getValue() - load(best));
+    to.setValue(to.getValue() + load(best));
+    return true;
+  }
+
+  private static Map.Entry<String, Integer> lightest(Map<String, Integer> loads) {
+    return Collections.min(loads.entrySet(), Map.Entry.comparingByValue());
+  }
+
+  private static int load(Zone zone) {
+    return zone.size() + ZONE_OVERHEAD;
+  }
+
+  private List<String> active() {
+    return seats.values().stream().filter(Seat::active).map(Seat::id).toList();
+  }
+
+  private List<String> serving() {
+    return seats.values().stream()
+        .filter(seat -> seat.active() && !seat.draining())
+        .map(Seat::id)
+        .toList();
+  }
+
+  private Outcome put(Seat seat, long revision) {
+    seats.put(seat.id(), seat);
+    return Outcome.done(revision);
+  }
+
+  private static Outcome unknown(String id) {
+    return Outcome.failed(Kind.NOT_FOUND, "no coordinator is named " + id + "; status lists them");
+  }
+
+  void write(WireWriter out) {
+    out.list(seats.values(), Seat::write).texts(owners);
+  }
+
+  static Placement read(WireReader in) {
+    Placement placement = new Placement();
+    in.list(Seat::read).forEach(seat -> placement.seats.put(seat.id(), seat));
+    placement.owners.addAll(in.texts());
+    return placement;
+  }
+}

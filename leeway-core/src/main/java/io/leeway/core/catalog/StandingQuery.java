@@ -1,0 +1,20 @@
+package io.leeway.core.catalog;
+
+import io.leeway.core.query.Query;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+
+/**
+ * A registered query.
+ *
+ * @param sinceUs when its expression was registered; no earlier instant is answered
+ */
+public record StandingQuery(String id, Query query, long revision, long sinceUs) {
+  void write(WireWriter out) {
+    out.text(id).text(query.toString()).unsigned(revision).signed(sinceUs);
+  }
+
+  static StandingQuery read(WireReader in) {
+    return new StandingQuery(in.text(), Query.parse(in.text()), in.unsigned(), in.signed());
+  }
+}
