@@ -1,0 +1,13 @@
+package io.leeway.core.answer;
+
+import java.util.List;
+
+/** Whoever passes a coordinator's news on to clients. Called on its thread, and must not block. */
+public interface Audience {
+  /** No query's timestamp ever decreases from one of its answers to the next. */
+  void onAnswers(List<Answer> answers);
+
+  void onNotice(Notice notice);
+
+  void onDeleted(String query);
+}

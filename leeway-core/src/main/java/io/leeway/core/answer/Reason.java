@@ -1,0 +1,28 @@
+package io.leeway.core.answer;
+
+/** Why an answer is not bounded. Where several apply, the last in this order is given. */
+public enum Reason {
+  /** Every member reported, but not sharply enough: clocks are too uncertain, or a probe failed. */
+  TOO_WIDE,
+
+  /** A member is alive, but its value is unset, too old, NaN or outside the metric's range. */
+  VALUE_UNKNOWN,
+
+  /** A member did not report. */
+  SOURCE_SILENT,
+
+  /** Two agents claim one member's id. */
+  DUPLICATE_SOURCE,
+
+  /** Nothing was heard of a whole zone: its relays or its coordinator are out of reach. */
+  ZONE_SILENT,
+
+  /** The selector matches no source. */
+  NO_MEMBERS,
+
+  /** The coordinator could not confirm that it knows the latest queries and roster. */
+  CATALOG_UNCONFIRMED,
+
+  /** The query has had no answer yet, or its last one is too old to count as current. */
+  NO_CURRENT_ANSWER
+}

@@ -1,0 +1,34 @@
+package io.leeway.core.coordinator;
+
+import io.leeway.core.answer.Status;
+import io.leeway.core.catalog.Seat;
+import io.leeway.core.roster.Zone;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cluster as one coordinator sees it, for operators. Unlike an answer it promises nothing.
+ *
+ * @param problem why clients should turn to another coordinator, or null if they need not
+ * @param answers how many queries now have each status
+ */
+public record Overview(
+    String coordinator,
+    @Nullable String problem,
+    Map<Status, Integer> answers,
+    List<Colleague> coordinators,
+    List<ZoneState> zones) {
+
+  /** A coordinator, this one included. */
+  public record Colleague(Seat seat, boolean reachable) {}
+
+  /**
+   * A zone at the last beat that has had its verdict.
+   *
+   * @param owner null if no coordinator is active
+   * @param silent the positions of the members that did not report
+   */
+  public record ZoneState(Zone zone, @Nullable String owner, BitSet silent) {}
+}

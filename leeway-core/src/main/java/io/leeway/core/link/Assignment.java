@@ -1,0 +1,44 @@
+package io.leeway.core.link;
+
+import io.leeway.core.metric.Metric;
+import io.leeway.protocol.time.Rhythm;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.List;
+
+/**
+ * Gives a relay its zone's roster, and starts a session in which nothing has been said yet. Later
+ * frames of the session name sources and metrics by their positions here.
+ *
+ * @param active false for the relay that stands by
+ * @param coordinators where to turn if this link fails
+ */
+public record Assignment(
+    long session,
+    boolean active,
+    Rhythm rhythm,
+    List<Metric> metrics,
+    List<Enrolled> sources,
+    List<String> coordinators)
+    implements Frame {
+
+  /** A source, with {@link io.leeway.core.roster.Member#fingerprint} of its labels. */
+  public record Enrolled(String id, long fingerprint) {}
+
+  @Override
+  public void write(WireWriter out) {
+    out.unsigned(session).flag(active).unsigned(rhythm.leaseUs()).list(metrics, Metric::write);
+    out.list(sources, (source, o) -> o.text(source.id()).unsigned(source.fingerprint()));
+    out.texts(coordinators);
+  }
+
+  static Assignment read(WireReader in) {
+    return new Assignment(
+        in.unsigned(),
+        in.flag(),
+        new Rhythm(in.unsigned()),
+        in.list(Metric::read),
+        in.list(i -> new Enrolled(i.text(), i.unsigned())),
+        in.texts());
+  }
+}

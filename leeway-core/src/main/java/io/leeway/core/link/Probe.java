@@ -1,0 +1,18 @@
+package io.leeway.core.link;
+
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.BitSet;
+import java.util.List;
+
+/** Asks for sharper evidence about an instant: the readings of some sources, and exact sums. */
+public record Probe(long instantUs, BitSet sources, List<Group> groups) implements Frame {
+  @Override
+  public void write(WireWriter out) {
+    out.signed(instantUs).bits(sources).list(groups, Group::write);
+  }
+
+  static Probe read(WireReader in) {
+    return new Probe(in.signed(), in.bits(), in.list(Group::read));
+  }
+}

@@ -1,0 +1,25 @@
+package io.leeway.core.link;
+
+import io.leeway.protocol.datagram.Names;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+
+/**
+ * A relay's first frame.
+ *
+ * @param wasActive the zone's agents report to it, so keeping it active disturbs nobody
+ */
+public record RelayHello(String zone, String relay, boolean wasActive) implements Frame {
+  public RelayHello {
+    Names.checkText("zone name", zone);
+  }
+
+  @Override
+  public void write(WireWriter out) {
+    out.text(zone).text(relay).flag(wasActive);
+  }
+
+  static RelayHello read(WireReader in) {
+    return new RelayHello(in.text(), in.text(), in.flag());
+  }
+}
