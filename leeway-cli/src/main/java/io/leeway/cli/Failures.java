@@ -1,5 +1,6 @@
 package io.leeway.cli;
 
+import io.leeway.client.LeewayException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -22,12 +23,12 @@ import picocli.CommandLine.UnmatchedArgumentException;
 final class Failures {
   private Failures() {}
 
-  static int explainUsage(ParameterException mistake, String[] args) {
+  static int explainUsage(ParameterException mistake) {
     CommandLine command = mistake.getCommandLine();
     PrintWriter err = command.getErr();
     err.println("leeway: " + mistake.getMessage());
     UnmatchedArgumentException.printSuggestions(mistake, err);
-    if (args.length == 0) {
+    if (!command.getSubcommands().isEmpty() && !(mistake instanceof UnmatchedArgumentException)) {
       command.usage(err);
     } else {
       err.printf("See '%s --help'.%n", command.getCommandSpec().qualifiedName());
@@ -59,6 +60,9 @@ final class Failures {
     if (thrown instanceof UncheckedIOException && message.equals(String.valueOf(cause))) {
       return interpret(Objects.requireNonNull(cause));
     }
+    if (thrown instanceof LeewayException refusal) {
+      return interpretRefusal(refusal.kind(), message);
+    }
     if (thrown instanceof IllegalArgumentException) {
       return new CommandFailure(Exit.BAD_INPUT, message);
     }
@@ -76,5 +80,18 @@ final class Failures {
       return new CommandFailure(Exit.FAILED, message);
     }
     return new CommandFailure(Exit.BUG, "this is a bug; please report it");
+  }
+
+  private static CommandFailure interpretRefusal(LeewayException.Kind kind, String message) {
+    return switch (kind) {
+      case BAD_REQUEST -> new CommandFailure(Exit.BAD_INPUT, message);
+      case NOT_FOUND -> new CommandFailure(Exit.NOT_FOUND, message);
+      case CONFLICT -> new CommandFailure(Exit.CONFLICT, message);
+      case UNAVAILABLE ->
+          new CommandFailure(
+              Exit.UNAVAILABLE,
+              message
+                  + "\nName a running cluster with --server or LEEWAY_SERVER, or start one with 'leeway up'.");
+    };
   }
 }

@@ -23,6 +23,13 @@ import picocli.CommandLine.ScopeType;
     exitCodeListHeading = "%nExit codes:%n",
     subcommands = {
       CatalogCommand.class,
+      QueryCommand.class,
+      WatchCommand.class,
+      StatusCommand.class,
+      MetricCommand.class,
+      SourceCommand.class,
+      SettingsCommand.class,
+      DrainCommand.class,
       CompletionCommand.class,
     })
 public final class Leeway {
@@ -55,11 +62,23 @@ public final class Leeway {
             .registerConverter(InetSocketAddress.class, new AddressConverter())
             .setCaseInsensitiveEnumValuesAllowed(true)
             .setUsageHelpWidth(HELP_COLUMNS)
-            .setParameterExceptionHandler(Failures::explainUsage)
+            .setParameterExceptionHandler((mistake, args) -> Failures.explainUsage(mistake))
             .setExecutionExceptionHandler(
                 (failure, command, parsed) -> Failures.explain(failure, command));
     line.getCommandSpec().usageMessage().exitCodeList(Exit.meanings());
+    spaceOutHelp(line);
     return line;
+  }
+
+  private static void spaceOutHelp(CommandLine command) {
+    command
+        .getCommandSpec()
+        .usageMessage()
+        .descriptionHeading("%n")
+        .parameterListHeading("%nArguments:%n")
+        .optionListHeading("%nOptions:%n")
+        .commandListHeading("%nCommands:%n");
+    command.getSubcommands().values().forEach(Leeway::spaceOutHelp);
   }
 
   static final class Version implements IVersionProvider {

@@ -1,0 +1,28 @@
+package io.leeway.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.DoubleRange;
+import net.jqwik.api.constraints.Scale;
+import org.junit.jupiter.api.Test;
+
+class AnswerTextTest {
+  @Test
+  void showsOnlyTheDigitsThatMatter() {
+    assertThat(AnswerText.interval(1_234_567.89, 1_259_000.01)).isEqualTo("[1234567, 1259001]");
+    assertThat(AnswerText.interval(0.123456, 0.623456)).isEqualTo("[0.123, 0.624]");
+    assertThat(AnswerText.interval(40, 40)).isEqualTo("[40, 40]");
+  }
+
+  @Property
+  void thePrintedIntervalHoldsTheRealOne(
+      @ForAll @DoubleRange(min = -1e9, max = 1e9) @Scale(9) double lo,
+      @ForAll @DoubleRange(min = 0, max = 1e6) @Scale(9) double width) {
+    String[] ends = AnswerText.interval(lo, lo + width).replaceAll("[\\[\\]]", "").split(", ");
+
+    assertThat(Double.parseDouble(ends[0])).isLessThanOrEqualTo(lo);
+    assertThat(Double.parseDouble(ends[1])).isGreaterThanOrEqualTo(lo + width);
+  }
+}

@@ -1,0 +1,196 @@
+package io.leeway.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** What the user sees, given what a coordinator replies. */
+@Timeout(30)
+class ClientCommandsTest {
+  private static final String WIDENED =
+      """
+      {"query":"eu","revision":4,"status":"widened","timestamp_us":1000000,"expires_us":900000000,\
+      "lo":100.0,"hi":900.0,"members":30,"missing":3,"reason":"sources_silent",\
+      "missing_sources":["s1","s2"],"reported":{"lo":100.0,"hi":102.0}}""";
+
+  private record Reply(int status, String body) {}
+
+  private record Run(int exit, String out, String err) {}
+
+  private final Map<String, Reply> replies = new ConcurrentHashMap<>();
+  private final Map<String, String> received = new ConcurrentHashMap<>();
+  private final HttpServer server =
+      HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+
+  ClientCommandsTest() throws IOException {
+    server.createContext("/", this::reply);
+    server.start();
+  }
+
+  @AfterEach
+  void stop() {
+    server.stop(0);
+  }
+
+  @Test
+  void aParseErrorPointsAtItsColumn() {
+    replies.put(
+        "PUT /v1/queries/eu",
+        new Reply(
+            400,
+            """
+        {"error":{"code":"syntax","message":"expected ')'","column":7}}"""));
+
+    Run run = leeway("query", "add", "eu", "sum(x within 1%");
+
+    assertThat(run)
+        .isEqualTo(
+            new Run(
+                2,
+                "",
+                """
+        leeway: expected ')'
+
+            sum(x within 1%
+                  ^
+        """));
+  }
+
+  @Test
+  void aListIsAnAlignedTableOrJson() {
+    String queries =
+        """
+        {"queries":[{"id":"eu","query":"sum(x) within 1%","revision":4},\
+        {"id":"worst","query":"max(y) width 2","revision":120}]}""";
+    replies.put("GET /v1/queries", new Reply(200, queries));
+
+    assertThat(leeway("query", "list").out())
+        .isEqualTo(
+            """
+        ID     REVISION  QUERY
+        eu            4  sum(x) within 1%
+        worst       120  max(y) width 2
+        """);
+    assertThat(leeway("query", "list", "--json").out()).isEqualTo(queries + "\n");
+  }
+
+  @Test
+  void aWidenedAnswerSaysWhoIsMissingAndFailsAScript() {
+    replies.put("GET /v1/queries/eu/answer", new Reply(200, WIDENED));
+
+    assertThat(leeway("query", "get", "eu"))
+        .isEqualTo(
+            new Run(
+                6,
+                """
+        query         eu
+        status        widened
+        value         [100, 900]
+        at            1970-01-01T00:00:01Z
+        revision      4
+        members       30
+        reason        sources_silent
+        missing       3 of 30: s1, s2, ...
+        without them  [100.00, 102.00]
+        """,
+                ""));
+  }
+
+  @Test
+  void aMistypedIdDeletesNothing() {
+    replies.put("GET /v1/queries/eu", new Reply(200, "{}"));
+
+    assertThat(leeway("query", "rm", "eu", "typo").exit()).isEqualTo(3);
+    assertThat(received).doesNotContainKey("DELETE /v1/queries/eu");
+  }
+
+  @Test
+  void changingOneSettingKeepsTheOther() {
+    replies.put(
+        "GET /v1/settings", new Reply(200, "{\"lease_ms\":2000,\"retire_after_ms\":60000}"));
+    replies.put("PUT /v1/settings", new Reply(200, "{}"));
+
+    assertThat(leeway("settings", "--lease", "4.5s").exit()).isZero();
+    assertThat(received)
+        .containsEntry("PUT /v1/settings", "{\"lease_ms\":4500,\"retire_after_ms\":60000}");
+  }
+
+  @Test
+  void aDrainFailsWhileTheCoordinatorStillOwnsZones() {
+    replies.put("PUT /v1/coordinators/c1/drain", new Reply(200, "{}"));
+    replies.put(
+        "GET /v1/status", new Reply(200, "{\"coordinators\":[{\"id\":\"c1\",\"zones\":2}]}"));
+
+    assertThat(leeway("drain", "c1", "--wait", "0").exit()).isEqualTo(1);
+  }
+
+  @Test
+  void aWatchPrintsALineForEachAnswer() {
+    replies.put(
+        "POST /v1/watch",
+        new Reply(
+            200,
+            """
+        event: heartbeat
+        data: {"now_us":1100000,"healthy":true}
+
+        event: answer
+        data: %s
+
+        """
+                .formatted(WIDENED)));
+
+    assertThat(leeway("watch", "eu", "-n", "1", "--json").out())
+        .isEqualTo("{\"answer\":" + WIDENED + "}\n");
+    assertThat(leeway("watch", "eu", "-n", "1").out())
+        .contains("widened")
+        .endsWith("[100, 900]  sources_silent (missing 3 of 30: s1, s2, ...)\n");
+  }
+
+  @Test
+  void withNoClusterTheErrorSaysHowToGetOne() {
+    server.stop(0);
+
+    Run run = leeway("status", "--timeout", "0.5s");
+
+    assertThat(run.exit()).isEqualTo(5);
+    assertThat(run.err()).contains("--server", "leeway up").doesNotContain("\tat ");
+  }
+
+  private Run leeway(String... args) {
+    StringWriter out = new StringWriter();
+    StringWriter err = new StringWriter();
+    String address = "--server=127.0.0.1:" + server.getAddress().getPort();
+    int exit =
+        Leeway.commandLine()
+            .setOut(new PrintWriter(out))
+            .setErr(new PrintWriter(err))
+            .execute(Stream.concat(Stream.of(args), Stream.of(address)).toArray(String[]::new));
+    return new Run(exit, out.toString(), err.toString());
+  }
+
+  private void reply(HttpExchange exchange) throws IOException {
+    String request = exchange.getRequestMethod() + " " + exchange.getRequestURI();
+    received.put(request, new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+    Reply reply =
+        replies.getOrDefault(
+            request, new Reply(404, "{\"error\":{\"code\":\"not_found\",\"message\":\"none\"}}"));
+    exchange.getResponseHeaders().add("Leeway-Now-Us", "1100000");
+    exchange.sendResponseHeaders(reply.status(), 0);
+    exchange.getResponseBody().write(reply.body().getBytes(UTF_8));
+    exchange.close();
+  }
+}
