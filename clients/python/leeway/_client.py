@@ -1,0 +1,99 @@
+"""Requests, each of which fails over between the coordinators."""
+
+from __future__ import annotations
+
+import json
+import ssl
+import time
+import uuid
+from collections.abc import Iterable, Sequence
+from urllib.parse import quote
+
+from ._coordinators import FAILURES, Coordinators
+from ._latest import Held, LatestAnswers, ServerTime, local_s
+from ._model import Answer, Json, Query, Unavailable
+from ._watch import Watch
+
+# A paused coordinator accepts a connection and says nothing, so each attempt has its own limit. It
+# grows by this much with each round, in case the coordinators are only slow.
+_ATTEMPT_S = 1.0
+_PAUSE_BETWEEN_ROUNDS_S = 0.1
+
+
+class Client:
+    """A client of a Leeway cluster, safe to share between threads.
+
+    It uses the first of `servers` until that fails, and gives a request `timeout_s` over all its
+    attempts. Across all its reads and watches a query's timestamps never go back, and an answer
+    that has expired is given as unavailable. To that end it remembers one answer for each query
+    that it has seen.
+    """
+
+    def __init__(
+        self, servers: Sequence[str], *, timeout_s: float = 10.0, tls: ssl.SSLContext | None = None
+    ) -> None:
+        self._coordinators = Coordinators(servers, tls)
+        self._timeout_s = timeout_s
+        self._latest = LatestAnswers()
+
+    def put_query(self, id: str, query: str) -> Query:
+        """Registers a query, or replaces the one with this id. It is durable once this returns."""
+        body, _ = self._request("PUT", _path_of(id), {"query": query})
+        return Query.from_json(body)
+
+    def get_query(self, id: str) -> Query:
+        body, _ = self._request("GET", _path_of(id))
+        return Query.from_json(body)
+
+    def list_queries(self) -> list[Query]:
+        body, _ = self._request("GET", "/v1/queries")
+        return [Query.from_json(query) for query in body["queries"]]
+
+    def delete_query(self, id: str) -> None:
+        """Deletes a query if it exists."""
+        self._request("DELETE", _path_of(id))
+
+    def answer(self, id: str, *, fresh: bool = False) -> Answer:
+        """The latest answer or, if `fresh`, one for now, at a message from each member."""
+        path = _path_of(id) + "/answer" + ("?fresh=true" if fresh else "")
+        body, server_time = self._request("GET", path)
+        self._latest.admit(Held.of(Answer.from_json(body), server_time))
+        return self._latest.current(id).answer
+
+    def watch(self, ids: Iterable[str] | None = None) -> Watch:
+        """Watches these queries, which need not exist yet, or by default every query."""
+        wanted = None if ids is None else sorted(set(ids))
+        if isinstance(ids, str) or wanted == []:
+            raise ValueError("give a list of one or more ids, or None to watch every query")
+        return Watch(self._coordinators, self._latest, wanted or [])
+
+    def _request(self, method: str, path: str, body: Json | None = None) -> tuple[Json, ServerTime]:
+        # One key for all attempts, since a coordinator that we gave up on may yet make the write.
+        key = None if method == "GET" else str(uuid.uuid4())
+        deadline_s = local_s() + self._timeout_s
+        failures: dict[str, str] = {}
+        attempt_s = _ATTEMPT_S
+        while local_s() < deadline_s:
+            for address in self._coordinators.in_order():
+                sent_s = local_s()
+                limit_s = min(attempt_s, deadline_s - sent_s)
+                if limit_s <= 0:
+                    break
+                exchange = self._coordinators.exchange(address, method, path, body, limit_s, key)
+                try:
+                    with exchange as response:
+                        server_us = int(response.getheader("Leeway-Now-Us", "absent"))
+                        return json.load(response), ServerTime(sent_s, server_us)
+                except FAILURES as failure:
+                    failures[address] = str(failure)
+                    self._coordinators.failed(address)
+            attempt_s += _ATTEMPT_S
+            time.sleep(_PAUSE_BETWEEN_ROUNDS_S)
+        details = "".join(f"\n  {address}: {why}" for address, why in failures.items())
+        raise Unavailable("no coordinator could serve the request" + details)
+
+
+def _path_of(query_id: str) -> str:
+    if query_id in ("", ".", ".."):
+        raise ValueError(f"{query_id!r} cannot be an id: use letters and digits")
+    return "/v1/queries/" + quote(query_id, safe="")

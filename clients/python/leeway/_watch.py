@@ -1,0 +1,93 @@
+"""A live feed of answers, as an iterator."""
+
+from __future__ import annotations
+
+import math
+import threading
+from collections import deque
+
+from ._coordinators import Coordinators
+from ._latest import Held, LatestAnswers, ServerTime, local_s
+from ._model import Answer, Deleted, Json, Notice
+from ._stream import StreamReader
+
+_MAX_NOTICES = 10_000
+_LONGEST_WAIT_S = 1.0
+
+
+class Watch:
+    """Yields each change of a query's current answer, and notices and deletions, until closed.
+
+    An answer stands until the next one for the same query, which is an unavailable one if nothing
+    newer comes before it expires. A slow consumer skips to the newest answers, and beyond 10,000
+    waiting notices it loses the oldest. Use it in a `with` block, or call `close`.
+    """
+
+    def __init__(self, coordinators: Coordinators, latest: LatestAnswers, ids: list[str]) -> None:
+        self._latest = latest
+        self._closed = threading.Event()
+        self._changed = threading.Condition()  # Guards all that follows.
+        self._notices: deque[Notice] = deque(maxlen=_MAX_NOTICES)
+        self._due: dict[str, bool] = {}  # Queries to look at, in turn, and whether each exists.
+        self._shown: dict[str, Held] = {}
+        self._next_expiry_s = math.inf
+        StreamReader(coordinators, ids, self._take_in, self._closed).start()
+
+    def __enter__(self) -> Watch:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def __iter__(self) -> Watch:
+        return self
+
+    def __next__(self) -> Answer | Notice | Deleted:
+        with self._changed:
+            while not self._closed.is_set():
+                self._find_expired()
+                if self._due:
+                    if change := self._show(next(iter(self._due))):
+                        return change
+                elif self._notices:
+                    return self._notices.popleft()
+                else:
+                    self._changed.wait(min(_LONGEST_WAIT_S, self._next_expiry_s - local_s()))
+        raise StopIteration
+
+    def close(self) -> None:
+        """Ends the iteration. Any thread may call."""
+        with self._changed:
+            self._closed.set()
+            self._changed.notify_all()
+
+    def _take_in(self, name: str, data: Json, server_time: ServerTime) -> None:
+        with self._changed:
+            if name == "answer":
+                self._latest.admit(Held.of(Answer.from_json(data), server_time))
+                self._due[data["query"]] = True
+            elif name == "deleted":
+                self._due[data["query"]] = False
+            elif name == "notice":
+                self._notices.append(Notice.from_json(data))
+            self._changed.notify_all()
+
+    def _find_expired(self) -> None:
+        now_s = local_s()
+        if now_s < self._next_expiry_s:
+            return
+        self._next_expiry_s = math.inf
+        for query, held in self._shown.items():
+            if held.good_until_s <= now_s:
+                self._due.setdefault(query, True)
+            else:
+                self._next_expiry_s = min(self._next_expiry_s, held.good_until_s)
+
+    def _show(self, query: str) -> Answer | Deleted | None:
+        """Expiry is judged here, on the way out, so time spent waiting for the consumer counts."""
+        before = self._shown.pop(query, None)
+        if not self._due.pop(query):
+            return Deleted(query)
+        now = self._shown[query] = self._latest.current(query)
+        self._next_expiry_s = min(self._next_expiry_s, now.good_until_s)
+        return None if before and before.answer == now.answer else now.answer

@@ -1,0 +1,84 @@
+"""A coordinator that says what a test tells it to. Its clock is decades from this machine's."""
+
+from __future__ import annotations
+
+import contextlib
+import json
+import threading
+import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from typing import Any
+
+Json = dict[str, Any]
+
+
+def now_us() -> int:
+    return 1_000_000_000 + time.monotonic_ns() // 1000
+
+
+def answer(query: str, timestamp_us: int, status: str = "bounded", life_s: float = 600) -> Json:
+    return {
+        "query": query,
+        "revision": 7,
+        "status": status,
+        "timestamp_us": timestamp_us,
+        "expires_us": now_us() + int(life_s * 1e6),
+        "lo": 1,
+        "hi": 2,
+        "a_later_field": True,
+    }
+
+
+class FakeCoordinator(ThreadingHTTPServer):
+    def __init__(self) -> None:
+        super().__init__(("127.0.0.1", 0), _Handler)
+        self.address = f"http://127.0.0.1:{self.server_port}"
+        self.reply: tuple[int, Json] = 200, {}
+        self.events: list[tuple[str, Json]] = []  # Every stream gets them all, from the first.
+        self.keys: list[str | None] = []  # The idempotency key of each request.
+        self.healthy = True
+        self.paused = False
+        self.lag_us = 0  # How stale its heartbeats are, after a stream's first.
+        self.stopped = threading.Event()
+        threading.Thread(target=self.serve_forever, args=(0.02,), daemon=True).start()
+
+    def stop(self) -> None:
+        self.stopped.set()
+        self.shutdown()
+        self.server_close()
+
+
+class _Handler(BaseHTTPRequestHandler):
+    server: FakeCoordinator
+
+    def do_GET(self) -> None:
+        self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        self.server.keys.append(self.headers.get("Idempotency-Key"))
+        if self.server.paused:
+            self.server.stopped.wait()
+            return
+        status, body = self.server.reply
+        with contextlib.suppress(ConnectionError):
+            self.send_response(status)
+            self.send_header("Leeway-Now-Us", str(now_us()))
+            self.end_headers()
+            if self.path == "/v1/watch":
+                self._stream()
+            else:
+                self.wfile.write(json.dumps(body).encode())
+
+    do_PUT = do_POST = do_DELETE = do_GET
+
+    def _stream(self) -> None:
+        sent = lag_us = 0
+        while not self.server.stopped.wait(0.05):
+            if not self.server.paused:
+                news = self.server.events[sent:]
+                sent += len(news)
+                heartbeat = {"now_us": now_us() - lag_us, "healthy": self.server.healthy}
+                for name, data in [*news, ("heartbeat", heartbeat)]:
+                    self.wfile.write(f"event: {name}\ndata: {json.dumps(data)}\n\n".encode())
+                lag_us = self.server.lag_us
+
+    def log_message(self, format: str, *args: Any) -> None:
+        pass

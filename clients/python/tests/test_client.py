@@ -1,0 +1,166 @@
+from __future__ import annotations
+
+import logging
+import threading
+import time
+import unittest
+
+from leeway import Answer, BadRequest, Client, Deleted, Notice, Query, Unavailable, Watch
+
+from .fake_coordinator import FakeCoordinator, answer
+
+logging.getLogger("leeway").setLevel(logging.ERROR)
+
+NO_QUORUM = 503, {"error": {"code": "no_quorum", "message": "no quorum"}}
+REGISTERED = 200, {"id": "q", "query": "sum(x) within 1", "revision": 9}
+
+
+class WithTwoCoordinators(unittest.TestCase):
+    def setUp(self) -> None:
+        self.first, self.second = FakeCoordinator(), FakeCoordinator()
+        self.addCleanup(self.first.stop)
+        self.addCleanup(self.second.stop)
+        self.client = Client([self.first.address, self.second.address])
+
+
+class RequestsTest(WithTwoCoordinators):
+    def test_a_write_moves_past_a_paused_coordinator_under_the_same_key(self) -> None:
+        self.first.paused = True
+        self.second.reply = REGISTERED
+
+        registered = self.client.put_query("q", "sum(x) within 1")
+
+        self.assertEqual(registered, Query("q", "sum(x) within 1", 9))
+        self.assertTrue(self.first.keys[0])
+        self.assertEqual(self.first.keys[0], self.second.keys[0])
+
+    def test_the_next_write_avoids_the_coordinator_that_failed_and_has_a_new_key(self) -> None:
+        self.first.reply = NO_QUORUM
+
+        self.client.delete_query("q")
+        self.client.delete_query("q")
+
+        self.assertEqual(len(self.first.keys), 1)
+        self.assertEqual(len(set(self.second.keys)), 2)
+
+    def test_a_refusal_is_final_and_says_where(self) -> None:
+        self.first.reply = 400, {"error": {"code": "syntax", "message": "expected )", "column": 6}}
+
+        with self.assertRaises(BadRequest) as caught:
+            self.client.put_query("q", "sum(x")
+
+        self.assertEqual(caught.exception.column, 6)
+        self.assertEqual(self.second.keys, [])
+
+    def test_giving_up_names_each_coordinator(self) -> None:
+        self.first.stop()
+        self.second.stop()
+
+        with self.assertRaisesRegex(
+            Unavailable, f"{self.first.address}.*\n.*{self.second.address}"
+        ):
+            Client([self.first.address, self.second.address], timeout_s=0.5).list_queries()
+
+    def test_a_read_from_a_lagging_coordinator_does_not_go_back(self) -> None:
+        self.first.reply = 200, answer("q", 200)
+        self.second.reply = 200, answer("q", 100)
+        before = self.client.answer("q")
+        self.first.stop()
+
+        self.assertEqual(self.client.answer("q"), before)
+        self.assertEqual(before.bounded, (1, 2))
+
+    def test_an_instant_is_upgraded_but_never_downgraded(self) -> None:
+        statuses = []
+        for status in "widened", "bounded", "widened":
+            self.first.reply = 200, answer("q", 100, status)
+            statuses.append(self.client.answer("q").status)
+
+        self.assertEqual(statuses, ["widened", "bounded", "bounded"])
+
+    def test_a_read_that_has_expired_by_the_coordinators_clock_is_unavailable(self) -> None:
+        self.first.reply = 200, answer("q", 100, life_s=0)
+
+        expired = self.client.answer("q")
+
+        self.assertEqual((expired.status, expired.interval), ("unavailable", None))
+
+
+class WatchTest(WithTwoCoordinators):
+    def test_moves_off_a_paused_coordinator_without_repeating_or_going_back(self) -> None:
+        self.first.events += [("answer", answer("a", 200)), ("answer", answer("b", 200))]
+        watch = self.watch()
+        self.expect(watch, "a bounded 200", "b bounded 200")
+
+        self.second.events.append(self.first.events[0])
+        self.second.events += [("answer", answer("b", 100)), ("answer", answer("c", 300))]
+        self.first.paused = True
+
+        self.expect(watch, "c bounded 300")
+
+    def test_passes_over_an_unhealthy_coordinator(self) -> None:
+        self.first.healthy = False
+        self.first.events.append(("answer", answer("a", 300, "widened")))
+        self.second.events.append(("answer", answer("a", 200)))
+
+        self.expect(self.watch(), "a bounded 200")
+
+    def test_shows_what_unhealthy_coordinators_say_when_there_is_no_other(self) -> None:
+        for coordinator in self.first, self.second:
+            coordinator.healthy = False
+            coordinator.events.append(("answer", answer("a", 100, "widened")))
+
+        self.expect(self.watch(), "a widened 100")
+
+    def test_withdraws_an_answer_that_expires_while_no_coordinator_is_left(self) -> None:
+        self.first.events.append(("answer", answer("a", 100, life_s=2)))
+        watch = self.watch()
+        self.expect(watch, "a bounded 100")
+
+        self.first.stop()
+        self.second.stop()
+
+        self.expect(watch, "a unavailable 100")
+
+    def test_an_answer_that_waited_for_the_consumer_is_not_taken_as_current(self) -> None:
+        self.first.events.append(("answer", answer("a", 100, life_s=0.5)))
+        watch = self.watch()
+
+        time.sleep(0.5)
+
+        self.expect(watch, "a unavailable 100")
+
+    def test_an_answer_that_sat_in_a_buffer_is_not_taken_as_current(self) -> None:
+        self.first.lag_us = 10_000_000
+        self.first.events.append(("answer", answer("a", 100)))
+        watch = self.watch()
+        self.expect(watch, "a bounded 100")
+        time.sleep(0.2)
+
+        self.first.events.append(("answer", answer("a", 200, life_s=-7)))
+
+        self.expect(watch, "a unavailable 200")
+
+    def test_passes_on_notices_and_deletions(self) -> None:
+        spike = {"query": "a", "source": "s", "from_us": 1, "until_us": 2, "lo": 7.5}
+        self.first.events += [("novelty", {}), ("notice", spike)]
+        watch = self.watch()
+        self.assertEqual(next(watch), Notice("a", "s", 1, 2, 7.5, None))
+
+        self.first.events.append(("deleted", {"query": "a"}))
+
+        self.assertEqual(next(watch), Deleted("a"))
+
+    def watch(self) -> Watch:
+        watch = self.client.watch(["a", "b", "c"])
+        watchdog = threading.Timer(20, watch.close)
+        watchdog.start()
+        self.addCleanup(watchdog.cancel)
+        self.addCleanup(watch.close)
+        return watch
+
+    def expect(self, watch: Watch, *expected: str) -> None:
+        for line in expected:
+            event = next(watch)
+            assert isinstance(event, Answer)
+            self.assertEqual(f"{event.query} {event.status} {event.timestamp_us}", line)

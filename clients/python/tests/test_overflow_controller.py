@@ -1,0 +1,24 @@
+import unittest
+
+from examples.overflow_controller import should_overflow
+from leeway import Answer, Interval, Status
+
+
+def decisions(status: Status, lo: float, hi: float) -> list[bool]:
+    """What the controller decides at a capacity of 100, with overflow off and with it on."""
+    answer = Answer("egress", 1, status, 0, 0, Interval(lo, hi))
+    return [should_overflow(answer, 100, overflowing) for overflowing in (False, True)]
+
+
+class OverflowControllerTest(unittest.TestCase):
+    def test_acts_when_a_bounded_answer_leaves_no_doubt(self) -> None:
+        self.assertEqual(decisions("bounded", 91, 92), [True, True])
+        self.assertEqual(decisions("bounded", 78, 79), [False, False])
+
+    def test_holds_while_the_interval_straddles_a_threshold(self) -> None:
+        self.assertEqual(decisions("bounded", 89, 91), [False, True])
+        self.assertEqual(decisions("bounded", 79, 81), [False, True])
+
+    def test_holds_on_an_answer_that_is_not_bounded(self) -> None:
+        self.assertEqual(decisions("widened", 95, 99), [False, True])
+        self.assertEqual(decisions("widened", 1, 9), [False, True])
