@@ -59,7 +59,8 @@ class StreamReader(threading.Thread):
         """Raises if the coordinator fails. Returns if it is worth opening the stream afresh."""
         opened_s = local_s()
         server_time = None
-        held_back = []  # Until the first heartbeat, neither the time nor the health is known.
+        # Until the first heartbeat, neither the time nor the health is known.
+        held_back: list[tuple[str, Json]] = []
         with self._coordinators.exchange(
             address, "POST", "/v1/watch", self._request, _SILENCE_S
         ) as response:

@@ -23,7 +23,7 @@ class ClientCommandsTest {
   private static final String WIDENED =
       """
       {"query":"eu","revision":4,"status":"widened","timestamp_us":1000000,"expires_us":900000000,\
-      "lo":100.0,"hi":900.0,"members":30,"missing":3,"reason":"sources_silent",\
+      "lo":100.0,"hi":900.0,"members":30,"missing":3,"reason":"source_silent",\
       "missing_sources":["s1","s2"],"reported":{"lo":100.0,"hi":102.0}}""";
 
   private record Reply(int status, String body) {}
@@ -102,7 +102,7 @@ class ClientCommandsTest {
         at            1970-01-01T00:00:01Z
         revision      4
         members       30
-        reason        sources_silent
+        reason        source_silent
         missing       3 of 30: s1, s2, ...
         without them  [100.00, 102.00]
         """,
@@ -157,7 +157,7 @@ class ClientCommandsTest {
         .isEqualTo("{\"answer\":" + WIDENED + "}\n");
     assertThat(leeway("watch", "eu", "-n", "1").out())
         .contains("widened")
-        .endsWith("[100, 900]  sources_silent (missing 3 of 30: s1, s2, ...)\n");
+        .endsWith("[100, 900]  source_silent (missing 3 of 30: s1, s2, ...)\n");
   }
 
   @Test
