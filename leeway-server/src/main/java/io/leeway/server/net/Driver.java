@@ -1,0 +1,128 @@
+package io.leeway.server.net;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.time.Machine;
+import io.netty.channel.IoEventLoop;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one machine on an event loop: hands it events, polls it once after each batch of them, and
+ * polls it again when it asked to be.
+ *
+ * <p>A loop reads all of its ready sockets and then runs its tasks. A poll is a task, so a batch is
+ * whatever one such turn brings.
+ */
+public final class Driver implements Executor {
+  private static final long LONGEST_SLEEP_US = 1_000_000;
+
+  private final IoEventLoop loop;
+  private final Consumer<Throwable> onBug;
+
+  // The rest belongs to the loop.
+  private @Nullable Machine machine;
+  private @Nullable Future<?> timer;
+  private long timerDueUs = Long.MAX_VALUE;
+  private boolean pollQueued;
+  private boolean stopped;
+
+  Driver(IoEventLoop loop, Consumer<Throwable> onBug) {
+    this.loop = loop;
+    this.onBug = onBug;
+  }
+
+  /** Runs a step of setting up or taking down on the loop, and waits for it. */
+  public <T> T call(Supplier<T> step) {
+    return loop.submit(step::get).syncUninterruptibly().getNow();
+  }
+
+  /** Begins to poll. Call it on the loop. */
+  public void start(Machine started) {
+    machine = started;
+    queuePoll();
+  }
+
+  /** Hands the machine an event from any thread. After {@link #stop} it is dropped. */
+  @Override
+  public void execute(Runnable event) {
+    try {
+      loop.execute(() -> deliver(event));
+    } catch (RejectedExecutionException e) {
+      // The loop has been shut down, and the machine with it.
+    }
+  }
+
+  /** Stops the machine as a crash would, and then closes its sockets on the loop. */
+  public void stop(Runnable closeSockets) {
+    if (!loop.isShuttingDown()) {
+      call(
+          () -> {
+            stopped = true;
+            closeSockets.run();
+            return this;
+          });
+    }
+  }
+
+  IoEventLoop loop() {
+    return loop;
+  }
+
+  /** Hands over an event at once. Only for the loop's own handlers, never from inside a machine. */
+  void deliver(Runnable event) {
+    guard(event);
+    queuePoll();
+  }
+
+  private void queuePoll() {
+    if (!pollQueued && !stopped) {
+      pollQueued = true;
+      loop.execute(() -> guard(this::poll));
+    }
+  }
+
+  private void poll() {
+    long dueUs = machine == null ? Long.MAX_VALUE : machine.poll();
+    pollQueued = false;
+    // A timer that is too early costs one idle poll, which is less than moving it at every event.
+    if (dueUs < timerDueUs) {
+      setTimer(dueUs);
+    }
+  }
+
+  private void setTimer(long dueUs) {
+    if (timer != null) {
+      timer.cancel(false);
+    }
+    long nowUs = Clock.SYSTEM.monotonicUs();
+    timerDueUs = Math.max(nowUs, Math.min(dueUs, nowUs + LONGEST_SLEEP_US));
+    timer = loop.schedule(this::onTimer, timerDueUs - nowUs, MICROSECONDS);
+  }
+
+  /**
+   * Scheduling with no delay puts a turn of reading before the poll. A process that wakes from a
+   * pause thus hears what others said meanwhile before it judges them silent.
+   */
+  private void onTimer() {
+    timerDueUs = Long.MAX_VALUE;
+    timer = loop.schedule(this::queuePoll, 0, MICROSECONDS);
+  }
+
+  private void guard(Runnable step) {
+    if (stopped) {
+      return;
+    }
+    try {
+      step.run();
+    } catch (RuntimeException | Error bug) {
+      stopped = true;
+      onBug.accept(bug);
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package io.leeway.server.net;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.channel.IoEventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The threads on which machines run. Hundreds of relays can share a few. */
+public final class EventLoops implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(EventLoops.class);
+  private static final int EXIT_BUG = 70;
+  private static final int RESOLVER_THREADS = 4;
+  private static final int MAX_LOOKUPS_WAITING = 4_096;
+  private static final long RESOLVER_IDLE_S = 30;
+  private static final long SHUTDOWN_S = 2;
+
+  private final IoEventLoopGroup group;
+  private final ThreadPoolExecutor resolver;
+  private final Consumer<Throwable> onBug;
+  private final MalformedInput malformedInput = new MalformedInput();
+
+  /** Starts loops that stop the whole process if one of their machines throws. */
+  public EventLoops(String name, int threads) {
+    this(name, threads, EventLoops::halt);
+  }
+
+  EventLoops(String name, int threads, Consumer<Throwable> onBug) {
+    this.onBug = onBug;
+    group =
+        new MultiThreadIoEventLoopGroup(
+            threads, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
+    resolver =
+        new ThreadPoolExecutor(
+            RESOLVER_THREADS,
+            RESOLVER_THREADS,
+            RESOLVER_IDLE_S,
+            SECONDS,
+            new ArrayBlockingQueue<>(MAX_LOOKUPS_WAITING),
+            new DefaultThreadFactory(name + "-resolver", true));
+    resolver.allowCoreThreadTimeOut(true);
+  }
+
+  /** A driver for one more machine, on the next loop in turn. */
+  public Driver newDriver() {
+    return new Driver(group.next(), onBug);
+  }
+
+  public MalformedInput malformedInput() {
+    return malformedInput;
+  }
+
+  /** Where host names are looked up, since that blocks. */
+  Executor resolver() {
+    return resolver;
+  }
+
+  @Override
+  public void close() {
+    resolver.shutdownNow();
+    group.shutdownGracefully(0, SHUTDOWN_S, SECONDS).awaitUninterruptibly();
+  }
+
+  /**
+   * A machine that has thrown may be halfway through a change. The cluster is built to survive a
+   * crash, but not a member that carries on in a state that nobody designed.
+   */
+  private static void halt(Throwable bug) {
+    try {
+      LOG.error("Stopping rather than risk a wrong answer. Please report this bug.", bug);
+    } finally {
+      Runtime.getRuntime().halt(EXIT_BUG);
+    }
+  }
+}

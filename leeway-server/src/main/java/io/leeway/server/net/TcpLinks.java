@@ -1,0 +1,170 @@
+package io.leeway.server.net;
+
+import io.leeway.core.link.Frame;
+import io.leeway.core.link.Link;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One machine's links, over TCP. On the wire a frame is its length, in four big-endian bytes, and
+ * then its encoding by {@link Frame#WIRE}.
+ */
+public final class TcpLinks implements Link.Dialer {
+  static final int LENGTH_BYTES = Integer.BYTES;
+
+  /** Every relay of a coordinator that has died dials the next at the same moment. */
+  private static final int ACCEPT_BACKLOG = 4_096;
+
+  private final EventLoops loops;
+  private final Driver driver;
+  private final Tally tally;
+  private final ChannelGroup channels;
+
+  // The rest belongs to the loop.
+  private Link.@Nullable Listener listener;
+  private @Nullable Channel server;
+  private @Nullable Frame lastEncoded;
+  private byte[] lastEncoding = new byte[0];
+  private boolean closed;
+
+  public TcpLinks(EventLoops loops, Driver driver, Tally tally) {
+    this.loops = loops;
+    this.driver = driver;
+    this.tally = tally;
+    this.channels = new DefaultChannelGroup(driver.loop(), true);
+  }
+
+  /** Binds a port and returns its number. Nobody is let in until {@link #start}. */
+  public int listen(InetSocketAddress address) throws IOException {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(driver.loop())
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+            .option(ChannelOption.AUTO_READ, false)
+            .childHandler(initializer(() -> TcpLink.accepted(this)))
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw Addresses.cannotListen("relays and coordinators", address, bound.cause());
+    }
+    server = bound.channel();
+    channels.add(server);
+    return ((InetSocketAddress) bound.channel().localAddress()).getPort();
+  }
+
+  /** Names who hears from the links. Call it on the loop, in the task that makes the machine. */
+  public void start(Link.Listener started) {
+    listener = started;
+    if (server != null) {
+      server.config().setAutoRead(true);
+    }
+  }
+
+  @Override
+  public Link dial(String hostAndPort) {
+    TcpLink link = TcpLink.dialled(this, hostAndPort);
+    try {
+      InetSocketAddress target = Addresses.parse(hostAndPort);
+      if (NetUtil.createByteArrayFromIpAddressString(target.getHostString()) != null) {
+        resolve(link, target);
+      } else {
+        loops.resolver().execute(() -> resolve(link, target));
+      }
+    } catch (IllegalArgumentException | RejectedExecutionException e) {
+      link.breakOff(e.toString());
+    }
+    return link;
+  }
+
+  /** Closes every socket. Call it on the loop. */
+  public void close() {
+    closed = true;
+    channels.close();
+  }
+
+  Driver driver() {
+    return driver;
+  }
+
+  Tally tally() {
+    return tally;
+  }
+
+  MalformedInput malformedInput() {
+    return loops.malformedInput();
+  }
+
+  Link.Listener listener() {
+    return Objects.requireNonNull(listener);
+  }
+
+  /** A broadcast is one frame sent on several links in a row, so the last encoding is kept. */
+  byte[] encode(Frame frame) {
+    if (frame != lastEncoded) {
+      byte[] body = Frame.WIRE.encode(frame);
+      lastEncoded = frame;
+      lastEncoding =
+          ByteBuffer.allocate(LENGTH_BYTES + body.length).putInt(body.length).put(body).array();
+    }
+    return lastEncoding;
+  }
+
+  private void resolve(TcpLink link, InetSocketAddress target) {
+    InetSocketAddress address = new InetSocketAddress(target.getHostString(), target.getPort());
+    driver.execute(() -> connect(link, address));
+  }
+
+  private void connect(TcpLink link, InetSocketAddress address) {
+    if (address.isUnresolved()) {
+      link.breakOff("no such host");
+    } else if (!closed && !link.isBroken()) {
+      new Bootstrap()
+          .group(driver.loop())
+          .channel(NioSocketChannel.class)
+          .disableResolver()
+          .handler(initializer(() -> link))
+          .connect(address)
+          .addListener(
+              connected -> {
+                if (!connected.isSuccess()) {
+                  link.breakOff(connected.cause().toString());
+                }
+              });
+    }
+  }
+
+  /** The one place where a link's channel is set up, whichever end it is. */
+  private ChannelInitializer<SocketChannel> initializer(Supplier<TcpLink> link) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(SocketChannel channel) {
+        channels.add(channel);
+        channel.config().setTcpNoDelay(true).setKeepAlive(true);
+        channel
+            .pipeline()
+            .addLast(
+                new LengthFieldBasedFrameDecoder(Frame.MAX_BYTES, 0, LENGTH_BYTES, 0, LENGTH_BYTES))
+            .addLast(link.get());
+      }
+    };
+  }
+}
