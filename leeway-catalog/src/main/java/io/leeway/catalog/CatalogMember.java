@@ -2,71 +2,125 @@ package io.leeway.catalog;
 
 import java.io.IOException;
 import java.nio.file.Files;
-import java.util.HashMap;
-import java.util.Map;
-import org.apache.zookeeper.server.DatadirCleanupManager;
-import org.apache.zookeeper.server.ServerCnxnFactory;
-import org.apache.zookeeper.server.ZKDatabase;
-import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
-import org.apache.zookeeper.server.quorum.QuorumPeer;
-import org.apache.zookeeper.server.quorum.QuorumPeer.QuorumServer;
-import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** One member of the bundled catalog: a ZooKeeper server inside this process. */
+/**
+ * One member of the bundled catalog: a ZooKeeper server inside this process, which catches up
+ * before it votes whatever has happened to its disk, and stops if that disk fails.
+ */
 public final class CatalogMember implements AutoCloseable {
-  private static final int TICK_MS = 100;
-  private static final int SILENCE_TICKS = 6;
-  private static final int CATCH_UP_TICKS = 50;
+  private static final Logger LOG = LoggerFactory.getLogger(CatalogMember.class);
 
-  static {
-    System.setProperty("zookeeper.admin.enableServer", "false");
-    System.setProperty("zookeeper.fastleader.maxNotificationInterval", "800");
-  }
+  private final MemberConfig config;
+  private final StandingServer standingServer;
+  private final MemberDisk disk;
+  private final GuardedPeer peer;
+  private final Thread thread;
 
-  private final QuorumPeer peer;
-  private final DatadirCleanupManager purger;
+  /** Completes when the member is to stop, with what went wrong if it was not asked to. */
+  private final CompletableFuture<Optional<String>> end = new CompletableFuture<>();
 
-  private CatalogMember(QuorumPeer peer, DatadirCleanupManager purger) {
-    this.peer = peer;
-    this.purger = purger;
+  private CatalogMember(MemberConfig config, StandingServer standingServer) throws IOException {
+    this.config = config;
+    this.standingServer = standingServer;
+    this.disk = new MemberDisk(Files.createDirectories(config.dataDir()), this::onDiskFailure);
+    this.peer = load();
+    this.thread = Threads.daemon("catalog-member-" + config.id(), this::run);
   }
 
   /** Starts a member, and returns without waiting for the others. */
   public static CatalogMember start(MemberConfig config) throws IOException {
-    java.io.File dir = Files.createDirectories(config.dataDir()).toFile();
-    Map<Long, QuorumServer> servers = new HashMap<>();
-    for (int id = 1; id <= config.members().size(); id++) {
-      servers.put(
-          (long) id,
-          new QuorumServer(id, config.replicationAddress(id), config.electionAddress(id)));
+    PeerSettings.applyToProcess();
+    // The port comes first, so that a member started twice fails before it touches the folder.
+    StandingServer standingServer =
+        new StandingServer(config.id(), config.standingAddress(config.id()));
+    try {
+      CatalogMember member = new CatalogMember(config, standingServer);
+      standingServer.serve(member.peer::standing);
+      member.thread.start();
+      member.end.thenRun(member.thread::interrupt);
+      return member;
+    } catch (IOException | RuntimeException e) {
+      standingServer.close();
+      throw e;
     }
-    QuorumPeer peer = new QuorumPeer();
-    peer.setMyid(config.id());
-    peer.setTxnFactory(new FileTxnSnapLog(dir, dir));
-    peer.setZKDatabase(new ZKDatabase(peer.getTxnFactory()));
-    peer.setQuorumVerifier(new QuorumMaj(servers), false);
-    peer.setElectionType(3);
-    peer.setTickTime(TICK_MS);
-    peer.setSyncLimit(SILENCE_TICKS);
-    peer.setInitLimit(CATCH_UP_TICKS);
-    peer.setMinSessionTimeout(2_000);
-    peer.setMaxSessionTimeout(30_000);
-    peer.setCnxnFactory(ServerCnxnFactory.createFactory(config.clientAddress(config.id()), 0));
-    peer.initialize();
-    peer.start();
-    DatadirCleanupManager purger = new DatadirCleanupManager(dir, dir, 3, 1);
-    purger.start();
-    return new CatalogMember(peer, purger);
   }
 
-  /** Waits until the member has stopped. */
+  /**
+   * Waits until the member has been closed.
+   *
+   * @throws IOException if it stopped by itself, saying why
+   */
   public void awaitStop() throws IOException, InterruptedException {
-    peer.join();
+    thread.join();
+    Optional<String> failure = end.join();
+    if (failure.isPresent()) {
+      throw new IOException(failure.get());
+    }
   }
 
+  /** Returns once the ports and the folder are free. */
   @Override
   public void close() {
-    purger.shutdown();
-    peer.shutdown();
+    end.complete(Optional.empty());
+    try {
+      thread.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private GuardedPeer load() throws IOException {
+    try {
+      return new GuardedPeer(config, disk);
+    } catch (IOException | RuntimeException e) {
+      throw new IOException(
+          "cannot use %s (%s). ".formatted(config.dataDir(), e.getMessage())
+              + "If its disk is full, make room. If it is damaged and the other members are well,"
+              + " empty it: this member will copy from them.",
+          e);
+    }
+  }
+
+  private void run() {
+    try (standingServer) {
+      peer.awaitEvidence();
+      PeerSettings.start(peer, config);
+      peer.join();
+      fail("its ZooKeeper server ended. Start it again.");
+    } catch (IOException | RuntimeException e) {
+      fail(e + ". Check that its four ports are free, and start it again.");
+    } catch (InterruptedException e) {
+      LOG.debug("Catalog member {} is stopping", config.id());
+    }
+    shutDown();
+  }
+
+  private void shutDown() {
+    // The request to stop may have come while this thread was not waiting.
+    Thread.interrupted();
+    try {
+      peer.shutdown();
+      peer.join();
+      disk.close();
+    } catch (IOException | InterruptedException e) {
+      LOG.debug("Catalog member {} did not stop cleanly", config.id(), e);
+    }
+  }
+
+  private void onDiskFailure(IOException cause) {
+    fail(
+        "it cannot write to %s (%s). Make room or replace the disk, and start it again."
+            .formatted(config.dataDir(), cause.getMessage()));
+  }
+
+  private void fail(String reason) {
+    String message = "catalog member " + config.id() + " has stopped: " + reason;
+    if (end.complete(Optional.of(message))) {
+      LOG.error(message);
+    }
   }
 }

@@ -33,6 +33,7 @@ final class LogReader {
 
   private final Ensemble ensemble;
   private final Snapshots snapshots;
+  private final Continuity continuity;
   private final ScheduledExecutorService loop;
   private final Executor snapshotThread;
   private final Executor listenerThread;
@@ -48,6 +49,7 @@ final class LogReader {
 
   LogReader(
       Ensemble ensemble,
+      Continuity continuity,
       ScheduledExecutorService loop,
       Executor snapshotThread,
       Executor listenerThread,
@@ -55,6 +57,7 @@ final class LogReader {
       Runnable onProgress) {
     this.ensemble = ensemble;
     this.snapshots = new Snapshots(ensemble);
+    this.continuity = continuity;
     this.loop = loop;
     this.snapshotThread = snapshotThread;
     this.listenerThread = listenerThread;
@@ -106,6 +109,7 @@ final class LogReader {
     long index = deliveredIndex + 1;
     if (failure == null) {
       deliveredIndex = index;
+      continuity.onEntry(index, content.stat());
       deliver(to -> to.onEntry(index, content.data()));
       return;
     }
@@ -135,6 +139,7 @@ final class LogReader {
       return;
     }
     deliveredIndex = snapshot.index();
+    continuity.onSnapshot(deliveredIndex);
     deliver(to -> to.onSnapshot(snapshot.index(), snapshot.state()));
     resume();
   }

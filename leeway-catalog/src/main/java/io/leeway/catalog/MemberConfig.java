@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
  * @param members where clients reach each member, in the same order on all of them. A member uses
  *     this port and the next three
  * @param dataDir this member's own folder
- * @param bootstrap whether it may help to found a new, empty catalog
+ * @param bootstrap whether it may help to found a new catalog if every member's folder is empty
  */
 public record MemberConfig(
     int id, List<InetSocketAddress> members, Path dataDir, boolean bootstrap) {
@@ -22,8 +22,7 @@ public record MemberConfig(
   public MemberConfig {
     members = List.copyOf(members);
     if (members.size() % 2 == 0) {
-      throw new IllegalArgumentException(
-          "list 1, 3 or 5 catalog members: " + members.size() + " survive no more than one fewer");
+      throw new IllegalArgumentException("list 1, 3 or 5 catalog members, not " + members.size());
     }
     if (id < 1 || id > members.size()) {
       throw new IllegalArgumentException(
@@ -46,6 +45,10 @@ public record MemberConfig(
 
   InetSocketAddress electionAddress(int member) {
     return address(member, 2);
+  }
+
+  InetSocketAddress standingAddress(int member) {
+    return address(member, 3);
   }
 
   /** Looks the name up anew, as a member that is replaced may come back at another address. */

@@ -38,7 +38,10 @@ final class MemberLink implements AutoCloseable {
 
   /** Called on various threads. Entries may be announced before their session is. */
   interface Events {
-    void onOpened(Session session, Stat log);
+    void onOpened(Session session, long lastIndex);
+
+    /** The member holds a log other than the one that has been read so far. */
+    void onDiscontinuity();
 
     void onEntry(Session session, long index);
 
@@ -47,13 +50,15 @@ final class MemberLink implements AutoCloseable {
 
   private final InetSocketAddress member;
   private final String connectString;
+  private final Continuity continuity;
   private final Events events;
   private final Thread thread;
   private volatile boolean closed;
 
-  MemberLink(InetSocketAddress member, String chroot, Events events) {
+  MemberLink(InetSocketAddress member, String chroot, Continuity continuity, Events events) {
     this.member = member;
     this.connectString = Addresses.format(member) + chroot;
+    this.continuity = continuity;
     this.events = events;
     this.thread = Threads.daemon("catalog-link-" + connectString, this::run);
   }
@@ -106,7 +111,11 @@ final class MemberLink implements AutoCloseable {
       Session session = new Session(connect(broken));
       try {
         Stat log = prepare(session);
-        events.onOpened(session, log);
+        if (!continuity.holdsAt(session.zooKeeper())) {
+          events.onDiscontinuity();
+          return false;
+        }
+        events.onOpened(session, Nodes.lastIndex(log));
         LOG.info("Connected to catalog member {}", connectString);
         broken.await();
         return true;

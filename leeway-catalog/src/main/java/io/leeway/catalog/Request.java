@@ -15,16 +15,14 @@ import org.apache.zookeeper.data.Stat;
 interface Request<T> {
   void send(ZooKeeper session, CompletableFuture<T> reply);
 
-  /** A node's data, and the version that a compare-and-set must name. */
-  record Content(byte[] data, int version) {}
+  record Content(byte[] data, Stat stat) {}
 
   static Request<Content> read(String path) {
     return (session, reply) ->
         session.getData(
             path,
             false,
-            (code, at, context, data, stat) ->
-                settle(reply, code, at, new Content(data, stat == null ? 0 : stat.getVersion())),
+            (code, at, context, data, stat) -> settle(reply, code, at, new Content(data, stat)),
             null);
   }
 

@@ -111,7 +111,9 @@ final class Snapshots {
         return;
       }
       try {
-        await(ensemble.call(Request.write(Nodes.SNAPSHOT, manifest.encode(), current.version())));
+        await(
+            ensemble.call(
+                Request.write(Nodes.SNAPSHOT, manifest.encode(), current.stat().getVersion())));
         return;
       } catch (KeeperException.BadVersionException e) {
         // Someone else published first: see whether ours is still the newer.

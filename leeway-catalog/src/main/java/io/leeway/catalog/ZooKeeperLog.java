@@ -16,7 +16,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.client.ConnectStringParser;
-import org.apache.zookeeper.data.Stat;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +42,7 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
   private final ScheduledExecutorService loop = Threads.loop("catalog-log");
   private final ExecutorService snapshotThread = Threads.loop("catalog-snapshots");
   private final Ensemble ensemble = new Ensemble(loop);
+  private final Continuity continuity = new Continuity();
   private final Executor listenerThread;
   private final List<MemberLink> links;
 
@@ -52,7 +52,7 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
 
   // The rest belongs to the log's thread.
   private @Nullable LogReader reader;
-  private @Nullable Stat firstSight;
+
   private @Nullable Proof proof;
   private boolean confirming;
   private long confirmedToken = NO_TOKEN;
@@ -76,14 +76,21 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
     this.listenerThread = listenerThread;
     this.links =
         parsed.getServerAddresses().stream()
-            .map(member -> new MemberLink(member, chroot, new LinkEvents()))
+            .map(member -> new MemberLink(member, chroot, continuity, new LinkEvents()))
             .toList();
   }
 
   /** Starts to deliver the log from its beginning, as soon as a member can be reached. */
   public void start(Listener listener) {
     LogReader started =
-        new LogReader(ensemble, loop, snapshotThread, listenerThread, listener, this::maybeCurrent);
+        new LogReader(
+            ensemble,
+            continuity,
+            loop,
+            snapshotThread,
+            listenerThread,
+            listener,
+            this::maybeCurrent);
     loop.execute(() -> reader = started);
     links.forEach(MemberLink::start);
   }
@@ -132,19 +139,18 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
   /** One write at a time, which serves every token that was asked for before it was sent. */
   private void maybeConfirm() {
     long token = wantedToken.get();
-    if (confirming || token == confirmedToken || reader == null) {
+    if (confirming || token == confirmedToken) {
       return;
     }
     confirming = true;
-    long deliveredIndex = reader.deliveredIndex();
+
     ensemble
         .call(Request.write(Nodes.LOG, new byte[0], Nodes.ANY_VERSION))
         .whenComplete(
             (log, failure) -> {
               if (failure != null) {
                 loop.schedule(this::finishConfirm, CONFIRM_RETRY_MS, MILLISECONDS);
-              } else if (Nodes.lastIndex(log) < deliveredIndex) {
-                abandon();
+
               } else {
                 proof = new Proof(token, Nodes.lastIndex(log));
                 maybeCurrent();
@@ -188,15 +194,10 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
 
   private final class LinkEvents implements MemberLink.Events {
     @Override
-    public void onOpened(Session session, Stat log) {
+    public void onOpened(Session session, long lastIndex) {
       loop.execute(
           () -> {
-            firstSight = Objects.requireNonNullElse(firstSight, log);
-            if (log.getCtime() != firstSight.getCtime()) {
-              abandon();
-              return;
-            }
-            session.sawEntry(Nodes.lastIndex(log));
+            session.sawEntry(lastIndex);
             ensemble.add(session);
             Objects.requireNonNull(reader).advance();
           });
@@ -209,6 +210,11 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
             session.sawEntry(index);
             Objects.requireNonNull(reader).advance();
           });
+    }
+
+    @Override
+    public void onDiscontinuity() {
+      loop.execute(ZooKeeperLog.this::abandon);
     }
 
     @Override

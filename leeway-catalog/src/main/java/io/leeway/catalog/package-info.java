@@ -1,7 +1,12 @@
 /**
  * The catalog's log, kept in ZooKeeper.
  *
- * <p>A coordinator holds a {@link io.leeway.catalog.ZooKeeperLog}, which works with any ensemble. A
- * {@link io.leeway.catalog.CatalogMember} is one server of the ensemble that Leeway bundles.
+ * <p>A coordinator holds a {@link io.leeway.catalog.ZooKeeperLog}, which works with any ensemble.
+ * It has a {@code MemberLink} to each member, sends every {@code Request} through {@code Ensemble},
+ * and leaves delivery to {@code LogReader} and compaction to {@code Snapshots}.
+ *
+ * <p>A {@link io.leeway.catalog.CatalogMember} is one server of the ensemble that Leeway bundles: a
+ * {@code GuardedPeer} on a {@code MemberDisk}. Its {@code Guard} keeps it from voting after a start
+ * until a {@code RollCall} of the others' {@code Standing} shows that this can lose nothing.
  */
 package io.leeway.catalog;

@@ -62,6 +62,10 @@ final class Client implements CatalogLog.Listener, AutoCloseable {
     return List.copyOf(entries);
   }
 
+  synchronized int lastIndex() {
+    return entries.size();
+  }
+
   synchronized int snapshots() {
     return snapshots;
   }

@@ -123,6 +123,34 @@ class ZooKeeperLogTest {
     assertThat(veteran.delivered()).containsOnly("old");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10})
+  void aRolledBackCatalogConfirmsNothingToThoseWhoReadTheLostWrites(int laterWrites)
+      throws Exception {
+    List<InetSocketAddress> addresses = Ports.forMembers(1);
+    startMembers(addresses, "data");
+    Client veteran = newClient();
+    veteran.write("kept");
+    assertThat(
+            new ProcessBuilder("cp", "-R", "data1", "backup1")
+                .directory(dir.toFile())
+                .start()
+                .waitFor())
+        .isZero();
+    write(veteran, "lost", 3);
+    members.remove(0).close();
+
+    // The other history grows out of the veteran's sight.
+    startMembers(Ports.forMembers(1), "backup");
+    write(newClient(), "other", laterWrites);
+    members.remove(0).close();
+    startMembers(addresses, "backup");
+    assertThat(newClient().read()).contains("kept");
+
+    assertThat(veteran.tryConfirm(Duration.ofSeconds(1))).isFalse();
+    assertThat(veteran.delivered()).noneMatch(entry -> entry.startsWith("other"));
+  }
+
   private void startMembers(List<InetSocketAddress> addresses, String folder) throws IOException {
     for (int id = 1; id <= addresses.size(); id++) {
       MemberConfig config = new MemberConfig(id, addresses, dir.resolve(folder + id), true);

@@ -1,0 +1,86 @@
+package io.leeway.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.zookeeper.server.util.ZxidUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CatalogMemberTest {
+  private static final Duration SEVERAL_ELECTIONS = Duration.ofSeconds(2);
+
+  @TempDir Path dir;
+  private final List<CatalogMember> members = new ArrayList<>();
+
+  @AfterEach
+  void stop() {
+    members.forEach(CatalogMember::close);
+  }
+
+  /** The third member answers roll calls but is cut off from elections, so the others win them. */
+  @Test
+  void backsNoLeaderThatLacksAWriteAndKeepsPromisesThatItHearsOf() throws IOException {
+    List<InetSocketAddress> addresses = Ports.forMembers(3);
+    MemberConfig third = config(3, addresses, true);
+    AtomicReference<Standing> claim = new AtomicReference<>(new Standing(0, 0));
+    try (StandingServer server = new StandingServer(3, third.standingAddress(3));
+        Client client = new Client(third.connectString())) {
+      server.serve(() -> Objects.requireNonNull(claim.get()));
+      start(2, addresses, true);
+      client.write("founded");
+      stop();
+
+      claim.set(new Standing(ZxidUtils.makeZxid(20, 1), 20));
+      start(2, addresses, true);
+      assertThat(client.tryConfirm(SEVERAL_ELECTIONS)).isFalse();
+
+      claim.set(new Standing(1, 20));
+      assertThat(client.read()).contains("founded");
+      assertThat(StandingServer.ask(1, third.standingAddress(1)).orElseThrow().promisedEpoch())
+          .isGreaterThan(20);
+    }
+  }
+
+  @Test
+  void foundsNoCatalogWithoutLeave() throws IOException {
+    List<InetSocketAddress> addresses = Ports.forMembers(1);
+    start(1, addresses, false);
+    try (Client client = new Client(Addresses.format(addresses.get(0)))) {
+      assertThat(client.tryConfirm(SEVERAL_ELECTIONS)).isFalse();
+    }
+  }
+
+  @Test
+  void restartsAfterACrashBetweenSavingAHistoryAndItsEpoch() throws IOException {
+    List<InetSocketAddress> addresses = Ports.forMembers(1);
+    start(1, addresses, true);
+    try (Client client = new Client(Addresses.format(addresses.get(0)))) {
+      client.write("kept");
+      stop();
+      Files.writeString(dir.resolve("member1/version-2/currentEpoch"), "0");
+      start(1, addresses, false);
+      assertThat(client.read()).contains("kept");
+    }
+  }
+
+  private void start(int count, List<InetSocketAddress> addresses, boolean bootstrap)
+      throws IOException {
+    for (int id = 1; id <= count; id++) {
+      members.add(CatalogMember.start(config(id, addresses, bootstrap)));
+    }
+  }
+
+  private MemberConfig config(int id, List<InetSocketAddress> addresses, boolean bootstrap) {
+    return new MemberConfig(id, addresses, dir.resolve("member" + id), bootstrap);
+  }
+}
