@@ -121,7 +121,7 @@ final class Requests {
           response
               .headers()
               .firstValueAsLong(SERVER_TIME_HEADER)
-              .orElse(System.currentTimeMillis() * 1_000);
+              .orElseThrow(() -> new IOException("the reply is not from a Leeway coordinator"));
       return new Reply<>(Json.read(response.body(), type), new ServerTime(sentUs, serverUs));
     }
     LeewayException refusal = refusal(response.statusCode(), response.body());
