@@ -37,8 +37,6 @@ final class PeerSettings {
             "zookeeper.admin.enableServer", "false",
             // Members without a quorum would back off until they tried only once a minute.
             "zookeeper.fastleader.maxNotificationInterval", "400",
-            // A leader whose voters have turned away would wait for them for all of CATCH_UP_TICKS.
-            "zookeeper.leader.maxTimeToWaitForEpoch", "500",
             // A follower is often a moment quicker than its new leader.
             "zookeeper.leaderConnectDelayDuringRetryMs", "40",
             // A snapshot lets files be deleted. By default up to 4 GiB are logged between two.

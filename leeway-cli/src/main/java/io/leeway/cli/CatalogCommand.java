@@ -12,7 +12,13 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "catalog",
-    description = "Run one member of the catalog, which keeps the queries and the roster.")
+    description = "Run one member of the catalog, which keeps the queries and the roster.",
+    footer = {
+      "",
+      "A member cannot tell whether its disk is up to date, so after a start it votes only once it has"
+          + " heard from all the others. If one is lost for good, start an empty one in its place,"
+          + " or create the file DIR/accept-loss while this member waits."
+    })
 final class CatalogCommand implements Callable<Integer> {
   @Option(
       names = "--id",
