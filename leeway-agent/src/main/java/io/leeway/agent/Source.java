@@ -169,11 +169,11 @@ public final class Source implements Machine {
     rhythm = order.rhythm();
     enrolled = order.enrolled();
     if (order.id() != orderId && order.rules().size() == trackers.size()) {
-      orderId = order.id();
       for (int i = 0; i < trackers.size(); i++) {
         trackers.get(i).obey(order.rules().get(i));
       }
     }
+    orderId = order.id();
   }
 
   private long pollHello() {

@@ -24,7 +24,7 @@ public record Outcome(Kind kind, long revision, long effectiveUs, String problem
     return new Outcome(Kind.DONE, revision, 0, "");
   }
 
-  static Outcome failed(Kind kind, String problem) {
+  public static Outcome failed(Kind kind, String problem) {
     return new Outcome(kind, 0, 0, problem);
   }
 

@@ -11,15 +11,9 @@ import java.util.List;
  * frames of the session name sources and metrics by their positions here.
  *
  * @param active false for the relay that stands by
- * @param coordinators where to turn if this link fails
  */
 public record Assignment(
-    long session,
-    boolean active,
-    Rhythm rhythm,
-    List<Metric> metrics,
-    List<Enrolled> sources,
-    List<String> coordinators)
+    long session, boolean active, Rhythm rhythm, List<Metric> metrics, List<Enrolled> sources)
     implements Frame {
 
   /** A source, with {@link io.leeway.core.roster.Member#fingerprint} of its labels. */
@@ -29,7 +23,6 @@ public record Assignment(
   public void write(WireWriter out) {
     out.unsigned(session).flag(active).unsigned(rhythm.leaseUs()).list(metrics, Metric::write);
     out.list(sources, (source, o) -> o.text(source.id()).unsigned(source.fingerprint()));
-    out.texts(coordinators);
   }
 
   static Assignment read(WireReader in) {
@@ -38,7 +31,6 @@ public record Assignment(
         in.flag(),
         new Rhythm(in.unsigned()),
         in.list(Metric::read),
-        in.list(i -> new Enrolled(i.text(), i.unsigned())),
-        in.texts());
+        in.list(i -> new Enrolled(i.text(), i.unsigned())));
   }
 }

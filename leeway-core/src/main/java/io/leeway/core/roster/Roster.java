@@ -38,6 +38,12 @@ public record Roster(long version, List<Metric> metrics, List<Zone> zones) {
     return number < zones.size() ? zones.get(number) : null;
   }
 
+  /** The zone as it is here: empty, if it was opened after this version. */
+  public Zone versionOf(Zone zone) {
+    Zone here = zone(zone.number());
+    return here != null ? here : new Zone(zone.number(), zone.name(), 0, List.of());
+  }
+
   public Roster withMetric(long newVersion, Metric metric) {
     int index = metricIndex(metric.name());
     return new Roster(newVersion, with(metrics, index < 0 ? metrics.size() : index, metric), zones);

@@ -9,7 +9,7 @@ import java.util.List;
 /**
  * All that a relay has to tell an agent: the time, the lease and how to filter.
  *
- * @param id names these rules; reports repeat it, so the relay sees an order lost or overtaken
+ * @param id names its terms; reports repeat it, so the relay sees an order lost or overtaken
  * @param enrolled whether the source is on the roster; one that is leaving may go once it is not
  * @param rules one for each gauge, or none to leave the agent's rules as they are
  */

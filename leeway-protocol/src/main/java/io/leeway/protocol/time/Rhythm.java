@@ -50,6 +50,22 @@ public record Rhythm(long leaseUs) {
     return beatAtOrBefore(instantUs) + beatUs();
   }
 
+  /** The first instant after this one at which the beat divides into so many equal parts. */
+  public long subBeatAfter(long instantUs, int parts) {
+    long beatStartUs = beatAtOrBefore(instantUs);
+    long part = ((instantUs - beatStartUs + 1) * parts - 1) / beatUs() + 1;
+    return beatStartUs + part * beatUs() / parts;
+  }
+
+  /** The fewest parts no longer than this. A power of two, so that slower rhythms fit faster ones. */
+  public int partsNoLongerThan(long lengthUs) {
+    int parts = 1;
+    while (beatUs() / parts > lengthUs) {
+      parts *= 2;
+    }
+    return parts;
+  }
+
   public boolean isBeat(long instantUs) {
     return beatAtOrBefore(instantUs) == instantUs;
   }

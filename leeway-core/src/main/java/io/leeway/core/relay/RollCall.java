@@ -1,0 +1,209 @@
+package io.leeway.core.relay;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.core.link.Digest;
+import io.leeway.core.link.Probe;
+import io.leeway.protocol.time.Rhythm;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The collecting of reports for one instant: who has answered, who is asked again, and when a
+ * digest is due. It outlives a session, so a new coordinator can be told without asking anyone.
+ */
+final class RollCall {
+  /** Reports are overdue when their time is up and none has come for this long. */
+  private static final long LULL_US = 15_000;
+
+  private static final long ASK_AGAIN_US = 25_000;
+
+  /** Then stragglers are asked for, and the rest digested, even if reports are still coming. */
+  private static final long PATIENCE_US = 120_000;
+
+  /** Late reports are passed on in batches this far apart. */
+  private static final long SUPPLEMENT_US = 40_000;
+
+  /** Soon enough for the news that a source is missing to arrive before the verdict. */
+  private static final long GIVE_UP_US = 350_000;
+
+  private static final long NEVER = Long.MAX_VALUE;
+
+  /** The way to ask a source. Only the first request that a coordinator polls for is free. */
+  interface Asker {
+    void ask(Tenant tenant, long instantUs, boolean free);
+  }
+
+  private final long instantUs;
+  private final long atUs;
+  private final Map<Tenant, Testimony> heard = new LinkedHashMap<>();
+  private final BitSet outstanding = new BitSet();
+  private @Nullable Session session;
+  private Page page = new Page(0);
+  private long openedAtUs;
+  private long askAtUs = NEVER;
+  private long digestAtUs = NEVER;
+  private long digestedAtUs;
+  private boolean askedOnce;
+
+  /**
+   * Starts collecting.
+   *
+   * @param atUs when the instant had certainly passed, on the monotonic clock
+   */
+  RollCall(long instantUs, long atUs) {
+    this.instantUs = instantUs;
+    this.atUs = atUs;
+  }
+
+  long atUs() {
+    return atUs;
+  }
+
+  /** At a beat, every source reports without being asked. */
+  void expectAll(Session current, long nowUs) {
+    BitSet all = new BitSet();
+    all.set(0, current.roster().size());
+    expect(current, all, nowUs);
+    askAtUs = Math.max(nowUs, atUs + Rhythm.SPREAD_US + LULL_US);
+    if (page.present().equals(all)) {
+      digestAtUs = nowUs;
+    }
+  }
+
+  void poll(Session current, BitSet sources, long nowUs, Asker asker) {
+    BitSet added = (BitSet) sources.clone();
+    if (session == current) {
+      added.andNot(page.expected());
+    }
+    expect(current, sources, nowUs);
+    added.and(outstanding);
+    added.stream().forEach(source -> asker.ask(current.roster().get(source), instantUs, true));
+    askedOnce = true;
+    askAtUs = outstanding.isEmpty() ? NEVER : Math.max(nowUs, atUs) + ASK_AGAIN_US;
+    digestAtUs = outstanding.isEmpty() ? nowUs : digestAtUs;
+  }
+
+  /** Returns whether it is the source's first word on this instant. Any later one is ignored. */
+  boolean hear(Tenant tenant, Testimony testimony, long nowUs) {
+    if (heard.putIfAbsent(tenant, testimony) != null) {
+      return false;
+    }
+    int source = tenant.position();
+    if (session == null || source < 0 || !page.expected().get(source)) {
+      return true;
+    }
+    enter(session, source, nowUs);
+    long patienceUs = openedAtUs + PATIENCE_US;
+    if (!askedOnce && askAtUs != NEVER) {
+      askAtUs = Math.max(askAtUs, Math.min(nowUs + LULL_US, patienceUs));
+    }
+    boolean last = outstanding.isEmpty() && (askedOnce || page.present().equals(page.expected()));
+    long batchUs = Math.max(digestedAtUs + SUPPLEMENT_US, last ? nowUs : patienceUs);
+    digestAtUs = Math.min(digestAtUs, last && wasAwaited(nowUs) ? nowUs : batchUs);
+    return true;
+  }
+
+  /** The source has answered, but too late to count. */
+  void giveUpOn(Tenant tenant) {
+    if (session != null && tenant.position() >= 0) {
+      outstanding.clear(tenant.position());
+      digestAtUs = Math.min(digestAtUs, digestedAtUs + SUPPLEMENT_US);
+    }
+  }
+
+  /** The session has ended, so positions mean something else now. */
+  void detach() {
+    session = null;
+    askAtUs = NEVER;
+    digestAtUs = NEVER;
+  }
+
+  void probe(Probe probe, long nowUs, Consumer<Digest> uplink) {
+    if (session != null) {
+      digest(session, probe, nowUs, uplink);
+    }
+  }
+
+  /** Asks and digests what is due, and returns when something next will be. */
+  long advance(long nowUs, Asker asker, Consumer<Digest> uplink) {
+    if (session != null && nowUs >= askAtUs) {
+      askAgain(session, nowUs, asker);
+    }
+    if (session != null && nowUs >= digestAtUs) {
+      digest(session, new Probe(instantUs, new BitSet(), List.of()), nowUs, uplink);
+    }
+    return Math.min(askAtUs, digestAtUs);
+  }
+
+  private boolean wasAwaited(long nowUs) {
+    return nowUs < openedAtUs + GIVE_UP_US;
+  }
+
+  private void expect(Session current, BitSet sources, long nowUs) {
+    if (session != current) {
+      session = current;
+      page = new Page(current.roster().size());
+      outstanding.clear();
+      askedOnce = false;
+      digestedAtUs = nowUs - SUPPLEMENT_US;
+    }
+    openedAtUs = Math.max(nowUs, atUs);
+    page.expected().or(sources);
+    for (int source = sources.nextSetBit(0); source >= 0; source = sources.nextSetBit(source + 1)) {
+      Tenant tenant = current.roster().get(source);
+      if (heard.containsKey(tenant)) {
+        enter(current, source, nowUs);
+      } else if (tenant.isAwaited(nowUs)) {
+        outstanding.set(source);
+      }
+    }
+    digestAtUs = Math.min(digestAtUs, openedAtUs + PATIENCE_US);
+  }
+
+  private void enter(Session current, int source, long nowUs) {
+    Tenant tenant = current.roster().get(source);
+    outstanding.clear(source);
+    if (!page.present().get(source) && !tenant.isTwinned(nowUs)) {
+      page.add(source, requireNonNull(heard.get(tenant)).samples(current.assignment().metrics()));
+    }
+  }
+
+  /** A source whose lease has run out is asked once too, in case it reports to the other relay. */
+  private void askAgain(Session current, long nowUs, Asker asker) {
+    BitSet absent = (BitSet) (askedOnce ? outstanding : page.expected()).clone();
+    boolean anyWasAwaited = !askedOnce || !outstanding.isEmpty();
+    for (int source = absent.nextSetBit(0); source >= 0; source = absent.nextSetBit(source + 1)) {
+      Tenant tenant = current.roster().get(source);
+      if (!tenant.isAwaited(nowUs) || !wasAwaited(nowUs)) {
+        outstanding.clear(source);
+      }
+      if (!heard.containsKey(tenant) && (outstanding.get(source) || !askedOnce)) {
+        asker.ask(tenant, instantUs, false);
+      }
+    }
+    askedOnce = true;
+    askAtUs = outstanding.isEmpty() ? NEVER : nowUs + ASK_AGAIN_US;
+    if (outstanding.isEmpty() && anyWasAwaited) {
+      digestAtUs = nowUs;
+    }
+  }
+
+  private void digest(Session current, Probe probe, long nowUs, Consumer<Digest> uplink) {
+    BitSet twins = new BitSet();
+    page.expected().stream()
+        .filter(source -> !page.present().get(source))
+        .filter(source -> current.roster().get(source).isTwinned(nowUs))
+        .forEach(twins::set);
+    uplink.accept(current.sieve().digest(page, probe, twins, outstanding.isEmpty(), nowUs));
+    digestedAtUs = nowUs;
+    digestAtUs = NEVER;
+    if (outstanding.isEmpty()) {
+      askAtUs = NEVER;
+    }
+  }
+}

@@ -1,0 +1,11 @@
+package io.leeway.core.relay;
+
+import io.leeway.core.link.Assignment;
+import java.util.List;
+
+/**
+ * One assignment on one link. Nothing said in an earlier session counts in this one.
+ *
+ * @param roster the assignment's sources, by position
+ */
+record Session(Assignment assignment, List<Tenant> roster, Sieve sieve) {}

@@ -1,0 +1,117 @@
+package io.leeway.core.relay;
+
+import io.leeway.core.link.Assignment;
+import io.leeway.core.link.Digest;
+import io.leeway.core.link.Digest.Sum;
+import io.leeway.core.link.Digest.Update;
+import io.leeway.core.link.Group;
+import io.leeway.core.link.Plan;
+import io.leeway.core.link.Probe;
+import io.leeway.core.link.Sample;
+import io.leeway.core.metric.Interval;
+import io.leeway.protocol.wire.WireReader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which reports reach the coordinator. It remembers what it last passed on for each source
+ * in this session, and passes a source on again only if its filter has moved, it has spiked, or a
+ * pool cannot be kept without it.
+ */
+final class Sieve {
+  /**
+   * A source that has gone this much quieter than it was said to be is holding width for nothing.
+   */
+  private static final float QUIETER = 0.25f;
+
+  private final Assignment assignment;
+
+  /** By source and metric. A source's row is null until it has been passed on. */
+  private final @Nullable Sample[][] held;
+
+  private Pools pools;
+
+  Sieve(Assignment assignment) {
+    this.assignment = assignment;
+    this.held = new Sample[assignment.sources().size()][];
+    this.pools = new Pools(Plan.NONE, held.length);
+  }
+
+  void follow(Plan plan) {
+    plan.pools().forEach(pool -> check(pool.group()));
+    pools = new Pools(plan, held.length);
+  }
+
+  /** The next digest for an instant, which includes whatever a probe asks for. */
+  Digest digest(Page page, Probe probe, BitSet twins, boolean complete, long nowUs) {
+    BitSet chosen = new BitSet();
+    BitSet present = page.present();
+    for (int source = present.nextSetBit(0); source >= 0; source = present.nextSetBit(source + 1)) {
+      if (!page.updated().get(source) && (probe.sources().get(source) || isNews(page, source))) {
+        chosen.set(source);
+      }
+    }
+    BitSet kept = pools.keep(page, held, chosen);
+    List<Update> updates = new ArrayList<>();
+    for (int source = chosen.nextSetBit(0); source >= 0; source = chosen.nextSetBit(source + 1)) {
+      held[source] = page.samples(source);
+      updates.add(new Update(source, Arrays.asList(held[source])));
+    }
+    page.updated().or(chosen);
+    return new Digest(
+        assignment.session(),
+        nowUs,
+        probe.instantUs(),
+        (BitSet) present.clone(),
+        twins,
+        complete,
+        updates,
+        pools.planId(),
+        kept,
+        sums(page, probe.groups()));
+  }
+
+  private boolean isNews(Page page, int source) {
+    if (held[source] == null) {
+      return true;
+    }
+    for (int metric = 0; metric < held[source].length; metric++) {
+      Sample was = held[source][metric];
+      Sample now = page.sample(source, metric);
+      if (was == null || now == null ? (was == null) != (now == null) : differs(was, now)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean differs(Sample was, Sample now) {
+    return !was.filter().equals(now.filter())
+        || !now.extremes().equals(now.reading())
+        || isMuchQuieter(was, now);
+  }
+
+  /** An estimate that is far below the value itself has nothing left to give back. */
+  private static boolean isMuchQuieter(Sample was, Sample now) {
+    return now.noise() < QUIETER * was.noise() && was.noise() > Math.abs(was.centre()) / 200.0;
+  }
+
+  private List<Sum> sums(Page page, List<Group> groups) {
+    List<Sum> sums = new ArrayList<>();
+    for (Group group : groups) {
+      check(group);
+      Interval sum = page.sum(group);
+      if (sum != null) {
+        sums.add(new Sum(group, sum));
+      }
+    }
+    return sums;
+  }
+
+  private void check(Group group) {
+    WireReader.require(group.fits(held.length, assignment.metrics().size()), "an unknown group");
+  }
+}

@@ -1,0 +1,185 @@
+package io.leeway.core.relay;
+
+import io.leeway.core.link.Assignment;
+import io.leeway.core.metric.Metric;
+import io.leeway.core.roster.Member;
+import io.leeway.protocol.datagram.FilterRule;
+import io.leeway.protocol.datagram.Hello;
+import io.leeway.protocol.datagram.Order;
+import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.time.Echo;
+import io.leeway.protocol.time.Rhythm;
+import io.leeway.protocol.time.TimeFix;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What a relay knows of one source id: where its agent is, its lease, and its orders. */
+final class Tenant {
+  private static final long NEVER = Long.MIN_VALUE / 2;
+
+  /** One run of an agent. */
+  record Incarnation(
+      long id, Member member, long fingerprint, List<String> gauges, List<Trend> trends) {
+    static Incarnation of(Hello hello) {
+      Member member = new Member(hello.source(), hello.labels());
+      List<Trend> trends = Stream.generate(Trend::new).limit(hello.gauges().size()).toList();
+      List<String> gauges = hello.gauges().stream().map(String::intern).toList();
+      return new Incarnation(hello.incarnation(), member, member.fingerprint(), gauges, trends);
+    }
+  }
+
+  private final String id;
+  private @Nullable InetSocketAddress address;
+  private @Nullable Incarnation current;
+  private @Nullable Incarnation displaced;
+  private long twinnedUntilUs = NEVER;
+  private long agentClockUs;
+  private long heardAtUs;
+  private long renewedAtUs = NEVER;
+  private long awaitedUntilUs = NEVER;
+  private long lapsedBeatUs = NEVER;
+  private boolean canEcho;
+  private boolean leaving;
+  private int position = -1;
+  private List<FilterRule> rules = List.of();
+
+  Tenant(String id, long nowUs) {
+    this.id = id;
+    this.heardAtUs = nowUs;
+  }
+
+  String id() {
+    return id;
+  }
+
+  /** In the zone's roster, or negative if it is not enrolled. */
+  int position() {
+    return position;
+  }
+
+  void place(int newPosition) {
+    position = newPosition;
+  }
+
+  @Nullable InetSocketAddress address() {
+    return address;
+  }
+
+  /** Returns whether that is news. */
+  boolean locate(InetSocketAddress newAddress) {
+    boolean moved = !newAddress.equals(address);
+    address = newAddress;
+    return moved;
+  }
+
+  @Nullable Incarnation incarnation() {
+    return current;
+  }
+
+  /**
+   * Whether a message is from a run that has said hello. A restart displaces the old run for good,
+   * so if that one speaks again, two agents have this id, and neither is believed for a while.
+   */
+  boolean recognise(long incarnation, long nowUs, Rhythm rhythm) {
+    if (displaced != null && displaced.id() == incarnation) {
+      displace(displaced);
+      twinnedUntilUs = nowUs + 2 * rhythm.leaseUs();
+    }
+    return current != null && current.id() == incarnation;
+  }
+
+  void displace(Incarnation newcomer) {
+    displaced = current;
+    current = newcomer;
+    leaving = false;
+    canEcho = false;
+  }
+
+  boolean isTwinned(long nowUs) {
+    return nowUs < twinnedUntilUs;
+  }
+
+  void onHeard(long sentAtUs, long nowUs) {
+    agentClockUs = sentAtUs;
+    heardAtUs = nowUs;
+    canEcho = true;
+  }
+
+  long heardAtUs() {
+    return heardAtUs;
+  }
+
+  /**
+   * Renews the lease, and returns whether the report may count. A lease that ran out must yield a
+   * widened answer, so a source that is that late counts again only from the next beat.
+   */
+  boolean renew(Report report, TimeFix now, Rhythm rhythm) {
+    long beatUs = rhythm.beatAtOrBefore(report.instantUs());
+    // Silence from before the previous beat has been answered for already, at that beat.
+    long silentSinceUs = Math.max(renewedAtUs, now.monotonicAfter(beatUs) - rhythm.beatUs());
+    if (now.monotonicUs() - silentSinceUs > rhythm.leaseUs()) {
+      lapsedBeatUs = Math.max(lapsedBeatUs, beatUs);
+    }
+    renewedAtUs = now.monotonicUs();
+    leaving = report.leaving();
+    await(now.monotonicUs(), rhythm);
+    return beatUs > lapsedBeatUs;
+  }
+
+  /** There is reason to think that it is alive, so digests wait for it for one lease. */
+  void await(long nowUs, Rhythm rhythm) {
+    awaitedUntilUs = nowUs + rhythm.leaseUs();
+  }
+
+  boolean isAwaited(long nowUs) {
+    return nowUs < awaitedUntilUs;
+  }
+
+  boolean isLeaving() {
+    return leaving;
+  }
+
+  /** By metric; empty if none were ever ordered. */
+  List<FilterRule> rules() {
+    return rules;
+  }
+
+  void follow(List<FilterRule> newRules) {
+    rules = newRules;
+  }
+
+  /** The same at any relay, so that a takeover sends no order that an agent already has. */
+  long orderId(Rhythm rhythm) {
+    return Integer.toUnsignedLong(Objects.hash(rules, rhythm.leaseUs(), position >= 0));
+  }
+
+  /**
+   * Null until the current run has been heard, since an echo of another's clock would mislead it.
+   */
+  @Nullable Order order(Assignment assignment, TimeFix now) {
+    Incarnation run = current;
+    if (run == null || !canEcho) {
+      return null;
+    }
+    List<FilterRule> byGauge = new ArrayList<>();
+    if (!rules.isEmpty()) {
+      run.gauges().forEach(gauge -> byGauge.add(ruleFor(gauge, assignment.metrics())));
+    }
+    Echo echo = new Echo(agentClockUs, now.monotonicUs() - heardAtUs, now.time());
+    Rhythm rhythm = assignment.rhythm();
+    return new Order(id, run.id(), echo, rhythm, position >= 0, orderId(rhythm), byGauge);
+  }
+
+  private FilterRule ruleFor(String gauge, List<Metric> metrics) {
+    for (int metric = 0; metric < Math.min(metrics.size(), rules.size()); metric++) {
+      if (metrics.get(metric).name().equals(gauge)) {
+        return rules.get(metric);
+      }
+    }
+    return FilterRule.EXACT;
+  }
+}

@@ -1,0 +1,119 @@
+package io.leeway.core.relay;
+
+import io.leeway.core.link.Frame;
+import io.leeway.core.link.Heartbeat;
+import io.leeway.core.link.Link;
+import io.leeway.core.link.RelayHello;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A relay's one link to a coordinator, and the search for another when it fails. */
+final class Uplink {
+  private static final Logger LOG = LoggerFactory.getLogger(Uplink.class);
+
+  /** Three heartbeats and a little more. */
+  private static final long SILENCE_US = 3 * Heartbeat.INTERVAL_US + 50_000;
+
+  /** Enough for a connection, a handshake and a reply between continents. */
+  private static final long FIRST_REPLY_US = 700_000;
+
+  private static final long FIRST_RETRY_US = 10_000;
+  private static final long LAST_RETRY_US = 250_000;
+
+  private final RelayConfig config;
+  private final Link.Dialer dialer;
+  private final RandomGenerator random;
+  private final Deque<String> candidates = new ArrayDeque<>();
+  private @Nullable Link link;
+  private @Nullable String redirectedTo;
+  private long deadlineUs = Long.MIN_VALUE;
+  private long retryUs = FIRST_RETRY_US;
+
+  Uplink(RelayConfig config, Link.Dialer dialer, RandomGenerator random) {
+    this.config = config;
+    this.dialer = dialer;
+    this.random = random;
+    List<String> shuffled = new ArrayList<>(config.coordinators());
+    Collections.rotate(shuffled, random.nextInt(shuffled.size()));
+    candidates.addAll(shuffled);
+  }
+
+  boolean is(Link other) {
+    return other == link;
+  }
+
+  void send(Frame frame) {
+    if (link != null) {
+      link.send(frame);
+    }
+  }
+
+  void onHeard(long nowUs) {
+    deadlineUs = nowUs + SILENCE_US;
+  }
+
+  /** The search has ended at the zone's owner. */
+  void onAssigned() {
+    retryUs = FIRST_RETRY_US;
+  }
+
+  void learn(List<String> coordinators) {
+    candidates.removeIf(
+        address -> !coordinators.contains(address) && !config.coordinators().contains(address));
+    for (String address : coordinators) {
+      if (!candidates.contains(address)) {
+        candidates.addFirst(address);
+      }
+    }
+  }
+
+  void onRedirect(String address, long nowUs) {
+    drop(nowUs);
+    redirectedTo = address;
+  }
+
+  /**
+   * Whether the link has been silent for so long that its coordinator must be paused or cut off.
+   */
+  boolean hasTimedOut(long nowUs) {
+    return link != null && nowUs >= deadlineUs;
+  }
+
+  void drop(long nowUs) {
+    if (link != null) {
+      link.close();
+      link = null;
+    }
+    deadlineUs = nowUs + random.nextLong(retryUs);
+    retryUs = Math.min(2 * retryUs, LAST_RETRY_US);
+  }
+
+  /** Dials if it is time to, and says whether it did. */
+  boolean maybeDial(long nowUs, boolean wasActive) {
+    if (link != null || nowUs < deadlineUs) {
+      return false;
+    }
+    String address = redirectedTo == null ? candidates.element() : redirectedTo;
+    redirectedTo = null;
+    // To the back of the queue: if this link fails, every other coordinator is tried first.
+    if (candidates.remove(address)) {
+      candidates.addLast(address);
+    }
+    LOG.debug("relay {} of zone {} dials {}", config.id(), config.zone(), address);
+    link = dialer.dial(address);
+    link.send(new RelayHello(config.zone(), config.id(), wasActive));
+    deadlineUs = nowUs + FIRST_REPLY_US;
+    return true;
+  }
+
+  long deadlineUs() {
+    return deadlineUs;
+  }
+}
