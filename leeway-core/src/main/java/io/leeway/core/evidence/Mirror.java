@@ -1,0 +1,115 @@
+package io.leeway.core.evidence;
+
+import io.leeway.core.link.Digest;
+import io.leeway.core.link.Digest.Update;
+import io.leeway.core.link.Plan;
+import io.leeway.core.link.Sample;
+import io.leeway.core.metric.Metric;
+import io.leeway.core.roster.Roster;
+import io.leeway.core.roster.Zone;
+import io.leeway.protocol.wire.WireReader;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The coordinator's copy of what a relay has passed on in one session. It starts empty, so a new
+ * coordinator or relay can vouch for nothing until the sources have been heard again.
+ */
+public final class Mirror {
+  /** A relay follows the last plan that it was sent, so only plans in flight need be kept. */
+  private static final int PLANS_KEPT = 8;
+
+  private final long session;
+  private final Zone zone;
+  private final List<Metric> metrics;
+  private final NavigableMap<Long, Plan> plans = new TreeMap<>(Map.of(0L, Plan.NONE));
+
+  /** By source and metric. A source's row is null until its first update. */
+  private final @Nullable Sample[][] held;
+
+  private final int[] escapes;
+
+  public Mirror(long session, Zone zone, List<Metric> metrics) {
+    this.session = session;
+    this.zone = zone;
+    this.metrics = metrics;
+    this.held = new Sample[zone.size()][];
+    this.escapes = new int[zone.size() * metrics.size()];
+  }
+
+  public long session() {
+    return session;
+  }
+
+  public Zone zone() {
+    return zone;
+  }
+
+  public List<Metric> metrics() {
+    return metrics;
+  }
+
+  /** Whether positions and ticks mean the same in this session as in a roster. */
+  public boolean matches(Roster roster) {
+    Zone there = roster.zone(zone.number());
+    return there != null && there.version() == zone.version() && roster.metrics().equals(metrics);
+  }
+
+  /** The last sample passed on, which is evidence only for instants at which it was vouched for. */
+  public @Nullable Sample last(int source, int metric) {
+    return held[source] == null ? null : held[source][metric];
+  }
+
+  /** How often a source's filter has been seen to move in this session. */
+  public int escapes(int source, int metric) {
+    return escapes[source * metrics.size() + metric];
+  }
+
+  /**
+   * Numbers a plan that is about to be sent, and keeps it to make sense of digests that name it.
+   */
+  public Plan record(List<Plan.Pool> pools) {
+    Plan plan = new Plan(plans.lastKey() + 1, pools);
+    plans.put(plan.id(), plan);
+    if (plans.size() > PLANS_KEPT) {
+      plans.pollFirstEntry();
+    }
+    return plan;
+  }
+
+  /** Every digest of the session must be applied, in order, whether or not its instant matters. */
+  public void apply(Digest digest) {
+    plans.headMap(Math.min(digest.plan(), plans.lastKey())).clear();
+    for (Update update : digest.updates()) {
+      int source = update.position();
+      WireReader.require(
+          source < held.length && update.samples().size() == metrics.size(), "an unknown source");
+      for (int metric = 0; metric < metrics.size(); metric++) {
+        compare(source, metric, update.samples().get(metric));
+      }
+      held[source] = update.samples().toArray(new Sample[0]);
+    }
+    WireReader.require(
+        digest.present().stream().allMatch(source -> source < held.length && held[source] != null),
+        "a source is vouched for that was never passed on");
+  }
+
+  @Nullable Sample[] row(int source) {
+    return held[source];
+  }
+
+  /** No pools, for a plan that has been forgotten. */
+  Plan plan(long id) {
+    return plans.getOrDefault(id, Plan.NONE);
+  }
+
+  private void compare(int source, int metric, @Nullable Sample now) {
+    Sample was = last(source, metric);
+    if (was != null && now != null && !was.filter().equals(now.filter())) {
+      escapes[source * metrics.size() + metric]++;
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package io.leeway.core.round;
+
+import io.leeway.core.answer.Answer;
+import io.leeway.core.answer.Audience;
+import io.leeway.core.answer.Reason;
+import io.leeway.core.catalog.StandingQuery;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Each query's latest answer. Everything that clients are told passes here, and so stays in order.
+ */
+public final class Bulletin {
+  private final Audience audience;
+  private final Map<String, Answer> latest = new HashMap<>();
+  private List<Answer> batch = new ArrayList<>();
+
+  public Bulletin(Audience audience) {
+    this.audience = audience;
+  }
+
+  /** Unavailable if there is none, or it has expired, or it was for another expression. */
+  public Answer latest(StandingQuery query, long nowUs) {
+    Answer answer = latest.get(query.id());
+    if (answer != null && nowUs < answer.expiresUs() && answer.timestampUs() >= query.sinceUs()) {
+      return answer;
+    }
+    long timestampUs = answer == null ? query.sinceUs() : answer.timestampUs();
+    return Answer.unavailable(query, timestampUs, nowUs, Reason.NO_CURRENT_ANSWER);
+  }
+
+  public void delete(String query) {
+    latest.remove(query);
+    audience.onDeleted(query);
+  }
+
+  void offer(Answer answer) {
+    Answer last = latest.get(answer.query());
+    if (last == null || supersedes(answer, last)) {
+      latest.put(answer.query(), answer);
+      batch.add(answer);
+    }
+  }
+
+  void flush() {
+    if (!batch.isEmpty()) {
+      audience.onAnswers(batch);
+      batch = new ArrayList<>();
+    }
+  }
+
+  /** For one instant, an answer is replaced only by one that is worth more. */
+  private static boolean supersedes(Answer answer, Answer last) {
+    if (answer.timestampUs() != last.timestampUs()) {
+      return answer.timestampUs() > last.timestampUs();
+    } else if (answer.status() != last.status()) {
+      return answer.status().compareTo(last.status()) < 0;
+    }
+    return answer.revision() > last.revision() || answer.missing() < last.missing();
+  }
+}

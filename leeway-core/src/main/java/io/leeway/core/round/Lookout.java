@@ -1,0 +1,125 @@
+package io.leeway.core.round;
+
+import io.leeway.core.answer.Audience;
+import io.leeway.core.answer.Finding;
+import io.leeway.core.answer.Notice;
+import io.leeway.core.catalog.Rosters;
+import io.leeway.core.catalog.StandingQuery;
+import io.leeway.core.link.Spike;
+import io.leeway.core.metric.Range;
+import io.leeway.core.query.Reduction;
+import io.leeway.core.roster.Positions;
+import io.leeway.core.roster.Roster;
+import io.leeway.core.roster.Scope.Slice;
+import io.leeway.core.roster.Zone;
+import io.leeway.core.terms.LiveTerm;
+import io.leeway.core.terms.TermBook;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Turns spikes into notices for the max and min queries whose latest answer they go beyond. */
+public final class Lookout {
+  /** Within this long of a notice, only a more extreme spike makes another. */
+  private static final long QUIET_US = 150_000;
+
+  /** Under a stream of changes to the queries, the index is rebuilt no more often than this. */
+  private static final long REINDEX_US = 200_000;
+
+  private record Told(double value, long atUs) {}
+
+  private record Watcher(LiveTerm term, Positions members) {}
+
+  private final TermBook book;
+  private final Audience audience;
+  private final Map<Integer, List<Watcher>> byZone = new HashMap<>();
+  private final Map<LiveTerm, Told> told = new HashMap<>();
+  private Roster indexedRoster = Roster.EMPTY;
+  private long indexedVersion = -1;
+  private long indexedAtUs = Long.MIN_VALUE / 2;
+
+  public Lookout(TermBook book, Audience audience) {
+    this.book = book;
+    this.audience = audience;
+  }
+
+  /** Returns the spikes that made a notice. */
+  public List<Spike> onSpikes(List<Spike> spikes, Rosters rosters, long nowUs) {
+    List<Spike> noticed = new ArrayList<>();
+    for (Spike spike : spikes) {
+      Roster roster = rosters.at(spike.when().earliestUs());
+      Zone home = rosters.zoneOf(spike.source());
+      Roster later = rosters.at(spike.when().latestUs());
+      if (roster == null || later == null || home == null) {
+        continue;
+      }
+      // The source must have been a member throughout the span that the notice names.
+      Zone zone = roster.versionOf(home);
+      int position = zone.positionOf(spike.source());
+      if (position >= 0 && later.versionOf(home) == zone) {
+        index(roster, nowUs);
+        if (tell(spike, zone.number(), position, nowUs)) {
+          noticed.add(spike);
+        }
+      }
+    }
+    return noticed;
+  }
+
+  private boolean tell(Spike spike, int zone, int position, long nowUs) {
+    boolean any = false;
+    for (Watcher watcher : byZone.getOrDefault(zone, List.of())) {
+      LiveTerm term = watcher.term();
+      if (watcher.members().contains(position) && isNews(term, spike, nowUs)) {
+        any = true;
+        told.put(term, new Told(spike.value(), nowUs));
+        boolean atLeast = term.reduction() == Reduction.MAX;
+        for (StandingQuery query : term.queries()) {
+          if (query.sinceUs() <= spike.when().earliestUs()) {
+            audience.onNotice(
+                new Notice(query.id(), spike.source(), spike.when(), atLeast, spike.value()));
+          }
+        }
+      }
+    }
+    return any;
+  }
+
+  private boolean isNews(LiveTerm term, Spike spike, long nowUs) {
+    Finding latest = term.experience().latest();
+    if (latest == null
+        || !latest.metric().name().equals(spike.metric())
+        || !latest.metric().admits(spike.value(), spike.value())) {
+      return false;
+    }
+    Range known = latest.metric().range(latest.summary().value());
+    Told last = told.get(term);
+    boolean recent = last != null && nowUs - last.atUs() < QUIET_US;
+    double toldValue = last != null && recent ? last.value() : Double.NaN;
+    return term.reduction() == Reduction.MAX
+        ? spike.value() > known.hi() && !(spike.value() <= toldValue)
+        : spike.value() < known.lo() && !(spike.value() >= toldValue);
+  }
+
+  private void index(Roster roster, long nowUs) {
+    boolean termsChanged = book.version() != indexedVersion && nowUs - indexedAtUs > REINDEX_US;
+    if (roster == indexedRoster && !termsChanged) {
+      return;
+    }
+    indexedRoster = roster;
+    indexedVersion = book.version();
+    indexedAtUs = nowUs;
+    told.keySet().removeIf(term -> term.queries().isEmpty());
+    byZone.clear();
+    for (LiveTerm term : book.terms()) {
+      if (term.reduction() != Reduction.SUM) {
+        for (Slice slice : term.scope(roster).slices()) {
+          byZone
+              .computeIfAbsent(slice.zone().number(), zone -> new ArrayList<>())
+              .add(new Watcher(term, slice.positions()));
+        }
+      }
+    }
+  }
+}

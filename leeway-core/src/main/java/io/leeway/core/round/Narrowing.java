@@ -1,0 +1,169 @@
+package io.leeway.core.round;
+
+import io.leeway.core.evidence.Mirror;
+import io.leeway.core.evidence.ZoneEvidence;
+import io.leeway.core.link.Frame;
+import io.leeway.core.link.Group;
+import io.leeway.core.link.Probe;
+import io.leeway.core.metric.Interval;
+import io.leeway.core.query.Reduction;
+import io.leeway.core.roster.Positions;
+import io.leeway.core.roster.Roster;
+import io.leeway.core.roster.Scope.Slice;
+import io.leeway.core.roster.Zone;
+import io.leeway.core.terms.LiveTerm;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+
+/**
+ * Chooses what to probe when a term comes out too wide. Every coordinator sees the same finding and
+ * narrows its own part, so none has to ask another. A probe costs at most one report for each
+ * source and instant, and one for each of a limited number of sums: at worst, this is sampling.
+ */
+final class Narrowing {
+  private static final int MAX_PASSES = 3;
+
+  /** Long enough for the other coordinators' probes to have shown their effect. */
+  private static final long BETWEEN_PASSES_US = 130_000;
+
+  /** A sum is cut a little further than it must be, since no piece narrows to nothing. */
+  private static final double AIM = 0.95;
+
+  private static final int SPARE_SUMS_PER_ZONE = 64;
+
+  private record Attempt(int passes, long nextAtUs) {}
+
+  /** A source, or a group, that accounts for some of a sum's width. */
+  private record Piece(ZoneEvidence zone, Group group, long width) {}
+
+  private static final class Request {
+    final BitSet sources = new BitSet();
+    final Set<Group> groups = new LinkedHashSet<>();
+  }
+
+  private final Roster roster;
+  private final OwnPart own;
+  private final boolean bySums;
+  private final Map<LiveTerm, Attempt> attempts = new LinkedHashMap<>();
+  private final Map<Mirror, Request> requests = new LinkedHashMap<>();
+  private final Map<Integer, Integer> sumsAsked = new HashMap<>();
+
+  /**
+   * Starts with no probes made.
+   *
+   * @param bySums whether a relay may be asked for the sum of a group, or only for single sources
+   */
+  Narrowing(Roster roster, OwnPart own, boolean bySums) {
+    this.roster = roster;
+    this.own = own;
+    this.bySums = bySums;
+  }
+
+  /** Returns when it is worth looking at the term again, if it is still too wide by then. */
+  long narrow(LiveTerm term, Interval merged, double allowed, long nowUs) {
+    Attempt last = attempts.getOrDefault(term, new Attempt(0, nowUs));
+    if (last.passes() == MAX_PASSES) {
+      return Long.MAX_VALUE;
+    } else if (nowUs < last.nextAtUs()) {
+      return last.nextAtUs();
+    }
+    // Each pass aims lower, and the last asks for everything that could help.
+    double aim = allowed * AIM * (MAX_PASSES - 1 - last.passes()) / (MAX_PASSES - 1);
+    if (term.reduction() == Reduction.SUM) {
+      narrowSum(term, own.summaryOf(term).value().width() * (1 - aim / merged.width()));
+    } else {
+      narrowExtreme(term, merged, aim / AIM);
+    }
+    attempts.put(term, new Attempt(last.passes() + 1, nowUs + BETWEEN_PASSES_US));
+    return nowUs + BETWEEN_PASSES_US;
+  }
+
+  /** Sends what has been chosen since the last call, as one probe for each zone. */
+  void flush(long instantUs, BiConsumer<Mirror, Frame> relays) {
+    requests.forEach(
+        (mirror, request) ->
+            relays.accept(
+                mirror, new Probe(instantUs, request.sources, List.copyOf(request.groups))));
+    requests.clear();
+  }
+
+  /** With equal costs, the widest first is the cheapest way to shed a given width. */
+  private void narrowSum(LiveTerm term, double toShed) {
+    List<Piece> pieces = new ArrayList<>();
+    forEachGroup(
+        term,
+        (zone, group) -> {
+          if (bySums) {
+            addPiece(pieces, zone, group);
+          } else {
+            for (int i = 0; i < group.sources().size(); i++) {
+              Positions one = Positions.only(group.sources().get(i));
+              addPiece(pieces, zone, new Group(group.metric(), one));
+            }
+          }
+        });
+    pieces.sort(Comparator.comparingLong(Piece::width).reversed());
+    double shed = 0;
+    for (int i = 0; i < pieces.size() && shed < toShed; i++) {
+      ask(pieces.get(i));
+      shed += pieces.get(i).width();
+    }
+  }
+
+  private static void addPiece(List<Piece> pieces, ZoneEvidence zone, Group group) {
+    if (!zone.isSharp(group)) {
+      pieces.add(new Piece(zone, group, zone.summarise(Reduction.SUM, group).value().width()));
+    }
+  }
+
+  private void ask(Piece piece) {
+    Zone zone = piece.zone().mirror().zone();
+    Positions sources = piece.group().sources();
+    if (sources.size() > 1
+        && sumsAsked.merge(zone.number(), 1, Integer::sum) <= zone.size() + SPARE_SUMS_PER_ZONE) {
+      requestTo(piece.zone()).groups.add(piece.group());
+    } else {
+      sources.addTo(requestTo(piece.zone()).sources);
+    }
+  }
+
+  /** Only a member that might lie further out than the bound allows can be making it too wide. */
+  private void narrowExtreme(LiveTerm term, Interval merged, double allowed) {
+    boolean max = term.reduction() == Reduction.MAX;
+    forEachGroup(
+        term,
+        (zone, group) -> {
+          for (int i = 0; i < group.sources().size(); i++) {
+            int source = group.sources().get(i);
+            Interval value = zone.value(source, group.metric());
+            if (value != null
+                && !zone.isSharp(source)
+                && (max ? value.hi() - merged.lo() : merged.hi() - value.lo()) > allowed) {
+              requestTo(zone).sources.set(source);
+            }
+          }
+        });
+  }
+
+  private void forEachGroup(LiveTerm term, BiConsumer<ZoneEvidence, Group> action) {
+    int metric = roster.metricIndex(term.term().metric());
+    for (Slice slice : term.scope(roster).slices()) {
+      ZoneEvidence zone = own.evidence(slice.zone().number());
+      if (zone != null) {
+        action.accept(zone, new Group(metric, slice.positions()));
+      }
+    }
+  }
+
+  private Request requestTo(ZoneEvidence zone) {
+    return requests.computeIfAbsent(zone.mirror(), mirror -> new Request());
+  }
+}

@@ -1,0 +1,169 @@
+package io.leeway.core.round;
+
+import io.leeway.core.answer.Summary;
+import io.leeway.core.evidence.Mirror;
+import io.leeway.core.evidence.ZoneEvidence;
+import io.leeway.core.link.Digest;
+import io.leeway.core.link.Group;
+import io.leeway.core.link.Partial;
+import io.leeway.core.link.Partial.Covered;
+import io.leeway.core.link.Partial.Entry;
+import io.leeway.core.roster.Roster;
+import io.leeway.core.roster.Scope;
+import io.leeway.core.roster.Scope.Slice;
+import io.leeway.core.terms.LiveTerm;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** This coordinator's evidence for one instant, and the partial that it has made of it so far. */
+final class OwnPart {
+  /** Then the zones that have answered are summarised without waiting for the rest. */
+  private static final long PATIENCE_US = 150_000;
+
+  /** Later evidence is gathered for this long into one amendment. */
+  private static final long AMENDMENT_US = 15_000;
+
+  private final long instantUs;
+  private final Roster roster;
+  private final SortedMap<Integer, ZoneEvidence> evidence = new TreeMap<>();
+  private final Map<Long, Entry> entries = new LinkedHashMap<>();
+  private final BitSet awaitedZones = new BitSet();
+  private final BitSet changedZones = new BitSet();
+  private final Set<LiveTerm> addedTerms = new HashSet<>();
+  private List<Covered> covered = List.of();
+  private boolean published;
+  private long dueAtUs = Long.MAX_VALUE;
+  private long quietUntilUs = Long.MIN_VALUE;
+
+  OwnPart(long instantUs, Roster roster) {
+    this.instantUs = instantUs;
+    this.roster = roster;
+  }
+
+  @Nullable ZoneEvidence evidence(int zone) {
+    return evidence.get(zone);
+  }
+
+  /** The same evidence, as far as it still applies, under a roster that has come to light late. */
+  OwnPart movedTo(Roster other) {
+    OwnPart moved = new OwnPart(instantUs, other);
+    evidence.forEach(
+        (zone, known) -> {
+          if (known.mirror().matches(other)) {
+            moved.evidence.put(zone, known);
+            moved.changedZones.set(zone);
+          }
+        });
+    moved.dueAtUs = Long.MIN_VALUE;
+    return moved;
+  }
+
+  /** A digest is on its way, and is worth a short wait. */
+  void await(int zone, long nowUs) {
+    if (!evidence.containsKey(zone)) {
+      awaitedZones.set(zone);
+      quietUntilUs = published ? quietUntilUs : nowUs + PATIENCE_US;
+    }
+  }
+
+  void add(Mirror mirror, Digest digest, long nowUs) {
+    int zone = mirror.zone().number();
+    ZoneEvidence known = evidence.get(zone);
+    if (known == null || known.mirror() != mirror) {
+      known = new ZoneEvidence(mirror);
+      evidence.put(zone, known);
+    }
+    known.add(digest);
+    changedZones.set(zone);
+    awaitedZones.clear(zone);
+    changeAt(nowUs);
+  }
+
+  void add(LiveTerm term, long nowUs) {
+    if (!evidence.isEmpty() && !entries.containsKey(term.key())) {
+      addedTerms.add(term);
+      changeAt(nowUs);
+    }
+  }
+
+  long dueAtUs() {
+    return dueAtUs;
+  }
+
+  /**
+   * What has changed since the last call. Every term that a changed zone touches is in it, so the
+   * entries always speak for exactly the zones that are named.
+   */
+  Partial amend(Collection<LiveTerm> terms, long nowUs) {
+    List<Entry> changed = new ArrayList<>();
+    for (LiveTerm term : terms) {
+      int metric = roster.metricIndex(term.term().metric());
+      if (metric >= 0 && (addedTerms.contains(term) || touchesChange(term.scope(roster)))) {
+        Entry entry =
+            new Entry(term.key(), summarise(term, metric), (float) term.experience().ownDemand());
+        if (!entry.summary().equals(summaryOf(term))) {
+          entries.put(term.key(), entry);
+          changed.add(entry);
+        }
+      }
+    }
+    covered =
+        evidence.entrySet().stream()
+            .map(zone -> new Covered(zone.getKey(), zone.getValue().silent()))
+            .toList();
+    Partial partial = new Partial(instantUs, roster.version(), !published, covered, changed);
+    published = true;
+    changedZones.clear();
+    addedTerms.clear();
+    dueAtUs = Long.MAX_VALUE;
+    quietUntilUs = nowUs + AMENDMENT_US;
+    return partial;
+  }
+
+  /** All that has been published, for a coordinator that missed it; null if nothing has. */
+  @Nullable Partial whole() {
+    return published
+        ? new Partial(instantUs, roster.version(), true, covered, List.copyOf(entries.values()))
+        : null;
+  }
+
+  Summary summaryOf(LiveTerm term) {
+    Entry entry = entries.get(term.key());
+    return entry == null ? Summary.NOTHING : entry.summary();
+  }
+
+  private void changeAt(long nowUs) {
+    boolean allIn = !published && awaitedZones.isEmpty();
+    dueAtUs = allIn ? nowUs : Math.max(nowUs, quietUntilUs);
+  }
+
+  private boolean touchesChange(Scope scope) {
+    for (Slice slice : scope.slices()) {
+      if (changedZones.get(slice.zone().number())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Summary summarise(LiveTerm term, int metric) {
+    Summary summary = Summary.NOTHING;
+    for (Slice slice : term.scope(roster).slices()) {
+      ZoneEvidence zone = evidence.get(slice.zone().number());
+      if (zone != null) {
+        Summary part = zone.summarise(term.reduction(), new Group(metric, slice.positions()));
+        summary = summary.with(part, term.reduction());
+      }
+    }
+    return summary;
+  }
+}

@@ -1,0 +1,303 @@
+package io.leeway.core.round;
+
+import io.leeway.core.answer.Answer;
+import io.leeway.core.answer.Finding;
+import io.leeway.core.answer.Reason;
+import io.leeway.core.answer.Status;
+import io.leeway.core.answer.Summary;
+import io.leeway.core.catalog.StandingQuery;
+import io.leeway.core.evidence.Mirror;
+import io.leeway.core.link.Digest;
+import io.leeway.core.link.Partial;
+import io.leeway.core.link.Partial.Entry;
+import io.leeway.core.link.Poll;
+import io.leeway.core.metric.Interval;
+import io.leeway.core.metric.Metric;
+import io.leeway.core.roster.Roster;
+import io.leeway.core.roster.Scope;
+import io.leeway.core.roster.Scope.Slice;
+import io.leeway.core.terms.Experience;
+import io.leeway.core.terms.LiveTerm;
+import io.leeway.core.terms.TermBook;
+import io.leeway.protocol.time.Rhythm;
+import io.leeway.protocol.time.TimeFix;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The work on one instant. A query is answered as soon as its evidence is in and the catalog has
+ * been confirmed. At a beat, whatever is unanswered at the verdict is answered with what there is,
+ * and may be bettered afterwards. An instant between beats is an extra, and has no verdict.
+ */
+final class Round {
+  private final long instantUs;
+  private final long expiresUs;
+  private final boolean beat;
+  private final Surroundings around;
+  private final TermBook book;
+  private final Bulletin bulletin;
+  private final Tally tally = new Tally();
+
+  /** Between beats, the queries that this instant is for. */
+  private final Set<String> wanted = new LinkedHashSet<>();
+
+  private final Set<LiveTerm> changed = new LinkedHashSet<>();
+  private final Set<LiveTerm> tooWide = new LinkedHashSet<>();
+  private final Set<LiveTerm> measured = new HashSet<>();
+  private Roster roster;
+  private OwnPart own;
+  private Narrowing narrowing;
+  private long narrowAgainAtUs = Long.MAX_VALUE;
+  private boolean begun;
+  private boolean confirmed;
+  private boolean verdictGiven;
+
+  Round(long instantUs, Roster roster, Surroundings around, TermBook book, Bulletin bulletin) {
+    Rhythm rhythm = around.catalog().settings().rhythm();
+    this.instantUs = instantUs;
+    this.expiresUs = instantUs + rhythm.shelfLifeUs();
+    this.beat = rhythm.isBeat(instantUs);
+    this.around = around;
+    this.book = book;
+    this.bulletin = bulletin;
+    this.roster = roster;
+    this.own = new OwnPart(instantUs, roster);
+    this.narrowing = new Narrowing(roster, own, around.poolsSums());
+  }
+
+  long instantUs() {
+    return instantUs;
+  }
+
+  boolean isBeat() {
+    return beat;
+  }
+
+  Roster roster() {
+    return roster;
+  }
+
+  boolean hasHadVerdict() {
+    return verdictGiven;
+  }
+
+  Map<Integer, BitSet> silentByZone() {
+    return tally.silentByZone();
+  }
+
+  @Nullable Partial ownPartial() {
+    return own.whole();
+  }
+
+  /** Asks for a query to be answered at this instant between beats. */
+  void want(String query, long nowUs) {
+    LiveTerm term = book.ofQuery(query);
+    if (!beat && term != null && wanted.add(query) && begun) {
+      poll(List.of(term), nowUs);
+      onTermChanged(term, nowUs);
+    }
+  }
+
+  /**
+   * A zone has a new session. If nobody has spoken for it, its relay may still have the reports.
+   */
+  void onSession(Mirror mirror, long nowUs) {
+    int zone = mirror.zone().number();
+    if (beat && begun && mirror.matches(roster) && !tally.covers(zone)) {
+      BitSet all = new BitSet();
+      all.set(0, mirror.zone().size());
+      around.sendToRelay(mirror, new Poll(instantUs, all));
+      own.await(zone, nowUs);
+    }
+  }
+
+  void onDigest(Mirror mirror, Digest digest, long nowUs) {
+    int zone = mirror.zone().number();
+    // Claiming a zone that another has spoken for would only get a whole partial set aside.
+    if (mirror.matches(roster) && (own.evidence(zone) != null || !tally.covers(zone))) {
+      own.add(mirror, digest, nowUs);
+    }
+  }
+
+  void onPartial(String sender, Partial partial) {
+    tally.add(sender, partial);
+    recount(sender);
+    for (Entry entry : partial.entries()) {
+      LiveTerm term = book.withKey(entry.term());
+      if (term != null) {
+        changed.add(term);
+      }
+    }
+  }
+
+  void onTermChanged(LiveTerm term, long nowUs) {
+    if (!verdictGiven && isDue(term)) {
+      own.add(term, nowUs);
+      changed.add(term);
+    }
+  }
+
+  /** Does what is due, and returns when to be called again. */
+  long advance(TimeFix now) {
+    long nowUs = now.monotonicUs();
+    if (!begun) {
+      if (now.time().earliestUs() < instantUs) {
+        return now.monotonicAfter(instantUs);
+      }
+      begin(nowUs);
+    }
+    if (nowUs >= own.dueAtUs()) {
+      Partial partial = own.amend(dueTerms(), nowUs);
+      around.sendToPeers(partial);
+      onPartial(around.self(), partial);
+    }
+    if (nowUs >= narrowAgainAtUs) {
+      narrowAgainAtUs = Long.MAX_VALUE;
+      changed.addAll(tooWide);
+    }
+    if (beat && !verdictGiven && now.time().earliestUs() >= instantUs + Rhythm.VERDICT_US) {
+      verdictGiven = true;
+      changed.addAll(book.terms());
+    }
+    boolean mayAnswer = around.trustsClock() && now.time().latestUs() < expiresUs;
+    if (mayAnswer && (confirmed || verdictGiven)) {
+      changed.forEach(term -> conclude(term, nowUs));
+      changed.clear();
+      narrowing.flush(instantUs, around::sendToRelay);
+    }
+    long nextUs = Math.min(own.dueAtUs(), narrowAgainAtUs);
+    return beat && !verdictGiven
+        ? Math.min(nextUs, now.monotonicAfter(instantUs + Rhythm.VERDICT_US))
+        : nextUs;
+  }
+
+  private void begin(long nowUs) {
+    begun = true;
+    changed.addAll(dueTerms());
+    // If the clock is wrong the instant may not have come, and a confirmation would prove nothing.
+    if (around.trustsClock()) {
+      around.whenCurrent(this::onConfirmed);
+    }
+    if (beat) {
+      around.mirrors().values().stream()
+          .filter(mirror -> mirror.matches(roster))
+          .forEach(mirror -> own.await(mirror.zone().number(), nowUs));
+    } else {
+      poll(dueTerms(), nowUs);
+    }
+  }
+
+  private void onConfirmed(boolean current) {
+    Roster latest = around.catalog().rosters().at(instantUs);
+    if (!current || latest == null) {
+      return;
+    }
+    confirmed = true;
+    if (latest.version() != roster.version()) {
+      roster = latest;
+      own = own.movedTo(latest);
+      narrowing = new Narrowing(roster, own, around.poolsSums());
+      recount(null);
+    }
+    changed.addAll(dueTerms());
+  }
+
+  private void recount(@Nullable String newcomer) {
+    if (tally.choose(roster.version(), around.catalog().placement()::owns, newcomer)) {
+      changed.addAll(dueTerms());
+    }
+  }
+
+  private void poll(Collection<LiveTerm> terms, long nowUs) {
+    Map<Mirror, BitSet> polls = new LinkedHashMap<>();
+    for (LiveTerm term : terms) {
+      for (Slice slice : term.scope(roster).slices()) {
+        Mirror mirror = around.mirrors().get(slice.zone().number());
+        if (mirror != null && mirror.matches(roster)) {
+          slice.positions().addTo(polls.computeIfAbsent(mirror, absent -> new BitSet()));
+          own.await(slice.zone().number(), nowUs);
+        }
+      }
+    }
+    polls.forEach((mirror, sources) -> around.sendToRelay(mirror, new Poll(instantUs, sources)));
+  }
+
+  private void conclude(LiveTerm term, long nowUs) {
+    int metric = roster.metricIndex(term.term().metric());
+    List<StandingQuery> queries = term.queries().stream().filter(this::isDue).toList();
+    tooWide.remove(term);
+    if (!confirmed) {
+      for (StandingQuery query : queries) {
+        bulletin.offer(Answer.unavailable(query, instantUs, expiresUs, Reason.CATALOG_UNCONFIRMED));
+      }
+    } else if (metric >= 0 && !queries.isEmpty()) {
+      Finding finding = find(term, roster.metrics().get(metric));
+      boolean settled = finding.summary().absence().count() == finding.missing();
+      boolean hopeless =
+          verdictGiven || (settled && (finding.missing() > 0 || finding.members() == 0));
+      boolean allBounded = true;
+      for (StandingQuery query : queries) {
+        Answer answer = finding.answer(query);
+        allBounded &= answer.status() == Status.BOUNDED;
+        if (hopeless || answer.status() == Status.BOUNDED) {
+          bulletin.offer(answer);
+        }
+      }
+      if (settled) {
+        learnAndNarrow(term, finding, allBounded, nowUs);
+      }
+    }
+  }
+
+  private Finding find(LiveTerm term, Metric metric) {
+    Scope scope = term.scope(roster);
+    Summary summary = tally.merge(term);
+    if (verdictGiven && summary.reporting() < scope.members()) {
+      Summary unheard = new Summary(0, Interval.ZERO, 0, tally.uncovered(scope));
+      summary = summary.with(unheard, term.reduction());
+    }
+    return new Finding(instantUs, expiresUs, metric, scope.members(), summary);
+  }
+
+  private void learnAndNarrow(LiveTerm term, Finding finding, boolean allBounded, long nowUs) {
+    Experience experience = term.experience();
+    if (beat) {
+      experience.remember(finding);
+      experience.onOthersDemand(tally.demandOfOthers(around.self(), term));
+    }
+    if (finding.missing() > 0 || finding.members() == 0) {
+      return;
+    }
+    if (beat && measured.add(term)) {
+      experience.onFirstWidth(allBounded);
+    }
+    if (!allBounded) {
+      Interval value = finding.summary().value();
+      double allowed = term.allowance(value, finding.metric(), finding.members()).ticks();
+      tooWide.add(term);
+      narrowAgainAtUs = Math.min(narrowAgainAtUs, narrowing.narrow(term, value, allowed, nowUs));
+    }
+  }
+
+  private Collection<LiveTerm> dueTerms() {
+    return beat
+        ? book.terms()
+        : wanted.stream().map(book::ofQuery).filter(Objects::nonNull).distinct().toList();
+  }
+
+  private boolean isDue(LiveTerm term) {
+    return beat || term.queries().stream().anyMatch(this::isDue);
+  }
+
+  private boolean isDue(StandingQuery query) {
+    return query.sinceUs() <= instantUs && (beat || wanted.contains(query.id()));
+  }
+}

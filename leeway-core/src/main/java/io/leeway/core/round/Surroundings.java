@@ -1,0 +1,31 @@
+package io.leeway.core.round;
+
+import io.leeway.core.catalog.Catalog;
+import io.leeway.core.evidence.Mirror;
+import io.leeway.core.link.Frame;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** What rounds need from the rest of their coordinator. */
+public interface Surroundings {
+  String self();
+
+  Catalog catalog();
+
+  /** Calls back with true once the catalog holds all that was committed before this call. */
+  void whenCurrent(Consumer<Boolean> done);
+
+  /** Whether the coordinator's own clock may be relied on. */
+  boolean trustsClock();
+
+  /** The sessions with the active relays of its zones, by zone number. */
+  Map<Integer, Mirror> mirrors();
+
+  /** Does nothing if the session has ended. */
+  void sendToRelay(Mirror mirror, Frame frame);
+
+  void sendToPeers(Frame frame);
+
+  /** Whether relays may be probed for the sums of groups. */
+  boolean poolsSums();
+}

@@ -1,0 +1,138 @@
+package io.leeway.core.round;
+
+import io.leeway.core.answer.Absence;
+import io.leeway.core.answer.Reason;
+import io.leeway.core.answer.Summary;
+import io.leeway.core.link.Partial;
+import io.leeway.core.link.Partial.Covered;
+import io.leeway.core.link.Partial.Entry;
+import io.leeway.core.roster.Roster;
+import io.leeway.core.roster.Scope;
+import io.leeway.core.roster.Scope.Slice;
+import io.leeway.core.terms.LiveTerm;
+import io.leeway.protocol.wire.WireReader;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every coordinator's partial for one instant, merged so that each zone counts exactly once. Two
+ * that both believe they own a zone are harmless: one of their partials is set aside.
+ */
+final class Tally {
+  private static final class Sheet {
+    final long rosterVersion;
+    final Map<Long, Entry> entries = new HashMap<>();
+    final BitSet zones = new BitSet();
+    List<Covered> covered = List.of();
+
+    Sheet(long rosterVersion) {
+      this.rosterVersion = rosterVersion;
+    }
+  }
+
+  private final SortedMap<String, Sheet> sheets = new TreeMap<>();
+  private final BitSet countedZones = new BitSet();
+  private SortedMap<String, Sheet> counted = new TreeMap<>();
+
+  /** Call {@link #choose} afterwards. An amendment to something never received is useless. */
+  void add(String sender, Partial partial) {
+    if (partial.first()) {
+      sheets.put(sender, new Sheet(partial.rosterVersion()));
+    }
+    Sheet sheet = sheets.get(sender);
+    if (sheet != null) {
+      sheet.covered = partial.zones();
+      sheet.zones.clear();
+      for (Covered covered : partial.zones()) {
+        WireReader.require(covered.zone() < Roster.MAX_ZONES, "an unknown zone");
+        sheet.zones.set(covered.zone());
+      }
+      partial.entries().forEach(entry -> sheet.entries.put(entry.term(), entry));
+    }
+  }
+
+  /**
+   * Picks sheets that are for this roster and share no zone, preferring the zones' present owners.
+   *
+   * @return whether a sheet that counted before no longer does, or one that was set aside now does
+   */
+  boolean choose(long rosterVersion, BiPredicate<String, Integer> owns, @Nullable String newcomer) {
+    SortedMap<String, Sheet> chosen = new TreeMap<>();
+    countedZones.clear();
+    for (boolean owners : new boolean[] {true, false}) {
+      sheets.forEach(
+          (sender, sheet) -> {
+            if (sheet.rosterVersion == rosterVersion
+                && !sheet.zones.intersects(countedZones)
+                && owners == sheet.zones.stream().allMatch(zone -> owns.test(sender, zone))) {
+              chosen.put(sender, sheet);
+              countedZones.or(sheet.zones);
+            }
+          });
+    }
+    SortedMap<String, Sheet> expected = new TreeMap<>(counted);
+    if (newcomer != null && chosen.containsKey(newcomer)) {
+      expected.putIfAbsent(newcomer, chosen.get(newcomer));
+    }
+    counted = chosen;
+    return !chosen.equals(expected);
+  }
+
+  boolean covers(int zone) {
+    return countedZones.get(zone);
+  }
+
+  Summary merge(LiveTerm term) {
+    Summary merged = Summary.NOTHING;
+    for (Sheet sheet : counted.values()) {
+      Entry entry = sheet.entries.get(term.key());
+      if (entry != null) {
+        merged = merged.with(entry.summary(), term.reduction());
+      }
+    }
+    return merged;
+  }
+
+  /** The members that are in zones for which nobody has spoken. */
+  Absence uncovered(Scope scope) {
+    Absence absence = Absence.NONE;
+    for (Slice slice : scope.slices()) {
+      if (!covers(slice.zone().number())) {
+        List<String> names =
+            IntStream.range(0, Math.min(slice.positions().size(), Absence.MAX_NAMES))
+                .mapToObj(i -> slice.zone().members().get(slice.positions().get(i)).id())
+                .toList();
+        absence = absence.plus(new Absence(slice.positions().size(), Reason.ZONE_SILENT, names));
+      }
+    }
+    return absence;
+  }
+
+  /** NaN if another coordinator has members but has made no claim yet. */
+  double demandOfOthers(String self, LiveTerm term) {
+    double demand = 0;
+    for (Map.Entry<String, Sheet> sheet : counted.entrySet()) {
+      Entry entry = sheet.getValue().entries.get(term.key());
+      if (entry != null && entry.summary().reporting() > 0 && !sheet.getKey().equals(self)) {
+        demand += entry.demand() > 0 ? entry.demand() : Double.NaN;
+      }
+    }
+    return demand;
+  }
+
+  /** For each zone that somebody has spoken for. */
+  Map<Integer, BitSet> silentByZone() {
+    Map<Integer, BitSet> silent = new HashMap<>();
+    for (Sheet sheet : counted.values()) {
+      sheet.covered.forEach(covered -> silent.put(covered.zone(), covered.silent()));
+    }
+    return silent;
+  }
+}

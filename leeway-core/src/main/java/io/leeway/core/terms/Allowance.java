@@ -1,0 +1,8 @@
+package io.leeway.core.terms;
+
+/**
+ * The width that a term may have, end to end.
+ *
+ * @param relative whether it grows and shrinks with the value
+ */
+public record Allowance(double ticks, boolean relative) {}
