@@ -1,0 +1,105 @@
+package io.leeway.core.cluster;
+
+import io.leeway.core.catalog.CatalogReplica;
+import io.leeway.core.cluster.Peer.Comparison;
+import io.leeway.protocol.time.Rhythm;
+import io.leeway.protocol.time.TimeFix;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whether a coordinator is in a state to be believed: its clock is sound and its catalog current.
+ */
+public final class Fitness {
+  /**
+   * After a step, the time is known only to lie between two accounts. More than this is useless.
+   */
+  private static final long TOLERABLE_STEP_US = 50_000;
+
+  /** A coordinator that has just started waits this long for another clock to compare with. */
+  private static final long COMPARISON_WAIT_US = 1_500_000;
+
+  /** Long enough for a catalog election, after which everyone is fit again, to move nothing. */
+  static final long UNFIT_GRACE_US = 1_000_000;
+
+  private final CatalogReplica replica;
+  private final Peers peers;
+  private final long clockErrorUs;
+  private boolean loaded;
+  private boolean catalogCurrent;
+  private boolean clockSound;
+  private boolean checking;
+  private long loadedAtUs;
+  private long checkedAtUs;
+  private long checkedBeatUs = Long.MIN_VALUE;
+  private long fitAtUs;
+
+  public Fitness(CatalogReplica replica, Peers peers, long clockErrorUs) {
+    this.replica = replica;
+    this.peers = peers;
+    this.clockErrorUs = clockErrorUs;
+  }
+
+  /** Whether the catalog has been read to its end at least once. */
+  public boolean isLoaded() {
+    return loaded;
+  }
+
+  public boolean trustsClock() {
+    return clockSound;
+  }
+
+  public boolean isFit() {
+    return clockSound && catalogCurrent;
+  }
+
+  /** Why it is not fit, or null. */
+  public @Nullable String problem() {
+    if (!catalogCurrent) {
+      return "it cannot reach a quorum of the catalog";
+    }
+    return clockSound ? null : "its clock has been stepped, or is not confirmed by the others";
+  }
+
+  /** An unfit coordinator cannot learn that it was evicted, so it must let its relays go itself. */
+  public boolean shouldShedRelays(long nowUs) {
+    return loaded && !isFit() && nowUs - fitAtUs > UNFIT_GRACE_US && peers.mayBeFitter(nowUs);
+  }
+
+  /** Judges afresh, and returns when to be called again. */
+  public long poll(TimeFix now) {
+    long nowUs = now.monotonicUs();
+    if (!loaded) {
+      loadedAtUs = nowUs;
+    }
+    if (!loaded || isFit()) {
+      fitAtUs = nowUs;
+    }
+    clockSound = loaded && isClockSound(now);
+    long beatUs = replica.catalog().settings().rhythm().beatAtOrBefore(now.time().earliestUs());
+    if (!checking && (beatUs != checkedBeatUs || !catalogCurrent)) {
+      checking = true;
+      checkedAtUs = nowUs;
+      checkedBeatUs = beatUs;
+      replica.whenCurrent(this::onChecked);
+    }
+    long overdueAtUs = checkedAtUs + Rhythm.VERDICT_US;
+    catalogCurrent &= !(checking && nowUs >= overdueAtUs);
+    return checking && catalogCurrent ? overdueAtUs : Long.MAX_VALUE;
+  }
+
+  private void onChecked(boolean current) {
+    checking = false;
+    catalogCurrent = current;
+    loaded |= current;
+  }
+
+  private boolean isClockSound(TimeFix now) {
+    int agreeing = peers.count(Comparison.AGREES);
+    int disagreeing = peers.count(Comparison.DISAGREES);
+    boolean compared =
+        agreeing > 0 || peers.isAlone() || now.monotonicUs() - loadedAtUs > COMPARISON_WAIT_US;
+    return compared
+        && disagreeing <= agreeing
+        && now.time().widthUs() <= 2 * clockErrorUs + TOLERABLE_STEP_US;
+  }
+}

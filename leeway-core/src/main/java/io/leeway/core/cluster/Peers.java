@@ -1,0 +1,148 @@
+package io.leeway.core.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.core.catalog.Placement;
+import io.leeway.core.catalog.Seat;
+import io.leeway.core.cluster.Peer.Comparison;
+import io.leeway.core.link.Frame;
+import io.leeway.core.link.Link;
+import io.leeway.core.link.PeerHeartbeat;
+import io.leeway.core.link.PeerHello;
+import io.leeway.protocol.time.TimeFix;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A coordinator's links to all the others in the catalog. */
+public final class Peers {
+  private static final long HEARTBEAT_US = 200_000;
+
+  private final String self;
+  private final Link.Dialer dialer;
+  private final SortedMap<String, Peer> peers = new TreeMap<>();
+  private final Map<Link, String> senders = new IdentityHashMap<>();
+  private long heartbeatAtUs = Long.MIN_VALUE;
+
+  public Peers(String self, Link.Dialer dialer) {
+    this.self = self;
+    this.dialer = dialer;
+  }
+
+  /** Follows the catalog's seats. */
+  public void sync(Placement placement, long nowUs) {
+    for (String id : List.copyOf(peers.keySet())) {
+      Seat seat = placement.seat(id);
+      if (seat == null || !seat.address().equals(peer(id).address())) {
+        peer(id).close();
+        peers.remove(id);
+        senders.values().removeIf(id::equals);
+      }
+    }
+    for (Seat seat : placement.seats()) {
+      if (!seat.id().equals(self)) {
+        peers.computeIfAbsent(seat.id(), id -> new Peer(seat.address(), nowUs));
+      }
+    }
+  }
+
+  /** One that is not in the catalog yet is turned away, and will call again. */
+  public void onHello(Link link, PeerHello hello) {
+    Peer peer = peers.get(hello.coordinator());
+    if (peer == null) {
+      link.close();
+    } else {
+      senders.remove(peer.accept(link));
+      senders.put(link, hello.coordinator());
+    }
+  }
+
+  /** Null if the link is not from a peer. */
+  public @Nullable String senderOn(Link link) {
+    return senders.get(link);
+  }
+
+  public void onHeartbeat(String sender, PeerHeartbeat heartbeat, TimeFix now) {
+    Peer peer = peer(sender);
+    boolean wasInTouch = peer.isInTouch(now.monotonicUs());
+    peer.onHeartbeat(heartbeat, now);
+    if (!wasInTouch && peer.isInTouch(now.monotonicUs())) {
+      heartbeatAtUs = now.monotonicUs();
+    }
+  }
+
+  public void onClosed(Link link) {
+    senders.remove(link);
+    peers.values().forEach(peer -> peer.onClosed(link));
+  }
+
+  public void broadcast(Frame frame) {
+    peers.values().forEach(peer -> peer.send(frame));
+  }
+
+  public boolean isInTouch(String id, long nowUs) {
+    return id.equals(self) || (peers.containsKey(id) && peer(id).isInTouch(nowUs));
+  }
+
+  boolean isLost(String id, long nowUs) {
+    return peers.containsKey(id) && peer(id).isLost(nowUs);
+  }
+
+  boolean isFit(String id) {
+    return peers.containsKey(id) && peer(id).isFit();
+  }
+
+  /** Whether the others would do better: one is known to be fit, or none can be heard at all. */
+  boolean mayBeFitter(long nowUs) {
+    List<Peer> inTouch = peers.values().stream().filter(peer -> peer.isInTouch(nowUs)).toList();
+    return inTouch.isEmpty() ? !peers.isEmpty() : inTouch.stream().anyMatch(Peer::isFit);
+  }
+
+  boolean isAlone() {
+    return peers.isEmpty();
+  }
+
+  /**
+   * A comparison stands until the next, so a wrong clock is not cleared by losing its witnesses.
+   */
+  int count(Comparison comparison) {
+    int count = 0;
+    for (Peer peer : peers.values()) {
+      count += peer.comparison() == comparison ? 1 : 0;
+    }
+    return count;
+  }
+
+  /**
+   * Dials and sends heartbeats, and returns when to be called again.
+   *
+   * @param greeting the frames that a coordinator on a new link needs first
+   */
+  public long poll(TimeFix now, boolean fit, Supplier<List<? extends Frame>> greeting) {
+    long nowUs = now.monotonicUs();
+    boolean heartbeatDue = nowUs >= heartbeatAtUs;
+    if (heartbeatDue) {
+      heartbeatAtUs = nowUs + HEARTBEAT_US;
+    }
+    long nextUs = heartbeatAtUs;
+    for (Peer peer : peers.values()) {
+      boolean dialled = peer.maybeDial(dialer, self, nowUs);
+      if (dialled) {
+        greeting.get().forEach(peer::send);
+      }
+      if (dialled || heartbeatDue) {
+        peer.sendHeartbeat(now, fit);
+      }
+      nextUs = Math.min(nextUs, peer.silentAtUs(nowUs));
+    }
+    return nextUs;
+  }
+
+  private Peer peer(String id) {
+    return requireNonNull(peers.get(id));
+  }
+}

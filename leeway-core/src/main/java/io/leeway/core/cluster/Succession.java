@@ -1,0 +1,169 @@
+package io.leeway.core.cluster;
+
+import io.leeway.core.catalog.Catalog;
+import io.leeway.core.catalog.CatalogReplica;
+import io.leeway.core.catalog.Command;
+import io.leeway.core.catalog.Command.Activate;
+import io.leeway.core.catalog.Command.Announce;
+import io.leeway.core.catalog.Command.Evict;
+import io.leeway.core.catalog.Outcome;
+import io.leeway.core.catalog.Placement;
+import io.leeway.core.catalog.Seat;
+import io.leeway.core.roster.Roster;
+import io.leeway.protocol.time.Rhythm;
+import io.leeway.protocol.time.TimeFix;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Decides when this coordinator joins, and when it evicts another. It can be eager, because a wrong
+ * decision costs only a reconfirmation: the catalog's log settles races, and answers never depend
+ * on who is thought to own a zone.
+ */
+public final class Succession {
+  /** One that has lost most of the others is probably the one cut off, and lets them act first. */
+  private static final long MINORITY_WAIT_US = 500_000;
+
+  /** How long the active coordinators have to show a sign of life when an outsider knocks. */
+  private static final long KNOCK_WAIT_US = 1_000_000;
+
+  private static final long KNOCK_AGAIN_US = 4_000_000;
+  private static final long PROPOSE_AGAIN_US = 300_000;
+
+  /** Zones that move within this long after a verdict have settled well before the next beat. */
+  private static final long QUIET_WINDOW_US = 400_000;
+
+  private final Announce announcement;
+  private final String self;
+  private final CatalogReplica replica;
+  private final Peers peers;
+  private final Fitness fitness;
+  private final Map<String, Long> suspectSinceUs = new HashMap<>();
+  private long quietUntilUs = Long.MIN_VALUE;
+  private boolean announced;
+  private long knockedAtUs = Long.MIN_VALUE / 2;
+  private long knockedAtRevision;
+  private long balancedRosterVersion = -1;
+
+  public Succession(Announce announcement, CatalogReplica replica, Peers peers, Fitness fitness) {
+    this.announcement = announcement;
+    this.self = announcement.coordinator();
+    this.replica = replica;
+    this.peers = peers;
+    this.fitness = fitness;
+  }
+
+  /** Whether zones can move now without costing an answer. */
+  public static boolean isQuiet(TimeFix now, Rhythm rhythm) {
+    long earliestUs = now.time().earliestUs();
+    long sinceVerdictUs = earliestUs - rhythm.beatAtOrBefore(earliestUs) - Rhythm.VERDICT_US;
+    return 0 <= sinceVerdictUs && sinceVerdictUs < QUIET_WINDOW_US;
+  }
+
+  /** An outsider that cannot hear us must see in the log that we are alive, or it will usurp. */
+  public void onAnnounced(String other, long nowUs) {
+    Placement placement = replica.catalog().placement();
+    if (fitness.isFit()
+        && placement.isActive(self)
+        && !placement.isActive(other)
+        && !peers.isInTouch(other, nowUs)) {
+      replica.propose(announcement);
+    }
+  }
+
+  /** The peers' heartbeats keep this being called often enough. */
+  public void poll(TimeFix now) {
+    long nowUs = now.monotonicUs();
+    if (!fitness.isLoaded() || nowUs < quietUntilUs) {
+      return;
+    }
+    Seat seat = replica.catalog().placement().seat(self);
+    if (seat == null || !announced) {
+      quietUntilUs = nowUs + PROPOSE_AGAIN_US;
+      replica.submit("", announcement, done -> announced |= done.kind() == Outcome.Kind.DONE);
+    } else if (!fitness.isFit()) {
+      suspectSinceUs.clear();
+    } else if (seat.active()) {
+      evictSuspects(nowUs);
+      maybeRebalance(now);
+    } else {
+      suspectSinceUs.clear();
+      tryToJoin(now, seat);
+    }
+  }
+
+  private void evictSuspects(long nowUs) {
+    List<Seat> others = otherActiveSeats();
+    long lost = others.stream().filter(seat -> peers.isLost(seat.id(), nowUs)).count();
+    boolean minority = 2 * lost > others.size() + 1;
+    suspectSinceUs.keySet().retainAll(others.stream().map(Seat::id).toList());
+    for (Seat seat : others) {
+      boolean isLost = peers.isLost(seat.id(), nowUs);
+      if (!isLost && peers.isFit(seat.id())) {
+        suspectSinceUs.remove(seat.id());
+        continue;
+      }
+      long waitUs = !isLost ? 2 * Fitness.UNFIT_GRACE_US : minority ? MINORITY_WAIT_US : 0;
+      if (nowUs - suspectSinceUs.computeIfAbsent(seat.id(), id -> nowUs) >= waitUs) {
+        propose(new Evict(self, seat.id(), seat.seenAt(), false), nowUs);
+      }
+    }
+  }
+
+  /** Zones are placed when they are opened, before anyone knows how large they will grow. */
+  private void maybeRebalance(TimeFix now) {
+    Catalog catalog = replica.catalog();
+    Roster roster = catalog.rosters().latest();
+    boolean settled = catalog.rosters().at(now.time().earliestUs()) == roster;
+    if (settled && roster.version() != balancedRosterVersion && isQuiet(now)) {
+      balancedRosterVersion = roster.version();
+      if (catalog.placement().isLopsided(roster.zones())) {
+        propose(new Activate(self), now.monotonicUs());
+      }
+    }
+  }
+
+  private void tryToJoin(TimeFix now, Seat own) {
+    long nowUs = now.monotonicUs();
+    List<Seat> active = otherActiveSeats();
+    List<Seat> sound =
+        active.stream()
+            .filter(seat -> peers.isInTouch(seat.id(), nowUs) && peers.isFit(seat.id()))
+            .toList();
+    if (sound.size() == active.size()) {
+      if (active.isEmpty() || isQuiet(now)) {
+        propose(new Activate(self), nowUs);
+      }
+    } else if (sound.isEmpty()) {
+      knockOrUsurp(active, own, nowUs);
+    }
+  }
+
+  private void knockOrUsurp(List<Seat> active, Seat own, long nowUs) {
+    if (nowUs - knockedAtUs > KNOCK_AGAIN_US) {
+      knockedAtUs = nowUs;
+      knockedAtRevision = replica.catalog().revision();
+      propose(announcement, nowUs);
+    } else if (nowUs - knockedAtUs > KNOCK_WAIT_US
+        && own.seenAt() > knockedAtRevision
+        && active.stream().allMatch(seat -> seat.seenAt() <= knockedAtRevision)) {
+      active.forEach(seat -> propose(new Evict(self, seat.id(), seat.seenAt(), true), nowUs));
+    }
+  }
+
+  private boolean isQuiet(TimeFix now) {
+    return isQuiet(now, replica.catalog().settings().rhythm());
+  }
+
+  private List<Seat> otherActiveSeats() {
+    return replica.catalog().placement().seats().stream()
+        .filter(seat -> seat.active() && !seat.id().equals(self))
+        .toList();
+  }
+
+  private void propose(Command command, long nowUs) {
+    quietUntilUs = nowUs + PROPOSE_AGAIN_US;
+    replica.propose(command);
+  }
+}

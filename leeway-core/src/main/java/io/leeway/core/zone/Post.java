@@ -1,0 +1,223 @@
+package io.leeway.core.zone;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.core.evidence.Mirror;
+import io.leeway.core.link.Assignment;
+import io.leeway.core.link.Assignment.Enrolled;
+import io.leeway.core.link.Digest;
+import io.leeway.core.link.Directory;
+import io.leeway.core.link.Directory.Listing;
+import io.leeway.core.link.Frame;
+import io.leeway.core.link.Rules;
+import io.leeway.core.link.Rules.ForSource;
+import io.leeway.core.metric.Metric;
+import io.leeway.core.roster.Zone;
+import io.leeway.protocol.datagram.FilterRule;
+import io.leeway.protocol.time.Rhythm;
+import io.leeway.protocol.wire.WireReader;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One zone that this coordinator owns: its relays, and the session with the active one. */
+public final class Post {
+  /** After a failover the relay that agents already report to is worth a short wait. */
+  private static final long INCUMBENT_WAIT_US = 300_000;
+
+  private final int number;
+  private final List<Caller> relays = new ArrayList<>();
+  private final Set<Caller> assigned = new HashSet<>();
+  private final Map<String, Listing> directory = new TreeMap<>();
+
+  /** By source id, so that they outlast sessions and changes of the roster. */
+  private final Map<String, List<FilterRule>> rules = new HashMap<>();
+
+  private @Nullable Caller active;
+  private @Nullable Mirror mirror;
+  private Rhythm rhythm = Rhythm.DEFAULT;
+  private long sessions;
+  private long sessionBeganAtUs;
+  private long sourcesHeardAtUs = Long.MIN_VALUE;
+  private boolean everActive;
+
+  Post(int number) {
+    this.number = number;
+  }
+
+  /** Null while no relay is active. */
+  public @Nullable Mirror mirror() {
+    return mirror;
+  }
+
+  /** The rules last ordered for a source of the session, by metric; empty if none were. */
+  public List<FilterRule> rulesOf(int source) {
+    return rules.getOrDefault(idOf(source), List.of());
+  }
+
+  public void order(List<ForSource> orders) {
+    if (mirror != null && !orders.isEmpty()) {
+      orders.forEach(order -> rules.put(idOf(order.position()), order.rules()));
+      send(new Rules(mirror.session(), orders));
+    }
+  }
+
+  public void send(Frame frame) {
+    if (active != null) {
+      active.link().send(frame);
+    }
+  }
+
+  int number() {
+    return number;
+  }
+
+  List<Caller> relays() {
+    return relays;
+  }
+
+  void add(Caller relay) {
+    relays.add(relay);
+    if (!directory.isEmpty()) {
+      relay.link().send(new Directory(List.copyOf(directory.values())));
+    }
+  }
+
+  void remove(Caller relay) {
+    relays.remove(relay);
+    assigned.remove(relay);
+    if (relay == active) {
+      active = null;
+      mirror = null;
+    }
+  }
+
+  /** The session that a relay's frame belongs to, or null if it is from one that has ended. */
+  @Nullable Mirror sessionOf(Caller relay, long session) {
+    return relay == active && mirror != null && mirror.session() == session ? mirror : null;
+  }
+
+  void onDigest(Digest digest, long nowUs) {
+    if (!digest.present().isEmpty()) {
+      sourcesHeardAtUs = nowUs;
+    }
+  }
+
+  /** What an earlier coordinator ordered. */
+  void onRules(Mirror session, Rules inherited) {
+    for (ForSource one : inherited.sources()) {
+      WireReader.require(one.position() < session.zone().size(), "an unknown source");
+      rules.putIfAbsent(idOf(one.position()), one.rules());
+    }
+  }
+
+  void onDirectory(Caller from, Directory news) {
+    for (Listing listing : news.listings()) {
+      boolean room = directory.size() < 2 * Zone.MAX_SOURCES;
+      if (directory.containsKey(listing.source()) ? from == active : room) {
+        directory.put(listing.source(), listing);
+      }
+    }
+    relays.stream().filter(relay -> relay != from).forEach(relay -> relay.link().send(news));
+  }
+
+  /** An active relay that heard no source at a beat is stalled or cut off: another gets a turn. */
+  void replaceIfUseless(long beatAtUs) {
+    if (mirror == null
+        || mirror.zone().size() == 0
+        || sessionBeganAtUs >= beatAtUs
+        || sourcesHeardAtUs >= beatAtUs) {
+      return;
+    }
+    for (Caller relay : relays) {
+      if (relay != active && relay.heardAtUs() >= beatAtUs) {
+        relays.remove(active);
+        relays.add(active);
+        activate(relay);
+        return;
+      }
+    }
+  }
+
+  /**
+   * Makes sure that a relay is active and that each has the roster.
+   *
+   * @return whether a new session has begun
+   */
+  boolean assign(Zone zone, List<Metric> metrics, Rhythm newRhythm, long nowUs) {
+    if (active == null) {
+      relays.stream()
+          .filter(relay -> isEligible(relay, nowUs))
+          .max(Comparator.comparing(relay -> relay.hello().wasActive()))
+          .ifPresent(this::activate);
+    }
+    if (active == null) {
+      return false;
+    }
+    boolean begins =
+        mirror == null
+            || mirror.zone().version() != zone.version()
+            || !mirror.metrics().equals(metrics)
+            || !rhythm.equals(newRhythm);
+    if (begins) {
+      mirror = new Mirror(++sessions, zone, metrics);
+      rhythm = newRhythm;
+      sessionBeganAtUs = nowUs;
+      assigned.clear();
+    }
+    for (Caller relay : relays) {
+      if (assigned.add(relay)) {
+        relay.link().send(assignment(zone, metrics, relay == active));
+      }
+    }
+    if (begins) {
+      restateRules(zone);
+    }
+    return begins;
+  }
+
+  void forget(List<String> sources) {
+    sources.forEach(directory::remove);
+    sources.forEach(rules::remove);
+  }
+
+  private boolean isEligible(Caller relay, long nowUs) {
+    return everActive
+        || relay.hello().wasActive()
+        || nowUs - relay.arrivedAtUs() > INCUMBENT_WAIT_US;
+  }
+
+  private void activate(Caller relay) {
+    active = relay;
+    everActive = true;
+    mirror = null;
+  }
+
+  private Assignment assignment(Zone zone, List<Metric> metrics, boolean isActive) {
+    List<Enrolled> sources =
+        zone.members().stream()
+            .map(member -> new Enrolled(member.id(), member.fingerprint()))
+            .toList();
+    return new Assignment(sessions, isActive, rhythm, metrics, sources);
+  }
+
+  /** The relay may be new to them. It passes on only those that an agent does not have. */
+  private void restateRules(Zone zone) {
+    order(
+        IntStream.range(0, zone.size())
+            .mapToObj(source -> new ForSource(source, rulesOf(source)))
+            .filter(one -> !one.rules().isEmpty())
+            .toList());
+  }
+
+  private String idOf(int source) {
+    return requireNonNull(mirror).zone().members().get(source).id();
+  }
+}

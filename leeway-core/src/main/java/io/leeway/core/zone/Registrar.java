@@ -1,0 +1,109 @@
+package io.leeway.core.zone;
+
+import io.leeway.core.catalog.CatalogReplica;
+import io.leeway.core.catalog.Command;
+import io.leeway.core.catalog.Command.Enrol;
+import io.leeway.core.catalog.Command.Retire;
+import io.leeway.core.catalog.Rosters;
+import io.leeway.core.link.Applications;
+import io.leeway.core.roster.Member;
+import io.leeway.core.roster.Zone;
+import io.leeway.core.round.Attendance;
+import io.leeway.protocol.time.TokenBucket;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Proposes changes to the roster: for agents that apply, and for sources that are long dead. */
+public final class Registrar {
+  private static final Logger LOG = LoggerFactory.getLogger(Registrar.class);
+
+  /** So that a command fits a log entry however long the labels are. */
+  private static final int MEMBERS_PER_COMMAND = 300;
+
+  private final CatalogReplica replica;
+  private final Set<String> opening = new HashSet<>();
+  private final TokenBucket warnings;
+  private Map<String, Long> silentSinceUs = Map.of();
+
+  public Registrar(CatalogReplica replica, long nowUs) {
+    this.replica = replica;
+    this.warnings = new TokenBucket(10, 0.1, nowUs);
+  }
+
+  /** Silence counts only while the zone's relay is there to witness it. */
+  public void retireTheDead(List<Zone> owned, Attendance attendance, long nowUs) {
+    long limitUs = replica.catalog().settings().retireAfterUs();
+    Map<String, Long> stillSilent = new HashMap<>();
+    List<String> dead = new ArrayList<>();
+    for (Zone zone : limitUs == 0 ? List.<Zone>of() : owned) {
+      if (attendance.wasHeard(zone)) {
+        for (int source : attendance.silentIn(zone).stream().toArray()) {
+          String id = zone.members().get(source).id();
+          long sinceUs = silentSinceUs.getOrDefault(id, nowUs);
+          stillSilent.put(id, sinceUs);
+          if (nowUs - sinceUs >= limitUs && rosters().zoneOf(id) != null) {
+            dead.add(id);
+          }
+        }
+      }
+    }
+    silentSinceUs = stillSilent;
+    inBatches(dead, Retire::new);
+  }
+
+  void open(String zone) {
+    if (opening.add(zone)) {
+      replica.submit("", new Enrol(zone, List.of()), outcome -> opening.remove(zone));
+    }
+  }
+
+  void onApplications(String zone, Applications applications, long nowUs) {
+    inBatches(
+        applications.joining().stream()
+            .filter(member -> needsEnrolling(member, zone, nowUs))
+            .toList(),
+        members -> new Enrol(zone, members));
+    inBatches(applications.leaving().stream().filter(id -> isIn(id, zone)).toList(), Retire::new);
+  }
+
+  private boolean needsEnrolling(Member member, String zone, long nowUs) {
+    Zone home = rosters().zoneOf(member.id());
+    if (home == null) {
+      return true;
+    } else if (home.name().equals(zone)) {
+      return !home.members().get(home.positionOf(member.id())).equals(member);
+    }
+    if (warnings.tryTake(nowUs)) {
+      LOG.warn(
+          "an agent in zone {} claims the id {}, which is enrolled in zone {}. It is not counted:"
+              + " give it an id of its own or, if the server has moved, retire the old source",
+          zone,
+          member.id(),
+          home.name());
+    }
+    return false;
+  }
+
+  private boolean isIn(String source, String zone) {
+    Zone home = rosters().zoneOf(source);
+    return home != null && home.name().equals(zone);
+  }
+
+  private <T> void inBatches(List<T> items, Function<List<T>, Command> command) {
+    for (int from = 0; from < items.size(); from += MEMBERS_PER_COMMAND) {
+      int to = Math.min(items.size(), from + MEMBERS_PER_COMMAND);
+      replica.propose(command.apply(items.subList(from, to)));
+    }
+  }
+
+  private Rosters rosters() {
+    return replica.catalog().rosters();
+  }
+}
