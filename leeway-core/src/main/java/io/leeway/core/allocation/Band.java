@@ -1,0 +1,104 @@
+package io.leeway.core.allocation;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.core.metric.Interval;
+import io.leeway.core.metric.Metric;
+import io.leeway.core.query.Reduction;
+import io.leeway.core.roster.Roster;
+import io.leeway.core.roster.Scope.Slice;
+import io.leeway.core.terms.Allowance;
+import io.leeway.core.terms.LiveTerm;
+import io.leeway.protocol.datagram.Reach;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/**
+ * The filters for a max, and with signs turned for a min. The answer is sharp enough while nobody's
+ * filter reaches above a band as wide as the bound, and one witness's does not reach below it.
+ *
+ * <p>The band is set by the lowest that the max has lately been, not by where it is. A leader that
+ * spikes is above its ceiling, where its filter fits closely by itself; when it falls back, the
+ * ceilings and the witness are still in place, and nothing need be asked or ordered.
+ */
+final class Band {
+  /**
+   * Of the allowed width: a close filter's reach, the band's height, and the ceilings' tolerance.
+   */
+  private static final double CLOSE = 0.45;
+
+  private static final double HEIGHT = 0.85;
+  private static final double TOLERANCE = 0.14;
+
+  /** A spike of twice the bound above the answer must clear a close filter and this margin too. */
+  private static final double ALARM = 0.4;
+
+  private final int direction;
+  private final int metric;
+  private final double bottom;
+  private final double width;
+  private final Reach close;
+  private final Reach alarm;
+
+  private Band(int direction, int metric, double bottom, Allowance allowance, double tick) {
+    this.direction = direction;
+    this.metric = metric;
+    this.bottom = bottom;
+    this.width = allowance.ticks();
+    this.close = Reach.of(CLOSE * width * tick, bottom * tick, allowance.relative());
+    this.alarm = Reach.of(ALARM * width * tick, bottom * tick, allowance.relative());
+  }
+
+  static void allocate(LiveTerm term, Roster roster, Map<Integer, ZoneDraft> zones) {
+    int direction = term.reduction() == Reduction.MAX ? 1 : -1;
+    int index = roster.metricIndex(term.term().metric());
+    Metric metric = roster.metrics().get(index);
+    List<Slice> own =
+        term.scope(roster).slices().stream()
+            .filter(slice -> zones.containsKey(slice.zone().number()))
+            .toList();
+    OptionalLong bottom =
+        term.experience().recent().stream()
+            .map(finding -> finding.summary().value())
+            .mapToLong(value -> direction > 0 ? value.lo() : -value.hi())
+            .min();
+    if (bottom.isEmpty() || own.isEmpty()) {
+      return;
+    }
+    long level = direction * bottom.getAsLong();
+    Allowance allowance = term.allowance(new Interval(level, level), metric, 1);
+    Band band = new Band(direction, index, bottom.getAsLong(), allowance, metric.tick());
+    Interval any = metric.anyValue();
+    boolean needsWitness = bottom.getAsLong() > (direction > 0 ? any.lo() : -any.hi());
+    band.apply(own, zones, needsWitness);
+  }
+
+  private void apply(List<Slice> slices, Map<Integer, ZoneDraft> zones, boolean needsWitness) {
+    double top = bottom + HEIGHT * width;
+    Limits witness = null;
+    double witnessAt = bottom;
+    for (Slice slice : slices) {
+      ZoneDraft zone = requireNonNull(zones.get(slice.zone().number()));
+      for (int i = 0; i < slice.positions().size(); i++) {
+        int source = slice.positions().get(i);
+        Limits limits = zone.limits(source, metric);
+        if (limits == null) {
+          continue;
+        }
+        limits.side(direction).stopAt(top, TOLERANCE * width);
+        limits.side(direction).alarmWithin(alarm);
+        limits.closeReachAtMost(close);
+        double position =
+            direction * (double) requireNonNull(zone.mirror().last(source, metric)).centre();
+        if (witnessAt <= position && position <= top) {
+          witness = limits;
+          witnessAt = position;
+        }
+      }
+    }
+    if (witness != null && needsWitness) {
+      witness.side(-direction).stopAt(-bottom, TOLERANCE * width);
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package io.leeway.core.allocation;
+
+import io.leeway.core.link.Sample;
+import io.leeway.core.metric.Metric;
+import io.leeway.protocol.datagram.FilterRule;
+import io.leeway.protocol.datagram.Reach;
+import java.util.Comparator;
+import java.util.stream.Stream;
+
+/** What all the queries on one source's metric need of its filter, in ticks. */
+final class Limits {
+  /** Reach within this factor of what is wanted is not worth an order and the report it causes. */
+  private static final double TOO_WIDE = 1.1;
+
+  private static final double TOO_NARROW = 0.7;
+
+  /** A ceiling is put this far of the way up to its band, so the band can fall without an order. */
+  private static final double PARTWAY = 0.6;
+
+  /** But no nearer the value than so many typical moves, if the band allows. */
+  private static final double CLEARANCE = 5;
+
+  /** How much an order is needed. */
+  enum Need {
+    NONE,
+
+    /** It would save reports. */
+    USEFUL,
+
+    /** Without it answers come out too wide, and are mended by probes. */
+    URGENT
+  }
+
+  private final Sample sample;
+  private final double tick;
+  private Reach reach = Reach.UNLIMITED;
+  private Reach closeReach = Reach.UNLIMITED;
+  private final Side above = new Side(1);
+  private final Side below = new Side(-1);
+
+  Limits(Sample sample, Metric metric) {
+    this.sample = sample;
+    this.tick = metric.tick();
+  }
+
+  /** Upwards, for a direction of 1, or downwards for -1. */
+  Side side(int direction) {
+    return direction > 0 ? above : below;
+  }
+
+  void reachAtMost(Reach wanted) {
+    reach = tighter(reach, wanted);
+  }
+
+  void closeReachAtMost(Reach wanted) {
+    closeReach = tighter(closeReach, wanted);
+  }
+
+  FilterRule rule() {
+    return new FilterRule(
+        reach,
+        (float) (-below.wanted() * tick),
+        (float) (above.wanted() * tick),
+        closeReach,
+        above.alarm,
+        below.alarm);
+  }
+
+  Need need(FilterRule current) {
+    return Stream.of(
+            need(current.reach(), reach),
+            need(current.closeReach(), closeReach),
+            above.need(current.ceiling() / tick, current.alarmAbove()),
+            below.need(-current.floor() / tick, current.alarmBelow()))
+        .max(Comparator.naturalOrder())
+        .orElseThrow();
+  }
+
+  private Need need(Reach current, Reach wanted) {
+    double has = current.at(value());
+    double wants = wanted.at(value());
+    return has > TOO_WIDE * wants
+        ? Need.URGENT
+        : has < TOO_NARROW * wants ? Need.USEFUL : Need.NONE;
+  }
+
+  private Reach tighter(Reach a, Reach b) {
+    return b.at(value()) < a.at(value()) ? b : a;
+  }
+
+  private double value() {
+    return sample.centre() * tick;
+  }
+
+  /** One direction, with signs turned so that further out is always greater. */
+  final class Side {
+    private final int direction;
+    private double edge = Double.POSITIVE_INFINITY;
+    private double furthestSafe = Double.POSITIVE_INFINITY;
+    private Reach alarm = Reach.UNLIMITED;
+
+    private Side(int direction) {
+      this.direction = direction;
+    }
+
+    /**
+     * Keeps a roaming filter from reaching past an edge.
+     *
+     * @param tolerance how far past it an existing rule may be left
+     */
+    void stopAt(double newEdge, double tolerance) {
+      edge = Math.min(edge, newEdge);
+      furthestSafe = Math.min(furthestSafe, newEdge + tolerance);
+    }
+
+    void alarmWithin(Reach margin) {
+      alarm = tighter(alarm, margin);
+    }
+
+    private double position() {
+      return (double) direction * sample.centre();
+    }
+
+    private double wanted() {
+      double gap = edge - position();
+      double clearance = Float.isNaN(sample.noise()) ? 0 : CLEARANCE * sample.noise();
+      return gap <= 0 ? edge : Math.min(edge, position() + Math.max(PARTWAY * gap, clearance));
+    }
+
+    private Need need(double current, Reach currentAlarm) {
+      if (current > furthestSafe || currentAlarm.at(value()) > 2 * alarm.at(value())) {
+        return Need.URGENT;
+      }
+      boolean cramped = current - position() < (wanted() - position()) / 3 && position() < edge;
+      boolean jumpy = currentAlarm.at(value()) < alarm.at(value()) / 3;
+      return cramped || jumpy ? Need.USEFUL : Need.NONE;
+    }
+  }
+}

@@ -1,0 +1,21 @@
+package io.leeway.core.allocation;
+
+import java.util.List;
+
+/** Each unit gets an equal part of the budget that is strictest on it. The naive rival. */
+final class UniformPolicy implements WidthPolicy {
+  @Override
+  public void share(List<Budget> budgets, List<Unit> units) {
+    for (Unit unit : units) {
+      unit.slack = equalPart(unit);
+    }
+  }
+
+  static double equalPart(Unit unit) {
+    double part = Double.POSITIVE_INFINITY;
+    for (Budget budget : unit.budgets) {
+      part = Math.min(part, budget.limit / budget.units.size());
+    }
+    return part;
+  }
+}

@@ -1,0 +1,9 @@
+package io.leeway.core.allocation;
+
+import java.util.List;
+
+/** A way to share overlapping budgets among their units. */
+interface WidthPolicy {
+  /** Sets every unit's slack so that every budget fits. */
+  void share(List<Budget> budgets, List<Unit> units);
+}

@@ -1,0 +1,138 @@
+package io.leeway.core.allocation;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.core.allocation.Limits.Need;
+import io.leeway.core.evidence.Mirror;
+import io.leeway.core.link.Group;
+import io.leeway.core.link.Plan.Pool;
+import io.leeway.core.link.Rules.ForSource;
+import io.leeway.core.link.Sample;
+import io.leeway.core.metric.Metric;
+import io.leeway.core.zone.Post;
+import io.leeway.protocol.datagram.FilterRule;
+import io.leeway.protocol.time.TokenBucket;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One zone's part of a plan, while it is being drawn up. */
+final class ZoneDraft {
+  /** Taken as a value's noise until its relay has seen it move. */
+  private static final double ASSUMED_NOISE_SHARE = 0.02;
+
+  private final Post post;
+  private final Mirror mirror;
+  private final @Nullable Limits[][] limits;
+  private final Map<Group, Unit> units = new LinkedHashMap<>();
+  private final List<Pool> pools = new ArrayList<>();
+
+  ZoneDraft(Post post, Mirror mirror) {
+    this.post = post;
+    this.mirror = mirror;
+    this.limits = new Limits[mirror.zone().size()][mirror.metrics().size()];
+  }
+
+  Mirror mirror() {
+    return mirror;
+  }
+
+  Collection<Unit> units() {
+    return units.values();
+  }
+
+  /** Null if nothing is known of the value. */
+  @Nullable Limits limits(int source, int metric) {
+    Sample sample = mirror.last(source, metric);
+    if (limits[source][metric] == null && sample != null) {
+      limits[source][metric] = new Limits(sample, mirror.metrics().get(metric));
+    }
+    return limits[source][metric];
+  }
+
+  /** The rule in force, as far as is known. */
+  FilterRule rule(int source, int metric) {
+    List<FilterRule> rules = post.rulesOf(source);
+    return metric < rules.size() ? rules.get(metric) : FilterRule.EXACT;
+  }
+
+  /** Sums with the same members here share one unit. Null if nothing is known of any member. */
+  @Nullable Unit unit(Group group) {
+    return units.computeIfAbsent(group, this::measure);
+  }
+
+  void pool(Unit unit) {
+    pools.add(new Pool(unit.group, unit.reach(1)));
+  }
+
+  /** Sends the pools, and the orders that the budget allows, the urgent ones first. */
+  void send(TokenBucket orderBudget, long nowUs) {
+    post.send(mirror.record(pools));
+    List<Integer> useful = new ArrayList<>();
+    List<Integer> chosen = new ArrayList<>();
+    for (int source = 0; source < limits.length; source++) {
+      Need need = need(source);
+      if (need != Need.NONE) {
+        (need == Need.URGENT ? chosen : useful).add(source);
+      }
+    }
+    chosen.addAll(useful);
+    List<ForSource> orders = new ArrayList<>();
+    for (int i = 0; i < chosen.size() && orderBudget.tryTake(nowUs); i++) {
+      orders.add(new ForSource(chosen.get(i), wantedRules(chosen.get(i))));
+    }
+    post.order(orders);
+  }
+
+  private Need need(int source) {
+    Need most = Need.NONE;
+    for (int metric = 0; metric < mirror.metrics().size(); metric++) {
+      Need need = need(source, metric);
+      most = need.compareTo(most) > 0 ? need : most;
+    }
+    return most;
+  }
+
+  private Need need(int source, int metric) {
+    Limits wanted = limits(source, metric);
+    return wanted == null ? Need.NONE : wanted.need(rule(source, metric));
+  }
+
+  /** A rule that will do is left alone, since a changed filter costs a report. */
+  private List<FilterRule> wantedRules(int source) {
+    List<FilterRule> rules = new ArrayList<>();
+    for (int metric = 0; metric < mirror.metrics().size(); metric++) {
+      boolean keep = need(source, metric) == Need.NONE;
+      rules.add(keep ? rule(source, metric) : requireNonNull(limits(source, metric)).rule());
+    }
+    return rules;
+  }
+
+  private @Nullable Unit measure(Group group) {
+    boolean known = false;
+    double variance = 0;
+    double total = 0;
+    for (int i = 0; i < group.sources().size(); i++) {
+      Sample sample = mirror.last(group.sources().get(i), group.metric());
+      if (sample != null) {
+        known = true;
+        total += sample.centre();
+        double noise =
+            Float.isFinite(sample.noise()) ? sample.noise() : ASSUMED_NOISE_SHARE * sample.centre();
+        variance += noise * noise;
+      }
+    }
+    if (!known) {
+      return null;
+    }
+    Metric metric = mirror.metrics().get(group.metric());
+    Unit unit = new Unit(this, group);
+    unit.noise = Math.max(Math.sqrt(variance), metric.resolution() / metric.tick() / 2);
+    unit.magnitude = Math.abs(total);
+    unit.relative = metric.min() >= 0;
+    return unit;
+  }
+}

@@ -1,0 +1,398 @@
+package io.leeway.core.coordinator;
+
+import io.leeway.core.allocation.Allocator;
+import io.leeway.core.allocation.Planner;
+import io.leeway.core.answer.Answer;
+import io.leeway.core.answer.Audience;
+import io.leeway.core.answer.Status;
+import io.leeway.core.catalog.Catalog;
+import io.leeway.core.catalog.CatalogLog;
+import io.leeway.core.catalog.CatalogReplica;
+import io.leeway.core.catalog.Command;
+import io.leeway.core.catalog.Command.Announce;
+import io.leeway.core.catalog.Command.DeleteQuery;
+import io.leeway.core.catalog.Command.Drain;
+import io.leeway.core.catalog.Command.PutQuery;
+import io.leeway.core.catalog.Command.Retire;
+import io.leeway.core.catalog.Outcome;
+import io.leeway.core.catalog.Placement;
+import io.leeway.core.catalog.Seat;
+import io.leeway.core.catalog.StandingQuery;
+import io.leeway.core.cluster.Fitness;
+import io.leeway.core.cluster.Peers;
+import io.leeway.core.cluster.Succession;
+import io.leeway.core.coordinator.Overview.Colleague;
+import io.leeway.core.coordinator.Overview.ZoneState;
+import io.leeway.core.evidence.Mirror;
+import io.leeway.core.link.Digest;
+import io.leeway.core.link.Frame;
+import io.leeway.core.link.Link;
+import io.leeway.core.link.Partial;
+import io.leeway.core.link.PeerHeartbeat;
+import io.leeway.core.link.PeerHello;
+import io.leeway.core.link.Refresh;
+import io.leeway.core.link.Sightings;
+import io.leeway.core.link.Spike;
+import io.leeway.core.roster.Roster;
+import io.leeway.core.roster.Zone;
+import io.leeway.core.round.Attendance;
+import io.leeway.core.round.Bulletin;
+import io.leeway.core.round.Lookout;
+import io.leeway.core.round.Rounds;
+import io.leeway.core.round.Surroundings;
+import io.leeway.core.terms.LiveTerm;
+import io.leeway.core.terms.TermBook;
+import io.leeway.core.zone.Registrar;
+import io.leeway.core.zone.Switchboard;
+import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.time.Machine;
+import io.leeway.protocol.time.Rhythm;
+import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.TokenBucket;
+import io.leeway.protocol.time.WallClock;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Owns some zones, allocates their filters, and answers every query. It keeps nothing on disk: what
+ * must last is in the catalog, and the rest is told again by the relays.
+ *
+ * <p>Each beat has two halves. Until the verdict it turns evidence into answers ({@link Rounds}).
+ * After it come the things that could cost an answer at any other time: moving zones, replacing
+ * relays, and changing filters ({@link Planner}).
+ */
+public final class Coordinator implements Machine, Link.Listener {
+  /** Fresh answers may poll this share of the fleet each second, after a first whole fleet. */
+  private static final double FRESH_SHARE_PER_SECOND = 0.05;
+
+  private static final int FRESH_SPARE_SOURCES = 1_000;
+  private static final int MAX_DEFERRED = 100;
+
+  private final CoordinatorConfig config;
+  private final Clock clock;
+  private final WallClock wallClock;
+  private final CatalogReplica replica;
+  private final Peers peers;
+  private final Fitness fitness;
+  private final Succession succession;
+  private final Registrar registrar;
+  private final Switchboard switchboard;
+  private final TermBook book = new TermBook();
+  private final Bulletin bulletin;
+  private final Rounds rounds;
+  private final Lookout lookout;
+  private final Planner planner;
+  private final Deque<Runnable> whenQuiet = new ArrayDeque<>();
+  private TokenBucket freshBudget = new TokenBucket(0, 0, 0);
+  private int freshBudgetSources = -1;
+  private long tidiedBeatUs = Long.MIN_VALUE;
+
+  public Coordinator(
+      CoordinatorConfig config,
+      Clock clock,
+      RandomGenerator random,
+      Link.Dialer dialer,
+      CatalogLog log,
+      Audience audience) {
+    Wiring wiring = new Wiring();
+    Announce announcement = new Announce(config.id(), config.address(), config.httpAddress());
+    this.config = config;
+    this.clock = clock;
+    this.wallClock = new WallClock(clock, config.clockErrorUs());
+    this.replica = new CatalogReplica(log, clock, random, wiring);
+    this.peers = new Peers(config.id(), dialer);
+    this.fitness = new Fitness(replica, peers, config.clockErrorUs());
+    this.succession = new Succession(announcement, replica, peers, fitness);
+    this.registrar = new Registrar(replica, clock.monotonicUs());
+    this.switchboard = new Switchboard(config.id(), replica, peers, fitness, registrar, wiring);
+    this.bulletin = new Bulletin(audience);
+    this.rounds = new Rounds(wiring, book, bulletin);
+    this.lookout = new Lookout(book, audience);
+    this.planner = new Planner(config.allocator(), book);
+  }
+
+  public CatalogLog.Listener logListener() {
+    return replica;
+  }
+
+  /**
+   * As far as it has been heard of. Read it after {@link #whenCurrent} to be sure of the latest.
+   */
+  public Catalog catalog() {
+    return replica.catalog();
+  }
+
+  /** Calls back with true once the catalog holds all that was committed before this call. */
+  public void whenCurrent(Consumer<Boolean> done) {
+    replica.whenCurrent(done);
+  }
+
+  /**
+   * Changes the catalog, and calls back once.
+   *
+   * @param key the same for each retry of one write, so that it takes effect only once
+   */
+  public void submit(String key, Command command, Consumer<Outcome> done) {
+    if (!fitness.trustsClock() || whenQuiet.size() >= MAX_DEFERRED) {
+      String problem = Objects.requireNonNullElse(fitness.problem(), "it is busy");
+      done.accept(Outcome.failed(Outcome.Kind.UNCERTAIN, "try another coordinator: " + problem));
+    } else if (command instanceof Drain) {
+      whenQuiet.add(() -> replica.submit(key, command, done));
+    } else {
+      replica.submit(key, command, done);
+    }
+  }
+
+  /** The latest that the time may be. */
+  public long nowUs() {
+    return wallClock.read().time().latestUs();
+  }
+
+  /** Why clients should turn to another coordinator, or null if they need not. */
+  public @Nullable String problem() {
+    Seat seat = catalog().placement().seat(config.id());
+    if (!fitness.isFit()) {
+      return fitness.problem();
+    } else if (seat == null || !seat.active()) {
+      return "it is waiting to join the other coordinators";
+    }
+    return seat.draining() ? "it is draining" : null;
+  }
+
+  public Answer latest(StandingQuery query) {
+    return bulletin.latest(query, nowUs());
+  }
+
+  /**
+   * Has a query answered for an instant just ahead, through the audience.
+   *
+   * @return that instant, or nothing if there is no such query or fresh answers have cost too much
+   */
+  public OptionalLong refresh(String queryId) {
+    TimeFix now = wallClock.read();
+    LiveTerm term = book.ofQuery(queryId);
+    Roster roster = rounds.rosterInFocus(now);
+    if (term == null || !fitness.isFit() || !mayPoll(term.scope(roster).members(), roster, now)) {
+      return OptionalLong.empty();
+    }
+    Refresh refresh = new Refresh(rounds.freshInstantUs(now), queryId);
+    peers.broadcast(refresh);
+    rounds.onRefresh(refresh, now);
+    return OptionalLong.of(refresh.instantUs());
+  }
+
+  public Overview overview() {
+    Placement placement = catalog().placement();
+    long nowUs = nowUs();
+    Map<Status, Integer> answers = new EnumMap<>(Status.class);
+    for (Status status : Status.values()) {
+      answers.put(status, 0);
+    }
+    for (StandingQuery query : catalog().queries().values()) {
+      answers.merge(bulletin.latest(query, nowUs).status(), 1, Integer::sum);
+    }
+    List<Colleague> colleagues =
+        placement.seats().stream()
+            .map(seat -> new Colleague(seat, peers.isInTouch(seat.id(), clock.monotonicUs())))
+            .toList();
+    Attendance attendance = attendance();
+    List<ZoneState> zones = new ArrayList<>();
+    for (Zone zone : attendance.roster().zones()) {
+      Seat owner = placement.ownerOf(zone.number());
+      zones.add(new ZoneState(zone, owner == null ? null : owner.id(), attendance.silentIn(zone)));
+    }
+    return new Overview(config.id(), problem(), answers, colleagues, zones);
+  }
+
+  @Override
+  public void onFrame(Link link, Frame frame) {
+    TimeFix now = wallClock.read();
+    String peer = peers.senderOn(link);
+    if (peer == null) {
+      if (frame instanceof PeerHello hello) {
+        peers.onHello(link, hello);
+      } else {
+        switchboard.onFrame(link, frame, now);
+      }
+    } else if (frame instanceof PeerHeartbeat heartbeat) {
+      peers.onHeartbeat(peer, heartbeat, now);
+    } else if (frame instanceof Partial partial) {
+      rounds.onPartial(peer, partial, now);
+    } else if (frame instanceof Refresh refresh) {
+      rounds.onRefresh(refresh, now);
+    } else if (frame instanceof Sightings sightings) {
+      notice(sightings.spikes());
+    }
+  }
+
+  @Override
+  public void onClosed(Link link) {
+    peers.onClosed(link);
+    switchboard.onClosed(link);
+  }
+
+  @Override
+  public long poll() {
+    TimeFix now = wallClock.read();
+    long nextUs = fitness.poll(now);
+    nextUs = Math.min(nextUs, peers.poll(now, fitness.isFit(), rounds::ownPartials));
+    nextUs = Math.min(nextUs, rounds.poll(now));
+    maybeTidy(now);
+    succession.poll(now);
+    Roster roster = rounds.rosterInFocus(now);
+    nextUs = Math.min(nextUs, switchboard.poll(now, roster));
+    nextUs = Math.min(nextUs, planner.poll(now, rhythm(), roster, switchboard.posts()));
+    return Math.min(nextUs, replica.poll(now.time().earliestUs()));
+  }
+
+  /** Once a beat, just after its verdict. */
+  private void maybeTidy(TimeFix now) {
+    long beatUs = rhythm().beatAtOrBefore(now.time().earliestUs());
+    if (beatUs == tidiedBeatUs || !Succession.isQuiet(now, rhythm())) {
+      return;
+    }
+    tidiedBeatUs = beatUs;
+    while (!whenQuiet.isEmpty()) {
+      whenQuiet.remove().run();
+    }
+    if (fitness.isFit()) {
+      switchboard.afterVerdict(now.monotonicBefore(beatUs));
+      Attendance attendance = attendance();
+      List<Zone> owned =
+          attendance.roster().zones().stream()
+              .filter(zone -> catalog().placement().owns(config.id(), zone.number()))
+              .toList();
+      registrar.retireTheDead(owned, attendance, now.monotonicUs());
+    }
+  }
+
+  private boolean mayPoll(int sources, Roster roster, TimeFix now) {
+    int fleet = roster.sources() + FRESH_SPARE_SOURCES;
+    if (fleet != freshBudgetSources) {
+      freshBudgetSources = fleet;
+      freshBudget = new TokenBucket(fleet, fleet * FRESH_SHARE_PER_SECOND, now.monotonicUs());
+    }
+    return freshBudget.tryTake(sources, now.monotonicUs());
+  }
+
+  private Attendance attendance() {
+    Attendance attendance = rounds.attendance();
+    return attendance != null ? attendance : new Attendance(catalog().rosters().latest(), Map.of());
+  }
+
+  private List<Spike> notice(List<Spike> spikes) {
+    return fitness.isFit()
+        ? lookout.onSpikes(spikes, catalog().rosters(), clock.monotonicUs())
+        : List.of();
+  }
+
+  private Rhythm rhythm() {
+    return catalog().settings().rhythm();
+  }
+
+  private void syncQuery(String id) {
+    StandingQuery query = catalog().queries().get(id);
+    if (query != null) {
+      rounds.onTermChanged(book.put(query), clock.monotonicUs());
+    } else if (book.remove(id)) {
+      bulletin.delete(id);
+    }
+  }
+
+  /** Carries each part's news to the others, so that none need know more than it uses. */
+  private final class Wiring
+      implements CatalogReplica.Observer, Switchboard.Listener, Surroundings {
+    @Override
+    public void onApplied(Command command) {
+      if (command instanceof PutQuery put) {
+        syncQuery(put.id());
+      } else if (command instanceof DeleteQuery delete) {
+        syncQuery(delete.id());
+      } else {
+        peers.sync(catalog().placement(), clock.monotonicUs());
+        switchboard.onCatalogChanged();
+      }
+      if (command instanceof Announce announce) {
+        succession.onAnnounced(announce.coordinator(), clock.monotonicUs());
+      } else if (command instanceof Retire retire) {
+        switchboard.onRetired(retire.sources());
+      }
+    }
+
+    @Override
+    public void onReplaced() {
+      List.copyOf(book.queryIds()).forEach(Coordinator.this::syncQuery);
+      catalog().queries().keySet().forEach(Coordinator.this::syncQuery);
+      peers.sync(catalog().placement(), clock.monotonicUs());
+      switchboard.onCatalogChanged();
+    }
+
+    @Override
+    public void onSession(Mirror mirror) {
+      rounds.onSession(mirror, wallClock.read());
+      planner.onSession();
+    }
+
+    @Override
+    public void onDigest(Mirror mirror, Digest digest) {
+      rounds.onDigest(mirror, digest, wallClock.read());
+    }
+
+    @Override
+    public void onSpikes(List<Spike> spikes) {
+      List<Spike> noticed = notice(spikes);
+      if (!noticed.isEmpty()) {
+        peers.broadcast(new Sightings(noticed));
+      }
+    }
+
+    @Override
+    public String self() {
+      return config.id();
+    }
+
+    @Override
+    public Catalog catalog() {
+      return replica.catalog();
+    }
+
+    @Override
+    public void whenCurrent(Consumer<Boolean> done) {
+      replica.whenCurrent(done);
+    }
+
+    @Override
+    public boolean trustsClock() {
+      return fitness.trustsClock();
+    }
+
+    @Override
+    public Map<Integer, Mirror> mirrors() {
+      return switchboard.mirrors();
+    }
+
+    @Override
+    public void sendToRelay(Mirror mirror, Frame frame) {
+      switchboard.send(mirror, frame);
+    }
+
+    @Override
+    public void sendToPeers(Frame frame) {
+      peers.broadcast(frame);
+    }
+
+    @Override
+    public boolean poolsSums() {
+      return config.allocator() == Allocator.POOLED;
+    }
+  }
+}
