@@ -30,6 +30,8 @@ import picocli.CommandLine.ScopeType;
       SourceCommand.class,
       SettingsCommand.class,
       DrainCommand.class,
+      SimulateCommand.class,
+      ReplayCommand.class,
       CompletionCommand.class,
     })
 public final class Leeway {

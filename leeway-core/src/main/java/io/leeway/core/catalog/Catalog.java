@@ -144,7 +144,8 @@ public final class Catalog {
     return Outcome.done(revision);
   }
 
-  byte[] toSnapshot() {
+  /** What {@link CatalogLog#compact} keeps in place of the entries so far. */
+  public byte[] toSnapshot() {
     WireWriter out = new WireWriter().octet(SNAPSHOT_VERSION).unsigned(revision);
     settings.write(out);
     rosters.write(out);

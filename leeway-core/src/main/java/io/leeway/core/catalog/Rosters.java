@@ -58,6 +58,11 @@ public final class Rosters {
     return byStart.lastEntry().getValue();
   }
 
+  /** The beat from which the latest roster counts. */
+  public long latestStartUs() {
+    return byStart.lastKey();
+  }
+
   /** In the latest roster. */
   public @Nullable Zone zoneNamed(String name) {
     Integer number = zoneByName.get(name);

@@ -1,0 +1,92 @@
+package io.leeway.cli;
+
+import io.leeway.simulation.trial.Campaign;
+import io.leeway.simulation.trial.Trial;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "simulate",
+    description = {
+      "Check every promise on small simulated clusters while things fail.",
+      "Each seed picks a cluster, a fleet, queries and faults, and always gives the same run."
+    })
+final class SimulateCommand implements Callable<Integer> {
+  private static final int SEEDS_NAMED = 5;
+  private static final int SEEDS_PER_PROGRESS_LINE = 1_000;
+
+  @Spec CommandSpec spec;
+
+  @Option(
+      names = "--seeds",
+      paramLabel = "N",
+      description = "How many seeds to run (default: ${DEFAULT-VALUE}).")
+  long seeds = 1;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "S",
+      description = "The first seed (default: ${DEFAULT-VALUE}).")
+  long firstSeed = 1;
+
+  @Option(
+      names = "--threads",
+      paramLabel = "N",
+      description = "How many seeds to run at once (default: one for each core).")
+  int threads = Runtime.getRuntime().availableProcessors();
+
+  @Option(names = "--trace", description = "Print every fault, message and answer of one seed.")
+  boolean trace;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    if (seeds < 1 || threads < 1) {
+      throw new CommandFailure(Exit.BAD_INPUT, "--seeds and --threads must be at least 1");
+    }
+    if (trace && seeds > 1) {
+      throw new CommandFailure(Exit.BAD_INPUT, "--trace follows one seed: leave out --seeds");
+    }
+    PrintWriter out = spec.commandLine().getOut();
+    List<Trial.Failure> failures =
+        trace
+            ? Trial.run(firstSeed, out::println).stream().toList()
+            : Campaign.run(firstSeed, seeds, threads, this::showProgress);
+    if (failures.isEmpty()) {
+      out.printf("Seeds %d to %d kept every promise.%n", firstSeed, firstSeed + seeds - 1);
+      return Exit.OK.code();
+    }
+    describe(failures, out);
+    return Exit.FAILED.code();
+  }
+
+  private void showProgress(long finished) {
+    if (finished % SEEDS_PER_PROGRESS_LINE == 0) {
+      spec.commandLine().getErr().printf("%,d of %,d seeds%n", finished, seeds);
+    }
+  }
+
+  /** Describes the first failure of each kind, since one bug tends to fail many seeds. */
+  private void describe(List<Trial.Failure> failures, PrintWriter out) {
+    Map<String, List<Trial.Failure>> byInvariant =
+        failures.stream()
+            .collect(
+                Collectors.groupingBy(Trial.Failure::invariant, TreeMap::new, Collectors.toList()));
+    byInvariant.forEach(
+        (invariant, all) -> {
+          Trial.Failure first = all.get(0);
+          List<Long> some = all.stream().limit(SEEDS_NAMED).map(Trial.Failure::seed).toList();
+          out.printf("%s failed in %d, among them %s.%n", invariant, all.size(), some);
+          out.printf("Seed %d, %s%n", first.seed(), first.description());
+          out.printf("To replay it: ./leeway simulate --seed %d --trace%n%n", first.seed());
+        });
+    out.printf("%,d of %,d seeds failed.%n", failures.size(), seeds);
+  }
+}

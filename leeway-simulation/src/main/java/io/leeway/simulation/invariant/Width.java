@@ -1,0 +1,31 @@
+package io.leeway.simulation.invariant;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.core.answer.Answer;
+import io.leeway.core.answer.Status;
+import io.leeway.core.metric.Range;
+import io.leeway.core.query.Bound;
+
+/**
+ * A bounded answer is no wider than its revision asks, and any other says why it is not bounded.
+ */
+final class Width implements Invariant {
+  @Override
+  public void check(Claim claim) {
+    Answer answer = claim.answer();
+    require(claim.isBounded() == (answer.reason() == null), "reason and status disagree", claim);
+    require(
+        (answer.status() == Status.UNAVAILABLE) == (answer.range() == null),
+        "range and status disagree",
+        claim);
+    if (claim.isBounded()) {
+      Range range = requireNonNull(answer.range());
+      Bound bound = claim.query().bound();
+      boolean spansZero = range.lo() <= 0 && range.hi() >= 0;
+      double magnitude = spansZero ? 0 : Math.min(Math.abs(range.lo()), Math.abs(range.hi()));
+      double allowed = 2 * Math.max(bound.absolute(), bound.relative() * magnitude);
+      require(range.hi() - range.lo() <= allowed, "it is wider than " + allowed, claim);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The promises, one class each. docs/guarantees.md gives them in words. */
+package io.leeway.simulation.invariant;

@@ -1,0 +1,136 @@
+package io.leeway.simulation.replay;
+
+import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.CoordinatorHost;
+import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.SourceHost;
+import io.leeway.simulation.world.World;
+import io.leeway.workload.Fault;
+import io.leeway.workload.Workload;
+import io.leeway.workload.Zone;
+import io.leeway.workload.record.FaultRow;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Carries out the workload's faults. */
+final class Faults {
+  /** How long the catalog takes no writes after losing a member, if that member led it. */
+  private static final long ELECTION_US = 500_000;
+
+  private final World world;
+  private final Workload workload;
+  private final Deployment deployment;
+  private final SortedMap<Integer, FaultRow> rows = new TreeMap<>();
+
+  /** What ends a fault, and the sources held by the process that it struck, if it struck one. */
+  private record Blow(Runnable end, @Nullable List<Integer> held) {}
+
+  Faults(World world, Workload workload, Deployment deployment) {
+    this.world = world;
+    this.workload = workload;
+    this.deployment = deployment;
+  }
+
+  void schedule(long startUs) {
+    long stepUs = workload.outline().stepUs();
+    for (int i = 0; i < workload.faults().size(); i++) {
+      int line = i;
+      Fault fault = workload.faults().get(line);
+      long fromUs = startUs + fault.step() * stepUs;
+      long untilUs = startUs + fault.endStep() * stepUs;
+      world
+          .timeline()
+          .at(
+              fromUs,
+              () -> {
+                Blow blow = strike(fault);
+                rows.put(line, new FaultRow(line, fromUs, untilUs, blow.held()));
+                world.timeline().at(untilUs, blow.end());
+              });
+    }
+  }
+
+  Collection<FaultRow> rows() {
+    return rows.values();
+  }
+
+  private Blow strike(Fault fault) {
+    return switch (fault.kind()) {
+      case SURGE -> new Blow(() -> {}, null);
+      case CUT_SOURCES -> impair(fault, Conditions.CUT);
+      case LOSS -> impair(fault, Conditions.lossy(fault.percent() / 100));
+      case RESTART_SOURCES -> eachSource(fault, Host::kill, Host::start);
+      case SKEW_SOURCES -> skew(fault, Math.round(fault.ms() * 1_000));
+      case KILL_COORDINATOR -> strikeCoordinator(Faults::kill);
+      case PAUSE_COORDINATOR -> strikeCoordinator(Host::pause);
+      case KILL_RELAY -> strikeRelay(Faults::kill);
+      case PAUSE_RELAY -> strikeRelay(Host::pause);
+      case KILL_CATALOG -> holdElection();
+    };
+  }
+
+  private Blow impair(Fault fault, Conditions conditions) {
+    Set<Host> struck = new HashSet<>(sourcesOf(fault));
+    return new Blow(
+        world
+            .network()
+            .impair((from, to) -> struck.contains(from) || struck.contains(to), conditions),
+        null);
+  }
+
+  private Blow skew(Fault fault, long byUs) {
+    return eachSource(
+        fault, host -> host.clock().stepWall(byUs), host -> host.clock().stepWall(-byUs));
+  }
+
+  private Blow eachSource(Fault fault, Consumer<Host> begin, Consumer<Host> end) {
+    List<SourceHost> struck = sourcesOf(fault);
+    struck.forEach(begin);
+    return new Blow(() -> struck.forEach(end), null);
+  }
+
+  private Blow strikeCoordinator(Function<Host, Runnable> strike) {
+    CoordinatorHost busiest =
+        Collections.max(
+            world.coordinators(), Comparator.comparingInt(host -> deployment.heldBy(host).size()));
+    return new Blow(strike.apply(busiest), deployment.heldBy(busiest));
+  }
+
+  /**
+   * Strikes the first relay of every zone, as when one of two processes that host them all dies.
+   */
+  private Blow strikeRelay(Function<Host, Runnable> strike) {
+    List<Runnable> ends = new ArrayList<>();
+    List<Integer> held = new ArrayList<>();
+    for (Zone zone : deployment.zones()) {
+      ends.add(strike.apply(world.relaysOf(zone.name()).get(0)));
+      held.addAll(zone.sources());
+    }
+    return new Blow(() -> ends.forEach(Runnable::run), held);
+  }
+
+  private Blow holdElection() {
+    world.timeline().after(ELECTION_US, world.log().impair((host, way) -> true, Conditions.CUT));
+    return new Blow(() -> {}, IntStream.range(0, workload.fleet().size()).boxed().toList());
+  }
+
+  private List<SourceHost> sourcesOf(Fault fault) {
+    return workload.fleet().select(fault.sources()).stream().mapToObj(deployment::source).toList();
+  }
+
+  private static Runnable kill(Host host) {
+    host.kill();
+    return host::start;
+  }
+}

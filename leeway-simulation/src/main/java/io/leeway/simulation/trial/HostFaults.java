@@ -1,0 +1,173 @@
+package io.leeway.simulation.trial;
+
+import io.leeway.simulation.world.CoordinatorHost;
+import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.SourceHost;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+
+/** Faults of processes and of their hosts' clocks. */
+final class HostFaults {
+  /** Smaller steps can pass for drift across a long pause, and are then an undeclared error. */
+  private static final long LEAST_STEP_US = 10_000;
+
+  private static final long LONGEST_SUBTLE_STEP_US = 5_000_000;
+  private static final int MAX_TWINS = 3;
+
+  private final Stage stage;
+  private final Chance chance;
+  private final Victims victims;
+
+  /** One fault at a time for each clock, since two could cancel to a step too small to see. */
+  private final Set<Host> clocksTampered = new HashSet<>();
+
+  private final Map<Host, Runnable> repairsBeforeStart = new HashMap<>();
+  private boolean coordinatorClockJumped;
+  private int twins;
+
+  HostFaults(Stage stage, Chance chance, Victims victims) {
+    this.stage = stage;
+    this.chance = chance;
+    this.victims = victims;
+  }
+
+  List<Fault> all() {
+    List<Fault> faults = new ArrayList<>();
+    faults.addAll(faultsOf("coordinators", victims::coordinators));
+    faults.addAll(faultsOf("relays", victims::relays));
+    faults.addAll(faultsOf("sources", victims::sources));
+    faults.add(new Fault("surge", us -> surge()));
+    faults.add(
+        new Fault("black out inputs", us -> Fault.each(victims.servers(), Server::blackOut)));
+    faults.add(new Fault("twin a source", us -> twin()));
+    return faults;
+  }
+
+  /** Such a coordinator doubts its clock for a whole probation, so recovery may take that long. */
+  boolean hasCoordinatorClockJumped() {
+    return coordinatorClockJumped;
+  }
+
+  private List<Fault> faultsOf(String role, Supplier<List<Host>> hosts) {
+    return List.of(
+        new Fault("kill " + role, us -> Fault.each(hosts.get(), this::kill)),
+        new Fault("pause " + role, us -> Fault.each(hosts.get(), Host::pause)),
+        new Fault("step the clocks of " + role, us -> Fault.each(hosts.get(), this::step)),
+        new Fault(
+            "suspend " + role, us -> Fault.each(hosts.get(), (Host host) -> suspend(host, us))));
+  }
+
+  private Runnable kill(Host host) {
+    if (!host.isAlive()) {
+      return () -> {};
+    }
+    if (chance.of(0.7)) {
+      host.kill();
+    } else {
+      host.losePower();
+    }
+    return () -> restart(host);
+  }
+
+  private void restart(Host host) {
+    repairsBeforeStart.getOrDefault(host, () -> {}).run();
+    Server server = victims.serverOn(host);
+    if (server != null) {
+      server.revive();
+    } else if (!(host instanceof SourceHost)) {
+      host.start();
+    }
+  }
+
+  /**
+   * A declared error is an assumption, which round trips can refute only if it is grossly wrong. So
+   * a subtle step of such a clock is one that its process lives to see, and is soon put right.
+   */
+  private Runnable step(Host host) {
+    if (!host.isAlive() || !clocksTampered.add(host)) {
+      return () -> {};
+    }
+    coordinatorClockJumped |= host instanceof CoordinatorHost;
+    boolean gross = chance.of(0.3);
+    long byUs =
+        chance.sign()
+            * (gross
+                ? chance.spreadUs(Clocks.GROSS_ERROR_US, 30 * Clocks.GROSS_ERROR_US)
+                : chance.spreadUs(LEAST_STEP_US, LONGEST_SUBTLE_STEP_US));
+    stage.trace().note("  steps", host, "by", byUs, "us");
+    host.clock().stepWall(byUs);
+    boolean refutable =
+        !(host instanceof CoordinatorHost) && (gross || host.declaredClockErrorUs().isEmpty());
+    if (refutable && chance.of(0.5)) {
+      return () -> {};
+    }
+    Runnable repair =
+        once(
+            () -> {
+              host.clock().stepWall(-byUs);
+              clocksTampered.remove(host);
+            });
+    if (!refutable) {
+      repairsBeforeStart.put(host, repair);
+    }
+    return repair;
+  }
+
+  /** The host sleeps, and its monotonic clock with it. */
+  private Runnable suspend(Host host, long lengthUs) {
+    if (!host.isAlive() || lengthUs < LEAST_STEP_US || !clocksTampered.add(host)) {
+      return () -> {};
+    }
+    coordinatorClockJumped |= host instanceof CoordinatorHost;
+    Server server = victims.serverOn(host);
+    Runnable resumeInput = server == null ? () -> {} : server.sleep();
+    Runnable resumeProcess = host.pause();
+    Runnable wake =
+        once(
+            sleptUs -> {
+              host.clock().overlook(sleptUs);
+              clocksTampered.remove(host);
+              resumeInput.run();
+              resumeProcess.run();
+            });
+    repairsBeforeStart.put(host, wake);
+    return wake;
+  }
+
+  private Runnable surge() {
+    double factor = chance.uniform(1.5, 3);
+    return Fault.each(chance.some(victims.fleet().servers(), 0.5), (Server s) -> s.surge(factor));
+  }
+
+  private Runnable twin() {
+    if (++twins > MAX_TWINS) {
+      return () -> {};
+    }
+    return victims.fleet().twinOf(chance.pick(victims.fleet().servers()))::go;
+  }
+
+  private Runnable once(Runnable action) {
+    return once(elapsedUs -> action.run());
+  }
+
+  /**
+   * What runs the action the first time that it is run, with the time that has passed since now.
+   */
+  private Runnable once(LongConsumer action) {
+    long fromUs = stage.nowUs();
+    Deque<LongConsumer> pending = new ArrayDeque<>(List.of(action));
+    return () -> {
+      if (!pending.isEmpty()) {
+        pending.remove().accept(stage.nowUs() - fromUs);
+      }
+    };
+  }
+}

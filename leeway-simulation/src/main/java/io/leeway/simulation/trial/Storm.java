@@ -1,0 +1,63 @@
+package io.leeway.simulation.trial;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Strikes faults at random, and ends them all by the calm. Each seed uses only some kinds, since
+ * with all kinds at once nothing works for long enough to go subtly wrong.
+ */
+final class Storm {
+  private static final long SHORTEST_US = 20_000;
+  private static final long LONGEST_US = 12_000_000;
+
+  private final Stage stage;
+  private final Chance chance;
+  private final HostFaults hostFaults;
+  private final List<Fault> faults;
+
+  Storm(Stage stage, Chance chance, Fleet fleet) {
+    this.stage = stage;
+    this.chance = chance;
+    Victims victims = new Victims(stage, chance, fleet);
+    this.hostFaults = new HostFaults(stage, chance, victims);
+    List<Fault> all = new ArrayList<>(hostFaults.all());
+    all.addAll(new NetworkFaults(stage, chance, victims).all());
+    this.faults = chance.some(all, chance.spread(0.08, 0.7));
+  }
+
+  void start() {
+    long meanGapUs = chance.spreadUs(400_000, 4_000_000);
+    long fromUs = chance.of(0.2) ? 0 : chance.between(4_000_000, 9_000_000);
+    stage.timeline().after(fromUs, () -> stage.nowAndThen(chance, meanGapUs, this::strikeSoon));
+  }
+
+  boolean hasCoordinatorClockJumped() {
+    return hostFaults.hasCoordinatorClockJumped();
+  }
+
+  private void strikeSoon() {
+    long atUs = chance.of(0.4) ? stage.nearBeatUs(chance) : stage.nowUs();
+    if (atUs < stage.calmFromUs()) {
+      stage.timeline().at(atUs, () -> strike(chance.pick(faults)));
+    }
+  }
+
+  private void strike(Fault fault) {
+    long wantedUs =
+        chance.of(0.5)
+            ? chance.spreadUs(SHORTEST_US, LONGEST_US)
+            : chance.between(SHORTEST_US, LONGEST_US / 2);
+    long lengthUs = Math.min(wantedUs, stage.calmFromUs() - stage.nowUs());
+    stage.trace().note("fault:", fault.name(), "until", stage.nowUs() + lengthUs);
+    Runnable end = fault.blow().strike(lengthUs);
+    stage
+        .timeline()
+        .after(
+            lengthUs,
+            () -> {
+              stage.trace().note("fault ends:", fault.name());
+              end.run();
+            });
+  }
+}

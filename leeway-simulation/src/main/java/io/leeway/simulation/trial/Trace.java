@@ -1,0 +1,73 @@
+package io.leeway.simulation.trial;
+
+import io.leeway.core.answer.Answer;
+import io.leeway.core.answer.Audience;
+import io.leeway.core.answer.Notice;
+import io.leeway.protocol.wire.Vocabulary;
+import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.Timeline;
+import io.leeway.simulation.world.Wiretap;
+import io.leeway.simulation.world.World;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The story of a trial, told only to whoever asks for it. */
+final class Trace implements Wiretap {
+  private static final Pattern UNIX_TIME = Pattern.compile("\\b1[78]\\d{14}\\b");
+
+  private final Timeline timeline;
+  private final @Nullable Consumer<String> reader;
+
+  Trace(Timeline timeline, @Nullable Consumer<String> reader) {
+    this.timeline = timeline;
+    this.reader = reader;
+  }
+
+  /** Rewrites every Unix time in the text as seconds since the trial began. */
+  static String inSeconds(String text) {
+    return UNIX_TIME
+        .matcher(text)
+        .replaceAll(
+            time -> BigDecimal.valueOf(Long.parseLong(time.group()) - World.START_US, 6) + "s");
+  }
+
+  void note(Object... words) {
+    if (reader != null) {
+      String line = Arrays.stream(words).map(String::valueOf).collect(Collectors.joining(" "));
+      reader.accept(inSeconds(timeline.nowUs() + " " + line));
+    }
+  }
+
+  @Override
+  public void onReceived(Host from, Host to, Vocabulary.Message message, int bytes) {
+    note(from, "->", to, message);
+  }
+
+  /** Notes what a coordinator says before passing it on. */
+  Audience overhear(Host host, Audience audience) {
+    return new Audience() {
+      @Override
+      public void onAnswers(List<Answer> answers) {
+        answers.forEach(answer -> note(host, "says", answer));
+        audience.onAnswers(answers);
+      }
+
+      @Override
+      public void onNotice(Notice notice) {
+        note(host, "says", notice);
+        audience.onNotice(notice);
+      }
+
+      @Override
+      public void onDeleted(String query) {
+        note(host, "says", query, "is deleted");
+        audience.onDeleted(query);
+      }
+    };
+  }
+}

@@ -1,0 +1,78 @@
+package io.leeway.simulation.trial;
+
+import io.leeway.protocol.time.WallClock;
+import io.leeway.simulation.invariant.Violation;
+import io.leeway.simulation.truth.Truth;
+import io.leeway.simulation.world.World;
+import io.leeway.simulation.world.Writes;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One seed's run. The same seed and the same code always give the same run. */
+public final class Trial {
+  private static final long SHORTEST_STORM_US = 15_000_000;
+  private static final long LONGEST_STORM_US = 35_000_000;
+  private static final long LAST_LISTING_US = 100_000;
+
+  /**
+   * How a trial went wrong.
+   *
+   * @param invariant the promise that was broken, or "Crash" if something threw
+   */
+  public record Failure(long seed, String invariant, String description) {}
+
+  private final Stage stage;
+  private final Chance chance;
+
+  private Trial(long seed, @Nullable Consumer<String> reader) {
+    SplittableRandom random = new SplittableRandom(seed);
+    World world = new World(random.nextLong());
+    Trace trace = new Trace(world.timeline(), reader);
+    this.chance = new Chance(random);
+    long calmFromUs = World.START_US + chance.between(SHORTEST_STORM_US, LONGEST_STORM_US);
+    this.stage = new Stage(world, Truth.of(world), trace, calmFromUs);
+    world.network().tap(trace);
+    stage.truth().ledger().follow(command -> trace.note("the catalog commits", command));
+  }
+
+  /** Runs a seed, telling each of its events to the reader if there is one. */
+  public static Optional<Failure> run(long seed, @Nullable Consumer<String> reader) {
+    Trial trial = new Trial(seed, reader);
+    try {
+      trial.play();
+      return Optional.empty();
+    } catch (Violation violation) {
+      return Optional.of(trial.failure(seed, violation.invariant(), violation.getMessage()));
+    } catch (RuntimeException crash) {
+      StringWriter stack = new StringWriter();
+      crash.printStackTrace(new PrintWriter(stack));
+      return Optional.of(trial.failure(seed, "Crash", stack.toString()));
+    }
+  }
+
+  private void play() {
+    Cluster cluster = new Cluster(stage, chance.split());
+    Fleet fleet = new Fleet(stage, chance.split());
+    Writes writes = new Writes(stage.world());
+    Users users = new Users(stage, chance.split(), writes, fleet, cluster.witnesses());
+    Operator operator = new Operator(stage, chance.split(), writes, fleet, cluster);
+    Storm storm = new Storm(stage, chance.split(), fleet);
+    operator.start(users::start);
+    storm.start();
+    stage.timeline().runUntil(stage.calmFromUs());
+
+    stage.trace().note("all is calm");
+    new Recovery(stage, fleet, () -> users.isIdle() && operator.isIdle())
+        .await(storm.hasCoordinatorClockJumped() ? WallClock.PROBATION_US : 0);
+    stage.world().coordinators().forEach(users::list);
+    stage.timeline().runUntil(stage.nowUs() + LAST_LISTING_US);
+  }
+
+  private Failure failure(long seed, String invariant, @Nullable String complaint) {
+    return new Failure(seed, invariant, Trace.inSeconds("at " + stage.nowUs() + ": " + complaint));
+  }
+}

@@ -1,0 +1,69 @@
+package io.leeway.simulation.truth;
+
+import io.leeway.core.metric.Metric;
+import io.leeway.core.query.Query;
+import io.leeway.core.roster.Roster;
+import io.leeway.protocol.time.Bracket;
+import io.leeway.simulation.world.Timeline;
+import io.leeway.simulation.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/** Everything that answers are checked against. */
+public record Truth(Timeline timeline, Values values, Ledger ledger, Hearing hearing) {
+  /** Starts recording. Call it before anything happens in the world. */
+  public static Truth of(World world) {
+    Hearing hearing = new Hearing(world.timeline());
+    world.network().tap(hearing);
+    return new Truth(world.timeline(), new Values(), new Ledger(world), hearing);
+  }
+
+  public long nowUs() {
+    return timeline.nowUs();
+  }
+
+  /**
+   * How things stood at an instant. There is one account of that, unless twins give an id two
+   * values or the roster was changed after the event; an answer must then be true to one of them.
+   */
+  public List<Moment> moments(Query query, long instantUs) {
+    List<Moment> moments = new ArrayList<>();
+    for (Roster roster : ledger.rostersAt(instantUs)) {
+      int index = roster.metricIndex(query.metric());
+      if (index >= 0) {
+        Metric metric = roster.metrics().get(index);
+        moments.addAll(moments(query, metric, TrueValue.members(query, roster), instantUs));
+      }
+    }
+    return moments;
+  }
+
+  /** Whether a source held a value that is in the metric's range and passes the test. */
+  public boolean reached(String source, Metric metric, Bracket when, Predicate<Double> test) {
+    return values.held(source, metric.name(), when.earliestUs(), when.latestUs()).stream()
+        .anyMatch(value -> isKnown(value, metric) && test.test(value));
+  }
+
+  private List<Moment> moments(Query query, Metric metric, List<String> members, long instantUs) {
+    List<Moment> moments = List.of(new Moment(query, metric, new TreeMap<>()));
+    for (String member : members) {
+      List<Double> held =
+          values.held(member, metric.name(), instantUs, instantUs).stream()
+              .map(value -> isKnown(value, metric) ? value : Double.NaN)
+              .toList();
+      List<Moment> forks = new ArrayList<>(moments);
+      for (Double twin : held.subList(1, held.size())) {
+        moments.forEach(moment -> forks.add(moment.with(member, twin)));
+      }
+      moments.forEach(moment -> moment.values().put(member, held.get(0)));
+      moments = forks;
+    }
+    return moments;
+  }
+
+  private static boolean isKnown(double value, Metric metric) {
+    return metric.min() <= value && value <= metric.max();
+  }
+}

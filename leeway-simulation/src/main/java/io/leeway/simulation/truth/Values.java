@@ -1,0 +1,62 @@
+package io.leeway.simulation.truth;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Every value that was handed to a source. Twins share an id, and each has a series of its own. */
+public final class Values {
+  /** The values of one server. NaN stands for none. */
+  public static final class Series {
+    private final Map<String, NavigableMap<Long, Double>> byMetric = new HashMap<>();
+    private final long fromUs;
+    private long untilUs = Long.MAX_VALUE;
+
+    private Series(long fromUs) {
+      this.fromUs = fromUs;
+    }
+
+    public void add(String metric, long atUs, double value) {
+      byMetric.computeIfAbsent(metric, name -> new TreeMap<>()).put(atUs, value);
+    }
+
+    /** The server is gone for good. */
+    public void end(long atUs) {
+      untilUs = atUs;
+    }
+
+    private Stream<Double> held(String metric, long firstUs, long lastUs) {
+      if (lastUs < fromUs || firstUs > untilUs) {
+        return Stream.empty();
+      }
+      NavigableMap<Long, Double> values =
+          byMetric.getOrDefault(metric, Collections.emptyNavigableMap());
+      Long standingSinceUs = values.floorKey(firstUs);
+      return standingSinceUs == null
+          ? Stream.concat(Stream.of(Double.NaN), values.headMap(lastUs, true).values().stream())
+          : values.subMap(standingSinceUs, true, lastUs, true).values().stream();
+    }
+  }
+
+  private final Map<String, List<Series>> bySource = new HashMap<>();
+
+  public Series open(String source, long atUs) {
+    Series series = new Series(atUs);
+    bySource.computeIfAbsent(source, id -> new ArrayList<>()).add(series);
+    return series;
+  }
+
+  /** All that any server with this id held from one instant to another, inclusive. */
+  public List<Double> held(String source, String metric, long fromUs, long untilUs) {
+    List<Double> held = new ArrayList<>();
+    for (Series series : bySource.getOrDefault(source, List.of())) {
+      series.held(metric, fromUs, untilUs).forEach(held::add);
+    }
+    return held.isEmpty() ? List.of(Double.NaN) : held;
+  }
+}

@@ -1,0 +1,67 @@
+package io.leeway.simulation.world;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.core.answer.Audience;
+import io.leeway.core.coordinator.Coordinator;
+import io.leeway.core.coordinator.CoordinatorConfig;
+import io.leeway.protocol.time.Machine;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a coordinator. It keeps nothing on disk, so every restart is one with an empty disk. */
+public final class CoordinatorHost extends Host {
+  private final CoordinatorConfig config;
+  private final Function<CoordinatorHost, Audience> audienceOfEachLife;
+  private @Nullable Coordinator coordinator;
+
+  CoordinatorHost(
+      World world,
+      CoordinatorConfig config,
+      Function<CoordinatorHost, Audience> audienceOfEachLife) {
+    super(world, config.id());
+    this.config = config;
+    this.audienceOfEachLife = audienceOfEachLife;
+    world.network().listen(config.address(), this);
+  }
+
+  public CoordinatorConfig config() {
+    return config;
+  }
+
+  @Override
+  public OptionalLong declaredClockErrorUs() {
+    return OptionalLong.of(config.clockErrorUs());
+  }
+
+  /** The coordinator in its latest life, to look at. Use {@link #request} to have it act. */
+  public Coordinator coordinator() {
+    return requireNonNull(coordinator);
+  }
+
+  /** Whether a client would stay with it. */
+  public boolean isHealthy() {
+    return isRunning() && coordinator().problem() == null;
+  }
+
+  /** Does what the HTTP API would: at once, or when a paused process wakes, or never. */
+  public void request(Consumer<Coordinator> request) {
+    program().handle(() -> request.accept(coordinator()));
+  }
+
+  @Override
+  Machine boot(Program life, RandomGenerator random) {
+    coordinator =
+        new Coordinator(
+            config,
+            clock(),
+            random,
+            world.network().dialer(life, this::coordinator),
+            world.log().connect(life, () -> coordinator().logListener()),
+            audienceOfEachLife.apply(this));
+    return coordinator;
+  }
+}

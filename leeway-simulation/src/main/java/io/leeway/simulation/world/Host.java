@@ -1,0 +1,81 @@
+package io.leeway.simulation.world;
+
+import io.leeway.protocol.time.Machine;
+import java.util.OptionalLong;
+import java.util.random.RandomGenerator;
+
+/** A computer that runs one process, which can be killed, paused and started afresh. */
+public abstract sealed class Host permits SourceHost, RelayHost, CoordinatorHost {
+  final World world;
+  private final String name;
+  private final HostClock clock;
+  private Program program;
+  private boolean powered = true;
+
+  Host(World world, String name) {
+    this.world = world;
+    this.name = name;
+    this.clock = new HostClock(world.timeline(), world.random().nextLong(-1L << 40, 1L << 40));
+    this.program = new Program(this, world.timeline());
+    program.kill(false);
+  }
+
+  /** Makes a new state machine, which remembers nothing. */
+  abstract Machine boot(Program life, RandomGenerator random);
+
+  /** How far its process is told to trust the wall clock, if at all. */
+  public abstract OptionalLong declaredClockErrorUs();
+
+  public HostClock clock() {
+    return clock;
+  }
+
+  public boolean isAlive() {
+    return program.isAlive();
+  }
+
+  /** Alive, and not paused. */
+  public boolean isRunning() {
+    return program.isRunning();
+  }
+
+  /** Does nothing if the process is alive. */
+  public void start() {
+    if (!isAlive()) {
+      powered = true;
+      program = new Program(this, world.timeline());
+      program.start(boot(program, world.random().split()));
+    }
+  }
+
+  /** As by SIGKILL: the other ends of its links are told. */
+  public void kill() {
+    program.kill(true);
+  }
+
+  /** Nobody is told, and nothing answers at its address until it is started again. */
+  public void losePower() {
+    powered = false;
+    program.kill(false);
+  }
+
+  /** As by SIGSTOP. Returns what wakes it, which does nothing once the process has been killed. */
+  public Runnable pause() {
+    Program paused = program;
+    paused.pause();
+    return () -> paused.resume(world.random().nextBoolean());
+  }
+
+  Program program() {
+    return program;
+  }
+
+  boolean isPowered() {
+    return powered;
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}

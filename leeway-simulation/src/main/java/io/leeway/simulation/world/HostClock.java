@@ -1,0 +1,59 @@
+package io.leeway.simulation.world;
+
+import io.leeway.protocol.time.Clock;
+
+/** A host's two clocks. Both keep true time until they are told otherwise. */
+public final class HostClock implements Clock {
+  private static final long MILLION = 1_000_000;
+
+  private final Timeline timeline;
+  private final long bornUs;
+  private long monotonicAtBirthUs;
+  private long monotonicDriftPpm;
+  private long wallOffsetUs;
+  private long wallDriftPpm;
+
+  HostClock(Timeline timeline, long monotonicAtBirthUs) {
+    this.timeline = timeline;
+    this.bornUs = timeline.nowUs();
+    this.monotonicAtBirthUs = monotonicAtBirthUs;
+  }
+
+  @Override
+  public long monotonicUs() {
+    return monotonicAtBirthUs + ageAt(monotonicDriftPpm);
+  }
+
+  @Override
+  public long wallUs() {
+    return bornUs + ageAt(wallDriftPpm) + wallOffsetUs;
+  }
+
+  /** Only for a host that has just been added, since a later change would be a step. */
+  public void drift(long monotonicPpm, long wallPpm) {
+    monotonicDriftPpm = monotonicPpm;
+    wallDriftPpm = wallPpm;
+  }
+
+  public void stepWall(long byUs) {
+    wallOffsetUs += byUs;
+  }
+
+  /** The host was asleep for this long, and its monotonic clock did not count the time. */
+  public void overlook(long sleptUs) {
+    monotonicAtBirthUs -= sleptUs;
+  }
+
+  /** The true time by which the monotonic clock will show a reading, looking an hour ahead. */
+  long trueTimeOf(long monotonicUs) {
+    long nowUs = monotonicUs();
+    long aheadUs = Math.max(nowUs, Math.min(monotonicUs, nowUs + 3_600 * MILLION)) - nowUs;
+    long rate = MILLION + monotonicDriftPpm;
+    return timeline.nowUs() + (aheadUs * MILLION + rate - 1) / rate;
+  }
+
+  private long ageAt(long driftPpm) {
+    long ageUs = timeline.nowUs() - bornUs;
+    return driftPpm == 0 ? ageUs : ageUs + Math.floorDiv(ageUs * driftPpm, MILLION);
+  }
+}

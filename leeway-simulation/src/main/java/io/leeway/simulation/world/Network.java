@@ -1,0 +1,132 @@
+package io.leeway.simulation.world;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.core.link.Link;
+import io.leeway.protocol.datagram.Datagram;
+import io.leeway.protocol.datagram.DatagramPort;
+import io.leeway.protocol.wire.Vocabulary;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** Datagrams and links between hosts. Everything travels as bytes, through the real codecs. */
+public final class Network {
+  private static final Conditions LAN = Conditions.delayed(80, 40);
+  private static final int UDP_PORT = 7400;
+
+  private record Binding(Host host, BiConsumer<InetSocketAddress, Datagram> receiver) {}
+
+  private record Impairment(BiPredicate<Host, Host> route, Conditions conditions) {}
+
+  private final Timeline timeline;
+  private final RandomGenerator random;
+  private final Map<InetSocketAddress, Binding> bindings = new HashMap<>();
+  private final Map<String, CoordinatorHost> listeners = new HashMap<>();
+  private final List<Impairment> impairments = new ArrayList<>();
+  private final List<Wiretap> taps = new ArrayList<>();
+
+  Network(Timeline timeline, RandomGenerator random) {
+    this.timeline = timeline;
+    this.random = random;
+  }
+
+  public void tap(Wiretap tap) {
+    taps.add(tap);
+  }
+
+  /** Adds conditions to the routes, from and to, that pass the test. Returns what lifts them. */
+  public Runnable impair(BiPredicate<Host, Host> route, Conditions conditions) {
+    Impairment impairment = new Impairment(route, conditions);
+    impairments.add(impairment);
+    return () -> impairments.remove(impairment);
+  }
+
+  /** Puts the relays far from the coordinators. Returns what brings them back. */
+  public Runnable lengthenUplinks(long roundTripUs) {
+    return impair(
+        (from, to) -> from instanceof CoordinatorHost != to instanceof CoordinatorHost,
+        Conditions.delayed(roundTripUs / 2, 0));
+  }
+
+  /** Resets a host's links, as a firewall that forgets them would. */
+  public void resetLinks(Host host) {
+    List.copyOf(host.program().sockets()).forEach(Socket::reset);
+  }
+
+  InetSocketAddress bind(Host host, BiConsumer<InetSocketAddress, Datagram> receiver) {
+    byte[] number = ByteBuffer.allocate(4).putInt((10 << 24) + bindings.size() + 1).array();
+    try {
+      InetSocketAddress address = new InetSocketAddress(InetAddress.getByAddress(number), UDP_PORT);
+      bindings.put(address, new Binding(host, receiver));
+      return address;
+    } catch (UnknownHostException e) {
+      throw new IllegalStateException("any four bytes are an address", e);
+    }
+  }
+
+  void listen(String hostAndPort, CoordinatorHost host) {
+    listeners.put(hostAndPort, host);
+  }
+
+  DatagramPort port(Host host, InetSocketAddress address) {
+    return (to, datagram) -> send(host, address, requireNonNull(bindings.get(to)), datagram);
+  }
+
+  Link.Dialer dialer(Program program, Supplier<Link.Listener> listener) {
+    return address ->
+        Socket.dial(program, listener, requireNonNull(listeners.get(address), address));
+  }
+
+  Conditions conditions(Host from, Host to) {
+    Conditions conditions = LAN;
+    for (Impairment impairment : impairments) {
+      if (impairment.route().test(from, to)) {
+        conditions = conditions.plus(impairment.conditions());
+      }
+    }
+    return conditions;
+  }
+
+  void noteSent(Host from, Host to, Vocabulary.Message message, int bytes) {
+    for (Wiretap tap : taps) {
+      tap.onSent(from, to, message, bytes);
+    }
+  }
+
+  void noteReceived(Host from, Host to, Vocabulary.Message message, int bytes) {
+    for (Wiretap tap : taps) {
+      tap.onReceived(from, to, message, bytes);
+    }
+  }
+
+  private void send(Host from, InetSocketAddress fromAddress, Binding to, Datagram datagram) {
+    byte[] bytes = Datagram.WIRE.encode(datagram);
+    if (bytes.length > Datagram.MAX_BYTES) {
+      throw new IllegalStateException(from + " sent a datagram of " + bytes.length + " bytes");
+    }
+    noteSent(from, to.host(), datagram, bytes.length);
+    Conditions conditions = conditions(from, to.host());
+    if (conditions.loses(random)) {
+      return;
+    }
+    Runnable receive =
+        () -> {
+          Datagram received = Datagram.WIRE.decode(ByteBuffer.wrap(bytes));
+          noteReceived(from, to.host(), received, bytes.length);
+          to.receiver().accept(fromAddress, received);
+        };
+    for (int copies = conditions.copies(random); copies > 0; copies--) {
+      timeline.after(conditions.drawDelayUs(random), () -> to.host().program().handle(receive));
+    }
+  }
+}
