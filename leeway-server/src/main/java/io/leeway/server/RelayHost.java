@@ -1,0 +1,86 @@
+package io.leeway.server;
+
+import io.leeway.core.relay.Relay;
+import io.leeway.core.relay.RelayConfig;
+import io.leeway.protocol.time.Clock;
+import io.leeway.server.net.Addresses;
+import io.leeway.server.net.Driver;
+import io.leeway.server.net.EventLoops;
+import io.leeway.server.net.Tally;
+import io.leeway.server.net.TcpLinks;
+import io.leeway.server.net.UdpPort;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.util.SplittableRandom;
+
+/** A running relay, with a UDP port and a link of its own, on loops that others may share. */
+public final class RelayHost implements AutoCloseable {
+  private final Driver driver;
+  private final UdpPort port;
+  private final TcpLinks links;
+
+  private RelayHost(Driver driver, UdpPort port, TcpLinks links) {
+    this.driver = driver;
+    this.port = port;
+    this.links = links;
+  }
+
+  /**
+   * Starts a relay, and returns without waiting for a coordinator.
+   *
+   * @param listen where agents send; port 0 takes any free one
+   */
+  public static RelayHost start(
+      RelayConfig config, InetSocketAddress listen, EventLoops loops, TrafficMeter meter)
+      throws IOException {
+    return start(config, listen, loops, meter.atRelay(), meter.atRelay());
+  }
+
+  /** Starts a coordinator's own relay. What agents send to it has reached a coordinator. */
+  static RelayHost startBuiltIn(
+      RelayConfig config, InetSocketAddress listen, EventLoops loops, TrafficMeter meter)
+      throws IOException {
+    return start(config, listen, loops, meter.atCoordinator(), meter.atRelay());
+  }
+
+  private static RelayHost start(
+      RelayConfig config, InetSocketAddress listen, EventLoops loops, Tally datagrams, Tally frames)
+      throws IOException {
+    config.coordinators().forEach(Addresses::parse);
+    Driver driver = loops.newDriver();
+    RelayHost host =
+        new RelayHost(
+            driver,
+            new UdpPort(listen, loops, driver, datagrams),
+            new TcpLinks(loops, driver, frames));
+    return driver.call(() -> host.run(config));
+  }
+
+  public InetSocketAddress address() {
+    return port.address();
+  }
+
+  /** Stops without a word to anyone, as a crash would. */
+  @Override
+  public void close() {
+    driver.stop(
+        () -> {
+          port.close();
+          links.close();
+        });
+  }
+
+  private RelayHost run(RelayConfig config) {
+    SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
+    Relay relay = new Relay(config, Clock.SYSTEM, random, port, links);
+    links.start(relay);
+    port.start(relay::onDatagram);
+    driver.start(
+        () -> {
+          port.drain();
+          return relay.poll();
+        });
+    return this;
+  }
+}
