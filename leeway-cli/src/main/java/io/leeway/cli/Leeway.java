@@ -23,6 +23,8 @@ import picocli.CommandLine.ScopeType;
     exitCodeListHeading = "%nExit codes:%n",
     subcommands = {
       CatalogCommand.class,
+      CoordinatorCommand.class,
+      RelayCommand.class,
       QueryCommand.class,
       WatchCommand.class,
       StatusCommand.class,

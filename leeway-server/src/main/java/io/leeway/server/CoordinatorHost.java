@@ -1,0 +1,130 @@
+package io.leeway.server;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import io.leeway.catalog.ZooKeeperLog;
+import io.leeway.core.coordinator.Coordinator;
+import io.leeway.core.coordinator.CoordinatorConfig;
+import io.leeway.core.relay.RelayConfig;
+import io.leeway.protocol.time.Clock;
+import io.leeway.server.CoordinatorOptions.BuiltInRelay;
+import io.leeway.server.http.HttpApi;
+import io.leeway.server.net.Addresses;
+import io.leeway.server.net.Driver;
+import io.leeway.server.net.EventLoops;
+import io.leeway.server.net.TcpLinks;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** A running coordinator: its thread, its links, its view of the catalog, and its HTTP API. */
+public final class CoordinatorHost implements AutoCloseable {
+  /** What undoes each step of starting, the latest first. */
+  private final Deque<Runnable> closers = new ArrayDeque<>();
+
+  private final CoordinatorConfig config;
+  private final @Nullable RelayHost relay;
+
+  private CoordinatorHost(CoordinatorOptions options, TrafficMeter meter) throws IOException {
+    try {
+      // The built-in relay gets the second loop, so that neither waits for the other.
+      EventLoops loops = new EventLoops("coordinator", options.relay() == null ? 1 : 2);
+      closers.push(loops::close);
+      config = startCoordinator(options, loops, meter);
+      relay = options.relay() == null ? null : startRelay(options.relay(), config, loops, meter);
+    } catch (IOException | RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  /** Starts a coordinator, and returns without waiting for the catalog. */
+  public static CoordinatorHost start(CoordinatorOptions options, TrafficMeter meter)
+      throws IOException {
+    return new CoordinatorHost(options, meter);
+  }
+
+  /** Where relays and other coordinators reach it, as {@code host:port}. */
+  public String address() {
+    return config.address();
+  }
+
+  /** Where clients reach it. */
+  public URI httpAddress() {
+    return URI.create("http://" + config.httpAddress());
+  }
+
+  /** Where agents reach its built-in relay, which it must have. */
+  public InetSocketAddress relayAddress() {
+    return Objects.requireNonNull(relay, "this coordinator has no built-in relay").address();
+  }
+
+  /** Stops without a word to anyone, as a crash would. */
+  @Override
+  public synchronized void close() {
+    while (!closers.isEmpty()) {
+      closers.pop().run();
+    }
+  }
+
+  private CoordinatorConfig startCoordinator(
+      CoordinatorOptions options, EventLoops loops, TrafficMeter meter) throws IOException {
+    Driver driver = loops.newDriver();
+    ZooKeeperLog log = new ZooKeeperLog(options.catalog(), driver);
+    closers.push(log::close);
+    HttpApi api = new HttpApi();
+    closers.push(api::close);
+    TcpLinks links = new TcpLinks(loops, driver, meter.atCoordinator());
+    closers.push(() -> driver.stop(links::close));
+
+    CoordinatorConfig identity =
+        identify(options, links.listen(options.listen()), api.listen(options.http()));
+    SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
+    Coordinator coordinator =
+        driver.call(
+            () -> {
+              Coordinator made =
+                  new Coordinator(identity, Clock.SYSTEM, random, links, log, api.audience());
+              log.start(made.logListener());
+              links.start(made);
+              driver.start(made);
+              return made;
+            });
+    api.serve(coordinator, driver);
+    return identity;
+  }
+
+  private RelayHost startRelay(
+      BuiltInRelay options, CoordinatorConfig own, EventLoops loops, TrafficMeter meter)
+      throws IOException {
+    RelayConfig relayConfig =
+        new RelayConfig(
+            options.zone(), own.id(), List.of(own.address()), OptionalLong.of(own.clockErrorUs()));
+    RelayHost started = RelayHost.startBuiltIn(relayConfig, options.listen(), loops, meter);
+    closers.push(started::close);
+    return started;
+  }
+
+  private static CoordinatorConfig identify(CoordinatorOptions options, int port, int httpPort) {
+    InetSocketAddress advertised =
+        options.advertise() == null
+            ? InetSocketAddress.createUnresolved(options.listen().getHostString(), port)
+            : Addresses.parse(options.advertise());
+    InetSocketAddress httpHost =
+        options.http().getAddress().isAnyLocalAddress() ? advertised : options.http();
+    return new CoordinatorConfig(
+        options.id(),
+        Addresses.format(advertised),
+        Addresses.format(InetSocketAddress.createUnresolved(httpHost.getHostString(), httpPort)),
+        MICROSECONDS.convert(options.clockError()),
+        options.allocator());
+  }
+}

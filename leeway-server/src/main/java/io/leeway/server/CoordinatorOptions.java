@@ -1,0 +1,38 @@
+package io.leeway.server;
+
+import io.leeway.core.allocation.Allocator;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to run a coordinator. Port 0 in an address takes any free one.
+ *
+ * @param listen where relays and other coordinators connect
+ * @param advertise the {@code host:port} that they are told, or null if it is the same
+ * @param http where clients connect
+ * @param catalog the catalog's members, as {@code host:port,host:port,...}
+ * @param clockError how far this host's clock is trusted to be from true time
+ * @param relay null for none
+ */
+public record CoordinatorOptions(
+    String id,
+    InetSocketAddress listen,
+    @Nullable String advertise,
+    InetSocketAddress http,
+    String catalog,
+    Duration clockError,
+    Allocator allocator,
+    @Nullable BuiltInRelay relay) {
+
+  /** A relay inside the coordinator's process, for an installation too small to need others. */
+  public record BuiltInRelay(String zone, InetSocketAddress listen) {}
+
+  public CoordinatorOptions {
+    if (advertise == null && listen.getAddress().isAnyLocalAddress()) {
+      throw new IllegalArgumentException(
+          "others cannot connect to %s: say where they should with --advertise HOST:PORT"
+              .formatted(listen.getHostString()));
+    }
+  }
+}

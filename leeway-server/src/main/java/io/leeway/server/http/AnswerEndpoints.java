@@ -1,0 +1,81 @@
+package io.leeway.server.http;
+
+import static io.vertx.core.http.HttpMethod.GET;
+
+import io.leeway.core.answer.Answer;
+import io.leeway.core.answer.Status;
+import io.leeway.core.coordinator.Coordinator;
+import io.leeway.server.http.Routes.Reply;
+import io.vertx.core.Future;
+import java.util.Set;
+
+/** Gives a query's current answer, or a fresh one. */
+final class AnswerEndpoints {
+  private final Gateway gateway;
+  private final FreshReads freshReads;
+  private final ApiClock clock;
+
+  private record Refresh(long instantUs, Snapshot latest) {}
+
+  AnswerEndpoints(Gateway gateway, FreshReads freshReads, ApiClock clock) {
+    this.gateway = gateway;
+    this.freshReads = freshReads;
+    this.clock = clock;
+  }
+
+  void addTo(Routes routes) {
+    routes.add(GET, "/v1/queries/:id/answer", this::answer);
+  }
+
+  private Future<Reply> answer(Call call) {
+    String id = call.id("query id");
+    boolean fresh = call.allowing("fresh").flag("fresh");
+    return gateway
+        .requireQuery(id)
+        .compose(exists -> fresh ? fresh(id) : current(id))
+        .map(this::reply);
+  }
+
+  private Future<Answer> current(String id) {
+    return gateway
+        .ask(coordinator -> Snapshot.take(coordinator, Set.of(id)))
+        .map(snapshot -> usable(id, snapshot));
+  }
+
+  private Future<Answer> fresh(String id) {
+    return gateway
+        .ask(coordinator -> refresh(coordinator, id))
+        .compose(
+            refresh -> {
+              Answer latest = usable(id, refresh.latest());
+              return Snapshot.wasPublished(latest) && latest.timestampUs() >= refresh.instantUs()
+                  ? Future.succeededFuture(latest)
+                  : freshReads.next(id, refresh.instantUs());
+            });
+  }
+
+  /** With the budget for probes spent, the next beat's answer is as fresh, only later. */
+  private static Refresh refresh(Coordinator coordinator, String id) {
+    long instantUs = coordinator.refresh(id).orElseGet(coordinator::nowUs);
+    return new Refresh(instantUs, Snapshot.take(coordinator, Set.of(id)));
+  }
+
+  /** A coordinator that is in trouble sends the client on, as another may know better. */
+  private static Answer usable(String id, Snapshot snapshot) {
+    if (snapshot.answers().isEmpty()) {
+      throw ApiException.noSuchQuery(id);
+    }
+    Answer answer = snapshot.answers().get(0);
+    if (snapshot.problem() != null && answer.status() != Status.BOUNDED) {
+      throw ApiException.unavailable(snapshot.problem());
+    }
+    return answer;
+  }
+
+  private Reply reply(Answer answer) {
+    if (Snapshot.wasPublished(answer) && clock.nowUs() >= answer.expiresUs()) {
+      throw ApiException.unavailable("the answer expired before it could be sent");
+    }
+    return Reply.json(AnswerJson.of(answer));
+  }
+}

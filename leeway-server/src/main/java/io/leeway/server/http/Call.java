@@ -1,0 +1,117 @@
+package io.leeway.server.http;
+
+import io.leeway.protocol.datagram.Names;
+import io.leeway.server.http.ApiException.Code;
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpServerResponse;
+import io.vertx.ext.web.RoutingContext;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** One request, read strictly: whatever does not fit is refused with the reason. */
+final class Call {
+  /** Room for the longest query, however it is escaped. */
+  private static final int MAX_BODY_BYTES = 128 << 10;
+
+  private final RoutingContext context;
+
+  Call(RoutingContext context) {
+    this.context = context;
+  }
+
+  HttpServerResponse response() {
+    return context.response();
+  }
+
+  /** The {@code :id} of the path, which names a thing of the given kind. */
+  String id(String kind) {
+    String id = context.pathParam("id");
+    Names.checkText(kind, id);
+    return id;
+  }
+
+  @Nullable String header(String name) {
+    return context.request().getHeader(name);
+  }
+
+  /** The client's, so that its retries count once; or else a new one, so that ours do. */
+  String idempotencyKey() {
+    return Objects.requireNonNullElseGet(
+        header("Idempotency-Key"), () -> UUID.randomUUID().toString());
+  }
+
+  /** Refuses any parameter but these. */
+  Call allowing(String... names) {
+    for (String name : context.queryParams().names()) {
+      if (!List.of(names).contains(name)) {
+        throw ApiException.badRequest(
+            "there is no parameter \"%.100s\"; the parameters are %s"
+                .formatted(name, List.of(names)));
+      }
+    }
+    return this;
+  }
+
+  List<String> parameters(String name) {
+    return context.queryParam(name);
+  }
+
+  @Nullable String parameter(String name) {
+    return context.queryParams().get(name);
+  }
+
+  boolean flag(String name) {
+    return switch (Objects.requireNonNullElse(parameter(name), "false")) {
+      case "true" -> true;
+      case "false" -> false;
+      default -> throw ApiException.badRequest("give " + name + " as true or false");
+    };
+  }
+
+  long whole(String name, long unlessGiven) {
+    return parseWhole(name, parameter(name), unlessGiven);
+  }
+
+  long wholeHeader(String name, long unlessGiven) {
+    return parseWhole(name, header(name), unlessGiven);
+  }
+
+  Future<Body> body(String... fields) {
+    return text(MAX_BODY_BYTES).map(text -> new Body(text, List.of(fields)));
+  }
+
+  /** Pays no heed to the content type, so that a plain {@code curl -d} works. */
+  Future<String> text(int maxBytes) {
+    Promise<String> text = Promise.promise();
+    Buffer bytes = Buffer.buffer();
+    context
+        .request()
+        .handler(
+            chunk -> {
+              if (bytes.length() + chunk.length() <= maxBytes) {
+                bytes.appendBuffer(chunk);
+              } else {
+                text.tryFail(
+                    new ApiException(
+                        Code.TOO_LARGE, "send a body of at most " + maxBytes + " bytes"));
+              }
+            })
+        .endHandler(end -> text.tryComplete(bytes.toString()))
+        .exceptionHandler(cause -> text.tryFail(ApiException.badRequest("the body was cut short")));
+    return text.future();
+  }
+
+  private static long parseWhole(String name, @Nullable String text, long unlessGiven) {
+    if (text == null) {
+      return unlessGiven;
+    }
+    if (!text.matches("\\d{1,18}")) {
+      throw ApiException.badRequest("give " + name + " as a whole number that is not negative");
+    }
+    return Long.parseLong(text);
+  }
+}

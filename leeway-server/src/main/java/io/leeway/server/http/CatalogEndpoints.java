@@ -1,0 +1,133 @@
+package io.leeway.server.http;
+
+import static io.vertx.core.http.HttpMethod.DELETE;
+import static io.vertx.core.http.HttpMethod.GET;
+import static io.vertx.core.http.HttpMethod.PUT;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.leeway.core.catalog.Catalog;
+import io.leeway.core.catalog.Command;
+import io.leeway.core.catalog.Settings;
+import io.leeway.core.catalog.StandingQuery;
+import io.leeway.core.metric.Metric;
+import io.leeway.core.query.Query;
+import io.leeway.protocol.time.Rhythm;
+import io.leeway.server.http.Routes.Reply;
+import io.vertx.core.Future;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Reads and writes what users register: queries, metrics and settings. All are linearizable. */
+final class CatalogEndpoints {
+  record QueryJson(String id, String query, long revision) {
+    static QueryJson of(StandingQuery standing) {
+      return new QueryJson(standing.id(), standing.query().toString(), standing.revision());
+    }
+  }
+
+  record Deletion(String id, long revision) {}
+
+  record SettingsJson(long leaseMs, long retireAfterMs) {
+    static SettingsJson of(Settings settings) {
+      return new SettingsJson(
+          MICROSECONDS.toMillis(settings.rhythm().leaseUs()),
+          MICROSECONDS.toMillis(settings.retireAfterUs()));
+    }
+  }
+
+  private final Gateway gateway;
+
+  CatalogEndpoints(Gateway gateway) {
+    this.gateway = gateway;
+  }
+
+  void addTo(Routes routes) {
+    routes.add(GET, "/v1/queries", call -> listQueries(routes));
+    routes.add(GET, "/v1/queries/:id", this::getQuery);
+    routes.add(PUT, "/v1/queries/:id", this::putQuery);
+    routes.add(DELETE, "/v1/queries/:id", this::deleteQuery);
+    routes.add(GET, "/v1/metrics", call -> listMetrics());
+    routes.add(PUT, "/v1/metrics/:id", this::putMetric);
+    routes.add(GET, "/v1/settings", call -> getSettings());
+    routes.add(PUT, "/v1/settings", this::putSettings);
+  }
+
+  private Future<Reply> listQueries(Routes routes) {
+    return gateway
+        .read(catalog -> List.copyOf(catalog.queries().values()))
+        .compose(
+            queries ->
+                routes.offLoop(
+                    () ->
+                        Reply.json(
+                            Map.of("queries", queries.stream().map(QueryJson::of).toList()))));
+  }
+
+  private Future<Reply> getQuery(Call call) {
+    String id = call.id("query id");
+    return gateway
+        .read(catalog -> Optional.ofNullable(catalog.queries().get(id)))
+        .map(found -> found.orElseThrow(() -> ApiException.noSuchQuery(id)))
+        .map(query -> Reply.json(QueryJson.of(query)));
+  }
+
+  private Future<Reply> putQuery(Call call) {
+    String id = call.id("query id");
+    return call.body("query")
+        .map(body -> Query.parse(body.text("query")))
+        .compose(
+            query ->
+                gateway
+                    .write(call, new Command.PutQuery(id, query))
+                    .map(done -> Reply.json(new QueryJson(id, query.toString(), done.revision()))));
+  }
+
+  private Future<Reply> deleteQuery(Call call) {
+    String id = call.id("query id");
+    return gateway
+        .write(call, new Command.DeleteQuery(id))
+        .map(done -> Reply.json(new Deletion(id, done.revision())));
+  }
+
+  private Future<Reply> listMetrics() {
+    return gateway
+        .read(catalog -> catalog.rosters().latest().metrics())
+        .map(metrics -> Reply.json(Map.of("metrics", metrics)));
+  }
+
+  private Future<Reply> putMetric(Call call) {
+    String name = call.id("metric name");
+    return call.body("unit", "min", "max", "resolution")
+        .map(
+            body ->
+                new Metric(
+                    name,
+                    body.has("unit") ? body.text("unit") : "",
+                    body.number("min"),
+                    body.number("max"),
+                    body.number("resolution")))
+        .compose(
+            metric ->
+                gateway.write(call, new Command.DeclareMetric(metric)).map(Reply.json(metric)));
+  }
+
+  private Future<Reply> getSettings() {
+    return gateway.read(Catalog::settings).map(settings -> Reply.json(SettingsJson.of(settings)));
+  }
+
+  private Future<Reply> putSettings(Call call) {
+    return call.body("lease_ms", "retire_after_ms")
+        .map(
+            body ->
+                new Settings(
+                    new Rhythm(MILLISECONDS.toMicros(body.whole("lease_ms"))),
+                    MILLISECONDS.toMicros(body.whole("retire_after_ms"))))
+        .compose(
+            settings ->
+                gateway
+                    .write(call, new Command.Configure(settings))
+                    .map(Reply.json(SettingsJson.of(settings))));
+  }
+}

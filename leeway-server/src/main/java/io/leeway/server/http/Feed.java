@@ -1,0 +1,65 @@
+package io.leeway.server.http;
+
+import io.leeway.core.answer.Answer;
+import io.leeway.core.answer.Audience;
+import io.leeway.core.answer.Notice;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/** Carries the coordinator's news to the API's loop, where the work on it is done. */
+final class Feed implements Audience {
+  /** Four beats of 50,000 answers, by when the first of them have long expired. */
+  static final int MAX_BACKLOG = 200_000;
+
+  private final Executor apiLoop;
+  private final List<Audience> followers;
+  private final Runnable onGap;
+  private final AtomicInteger backlog = new AtomicInteger();
+  private boolean dropping;
+
+  /**
+   * Makes a feed.
+   *
+   * @param onGap runs on the loop in place of news that was dropped because the loop fell behind
+   */
+  Feed(Executor apiLoop, List<Audience> followers, Runnable onGap) {
+    this.apiLoop = apiLoop;
+    this.followers = followers;
+    this.onGap = onGap;
+  }
+
+  @Override
+  public void onAnswers(List<Answer> answers) {
+    List<Answer> batch = List.copyOf(answers);
+    pass(batch.size(), follower -> follower.onAnswers(batch));
+  }
+
+  @Override
+  public void onNotice(Notice notice) {
+    pass(1, follower -> follower.onNotice(notice));
+  }
+
+  @Override
+  public void onDeleted(String query) {
+    pass(1, follower -> follower.onDeleted(query));
+  }
+
+  private void pass(int items, Consumer<Audience> news) {
+    boolean wasDropping = dropping;
+    dropping = backlog.get() >= MAX_BACKLOG;
+    // Both ends of a gap are marked, for the sake of a stream that opens in between.
+    if (dropping != wasDropping) {
+      apiLoop.execute(onGap);
+    }
+    if (!dropping) {
+      backlog.addAndGet(items);
+      apiLoop.execute(
+          () -> {
+            backlog.addAndGet(-items);
+            followers.forEach(news);
+          });
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package io.leeway.server.http;
+
+import io.leeway.core.catalog.Catalog;
+import io.leeway.core.catalog.Command;
+import io.leeway.core.catalog.Outcome;
+import io.leeway.core.coordinator.Coordinator;
+import io.leeway.protocol.wire.WireWriter;
+import io.leeway.server.http.ApiException.Code;
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * The way from the API's loop to the coordinator's thread and back.
+ *
+ * <p>A question runs on that thread. It should copy what it needs and leave the rest of the work
+ * for afterwards, and it must not throw: that would stop the process.
+ */
+final class Gateway {
+  private static final int MAX_WAITING = 20_000;
+  private static final int KEY_BYTES = 16;
+
+  private final Coordinator coordinator;
+  private final Executor coordinatorThread;
+  private final Executor apiLoop;
+  private final ApiClock clock;
+  private int waiting;
+
+  Gateway(Coordinator coordinator, Executor coordinatorThread, Executor apiLoop, ApiClock clock) {
+    this.coordinator = coordinator;
+    this.coordinatorThread = coordinatorThread;
+    this.apiLoop = apiLoop;
+    this.clock = clock;
+  }
+
+  /** Asks about the coordinator as it is, whose catalog may be behind. */
+  <T> Future<T> ask(Function<Coordinator, T> question) {
+    return visit((host, reply) -> reply.accept(question.apply(host)));
+  }
+
+  /** Asks about a catalog that holds every write acknowledged so far, by any coordinator. */
+  <T> Future<T> read(Function<Catalog, T> question) {
+    Future<Optional<T>> reading =
+        visit(
+            (host, reply) ->
+                host.whenCurrent(
+                    current ->
+                        reply.accept(
+                            current
+                                ? Optional.of(question.apply(host.catalog()))
+                                : Optional.empty())));
+    return reading.map(
+        result -> result.orElseThrow(() -> ApiException.unavailable("cannot reach the catalog")));
+  }
+
+  /** Fails unless the query exists. Only its absence needs the word of a current catalog. */
+  Future<Void> requireQuery(String id) {
+    Function<Catalog, Boolean> exists = catalog -> catalog.queries().containsKey(id);
+    return ask(host -> exists.apply(host.catalog()))
+        .compose(known -> known ? Future.succeededFuture(true) : read(exists))
+        .compose(
+            known ->
+                known
+                    ? Future.succeededFuture()
+                    : Future.failedFuture(ApiException.noSuchQuery(id)));
+  }
+
+  /** Succeeds only if the command is done and durable. */
+  Future<Outcome> write(Call call, Command command) {
+    String key = keyOf(call.idempotencyKey(), command);
+    Future<Outcome> outcome = visit((host, reply) -> host.submit(key, command, reply));
+    return outcome.map(Gateway::requireDone);
+  }
+
+  private <T> Future<T> visit(BiConsumer<Coordinator, Consumer<T>> errand) {
+    if (waiting >= MAX_WAITING) {
+      return Future.failedFuture(ApiException.unavailable("too many requests are waiting"));
+    }
+    waiting++;
+    Promise<T> result = Promise.promise();
+    coordinatorThread.execute(
+        () -> {
+          clock.set(coordinator.nowUs());
+          errand.accept(coordinator, value -> apiLoop.execute(() -> result.complete(value)));
+        });
+    return result.future().andThen(done -> waiting--);
+  }
+
+  private static Outcome requireDone(Outcome outcome) {
+    return switch (outcome.kind()) {
+      case DONE -> outcome;
+      case INVALID -> throw new ApiException(Code.BAD_REQUEST, outcome.problem());
+      case NOT_FOUND -> throw new ApiException(Code.NOT_FOUND, outcome.problem());
+      case CONFLICT -> throw new ApiException(Code.CONFLICT, outcome.problem());
+      case UNCERTAIN -> throw new ApiException(Code.UNCERTAIN, outcome.problem());
+    };
+  }
+
+  /**
+   * The command is part of the key. Otherwise a client that used one key for two different writes
+   * would have the second acknowledged, but never made.
+   */
+  private static String keyOf(String clientKey, Command command) {
+    WireWriter out = new WireWriter().text(clientKey);
+    Command.WIRE.write(command, out);
+    try {
+      byte[] digest = MessageDigest.getInstance("SHA-256").digest(out.toBytes());
+      return Base64.getEncoder().withoutPadding().encodeToString(Arrays.copyOf(digest, KEY_BYTES));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package io.leeway.server.http;
+
+import io.leeway.core.answer.Audience;
+import io.leeway.core.coordinator.Coordinator;
+import io.leeway.protocol.time.Clock;
+import io.leeway.server.net.Addresses;
+import io.vertx.core.Context;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.HttpServer;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.net.SocketAddress;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The HTTP server of one coordinator. */
+public final class HttpApi implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpApi.class);
+  private static final int WORKERS = 2;
+  private static final int ACCEPT_BACKLOG = 4_096;
+  private static final int MAX_REQUEST_LINE_BYTES = 64 << 10;
+  private static final int IDLE_TIMEOUT_S = 120;
+
+  /** What is in this buffer can go stale but cannot be dropped, so it is not left to grow. */
+  private static final int SEND_BUFFER_BYTES = 256 << 10;
+
+  private final Vertx vertx =
+      Vertx.vertx(
+          new VertxOptions()
+              .setEventLoopPoolSize(1)
+              .setWorkerPoolSize(WORKERS)
+              .setUseDaemonThread(true)
+              .setFileSystemOptions(
+                  new FileSystemOptions()
+                      .setClassPathResolvingEnabled(false)
+                      .setFileCachingEnabled(false)));
+  private final Context context = vertx.getOrCreateContext();
+  private final Executor loop = task -> context.runOnContext(ignored -> task.run());
+  private final ApiClock clock = new ApiClock(Clock.SYSTEM);
+  private final Streams streams = new Streams();
+  private final FreshReads freshReads = new FreshReads(vertx);
+  private final Feed feed = new Feed(loop, List.of(streams, freshReads), streams::closeAll);
+  private volatile @Nullable Routes routes;
+
+  /** Binds a port and returns its number. Requests are turned away until {@link #serve}. */
+  public int listen(InetSocketAddress address) throws IOException {
+    HttpServerOptions options =
+        new HttpServerOptions()
+            .setAcceptBacklog(ACCEPT_BACKLOG)
+            .setSendBufferSize(SEND_BUFFER_BYTES)
+            .setIdleTimeout(IDLE_TIMEOUT_S)
+            .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
+            .setHandle100ContinueAutomatically(true)
+            .setHttp2ClearTextEnabled(false);
+    HttpServer server =
+        vertx
+            .createHttpServer(options)
+            .requestHandler(this::handle)
+            .connectionHandler(connection -> connection.exceptionHandler(HttpApi::noteFailure))
+            .exceptionHandler(HttpApi::noteFailure);
+    try {
+      server
+          .listen(SocketAddress.inetSocketAddress(address))
+          .toCompletionStage()
+          .toCompletableFuture()
+          .join();
+      return server.actualPort();
+    } catch (CompletionException e) {
+      throw Addresses.cannotListen("clients", address, e.getCause() == null ? e : e.getCause());
+    }
+  }
+
+  /** Whom the coordinator tells its news. */
+  public Audience audience() {
+    return feed;
+  }
+
+  /**
+   * Begins to serve.
+   *
+   * @param coordinatorThread runs a task as an event of the coordinator's
+   */
+  public void serve(Coordinator coordinator, Executor coordinatorThread) {
+    Gateway gateway = new Gateway(coordinator, coordinatorThread, loop, clock);
+    WatchEndpoints watches = new WatchEndpoints(gateway, streams, clock);
+    Routes table = new Routes(vertx, clock);
+    watches.addTo(table);
+    new CatalogEndpoints(gateway).addTo(table);
+    new AnswerEndpoints(gateway, freshReads, clock).addTo(table);
+    new ClusterEndpoints(gateway, clock).addTo(table);
+    routes = table;
+    vertx.setPeriodic(WatchEndpoints.HEARTBEAT_MS, timer -> watches.beat());
+  }
+
+  @Override
+  public void close() {
+    vertx.close().await();
+  }
+
+  private void handle(HttpServerRequest request) {
+    Routes table = routes;
+    if (table == null) {
+      request.response().setStatusCode(ApiException.Code.UNAVAILABLE.httpStatus()).end();
+    } else {
+      table.handle(request);
+    }
+  }
+
+  private static void noteFailure(Throwable failure) {
+    LOG.debug("A client's connection failed: {}", failure.toString());
+  }
+}

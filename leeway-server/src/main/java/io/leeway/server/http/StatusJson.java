@@ -1,0 +1,74 @@
+package io.leeway.server.http;
+
+import io.leeway.core.answer.Status;
+import io.leeway.core.catalog.Seat;
+import io.leeway.core.coordinator.Overview;
+import io.leeway.core.coordinator.Overview.Colleague;
+import io.leeway.core.coordinator.Overview.ZoneState;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster as one coordinator sees it. */
+record StatusJson(
+    String coordinator,
+    boolean healthy,
+    @Nullable String problem,
+    long nowUs,
+    int sources,
+    int silentSources,
+    int queries,
+    Answers answers,
+    List<CoordinatorJson> coordinators,
+    List<ZoneJson> zones) {
+
+  record Answers(int bounded, int widened, int unavailable) {}
+
+  record CoordinatorJson(
+      String id,
+      String http,
+      boolean active,
+      boolean draining,
+      boolean reachable,
+      int zones,
+      int sources) {}
+
+  record ZoneJson(String name, @Nullable String owner, int sources, int silent) {}
+
+  static StatusJson of(Overview overview, long nowUs) {
+    List<ZoneJson> zones = overview.zones().stream().map(StatusJson::describe).toList();
+    Map<Status, Integer> answers = overview.answers();
+    return new StatusJson(
+        overview.coordinator(),
+        overview.problem() == null,
+        overview.problem(),
+        nowUs,
+        zones.stream().mapToInt(ZoneJson::sources).sum(),
+        zones.stream().mapToInt(ZoneJson::silent).sum(),
+        answers.values().stream().mapToInt(Integer::intValue).sum(),
+        new Answers(
+            answers.getOrDefault(Status.BOUNDED, 0),
+            answers.getOrDefault(Status.WIDENED, 0),
+            answers.getOrDefault(Status.UNAVAILABLE, 0)),
+        overview.coordinators().stream().map(colleague -> describe(colleague, zones)).toList(),
+        zones);
+  }
+
+  private static ZoneJson describe(ZoneState state) {
+    return new ZoneJson(
+        state.zone().name(), state.owner(), state.zone().size(), state.silent().cardinality());
+  }
+
+  private static CoordinatorJson describe(Colleague colleague, List<ZoneJson> zones) {
+    Seat seat = colleague.seat();
+    List<ZoneJson> owned = zones.stream().filter(zone -> seat.id().equals(zone.owner())).toList();
+    return new CoordinatorJson(
+        seat.id(),
+        seat.httpAddress(),
+        seat.active(),
+        seat.draining(),
+        colleague.reachable(),
+        owned.size(),
+        owned.stream().mapToInt(ZoneJson::sources).sum());
+  }
+}

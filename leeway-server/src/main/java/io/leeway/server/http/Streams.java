@@ -1,0 +1,116 @@
+package io.leeway.server.http;
+
+import io.leeway.core.answer.Answer;
+import io.leeway.core.answer.Audience;
+import io.leeway.core.answer.Notice;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+
+/** The open streams, indexed by query. News that nobody watches is not even encoded. */
+final class Streams implements Audience {
+  private static final int MAX_STREAMS = 10_000;
+
+  /** Each may cost an entry here and one in its stream: about 200 bytes in all. */
+  static final int MAX_SUBSCRIPTIONS = 500_000;
+
+  /** No queries means all. */
+  private record Subscription(Set<String> queries, int weight) {}
+
+  private final Map<Stream, Subscription> subscriptions = new HashMap<>();
+  private final Map<String, List<Stream>> byQuery = new HashMap<>();
+  private final List<Stream> watchingAll = new ArrayList<>();
+  private final Set<Stream> unflushed = new HashSet<>();
+  private int totalWeight;
+
+  /**
+   * Adds a stream.
+   *
+   * @param queries none means all
+   * @param registered how many queries there are, which is what watching all of them weighs
+   */
+  void add(Stream stream, Set<String> queries, int registered) {
+    int weight = queries.isEmpty() ? registered : queries.size();
+    if (subscriptions.size() >= MAX_STREAMS || totalWeight + weight > MAX_SUBSCRIPTIONS) {
+      throw ApiException.unavailable("this coordinator serves as many watches as it can");
+    }
+    totalWeight += weight;
+    subscriptions.put(stream, new Subscription(queries, weight));
+    if (queries.isEmpty()) {
+      watchingAll.add(stream);
+    }
+    queries.forEach(query -> byQuery.computeIfAbsent(query, q -> new ArrayList<>(1)).add(stream));
+  }
+
+  void remove(Stream stream) {
+    Subscription subscription = subscriptions.remove(stream);
+    if (subscription == null) {
+      return;
+    }
+    totalWeight -= subscription.weight();
+    watchingAll.remove(stream);
+    for (String query : subscription.queries()) {
+      byQuery.computeIfPresent(
+          query, (q, streams) -> streams.remove(stream) && streams.isEmpty() ? null : streams);
+    }
+  }
+
+  int count() {
+    return subscriptions.size();
+  }
+
+  void closeAll() {
+    List.copyOf(subscriptions.keySet()).forEach(Stream::close);
+  }
+
+  void onHeartbeat(Event heartbeat) {
+    subscriptions.keySet().forEach(stream -> stream.offerHeartbeat(heartbeat));
+    unflushed.addAll(subscriptions.keySet());
+    flush();
+  }
+
+  @Override
+  public void onAnswers(List<Answer> answers) {
+    for (Answer answer : answers) {
+      offerState(answer.query(), () -> Event.answer(answer));
+    }
+    flush();
+  }
+
+  @Override
+  public void onNotice(Notice notice) {
+    offer(notice.query(), () -> Event.notice(notice), Stream::offerNotice);
+    flush();
+  }
+
+  @Override
+  public void onDeleted(String query) {
+    offerState(query, () -> Event.deleted(query));
+    flush();
+  }
+
+  private void offerState(String query, Supplier<Event> encoder) {
+    offer(query, encoder, (stream, event) -> stream.offerState(query, event));
+  }
+
+  private void offer(String query, Supplier<Event> encoder, BiConsumer<Stream, Event> offering) {
+    // A copy, because an offer can close a stream and so remove it.
+    List<Stream> watching = new ArrayList<>(watchingAll);
+    watching.addAll(byQuery.getOrDefault(query, List.of()));
+    if (!watching.isEmpty()) {
+      Event event = encoder.get();
+      watching.forEach(stream -> offering.accept(stream, event));
+      unflushed.addAll(watching);
+    }
+  }
+
+  private void flush() {
+    unflushed.forEach(Stream::flush);
+    unflushed.clear();
+  }
+}

@@ -1,0 +1,113 @@
+package io.leeway.server.http;
+
+import static io.vertx.core.http.HttpMethod.GET;
+import static io.vertx.core.http.HttpMethod.POST;
+
+import io.leeway.core.answer.Answer;
+import io.leeway.protocol.datagram.Names;
+import io.vertx.core.Future;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerResponse;
+import java.util.List;
+import java.util.Set;
+
+/** Opens streams of server-sent events, and keeps their heartbeats coming. */
+final class WatchEndpoints {
+  static final long HEARTBEAT_MS = 250;
+
+  /** Room for 50,000 long ids. */
+  private static final int MAX_BODY_BYTES = 6 << 20;
+
+  private final Gateway gateway;
+  private final Streams streams;
+  private final ApiClock clock;
+  private boolean awaitingPulse;
+
+  WatchEndpoints(Gateway gateway, Streams streams, ApiClock clock) {
+    this.gateway = gateway;
+    this.streams = streams;
+    this.clock = clock;
+  }
+
+  void addTo(Routes routes) {
+    routes.addStream(GET, "/v1/watch", this::watchByParameters);
+    routes.addStream(POST, "/v1/watch", this::watchByBody);
+  }
+
+  /** A heartbeat goes by way of the coordinator's thread, so none is sent while that is stuck. */
+  void beat() {
+    if (!awaitingPulse) {
+      awaitingPulse = true;
+      gateway
+          .ask(coordinator -> coordinator.problem() == null)
+          .andThen(done -> awaitingPulse = false)
+          .onSuccess(healthy -> streams.onHeartbeat(Event.heartbeat(clock.nowUs(), healthy)));
+    }
+  }
+
+  private Future<?> watchByParameters(Call call) {
+    call.allowing("query", "after_us");
+    return watch(call, call.parameters("query"), call.whole("after_us", 0));
+  }
+
+  private Future<?> watchByBody(Call call) {
+    return call.allowing()
+        .text(MAX_BODY_BYTES)
+        .map(text -> new Body(text, List.of("queries", "after_us")))
+        .compose(
+            body ->
+                watch(
+                    call,
+                    body.has("queries") ? body.texts("queries") : List.of(),
+                    body.has("after_us") ? body.whole("after_us") : 0));
+  }
+
+  private Future<Void> watch(Call call, List<String> ids, long afterUs) {
+    ids.forEach(id -> Names.checkText("query id", id));
+    Set<String> queries = Set.copyOf(ids);
+    long resumeUs = Math.max(afterUs, call.wholeHeader("Last-Event-ID", 0));
+    return gateway
+        .ask(coordinator -> Snapshot.take(coordinator, queries))
+        .andThen(
+            taken -> {
+              if (taken.succeeded() && !call.response().closed()) {
+                open(call.response(), queries, resumeUs, taken.result());
+              }
+            })
+        .mapEmpty();
+  }
+
+  /** The snapshot came by the same queue as the feed, so nothing is missed or seen out of order. */
+  private void open(
+      HttpServerResponse response, Set<String> queries, long afterUs, Snapshot snapshot) {
+    Stream stream = new Stream(new ResponseSocket(response), clock, afterUs);
+    streams.add(stream, queries, snapshot.answers().size());
+    response
+        .setChunked(true)
+        .putHeader(HttpHeaders.CONTENT_TYPE, "text/event-stream")
+        .putHeader(HttpHeaders.CACHE_CONTROL, "no-store")
+        // Without this, an nginx in front would hold answers back until they had expired.
+        .putHeader("X-Accel-Buffering", "no")
+        .closeHandler(closed -> streams.remove(stream));
+    stream.offerHeartbeat(Event.heartbeat(clock.nowUs(), snapshot.problem() == null));
+    for (Answer answer : snapshot.answers()) {
+      if (Snapshot.wasPublished(answer)) {
+        stream.offerState(answer.query(), Event.answer(answer));
+      }
+    }
+    stream.flush();
+  }
+
+  private record ResponseSocket(HttpServerResponse response) implements Stream.Socket {
+    @Override
+    public Future<Void> write(Buffer bytes) {
+      return response.write(bytes);
+    }
+
+    @Override
+    public void close() {
+      response.reset();
+    }
+  }
+}
