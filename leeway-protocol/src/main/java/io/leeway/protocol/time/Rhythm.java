@@ -57,7 +57,9 @@ public record Rhythm(long leaseUs) {
     return beatStartUs + part * beatUs() / parts;
   }
 
-  /** The fewest parts no longer than this. A power of two, so that slower rhythms fit faster ones. */
+  /**
+   * The fewest parts no longer than this. A power of two, so that slower rhythms fit faster ones.
+   */
   public int partsNoLongerThan(long lengthUs) {
     int parts = 1;
     while (beatUs() / parts > lengthUs) {
