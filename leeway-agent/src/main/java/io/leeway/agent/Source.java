@@ -1,5 +1,6 @@
 package io.leeway.agent;
 
+import io.leeway.protocol.datagram.StandingBy;
 import io.leeway.agent.Tracker.Spike;
 import io.leeway.protocol.datagram.Alarm;
 import io.leeway.protocol.datagram.Ask;
@@ -131,7 +132,9 @@ public final class Source implements Machine {
     } else if (datagram instanceof Order order && order.incarnation() == incarnation) {
       relay = from;
       obey(order);
-    }
+} else if (datagram instanceof StandingBy && from.equals(relay)) {
+ greet(config.relays());
+}
   }
 
   @Override
@@ -227,8 +230,7 @@ public final class Source implements Machine {
   }
 
   private boolean wantsTime(TimeFix now) {
-    return leaving
-        || now.monotonicUs() >= timeCheckAtUs
+    return leaving || !enrolled || now.monotonicUs() >= timeCheckAtUs
         || now.time().widthUs() > doubtAtTimeCheckUs + TOLERABLE_DRIFT_US;
   }
 

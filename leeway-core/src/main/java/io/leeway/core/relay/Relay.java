@@ -1,5 +1,6 @@
 package io.leeway.core.relay;
 
+import io.leeway.protocol.datagram.StandingBy;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.core.link.Applications;
@@ -41,7 +42,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One of a zone's relays. While its coordinator has it active, it answers agents, collects their
  * reports and digests them. Otherwise it stands by: it keeps its link and the agents' addresses,
- * and says nothing to them.
+ * and only sends on those that report to it.
  */
 public final class Relay implements Machine, Link.Listener {
   /** Applications and addresses are passed on in batches this far apart. */
@@ -88,6 +89,10 @@ public final class Relay implements Machine, Link.Listener {
 
   public void onDatagram(InetSocketAddress from, Datagram datagram) {
     TimeFix now = time.now();
+    if (assignment != null && !assignment.active() && datagram instanceof Report) {
+      // The active relay asks only those on the roster, and so would never find any other.
+      port.send(from, new StandingBy(datagram.source()));
+    }
     if (now == null || assignment == null || !assignment.active()) {
       return;
     }

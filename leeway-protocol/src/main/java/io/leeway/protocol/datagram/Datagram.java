@@ -4,7 +4,7 @@ import io.leeway.protocol.wire.Vocabulary;
 
 /** A message between an agent and a relay. Any of them may be lost, repeated or reordered. */
 public sealed interface Datagram extends Vocabulary.Message
-    permits Hello, Report, Alarm, Ask, Order {
+    permits Hello, Report, Alarm, Ask, Order, StandingBy {
   /** Leaves room in a 1,500-byte packet for IPv6, UDP and an authentication tag. */
   int MAX_BYTES = 1_400;
 
@@ -17,7 +17,8 @@ public sealed interface Datagram extends Vocabulary.Message
           .with(2, Report.class, Report::read)
           .with(3, Alarm.class, Alarm::read)
           .with(4, Ask.class, Ask::read)
-          .with(5, Order.class, Order::read);
+          .with(5, Order.class, Order::read)
+.with(6, StandingBy.class, StandingBy::read);
 
   /** The id of the source that sends this, or to which it is sent. */
   String source();
