@@ -1,5 +1,6 @@
 package io.leeway.core.zone;
 
+import java.util.function.LongSupplier;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.core.evidence.Mirror;
@@ -33,6 +34,7 @@ public final class Post {
   private static final long INCUMBENT_WAIT_US = 300_000;
 
   private final int number;
+  private final LongSupplier sessionNumbers;
   private final List<Caller> relays = new ArrayList<>();
   private final Set<Caller> assigned = new HashSet<>();
   private final Map<String, Listing> directory = new TreeMap<>();
@@ -43,13 +45,15 @@ public final class Post {
   private @Nullable Caller active;
   private @Nullable Mirror mirror;
   private Rhythm rhythm = Rhythm.DEFAULT;
-  private long sessions;
+  
   private long sessionBeganAtUs;
   private long sourcesHeardAtUs = Long.MIN_VALUE;
   private boolean everActive;
 
-  Post(int number) {
+  /** A link can outlive a post, so session numbers come from outside and are never used twice. */
+  Post(int number, LongSupplier sessionNumbers) {
     this.number = number;
+    this.sessionNumbers = sessionNumbers;
   }
 
   /** Null while no relay is active. */
@@ -167,7 +171,7 @@ public final class Post {
             || !mirror.metrics().equals(metrics)
             || !rhythm.equals(newRhythm);
     if (begins) {
-      mirror = new Mirror(++sessions, zone, metrics);
+      mirror = new Mirror(sessionNumbers.getAsLong(), zone, metrics);
       rhythm = newRhythm;
       sessionBeganAtUs = nowUs;
       assigned.clear();
@@ -205,7 +209,7 @@ public final class Post {
         zone.members().stream()
             .map(member -> new Enrolled(member.id(), member.fingerprint()))
             .toList();
-    return new Assignment(sessions, isActive, rhythm, metrics, sources);
+    return new Assignment(requireNonNull(mirror).session(), isActive, rhythm, metrics, sources);
   }
 
   /** The relay may be new to them. It passes on only those that an agent does not have. */

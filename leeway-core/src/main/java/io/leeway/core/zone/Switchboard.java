@@ -65,6 +65,7 @@ public final class Switchboard {
   private long heartbeatAtUs = Long.MIN_VALUE;
   private Roster assignedRoster = Roster.EMPTY;
   private boolean unsettled;
+  private long sessions;
 
   public Switchboard(
       String self,
@@ -218,7 +219,7 @@ public final class Switchboard {
     if (zone == null && fitness.isFit()) {
       registrar.open(name);
     } else if (zone != null && owner != null && owner.id().equals(self)) {
-      Post post = posts.computeIfAbsent(name, absent -> new Post(zone.number()));
+      Post post = posts.computeIfAbsent(name, absent -> new Post(zone.number(), () -> ++sessions));
       // A relay that lost power left its old link open.
       List.copyOf(post.relays()).stream()
           .filter(other -> other.hello().relay().equals(caller.hello().relay()))
