@@ -1,6 +1,5 @@
 package io.leeway.agent;
 
-import io.leeway.protocol.datagram.StandingBy;
 import io.leeway.agent.Tracker.Spike;
 import io.leeway.protocol.datagram.Alarm;
 import io.leeway.protocol.datagram.Ask;
@@ -10,6 +9,7 @@ import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Reading;
 import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.datagram.StandingBy;
 import io.leeway.protocol.time.Bracket;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.Machine;
@@ -132,9 +132,9 @@ public final class Source implements Machine {
     } else if (datagram instanceof Order order && order.incarnation() == incarnation) {
       relay = from;
       obey(order);
-} else if (datagram instanceof StandingBy && from.equals(relay)) {
- greet(config.relays());
-}
+    } else if (datagram instanceof StandingBy && from.equals(relay)) {
+      greet(config.relays());
+    }
   }
 
   @Override
@@ -230,16 +230,22 @@ public final class Source implements Machine {
   }
 
   private boolean wantsTime(TimeFix now) {
-    return leaving || !enrolled || now.monotonicUs() >= timeCheckAtUs
+    return leaving
+        || !enrolled
+        || now.monotonicUs() >= timeCheckAtUs
         || now.time().widthUs() > doubtAtTimeCheckUs + TOLERABLE_DRIFT_US;
   }
 
   private void report(TimeFix now, long instantUs, boolean wantsTime) {
     long fromUs = now.monotonicBefore(instantUs);
-    long untilUs = now.monotonicAfter(instantUs);
+    // If the host has slept since the instant, that was at a later reading than it now seems.
+    long untilUs = Math.max(now.monotonicAfter(instantUs), time.soundSinceUs());
+    long previousBeatUs =
+        Math.max(now.monotonicAfter(instantUs - rhythm.beatUs()), time.soundSinceUs());
+    long spikesSinceUs = instantUs == lastBeatUs ? previousBeatUs : NEVER;
     List<Reading> readings = new ArrayList<>(trackers.size());
     for (Tracker tracker : trackers) {
-      readings.add(tracker.read(fromUs, untilUs, instantUs == lastBeatUs));
+      readings.add(tracker.read(fromUs, untilUs, spikesSinceUs));
     }
     reportedForUs = instantUs;
     reportedAtUs = clock.monotonicUs();
@@ -252,7 +258,9 @@ public final class Source implements Machine {
   private void raiseAlarms(TimeFix now) {
     for (int i = 0; i < trackers.size(); i++) {
       Spike spike = trackers.get(i).takeSpike(now.monotonicUs());
-      if (spike != null && alarms.tryTake(i, now.monotonicUs())) {
+      if (spike != null
+          && spike.fromUs() >= time.soundSinceUs()
+          && alarms.tryTake(i, now.monotonicUs())) {
         Bracket when =
             new Bracket(now.at(spike.fromUs()).earliestUs(), now.at(spike.untilUs()).latestUs());
         port.send(relay, new Alarm(id(), incarnation, i, spike.value(), when));

@@ -21,8 +21,9 @@ final class Tracker {
   /** Kept for a whole beat, in case the report has to be sent again. */
   private Extremes beforeBeat = Extremes.NONE;
 
-  private record Extremes(float peak, float trough) {
-    static final Extremes NONE = new Extremes(Float.NaN, Float.NaN);
+  private record Extremes(Spike peak, Spike trough) {
+    static final Spike NO_SPIKE = new Spike(Double.NaN, Long.MIN_VALUE, Long.MIN_VALUE);
+    static final Extremes NONE = new Extremes(NO_SPIKE, NO_SPIKE);
   }
 
   Tracker(Gauge gauge, long maxAgeUs) {
@@ -45,8 +46,12 @@ final class Tracker {
     searchedUntilUs = nowUs;
   }
 
-  /** What to report for an instant that fell between two readings of the monotonic clock. */
-  Reading read(long fromUs, long untilUs, boolean withExtremes) {
+  /**
+   * What to report for an instant that fell between two readings of the monotonic clock.
+   *
+   * @param spikesSinceUs older spikes are left out; there can be some when beats have been missed
+   */
+  Reading read(long fromUs, long untilUs, long spikesSinceUs) {
     Hull values = gauge.history().between(fromUs, untilUs, maxAgeUs);
     if (values == null) {
       return Reading.UNKNOWN;
@@ -54,14 +59,15 @@ final class Tracker {
     latest = values;
     filter.admit(values);
     resetTripPoints();
-    Extremes extremes = withExtremes ? beforeBeat : Extremes.NONE;
+    float peak = Floats.atMost(valueSince(beforeBeat.peak(), spikesSinceUs));
+    float trough = Floats.atLeast(valueSince(beforeBeat.trough(), spikesSinceUs));
     return new Reading(
         values.lo(),
         values.hi(),
         filter.lo(),
         filter.hi(),
-        extremes.peak() > values.hi() ? extremes.peak() : Float.NaN,
-        extremes.trough() < values.lo() ? extremes.trough() : Float.NaN);
+        peak > values.hi() ? peak : Float.NaN,
+        trough < values.lo() ? trough : Float.NaN);
   }
 
   /**
@@ -77,22 +83,24 @@ final class Tracker {
       if (slot.min() < gauge.tripBelow()) {
         spike = new Spike(slot.min(), slot.firstUs(), slot.lastUs());
         gauge.tripOutside(tripBelow(slot.min()), gauge.tripAbove());
-        float trough = Floats.atLeast(slot.min());
-        if (!(sinceBeat.trough() < trough)) {
-          sinceBeat = new Extremes(sinceBeat.peak(), trough);
+        if (!(sinceBeat.trough().value() < spike.value())) {
+          sinceBeat = new Extremes(sinceBeat.peak(), spike);
         }
       }
       if (slot.max() > gauge.tripAbove()) {
         spike = new Spike(slot.max(), slot.firstUs(), slot.lastUs());
         gauge.tripOutside(gauge.tripBelow(), tripAbove(slot.max()));
-        float peak = Floats.atMost(slot.max());
-        if (!(sinceBeat.peak() > peak)) {
-          sinceBeat = new Extremes(peak, sinceBeat.trough());
+        if (!(sinceBeat.peak().value() > spike.value())) {
+          sinceBeat = new Extremes(spike, sinceBeat.trough());
         }
       }
     }
     searchedUntilUs = nowUs;
     return spike;
+  }
+
+  private static double valueSince(Spike spike, long sinceUs) {
+    return spike.fromUs() >= sinceUs ? spike.value() : Double.NaN;
   }
 
   private void resetTripPoints() {

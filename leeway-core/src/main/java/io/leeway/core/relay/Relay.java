@@ -1,6 +1,5 @@
 package io.leeway.core.relay;
 
-import io.leeway.protocol.datagram.StandingBy;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.core.link.Applications;
@@ -28,6 +27,7 @@ import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.datagram.StandingBy;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.Machine;
 import io.leeway.protocol.time.TimeFix;
@@ -182,6 +182,7 @@ public final class Relay implements Machine, Link.Listener {
     }
     tenants.locate(tenant, from);
     tenant.onHeard(report.sentAtUs(), nowUs);
+    tenant.forgetRenewalBefore(time.soundSinceUs());
     boolean inStep = rollCalls.onReport(tenant, new Testimony(run, report.readings()), report, now);
     if (!inStep || report.wantsTime() || report.orderId() != tenant.orderId(terms.rhythm())) {
       order(tenant, terms, now);

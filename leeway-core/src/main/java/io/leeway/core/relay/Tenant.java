@@ -130,6 +130,13 @@ final class Tenant {
     return beatUs > lapsedBeatUs;
   }
 
+  /** The relay's host may have slept since then, so the renewal may be older than it seems. */
+  void forgetRenewalBefore(long soundSinceUs) {
+    if (renewedAtUs <= soundSinceUs) {
+      renewedAtUs = NEVER;
+    }
+  }
+
   /** There is reason to think that it is alive, so digests wait for it for one lease. */
   void await(long nowUs, Rhythm rhythm) {
     awaitedUntilUs = nowUs + rhythm.leaseUs();

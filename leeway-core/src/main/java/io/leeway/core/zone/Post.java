@@ -1,6 +1,5 @@
 package io.leeway.core.zone;
 
-import java.util.function.LongSupplier;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.core.evidence.Mirror;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +45,7 @@ public final class Post {
   private @Nullable Caller active;
   private @Nullable Mirror mirror;
   private Rhythm rhythm = Rhythm.DEFAULT;
-  
+
   private long sessionBeganAtUs;
   private long sourcesHeardAtUs = Long.MIN_VALUE;
   private boolean everActive;

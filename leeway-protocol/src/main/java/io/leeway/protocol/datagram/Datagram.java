@@ -18,7 +18,7 @@ public sealed interface Datagram extends Vocabulary.Message
           .with(3, Alarm.class, Alarm::read)
           .with(4, Ask.class, Ask::read)
           .with(5, Order.class, Order::read)
-.with(6, StandingBy.class, StandingBy::read);
+          .with(6, StandingBy.class, StandingBy::read);
 
   /** The id of the source that sends this, or to which it is sent. */
   String source();

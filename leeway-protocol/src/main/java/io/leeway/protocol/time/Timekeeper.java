@@ -38,6 +38,14 @@ public final class Timekeeper {
         own.monotonicUs(), believeWall ? byRoundTrip.intersect(own.time()) : byRoundTrip);
   }
 
+  /**
+   * The reading of the monotonic clock since which it is known not to have halted. It stands still
+   * while a host sleeps, so earlier readings may be of earlier times than {@link #now} implies.
+   */
+  public long soundSinceUs() {
+    return soundSinceUs;
+  }
+
   public void onEcho(Echo echo) {
     readWall();
     long nowUs = clock.monotonicUs();
