@@ -1,5 +1,7 @@
 package io.leeway.cli;
 
+import io.leeway.cli.bench.BenchCommand;
+import io.leeway.cli.bench.UpCommand;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Objects;
@@ -22,6 +24,7 @@ import picocli.CommandLine.ScopeType;
     versionProvider = Leeway.Version.class,
     exitCodeListHeading = "%nExit codes:%n",
     subcommands = {
+      UpCommand.class,
       CatalogCommand.class,
       CoordinatorCommand.class,
       RelayCommand.class,
@@ -34,6 +37,7 @@ import picocli.CommandLine.ScopeType;
       DrainCommand.class,
       SimulateCommand.class,
       ReplayCommand.class,
+      BenchCommand.class,
       CompletionCommand.class,
     })
 public final class Leeway {

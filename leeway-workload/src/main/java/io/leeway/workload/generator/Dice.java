@@ -38,12 +38,12 @@ final class Dice {
 
   /** A factor whose median is 1 and whose logarithm is normal. */
   double factor(double spread) {
-    return Math.exp(spread * normal());
+    return StrictMath.exp(spread * normal());
   }
 
   /** A number below the limit, small ones being much the likelier. */
   int skewedBelow(int limit) {
-    return (int) Math.pow(limit + 1, random.nextDouble()) - 1;
+    return (int) StrictMath.pow(limit + 1, random.nextDouble()) - 1;
   }
 
   <T> T oneOf(List<T> choices) {

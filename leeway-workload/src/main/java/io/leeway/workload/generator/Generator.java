@@ -4,6 +4,7 @@ import io.leeway.workload.Fault;
 import io.leeway.workload.Fleet;
 import io.leeway.workload.Metric;
 import io.leeway.workload.Outline;
+import io.leeway.workload.Shard;
 import io.leeway.workload.Values;
 import io.leeway.workload.Workload;
 import io.leeway.workload.WorkloadFolder;
@@ -54,11 +55,17 @@ public final class Generator {
    * @param faults none, {@link Storm#during}, or any others in order of step
    */
   public static Workload write(Recipe recipe, List<Fault> faults, Path folder) throws IOException {
+    return write(recipe, faults, Shard.WHOLE, folder);
+  }
+
+  /** The same, but with values for one shard only, which is all that a machine of many needs. */
+  public static Workload write(Recipe recipe, List<Fault> faults, Shard shard, Path folder)
+      throws IOException {
     Files.createDirectories(folder);
     Dice dice = new Dice(recipe.seed());
     Generator generator = new Generator(recipe, faults, dice.split());
     Values values = Values.create(folder, generator.outline, recipe.sources());
-    generator.fill(values, dice.split());
+    generator.fill(values, shard, dice.split());
     WorkloadFolder.write(
         folder,
         new Workload(
@@ -70,7 +77,7 @@ public final class Generator {
     return WorkloadFolder.read(folder);
   }
 
-  private void fill(Values values, Dice dice) {
+  private void fill(Values values, Shard shard, Dice dice) {
     Map<String, double[]> siteTides = new HashMap<>();
     List<double[]> tides =
         fleet.servers().stream()
@@ -78,7 +85,8 @@ public final class Generator {
                 s -> siteTides.computeIfAbsent(s.site(), site -> Signal.tide(recipe.steps(), dice)))
             .toList();
     List<Dice> ownDice = fleet.servers().stream().map(server -> dice.split()).toList();
-    IntStream.range(0, fleet.size())
+    int first = shard.first(fleet.size());
+    IntStream.range(first, first + shard.size(fleet.size()))
         .parallel()
         .forEach(source -> fill(values, source, tides.get(source), ownDice.get(source)));
   }

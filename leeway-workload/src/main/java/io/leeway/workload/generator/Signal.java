@@ -42,12 +42,12 @@ final class Signal {
     wander = MEMORY * wander + dice.normal();
     return switch (profile) {
       case EVERYDAY ->
-          level * Math.exp(jitter * wander + 0.01 * noise * siteTide)
+          level * StrictMath.exp(jitter * wander + 0.01 * noise * siteTide)
               + (quantity == Quantity.ERROR_RATE ? nextSpike(0.0001) : 0);
       case WHITE_NOISE -> level * (1 + whiteShare * dice.normal());
       case SPIKES -> nextSpike(0.002 * noise);
       case NEAR_ZERO -> level * jitter * wander;
-      case LOCKSTEP -> level * Math.exp(0.15 * noise * fleetTide);
+      case LOCKSTEP -> level * StrictMath.exp(0.15 * noise * fleetTide);
     };
   }
 

@@ -8,12 +8,12 @@ import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 
 /** The traffic's running totals, taken to rise evenly between samples. */
-final class TrafficCurve {
+public final class TrafficCurve {
   private static final long SECOND_US = 1_000_000;
 
   private final TreeMap<Long, TrafficRow> samples = new TreeMap<>();
 
-  TrafficCurve(List<TrafficRow> rows) throws IOException {
+  public TrafficCurve(List<TrafficRow> rows) throws IOException {
     rows.forEach(row -> samples.put(row.atUs(), row));
     if (samples.size() < 2) {
       throw new IOException("traffic.jsonl needs at least two samples");
@@ -41,7 +41,7 @@ final class TrafficCurve {
     return totalAt(counter, untilUs) - totalAt(counter, fromUs);
   }
 
-  private double totalAt(ToLongFunction<TrafficRow> counter, long atUs) {
+  public double totalAt(ToLongFunction<TrafficRow> counter, long atUs) {
     Map.Entry<Long, TrafficRow> before = samples.floorEntry(atUs);
     Map.Entry<Long, TrafficRow> after = samples.higherEntry(atUs);
     if (before == null || after == null) {

@@ -1,0 +1,160 @@
+package io.leeway.bench;
+
+import io.leeway.bench.fleet.Timeline;
+import io.leeway.bench.local.Arguments;
+import io.leeway.bench.local.Child;
+import io.leeway.bench.local.Folders;
+import io.leeway.bench.local.Launcher;
+import io.leeway.bench.local.LocalCluster;
+import io.leeway.bench.local.Saboteur;
+import io.leeway.bench.local.Sizing;
+import io.leeway.bench.role.Background;
+import io.leeway.bench.role.Merger;
+import io.leeway.bench.role.MeterRole;
+import io.leeway.bench.role.Parts;
+import io.leeway.workload.Shard;
+import io.leeway.workload.Workload;
+import io.leeway.workload.WorkloadFolder;
+import io.leeway.workload.judge.Judge;
+import io.leeway.workload.record.Applied;
+import io.leeway.workload.record.RecordFolder;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Replays a workload in real time on this machine: starts a cluster and the roles, strikes the
+ * processes that the workload says to, and then merges and judges the record.
+ */
+public final class Bench {
+  private static final String LOGS = "logs";
+  private static final String SCRATCH = "scratch";
+  private static final int CLIENTS_HEAP_MEGABYTES = 1_024;
+  private static final long CHECK_EVERY_US = 250_000;
+
+  /** After the end, the clients may still be retrying a write or listing the queries. */
+  private static final long WIND_DOWN_US = 90_000_000;
+
+  private final Path workloadFolder;
+  private final Workload workload;
+  private final RecordFolder record;
+  private final LocalCluster.Shape shape;
+  private final Consumer<String> progress;
+  private final Sizing sizing;
+  private final Parts parts;
+
+  /**
+   * Prepares a run.
+   *
+   * @param recordFolder gets the record, and every process's log under logs/
+   */
+  public Bench(
+      Path workloadFolder, Path recordFolder, LocalCluster.Shape shape, Consumer<String> progress)
+      throws IOException {
+    this.workloadFolder = workloadFolder;
+    this.workload = WorkloadFolder.read(workloadFolder);
+    if (workload.outline().durationUs() > Applied.LONGEST_RUN_US) {
+      throw new IllegalArgumentException("a record holds at most 71 minutes: shorten the workload");
+    }
+    this.record = RecordFolder.create(recordFolder);
+    this.shape = shape;
+    this.progress = progress;
+    this.sizing = Sizing.of(workload.fleet().size(), workload.outline().metrics().size());
+    this.parts = new Parts(recordFolder.resolve(SCRATCH).resolve("parts"));
+  }
+
+  public Outcome run(Launcher.Program program) throws IOException, InterruptedException {
+    Path scratch = record.path().resolve(SCRATCH);
+    Folders.delete(scratch);
+    List<Usage> usage;
+    try (Launcher launcher = new Launcher(program, sizing, record.path().resolve(LOGS))) {
+      LocalCluster cluster = new LocalCluster(shape, workload, sizing, launcher, scratch);
+      progress.accept(
+          "Starting %d coordinators and %d catalog members, for %,d sources in %,d zones"
+              .formatted(
+                  shape.coordinators(),
+                  shape.catalogMembers(),
+                  workload.fleet().size(),
+                  cluster.relays().zones().size()));
+      cluster.start(workloadFolder);
+      usage = replay(cluster, launcher);
+    }
+    progress.accept("Checking every answer");
+    new Merger(workload, parts, record).merge();
+    Folders.delete(scratch);
+    return Outcome.of(Judge.judge(workload, record), usage);
+  }
+
+  private List<Usage> replay(LocalCluster cluster, Launcher launcher)
+      throws IOException, InterruptedException {
+    Timeline timeline = new Timeline(Timeline.nowUs() + sizing.leadUs(), workload.outline());
+    List<Child> roles = startRoles(cluster, launcher, timeline);
+    MeterRole meter = new MeterRole(timeline, cluster.trafficFiles(), parts, "local");
+    Progress teller = new Progress(timeline, workload.faults(), cluster.urls(), progress);
+    try (Saboteur saboteur = new Saboteur(cluster, timeline, workload.faults());
+        Background<?> metering = Background.run("meter", meter::run);
+        Background<?> telling = Background.run("progress", teller::tell)) {
+      Usage.Reading warm = superviseUntil(timeline.warmUs(), launcher);
+      Usage.Reading end = superviseUntil(timeline.endUs(), launcher);
+      List<Usage> usage = Usage.between(warm, end, launcher.children());
+      parts.create(Parts.Role.FAULTS, "local").faults().write(saboteur.await());
+      metering.await();
+      telling.await();
+      for (Child role : roles) {
+        awaitExit(role, timeline.endUs() + WIND_DOWN_US);
+      }
+      launcher.check();
+      return usage;
+    }
+  }
+
+  private List<Child> startRoles(LocalCluster cluster, Launcher launcher, Timeline timeline)
+      throws IOException {
+    List<Child> roles = new ArrayList<>();
+    for (int index = 0; index < sizing.fleetProcesses(); index++) {
+      Shard shard = new Shard(index, sizing.fleetProcesses());
+      Arguments arguments =
+          roleArguments("fleet", timeline)
+              .with("--shard", shard)
+              .with("--threads", sizing.threadsPerFleetProcess())
+              .with("--relays", cluster.relays().hosts())
+              .with("--zone-size", shape.zoneSize())
+              .with("--clock-error", shape.clockError());
+      int heap = sizing.heapMegabytes(shard.size(workload.fleet().size()));
+      roles.add(launcher.start("fleet", "fleet-" + index, heap, arguments));
+    }
+    Arguments arguments = roleArguments("clients", timeline).with("--server", cluster.urls());
+    roles.add(launcher.start("clients", "clients", CLIENTS_HEAP_MEGABYTES, arguments));
+    return roles;
+  }
+
+  private Arguments roleArguments(String role, Timeline timeline) {
+    return new Arguments("bench", role)
+        .with("--workload", workloadFolder)
+        .with("--start", BigDecimal.valueOf(timeline.startUs(), 6))
+        .with("--parts", parts.folder());
+  }
+
+  /** Gives up as soon as a process fails by itself. */
+  private static Usage.Reading superviseUntil(long untilUs, Launcher launcher)
+      throws IOException, InterruptedException {
+    while (Timeline.nowUs() < untilUs) {
+      launcher.check();
+      Timeline.sleepUntil(Math.min(untilUs, Timeline.nowUs() + CHECK_EVERY_US));
+    }
+    return Usage.Reading.of(launcher.children(), Timeline.nowUs());
+  }
+
+  private static void awaitExit(Child role, long deadlineUs)
+      throws IOException, InterruptedException {
+    while (role.isAlive()) {
+      if (Timeline.nowUs() > deadlineUs) {
+        throw new IOException(role.name() + " was still at work long after the end: see its log");
+      }
+      Timeline.sleepUntil(Timeline.nowUs() + CHECK_EVERY_US);
+    }
+  }
+}

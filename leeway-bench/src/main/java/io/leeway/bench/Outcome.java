@@ -1,0 +1,33 @@
+package io.leeway.bench;
+
+import io.leeway.workload.judge.Figures;
+import io.leeway.workload.judge.Verdict;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The result of a run.
+ *
+ * @param failures why the run does not count; empty if it passed
+ */
+public record Outcome(List<String> failures, Verdict verdict, List<Usage> usage) {
+  /** If a value is handed over later than this, the system was not given the workload's load. */
+  private static final double TOLERABLE_LAG_S = 0.5;
+
+  public static Outcome of(Verdict verdict, List<Usage> usage) {
+    Figures figures = verdict.figures();
+    List<String> failures = new ArrayList<>();
+    verdict
+        .offences()
+        .forEach((offence, count) -> failures.add(count + " offences of " + offence.text()));
+    if (figures.applyLagMaxS() > TOLERABLE_LAG_S) {
+      failures.add(
+          "the replay fell %.1f s behind: use fewer sources, or a larger or quieter machine"
+              .formatted(figures.applyLagMaxS()));
+    }
+    if (figures.age() == null) {
+      failures.add("no answer was bounded after the warm-up");
+    }
+    return new Outcome(failures, verdict, usage);
+  }
+}

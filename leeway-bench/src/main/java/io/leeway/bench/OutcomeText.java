@@ -1,0 +1,138 @@
+package io.leeway.bench;
+
+import io.leeway.workload.judge.Figures;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Lays an {@link Outcome} out for a person to read. */
+public final class OutcomeText {
+  private static final String NOTHING = "-";
+
+  private final StringBuilder text = new StringBuilder();
+
+  private OutcomeText() {}
+
+  public static String of(Outcome outcome) {
+    OutcomeText table = new OutcomeText();
+    Figures figures = outcome.verdict().figures();
+    table.answers(figures);
+    table.traffic(figures.traffic());
+    table.faults(figures.faults());
+    table.usage(outcome.usage());
+    table.line("");
+    outcome.verdict().examples().forEach(example -> table.line("%s", example));
+    table.line(
+        "%s",
+        outcome.failures().isEmpty()
+            ? "PASS: every answer was checked, and no promise was broken"
+            : "FAIL: " + String.join("; ", outcome.failures()));
+    return table.text.toString().stripTrailing();
+  }
+
+  private void answers(Figures figures) {
+    line("Answers");
+    pair(
+        "received",
+        "%,d bounded, %,d widened, %,d unavailable; %,d notices"
+            .formatted(
+                figures.answersBounded(),
+                figures.answersWidened(),
+                figures.answersUnavailable(),
+                figures.notices()));
+    pair("bounded share", share(figures.boundedShare()));
+    pair("  away from faults", share(figures.boundedShareCalm()));
+    pair("age on arrival", delays(figures.age()));
+    pair("write to ack", delays(figures.ack()));
+    pair("ack to bounded answer", delays(figures.putToBounded()));
+    pair("writes unacknowledged", String.valueOf(figures.operationsUnacked()));
+    pair("worst lag of the replay", seconds(figures.applyLagMaxS()));
+    pair("clock slack", seconds(figures.clockSlackS()));
+  }
+
+  private void traffic(Figures.Traffic traffic) {
+    line("%nTraffic, against streaming every change");
+    pair(
+        "sources send",
+        withPeak(traffic.sourceMessagesPercent(), traffic.peak().sourceMessagesPercent()));
+    pair(
+        "coordinators receive",
+        withPeak(
+            traffic.coordinatorMessagesPercent(), traffic.peak().coordinatorMessagesPercent()));
+    pair("  counting each report", percent(traffic.coordinatorReportsPercent()));
+    pair("  in bytes a second", "%,.0f".formatted(traffic.coordinatorBytesPerS()));
+    pair("all messages", percent(traffic.allMessagesPercent()));
+  }
+
+  private void faults(List<Figures.OfFault> faults) {
+    String columns = "%-20s %7s %8s %9s %10s %10s %12s %13s %12s";
+    if (!faults.isEmpty()) {
+      line(
+          "%n" + columns,
+          "Faults",
+          "at",
+          "sources",
+          "flagged",
+          "recovered",
+          "dependent",
+          "independent",
+          "source peak",
+          "coord. peak");
+    }
+    for (Figures.OfFault fault : faults) {
+      line(
+          columns,
+          "  " + fault.fault().text(),
+          "%.0f s".formatted(fault.startS()),
+          fault.sources(),
+          seconds(fault.flaggedS()),
+          seconds(fault.recoveredS()),
+          share(fault.boundedShareDependent()),
+          share(fault.boundedShareIndependent()),
+          percent(fault.peak().sourceMessagesPercent()),
+          percent(fault.peak().coordinatorMessagesPercent()));
+    }
+  }
+
+  private void usage(List<Usage> roles) {
+    if (!roles.isEmpty()) {
+      line("%n%-20s %9s %15s %22s", "Roles", "processes", "cores together", "peak memory of one");
+    }
+    for (Usage role : roles) {
+      line(
+          "  %-18s %9d %15.2f %19d MB",
+          role.role(), role.processes(), role.cores(), role.peakMegabytes());
+    }
+  }
+
+  private void pair(String name, String value) {
+    line("  %-26s%s", name, value);
+  }
+
+  private void line(String format, Object... values) {
+    text.append(String.format(Locale.ROOT, format, values)).append('\n');
+  }
+
+  private static String withPeak(double mean, double peak) {
+    return percent(mean) + " (" + percent(peak) + " in the busiest second)";
+  }
+
+  private static String delays(Figures.@Nullable Seconds delays) {
+    return delays == null
+        ? NOTHING
+        : "p50 %s, p99 %s, max %s"
+            .formatted(seconds(delays.p50()), seconds(delays.p99()), seconds(delays.max()));
+  }
+
+  private static String seconds(@Nullable Double seconds) {
+    return seconds == null ? NOTHING : "%.3f s".formatted(seconds);
+  }
+
+  private static String share(@Nullable Double share) {
+    return share == null ? NOTHING : percent(100 * share);
+  }
+
+  private static String percent(double percent) {
+    return "%.2f%%".formatted(percent);
+  }
+}

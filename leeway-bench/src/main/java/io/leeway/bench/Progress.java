@@ -1,0 +1,60 @@
+package io.leeway.bench;
+
+import io.leeway.bench.fleet.Timeline;
+import io.leeway.client.ClusterStatus;
+import io.leeway.client.LeewayClient;
+import io.leeway.client.LeewayException;
+import io.leeway.workload.Fault;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** Says every few seconds how far a run has got, and what the cluster thinks of itself. */
+record Progress(Timeline timeline, List<Fault> faults, List<URI> cluster, Consumer<String> out) {
+  private static final long EVERY_US = 5_000_000;
+
+  /** Blocks until the end of the run. */
+  void tell() throws InterruptedException {
+    try (LeewayClient client =
+        LeewayClient.builder(cluster).timeout(Duration.ofSeconds(3)).build()) {
+      long firstUs =
+          Timeline.nowUs() + Math.floorMod(timeline.startUs() - Timeline.nowUs(), EVERY_US);
+      for (long atUs = firstUs; atUs < timeline.endUs(); atUs += EVERY_US) {
+        Timeline.sleepUntil(atUs);
+        out.accept(
+            "%4d s of %d  %s%s"
+                .formatted(
+                    Math.round((atUs - timeline.startUs()) / 1e6),
+                    timeline.outline().durationUs() / 1_000_000,
+                    state(client),
+                    remarks(atUs)));
+      }
+    }
+  }
+
+  private static String state(LeewayClient client) {
+    try {
+      ClusterStatus status = client.status();
+      return "%,d sources (%,d silent), %,d of %,d queries bounded"
+          .formatted(
+              status.sources(),
+              status.silentSources(),
+              status.answers().bounded(),
+              status.queries());
+    } catch (LeewayException e) {
+      return "no coordinator answers";
+    }
+  }
+
+  private String remarks(long atUs) {
+    String phase = atUs < timeline.warmUs() ? ", warming up" : "";
+    return phase
+        + faults.stream()
+            .filter(fault -> timeline.stepAtUs(fault.step()) <= atUs)
+            .filter(fault -> timeline.stepAtUs(fault.endStep()) > atUs - EVERY_US)
+            .map(fault -> ", " + fault.kind().text())
+            .collect(Collectors.joining());
+  }
+}

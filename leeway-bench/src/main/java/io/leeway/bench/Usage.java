@@ -1,0 +1,44 @@
+package io.leeway.bench;
+
+import io.leeway.bench.local.Child;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * What one role's processes took from the machine.
+ *
+ * @param cores their mean use together, after the warm-up
+ * @param peakMegabytes the most resident memory that any one of them held
+ */
+public record Usage(String role, int processes, double cores, long peakMegabytes) {
+
+  /** The processor time that each child had used at one moment. */
+  record Reading(long atUs, Map<Child, Duration> cpu) {
+    static Reading of(List<Child> children, long atUs) {
+      return new Reading(atUs, children.stream().collect(Collectors.toMap(c -> c, Child::cpu)));
+    }
+
+    private long totalUs(List<Child> children) {
+      return children.stream().mapToLong(c -> cpu.getOrDefault(c, Duration.ZERO).toNanos()).sum()
+          / 1_000;
+    }
+  }
+
+  static List<Usage> between(Reading first, Reading last, List<Child> children) {
+    return children.stream()
+        .collect(Collectors.groupingBy(Child::role, LinkedHashMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .map(
+            role ->
+                new Usage(
+                    role.get(0).role(),
+                    role.size(),
+                    (double) (last.totalUs(role) - first.totalUs(role)) / (last.atUs - first.atUs),
+                    role.stream().mapToLong(Child::peakResidentBytes).max().orElse(0) >> 20))
+        .toList();
+  }
+}

@@ -1,0 +1,147 @@
+package io.leeway.bench.fleet;
+
+import io.leeway.agent.AgentLoop;
+import io.leeway.agent.SourceConfig;
+import io.leeway.workload.Fault;
+import io.leeway.workload.Server;
+import io.leeway.workload.Shard;
+import io.leeway.workload.Workload;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * A shard of a workload's servers, each with a real agent that sends its own datagrams. The agents
+ * share a few threads and sockets, and the thread that calls {@link #play} feeds them all.
+ */
+public final class SimulatedFleet implements AutoCloseable {
+  /** An agent keeps this much of each gauge's past. */
+  private static final long HISTORY_US = 3_000_000;
+
+  /** How to run the agents. */
+  public record Options(RelayLayout relays, Shard shard, int threads, Duration clockError) {}
+
+  /** Told the time, after the start, just before and just after each handover. */
+  public interface Witness {
+    void handedOver(int step, int source, long beforeUs, long afterUs);
+  }
+
+  private final Workload workload;
+  private final Timeline timeline;
+  private final List<AgentLoop> loops = new ArrayList<>();
+  private final List<SimulatedServer> inPhaseOrder = new ArrayList<>();
+  private final Set<Integer> stepsWithRestarts = new HashSet<>();
+  private final float[] row;
+
+  /** Starts the agents, which enrol at once and have no values until they are played. */
+  public SimulatedFleet(Workload workload, Timeline timeline, Options options) throws IOException {
+    this.workload = workload;
+    this.timeline = timeline;
+    this.row = new float[workload.outline().metrics().size()];
+    InetAddress relayHost = options.relays().hosts().get(0).getAddress();
+    InetSocketAddress anyPort =
+        new InetSocketAddress(relayHost.isLoopbackAddress() ? relayHost : null, 0);
+    for (int i = 0; i < options.threads(); i++) {
+      loops.add(new AgentLoop(anyPort, "agents-" + i));
+    }
+    for (Fault fault : workload.faults()) {
+      if (fault.kind() == Fault.Kind.RESTART_SOURCES) {
+        stepsWithRestarts.addAll(List.of(fault.step(), fault.endStep()));
+      }
+    }
+    addServers(options);
+    inPhaseOrder.sort(Comparator.comparingLong(server -> server.phaseUs));
+    inPhaseOrder.forEach(SimulatedServer::start);
+  }
+
+  /** Hands over so many steps, each value at its time. After its last step a workload repeats. */
+  public void play(int steps, Witness witness) throws InterruptedException {
+    for (int step = 0; step < steps; step++) {
+      if (stepsWithRestarts.contains(step)) {
+        Timeline.sleepUntil(timeline.stepAtUs(step));
+        crashAndRestart(step);
+      }
+      for (SimulatedServer server : inPhaseOrder) {
+        load(step, server);
+        Timeline.sleepUntil(timeline.stepAtUs(step) + server.phaseUs);
+        long beforeUs = Timeline.nowUs() - timeline.startUs();
+        server.take(row);
+        witness.handedOver(step, server.index, beforeUs, Timeline.nowUs() - timeline.startUs());
+      }
+    }
+  }
+
+  /** How many datagrams the agents have sent, lost ones included. Any thread may ask. */
+  public long sent() {
+    return loops.stream().mapToLong(AgentLoop::sent).sum();
+  }
+
+  @Override
+  public void close() {
+    loops.forEach(AgentLoop::close);
+  }
+
+  private void crashAndRestart(int step) {
+    for (SimulatedServer server : inPhaseOrder) {
+      if (server.troubles.isDownAt(step)) {
+        server.crash();
+      } else if (!server.isRunning()) {
+        server.start();
+        load(step - 1, server); // What the server still holds, until its phase comes.
+        server.take(row);
+      }
+    }
+  }
+
+  private void load(int step, SimulatedServer server) {
+    for (int metric = 0; metric < row.length; metric++) {
+      row[metric] = workload.values().get(step % workload.outline().steps(), server.index, metric);
+    }
+  }
+
+  private void addServers(Options options) {
+    List<Fault> faults = workload.faults();
+    List<BitSet> struck = faults.stream().map(f -> workload.fleet().select(f.sources())).toList();
+    for (int zone = 0; zone < options.relays().zones().size(); zone++) {
+      List<RelayLayout.Seat> relays = options.relays().seatsOfZone(zone);
+      for (int source : options.relays().zones().get(zone).sources()) {
+        if (!options.shard().holds(source, workload.fleet().size())) {
+          continue;
+        }
+        List<Fault> own =
+            IntStream.range(0, faults.size())
+                .filter(line -> struck.get(line).get(source))
+                .mapToObj(faults::get)
+                .filter(fault -> !fault.kind().strikesProcess())
+                .toList();
+        Server server = workload.fleet().server(source);
+        inPhaseOrder.add(
+            new SimulatedServer(
+                source,
+                server.phaseUs(),
+                config(server, relays, options.clockError()),
+                new Troubles(own, timeline),
+                loops.get(inPhaseOrder.size() % loops.size())));
+      }
+    }
+  }
+
+  private SourceConfig config(Server server, List<RelayLayout.Seat> relays, Duration clockError) {
+    // Two slots a step keep every value apart, in far less memory than the default.
+    int slots = (int) Math.max(4, 2 * HISTORY_US / workload.outline().stepUs());
+    SourceConfig.Builder config =
+        SourceConfig.builder(server.id()).clockError(clockError).historySlots(slots);
+    server.labels().forEach(config::label);
+    relays.forEach(relay -> config.relay(relay.address()));
+    workload.outline().metrics().forEach(metric -> config.gauges(metric.name()));
+    return config.build();
+  }
+}

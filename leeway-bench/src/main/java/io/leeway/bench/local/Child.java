@@ -1,0 +1,151 @@
+package io.leeway.bench.local;
+
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** A process that cannot outlive this one, and can be killed and started again. Any thread. */
+public final class Child {
+  /**
+   * Becomes the command, having left behind a subshell that waits on the pipe from this process.
+   * However this process ends, the pipe closes and the subshell sends SIGKILL, which ends even a
+   * stopped child. A check inside the child could not do that.
+   */
+  private static final String TETHER =
+      "exec 3<&0; (trap '' INT TERM HUP; read _ <&3; kill -KILL $$) >/dev/null 2>&1 &"
+          + " exec \"$@\" </dev/null 3<&-";
+
+  private static final int LOG_LINES_SHOWN = 12;
+
+  private final String role;
+  private final String name;
+  private final List<String> command;
+  private final Path log;
+  private Process process;
+  private boolean struck;
+  private Duration cpuOfEarlierLives = Duration.ZERO;
+  private Duration cpuOfThisLife = Duration.ZERO;
+  private long peakResidentBytes;
+
+  /**
+   * Starts it.
+   *
+   * @param command for every life
+   * @param firstLifeOnly further arguments
+   */
+  Child(String role, String name, List<String> command, List<String> firstLifeOnly, Path log)
+      throws IOException {
+    this.role = role;
+    this.name = name;
+    this.command = command;
+    this.log = log;
+    this.process = spawn(Stream.concat(command.stream(), firstLifeOnly.stream()).toList(), log);
+  }
+
+  public String role() {
+    return role;
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public synchronized long pid() {
+    return process.pid();
+  }
+
+  public synchronized boolean isAlive() {
+    return process.isAlive();
+  }
+
+  /** Whether it has been killed or paused, and not yet brought back. */
+  synchronized boolean isStruck() {
+    return struck;
+  }
+
+  public synchronized void kill() {
+    measure();
+    struck = true;
+    process.destroyForcibly().onExit().join();
+  }
+
+  public synchronized void restart() throws IOException {
+    cpuOfEarlierLives = cpuOfEarlierLives.plus(cpuOfThisLife);
+    cpuOfThisLife = Duration.ZERO;
+    process = spawn(command, log);
+    struck = false;
+  }
+
+  synchronized void pause() throws IOException {
+    struck = true;
+    signal("STOP");
+  }
+
+  synchronized void resume() throws IOException {
+    signal("CONT");
+    struck = false;
+  }
+
+  /** Throws, with the end of its log, if it has failed by itself. */
+  public synchronized void check() throws IOException {
+    if (!struck && !process.isAlive() && process.exitValue() != 0) {
+      List<String> lines = Files.readAllLines(log);
+      List<String> last = lines.subList(Math.max(0, lines.size() - LOG_LINES_SHOWN), lines.size());
+      throw new IOException(
+          "%s ended with status %d. The end of %s:%n%s"
+              .formatted(name, process.exitValue(), log, String.join("\n", last)));
+    }
+  }
+
+  /** The processor time of all its lives so far. */
+  public synchronized Duration cpu() {
+    measure();
+    return cpuOfEarlierLives.plus(cpuOfThisLife);
+  }
+
+  /** The most memory that it has held at once, or 0 where the system does not say. */
+  public synchronized long peakResidentBytes() {
+    measure();
+    return peakResidentBytes;
+  }
+
+  private void measure() {
+    if (process.isAlive()) {
+      process.info().totalCpuDuration().ifPresent(cpu -> cpuOfThisLife = cpu);
+      peakResidentBytes = Math.max(peakResidentBytes, highWaterMarkBytes().orElse(0L));
+    }
+  }
+
+  private Optional<Long> highWaterMarkBytes() {
+    try {
+      return Files.readAllLines(Path.of("/proc/" + process.pid() + "/status")).stream()
+          .filter(line -> line.startsWith("VmHWM:"))
+          .map(line -> 1_024 * Long.parseLong(line.replaceAll("\\D", "")))
+          .findFirst();
+    } catch (IOException goneOrNotLinux) {
+      return Optional.empty();
+    }
+  }
+
+  private void signal(String signal) throws IOException {
+    Process kill = new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.pid()).start();
+    if (kill.onExit().join().exitValue() != 0) {
+      throw new IOException("could not send SIG" + signal + " to " + name);
+    }
+  }
+
+  private static Process spawn(List<String> command, Path log) throws IOException {
+    List<String> tethered = new ArrayList<>(List.of("sh", "-c", TETHER, "sh"));
+    tethered.addAll(command);
+    return new ProcessBuilder(tethered)
+        .redirectErrorStream(true)
+        .redirectOutput(Redirect.appendTo(log.toFile()))
+        .start();
+  }
+}

@@ -1,0 +1,64 @@
+package io.leeway.bench.local;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** Runs {@code leeway} commands as children, with this process's Java and class path. */
+public final class Launcher implements AutoCloseable {
+  /**
+   * The program to run.
+   *
+   * @param mainClass that of the {@code leeway} command
+   * @param javaOptions the user's own, which override the launcher's
+   */
+  public record Program(Class<?> mainClass, List<String> javaOptions) {}
+
+  private final Program program;
+  private final Sizing sizing;
+  private final Path logs;
+  private final List<Child> children = new CopyOnWriteArrayList<>();
+
+  public Launcher(Program program, Sizing sizing, Path logs) throws IOException {
+    this.program = program;
+    this.sizing = sizing;
+    this.logs = Files.createDirectories(logs);
+  }
+
+  public Child start(String role, String name, int heapMegabytes, Arguments arguments)
+      throws IOException {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(sizing.collectorOptions());
+    command.addAll(List.of("-Xms" + heapMegabytes + "m", "-Xmx" + heapMegabytes + "m"));
+    // The JVM's statistics file is memory-mapped, and a busy disk can stall a pause on it.
+    command.addAll(List.of("-XX:+PerfDisableSharedMem", "-XX:+ExitOnOutOfMemoryError"));
+    command.addAll(program.javaOptions());
+    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
+    command.add(program.mainClass().getName());
+    command.addAll(arguments.everyLife());
+    Child child =
+        new Child(role, name, command, arguments.firstLifeOnly(), logs.resolve(name + ".log"));
+    children.add(child);
+    return child;
+  }
+
+  public List<Child> children() {
+    return List.copyOf(children);
+  }
+
+  /** Throws if a child has failed by itself. */
+  public void check() throws IOException {
+    for (Child child : children) {
+      child.check();
+    }
+  }
+
+  @Override
+  public void close() {
+    children.forEach(Child::kill);
+  }
+}

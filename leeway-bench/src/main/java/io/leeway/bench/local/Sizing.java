@@ -1,0 +1,71 @@
+package io.leeway.bench.local;
+
+import java.util.List;
+
+/**
+ * How many processes and threads a fleet gets on this machine. The load is all in the 50 ms after
+ * each beat, so these follow from that burst and not from the mean.
+ */
+public record Sizing(int cores, int sources, int metrics) {
+  /** What one thread can send, or take in, within the burst. */
+  private static final int SOURCES_PER_THREAD = 4_000;
+
+  private static final int THREADS_PER_PROCESS = 4;
+
+  /** With fewer cores than this, parallel collectors and the optimising compiler only compete. */
+  private static final int ROOMY_CORES = 4;
+
+  public static Sizing of(int sources, int metrics) {
+    return new Sizing(Runtime.getRuntime().availableProcessors(), sources, metrics);
+  }
+
+  public int fleetProcesses() {
+    return divideUp(threads(), THREADS_PER_PROCESS);
+  }
+
+  public int threadsPerFleetProcess() {
+    return divideUp(threads(), fleetProcesses());
+  }
+
+  /** At least two, so that a zone's relays do not fail together. */
+  public int relayProcesses() {
+    return Math.max(2, fleetProcesses());
+  }
+
+  /** Twice the even share, since a process may hold the active relay of every zone that it has. */
+  public int threadsPerRelayProcess() {
+    return Math.min(cores, divideUp(2 * threads(), relayProcesses()));
+  }
+
+  /** The heap of a process that holds so many sources, as agents or in relays. */
+  public int heapMegabytes(int sourcesHeld) {
+    return (int) (256 + (long) sourcesHeld * (20 + 10L * metrics) / 1_024);
+  }
+
+  /** How long the fleet needs to start and enrol, and the first queries to be put. */
+  public long leadUs() {
+    return 8_000_000 + sources * 1_000_000L / Math.min(6_000, 500 * cores);
+  }
+
+  /** A report that waits out a long collection is late, so pauses matter more than throughput. */
+  public List<String> collectorOptions() {
+    if (cores < ROOMY_CORES) {
+      return List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
+    }
+    return List.of(
+        "-XX:+UseG1GC",
+        "-XX:MaxGCPauseMillis=15",
+        "-XX:MaxTenuringThreshold=2",
+        "-XX:ParallelGCThreads=" + Math.min(6, cores / 2),
+        "-XX:CICompilerCount=3");
+  }
+
+  /** For the agents; the relays get as many again. */
+  private int threads() {
+    return Math.max(1, Math.min(cores / 2, divideUp(sources, SOURCES_PER_THREAD)));
+  }
+
+  private static int divideUp(int amount, int by) {
+    return (amount + by - 1) / by;
+  }
+}

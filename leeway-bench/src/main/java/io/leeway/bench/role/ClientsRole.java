@@ -1,0 +1,115 @@
+package io.leeway.bench.role;
+
+import io.leeway.bench.fleet.Timeline;
+import io.leeway.client.LeewayClient;
+import io.leeway.workload.Workload;
+import io.leeway.workload.record.CatalogRow;
+import io.leeway.workload.record.RecordFolder;
+import io.leeway.workload.record.Run;
+import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plays the 400 clients: puts and deletes the queries, watches them, and records all that comes.
+ *
+ * @param timeListen where to tell the time to shards of the fleet on other machines, if any
+ */
+public record ClientsRole(
+    Workload workload,
+    Timeline timeline,
+    List<URI> coordinators,
+    @Nullable InetSocketAddress timeListen,
+    Parts parts) {
+
+  /** How long a client keeps retrying an operation. */
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  /** Answers are recorded a little past the end, so that the end itself is fully covered. */
+  private static final long LINGER_US = 500_000;
+
+  private static final int CORES_PER_SOCKET_THREAD = 4;
+
+  /** Blocks until the end of the run. */
+  public void run() throws IOException, InterruptedException {
+    if (timeListen == null) {
+      play();
+      return;
+    }
+    try (DatagramSocket socket = new DatagramSocket(timeListen)) {
+      Background.run("time", () -> ClockComparison.tellTime(socket));
+      play();
+    }
+  }
+
+  private void play() throws IOException, InterruptedException {
+    RecordFolder part = parts.create(Parts.Role.CLIENTS, "all");
+    List<LeewayClient> clients = clients();
+    Map<String, Integer> clientByQuery = workload.clientByQuery();
+    Recorder recorder = new Recorder();
+    try (Background<?> writing =
+        Background.run("recorder", () -> recorder.write(part, timeline.endUs() + LINGER_US))) {
+      Setup.prepare(clients.get(0), workload, timeline.endUs());
+      clientByQuery.keySet().stream()
+          .collect(Collectors.groupingBy(clientByQuery::get))
+          .forEach((client, ids) -> clients.get(client).watch(ids, recorder.listenerFor(client)));
+      Operator operator =
+          new Operator(
+              workload.operations(),
+              timeline,
+              id -> clients.get(Objects.requireNonNull(clientByQuery.get(id))));
+      part.operations().write(operator.sendAll());
+      writing.await();
+    } finally {
+      clients.forEach(LeewayClient::close);
+    }
+    part.catalog()
+        .write(
+            clients.get(0).listQueries().stream()
+                .map(query -> new CatalogRow(query.id(), query.revision()))
+                .toList());
+    part.writeRun(new Run(timeline.startUs(), timeline.endUs(), 0));
+  }
+
+  /** Real clients do not queue behind each other, so these share several socket threads. */
+  private List<LeewayClient> clients() {
+    int threads = Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_SOCKET_THREAD);
+    List<HttpClient> transports =
+        Stream.generate(
+                () ->
+                    HttpClient.newBuilder()
+                        .version(HttpClient.Version.HTTP_1_1)
+                        .executor(Runnable::run)
+                        .build())
+            .limit(threads)
+            .toList();
+    return IntStream.range(0, Workload.CLIENTS)
+        .mapToObj(
+            client ->
+                LeewayClient.builder(preferencesOf(client))
+                    .httpClient(transports.get(client * threads / Workload.CLIENTS))
+                    .timeout(PATIENCE)
+                    .build())
+        .toList();
+  }
+
+  /** Clients are spread evenly over the coordinators, and so are their second choices. */
+  private List<URI> preferencesOf(int client) {
+    List<URI> order = new ArrayList<>(coordinators);
+    Collections.rotate(order, -client);
+    Collections.rotate(order.subList(1, order.size()), client / order.size());
+    return order;
+  }
+}

@@ -1,0 +1,76 @@
+package io.leeway.bench.role;
+
+import io.leeway.bench.fleet.SimulatedFleet;
+import io.leeway.bench.fleet.Timeline;
+import io.leeway.bench.role.ClockComparison.Offset;
+import io.leeway.workload.Shard;
+import io.leeway.workload.Workload;
+import io.leeway.workload.files.Json;
+import io.leeway.workload.record.Applied;
+import io.leeway.workload.record.RecordFolder;
+import io.leeway.workload.record.TrafficRow;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plays a shard of the fleet, and records when each value was handed over and how much was sent.
+ *
+ * @param timeReference where the clients' role tells the time, unless it is on this machine
+ */
+public record FleetRole(
+    Workload workload,
+    Timeline timeline,
+    SimulatedFleet.Options options,
+    @Nullable InetSocketAddress timeReference,
+    Parts parts) {
+
+  /** The agents outlast the last step, so that the last beat is not spoilt by their going. */
+  private static final long LINGER_US = 1_000_000;
+
+  /** Written last, so a part that has one is complete. */
+  record Receipt(long startUs, Shard shard, Offset clockOffset) {
+    static final String FILE = "shard.json";
+  }
+
+  /** Blocks until the end of the run. */
+  public void run() throws IOException, InterruptedException {
+    Shard shard = options.shard();
+    int steps = workload.outline().steps();
+    int first = shard.first(workload.fleet().size());
+    RecordFolder part = parts.create(Parts.Role.FLEET, String.valueOf(shard.index()));
+    Applied applied = part.createApplied(steps, shard.size(workload.fleet().size()));
+    try (SimulatedFleet fleet = new SimulatedFleet(workload, timeline, options);
+        Background<List<TrafficRow>> traffic = Background.start("traffic", () -> sample(fleet));
+        Background<Offset> offset = Background.start("clock comparison", this::clockOffset)) {
+      fleet.play(
+          steps,
+          (step, source, beforeUs, afterUs) ->
+              applied.set(step, source - first, beforeUs, afterUs));
+      Timeline.sleepUntil(timeline.endUs() + LINGER_US);
+      part.traffic().write(traffic.await());
+      Json.write(
+          part.path().resolve(Receipt.FILE),
+          new Receipt(timeline.startUs(), shard, offset.await()));
+    }
+  }
+
+  private List<TrafficRow> sample(SimulatedFleet fleet) throws InterruptedException {
+    return TrafficSampler.sample(
+        timeline,
+        atUs -> {
+          long sent = fleet.sent();
+          return new TrafficRow(atUs, sent, 0, 0, 0, sent);
+        });
+  }
+
+  private Offset clockOffset() throws IOException, InterruptedException {
+    if (timeReference == null) {
+      return Offset.NONE;
+    }
+    Timeline.sleepUntil(timeline.startUs());
+    return ClockComparison.measure(timeReference, timeline.endUs())
+        .orElseThrow(() -> new IOException("nobody told the time at " + timeReference));
+  }
+}

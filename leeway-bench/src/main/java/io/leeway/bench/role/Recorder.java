@@ -1,0 +1,83 @@
+package io.leeway.bench.role;
+
+import io.leeway.bench.fleet.Timeline;
+import io.leeway.client.Answer;
+import io.leeway.client.Notice;
+import io.leeway.client.WatchListener;
+import io.leeway.workload.files.JsonLines;
+import io.leeway.workload.record.AnswerRow;
+import io.leeway.workload.record.NoticeRow;
+import io.leeway.workload.record.RecordFolder;
+import java.io.IOException;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+
+/**
+ * Writes down what clients receive. A listener only notes the time, and another thread does the
+ * writing, so that a slow disk does not pass for a slow answer.
+ */
+final class Recorder {
+  /** Many beats' worth of answers. If it fills, listeners wait: nothing is left out. */
+  private static final int BACKLOG = 500_000;
+
+  private static final long IDLE_MS = 100;
+
+  private final BlockingQueue<Record> backlog = new ArrayBlockingQueue<>(BACKLOG);
+
+  WatchListener listenerFor(int client) {
+    return new WatchListener() {
+      @Override
+      public void onAnswer(Answer answer) {
+        note(
+            new AnswerRow(
+                client,
+                answer.query(),
+                answer.revision(),
+                Timeline.nowUs(),
+                AnswerRow.Status.valueOf(answer.status().name()),
+                answer.timestampUs(),
+                answer.lo(),
+                answer.hi()));
+      }
+
+      @Override
+      public void onNotice(Notice notice) {
+        note(
+            new NoticeRow(
+                client,
+                notice.query(),
+                Timeline.nowUs(),
+                notice.fromUs(),
+                notice.untilUs(),
+                notice.lo(),
+                notice.hi()));
+      }
+    };
+  }
+
+  /** Blocks until all that was received by the given time has been written. */
+  void write(RecordFolder part, long untilUs) throws IOException, InterruptedException {
+    try (JsonLines.Writer<AnswerRow> answers = part.answers().writer();
+        JsonLines.Writer<NoticeRow> notices = part.notices().writer()) {
+      while (Timeline.nowUs() < untilUs || !backlog.isEmpty()) {
+        // Napping and draining, so that no listener spends time on waking this thread.
+        Thread.sleep(IDLE_MS);
+        for (Record row = backlog.poll(); row != null; row = backlog.poll()) {
+          if (row instanceof AnswerRow answer) {
+            answers.add(answer);
+          } else if (row instanceof NoticeRow notice) {
+            notices.add(notice);
+          }
+        }
+      }
+    }
+  }
+
+  private void note(Record row) {
+    try {
+      backlog.put(row);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package io.leeway.bench.role;
+
+import io.leeway.bench.fleet.RelayLayout;
+import io.leeway.core.relay.RelayConfig;
+import io.leeway.server.RelayHost;
+import io.leeway.server.TrafficMeter;
+import io.leeway.server.net.EventLoops;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+
+/** Runs many relays on a few threads. Each has its own port and link, as if it were alone. */
+public record RelaysRole(
+    List<RelayLayout.Seat> seats,
+    List<String> coordinators,
+    Duration clockError,
+    int threads,
+    TrafficMeter meter) {
+
+  /** Blocks until the process is ended. */
+  public void run() throws IOException, InterruptedException {
+    OptionalLong clockErrorUs = OptionalLong.of(clockError.toNanos() / 1_000);
+    try (EventLoops loops = new EventLoops("relays", threads)) {
+      for (RelayLayout.Seat seat : seats) {
+        RelayConfig config =
+            new RelayConfig(seat.zone().name(), seat.id(), coordinators, clockErrorUs);
+        RelayHost.start(config, seat.address(), loops, meter);
+      }
+      Thread.sleep(Long.MAX_VALUE);
+    }
+  }
+}

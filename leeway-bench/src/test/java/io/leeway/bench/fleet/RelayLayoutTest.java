@@ -1,0 +1,36 @@
+package io.leeway.bench.fleet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.bench.fleet.RelayLayout.Seat;
+import io.leeway.workload.Zone;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+
+class RelayLayoutTest {
+  private static final int FIRST_PORT = 1_000;
+
+  @Property(tries = 100)
+  void everyRelayHasItsOwnPortAndAZonesTwoAreApart(
+      @ForAll @IntRange(min = 1, max = 40) int zones,
+      @ForAll @IntRange(min = 2, max = 7) int hosts) {
+    int ports = RelayLayout.portsPerHost(zones, hosts);
+    RelayLayout layout =
+        new RelayLayout(
+            IntStream.range(0, zones).mapToObj(i -> new Zone("z" + i, List.of(i))).toList(),
+            IntStream.range(0, hosts)
+                .mapToObj(i -> new InetSocketAddress("127.0.0." + (i + 1), FIRST_PORT))
+                .toList());
+
+    List<Seat> seats =
+        IntStream.range(0, hosts).boxed().flatMap(i -> layout.seatsOfHost(i).stream()).toList();
+
+    assertThat(seats).hasSize(2 * zones).map(Seat::address).doesNotHaveDuplicates();
+    assertThat(seats).allMatch(seat -> seat.address().getPort() < FIRST_PORT + ports);
+    assertThat(layout.seatsOfZone(zones - 1)).map(Seat::host).doesNotHaveDuplicates();
+  }
+}

@@ -1,0 +1,88 @@
+package io.leeway.bench.role;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.leeway.bench.fleet.RelayLayout;
+import io.leeway.bench.fleet.SimulatedFleet;
+import io.leeway.bench.fleet.Timeline;
+import io.leeway.bench.local.Folders;
+import io.leeway.bench.local.Ports;
+import io.leeway.workload.Fault;
+import io.leeway.workload.Selector;
+import io.leeway.workload.Shard;
+import io.leeway.workload.Workload;
+import io.leeway.workload.Zone;
+import io.leeway.workload.generator.Generator;
+import io.leeway.workload.generator.Recipe;
+import io.leeway.workload.judge.Judge;
+import io.leeway.workload.record.FaultRow;
+import io.leeway.workload.record.OperationRow;
+import io.leeway.workload.record.RecordFolder;
+import io.leeway.workload.record.Run;
+import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two shards play, as if on two machines, to relays that never answer. */
+class FleetRoleTest {
+  @TempDir Path folder;
+
+  @Test
+  void shardsMergeIntoOneRecordWithTheirClockSlack() throws IOException, InterruptedException {
+    Fault restart = Fault.ofSources(2, 3, Fault.Kind.RESTART_SOURCES, Selector.EVERYONE);
+    Workload workload =
+        Generator.write(Recipe.of(7, 2).withQueries(1, 1, false), List.of(restart), folder);
+    Timeline timeline = new Timeline(Timeline.nowUs() + 500_000, workload.outline());
+    Parts parts = new Parts(folder.resolve("parts"));
+    playShards(workload, timeline, parts);
+    writeIdleClients(timeline, parts);
+    RecordFolder record = RecordFolder.create(folder.resolve("record"));
+    Merger merger = new Merger(workload, parts, record);
+
+    merger.merge();
+
+    assertThat(Judge.judge(workload, record).figures().traffic().sourceMessagesPercent())
+        .isPositive();
+    assertThat(record.readRun().clockSlackUs()).isPositive();
+    assertThat(record.faults().read())
+        .containsExactly(new FaultRow(0, timeline.stepAtUs(2), timeline.stepAtUs(5), null));
+
+    Folders.delete(parts.folder().resolve("fleet-1"));
+    assertThatThrownBy(merger::merge).hasMessageContaining("played source 3");
+  }
+
+  private static void playShards(Workload workload, Timeline timeline, Parts parts)
+      throws IOException, InterruptedException {
+    RelayLayout relays =
+        new RelayLayout(Zone.group(workload.fleet(), 100), new Ports().blocks(2, 2));
+    try (DatagramSocket teller = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
+      Background.run("time", () -> ClockComparison.tellTime(teller));
+      InetSocketAddress reference = (InetSocketAddress) teller.getLocalSocketAddress();
+      List<Background<?>> shards =
+          List.of(new Shard(0, 2), new Shard(1, 2)).stream()
+              .map(shard -> new SimulatedFleet.Options(relays, shard, 1, Duration.ofMillis(1)))
+              .map(options -> new FleetRole(workload, timeline, options, reference, parts))
+              .<Background<?>>map(role -> Background.run("shard", role::run))
+              .toList();
+      for (Background<?> shard : shards) {
+        shard.await();
+      }
+    }
+  }
+
+  private static void writeIdleClients(Timeline timeline, Parts parts) throws IOException {
+    RecordFolder part = parts.create(Parts.Role.CLIENTS, "all");
+    part.answers().write(List.of());
+    part.notices().write(List.of());
+    part.catalog().write(List.of());
+    part.operations().write(List.of(new OperationRow(0, timeline.startUs(), null, null)));
+    part.writeRun(new Run(timeline.startUs(), timeline.endUs(), 0));
+  }
+}

@@ -1,0 +1,125 @@
+package io.leeway.cli.bench;
+
+import io.leeway.bench.Bench;
+import io.leeway.bench.local.Launcher;
+import io.leeway.bench.local.LocalCluster;
+import io.leeway.bench.local.TemporaryFolder;
+import io.leeway.workload.Shard;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Public so that {@code leeway} can list it. */
+@Command(
+    name = "bench",
+    description = "Replay a workload against real processes, check every answer, and measure.",
+    abbreviateSynopsis = true,
+    sortOptions = false,
+    commandListHeading = "%nThe steps of a run, for use by hand on several machines:%n",
+    footer = {
+      "%nExamples:",
+      "  leeway bench",
+      "  leeway bench --sources 6000 --seconds 150 --faults",
+      "  leeway bench --workload kestrel --record run1 --json"
+    },
+    subcommands = {
+      GenerateCommand.class,
+      RelaysCommand.class,
+      FleetCommand.class,
+      ClientsCommand.class,
+      MeterCommand.class,
+      JudgeCommand.class
+    })
+public final class BenchCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+
+  @Option(
+      names = "--workload",
+      paramLabel = "DIR",
+      description = "The workload to replay. Default: a built-in one, described below.")
+  @Nullable Path workload;
+
+  @Option(
+      names = "--record",
+      paramLabel = "DIR",
+      description = "Where to keep the record and every process's log. Default: nowhere.")
+  @Nullable Path record;
+
+  @Option(names = "--coordinators", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+  int coordinators = 4;
+
+  @Option(names = "--catalog-members", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+  int catalogMembers = 3;
+
+  @Option(
+      names = "--coordinator-heap",
+      paramLabel = "MB",
+      description = "Each coordinator's heap. Default: ${DEFAULT-VALUE}.")
+  int coordinatorHeapMegabytes = 512;
+
+  @Option(
+      names = "--allocator",
+      paramLabel = "NAME",
+      description = "As for 'leeway coordinator', and with the same default.")
+  @Nullable String allocator;
+
+  @Option(
+      names = "--java-option",
+      paramLabel = "OPTION",
+      description = "Give this to every child's JVM, for instance to profile it. May be repeated.")
+  List<String> javaOptions = new ArrayList<>();
+
+  @Mixin FleetOptions fleet;
+  @Mixin OutcomeOptions output;
+
+  @ArgGroup(validate = false, heading = "%nThe built-in workload:%n")
+  RecipeOptions recipe = new RecipeOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    LocalCluster.Shape shape =
+        new LocalCluster.Shape(
+            catalogMembers,
+            coordinators,
+            coordinatorHeapMegabytes,
+            OptionalInt.empty(),
+            Optional.ofNullable(allocator),
+            fleet.clockError,
+            fleet.zoneSize);
+    PrintWriter progress = spec.commandLine().getErr();
+    try (TemporaryFolder temporary = new TemporaryFolder()) {
+      Path recordFolder = Objects.requireNonNullElse(record, temporary.path());
+      Bench bench = new Bench(workloadFolder(recordFolder), recordFolder, shape, progress::println);
+      return output.print(
+          bench.run(new Launcher.Program(spec.root().userObject().getClass(), javaOptions)));
+    }
+  }
+
+  private Path workloadFolder(Path recordFolder) throws IOException {
+    if (workload == null) {
+      Path generated = recordFolder.resolve("workload");
+      recipe.write(Shard.WHOLE, generated);
+      return generated;
+    }
+    for (var option : spec.commandLine().getParseResult().matchedOptions()) {
+      if (option.group() != null) {
+        throw new IllegalArgumentException(
+            option.longestName() + " describes the built-in workload: leave it or --workload out");
+      }
+    }
+    return workload;
+  }
+}

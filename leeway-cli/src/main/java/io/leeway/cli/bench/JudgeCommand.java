@@ -1,0 +1,41 @@
+package io.leeway.cli.bench;
+
+import io.leeway.bench.Outcome;
+import io.leeway.bench.role.Merger;
+import io.leeway.bench.role.Parts;
+import io.leeway.workload.Workload;
+import io.leeway.workload.judge.Judge;
+import io.leeway.workload.record.RecordFolder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "judge", description = "Check a record, first merging it from parts if need be.")
+final class JudgeCommand implements Callable<Integer> {
+  @Mixin WorkloadOption workloadOption;
+  @Mixin OutcomeOptions output;
+
+  @Option(names = "--record", required = true, paramLabel = "DIR", description = "The record.")
+  Path recordFolder;
+
+  @Option(
+      names = "--parts",
+      paramLabel = "DIR",
+      description = "Write the record from the roles' parts, found anywhere under this folder.")
+  @Nullable Path partsFolder;
+
+  @Override
+  public Integer call() throws IOException {
+    Workload workload = workloadOption.read();
+    if (partsFolder != null) {
+      new Merger(workload, new Parts(partsFolder), RecordFolder.create(recordFolder)).merge();
+    }
+    return output.print(
+        Outcome.of(Judge.judge(workload, new RecordFolder(recordFolder)), List.of()));
+  }
+}

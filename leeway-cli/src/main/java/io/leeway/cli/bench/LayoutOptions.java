@@ -1,0 +1,33 @@
+package io.leeway.cli.bench;
+
+import io.leeway.bench.fleet.RelayLayout;
+import io.leeway.workload.Workload;
+import io.leeway.workload.Zone;
+import java.net.InetSocketAddress;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** How a process of servers or of relays finds its place. */
+@Command
+final class LayoutOptions {
+  @Option(
+      names = "--relays",
+      required = true,
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description =
+          "Every process of relays, in the same order everywhere. Each uses consecutive UDP ports"
+              + " from the one given: two for each zone, divided by the number of processes.")
+  List<InetSocketAddress> hosts;
+
+  @Option(names = "--threads", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+  int threads = 1;
+
+  @Mixin FleetOptions fleet;
+
+  RelayLayout relays(Workload workload) {
+    return new RelayLayout(Zone.group(workload.fleet(), fleet.zoneSize), hosts);
+  }
+}

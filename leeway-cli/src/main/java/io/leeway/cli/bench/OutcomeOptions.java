@@ -1,0 +1,27 @@
+package io.leeway.cli.bench;
+
+import io.leeway.bench.Outcome;
+import io.leeway.bench.OutcomeText;
+import io.leeway.cli.Exit;
+import io.leeway.workload.files.Json;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** How to show the result of a run. */
+@Command
+final class OutcomeOptions {
+  @Spec(Spec.Target.MIXEE)
+  CommandSpec spec;
+
+  @Option(names = "--json", description = "Print one JSON object instead of a table.")
+  boolean json;
+
+  /** Returns the exit code. */
+  int print(Outcome outcome) throws IOException {
+    spec.commandLine().getOut().println(json ? Json.text(outcome) : OutcomeText.of(outcome));
+    return (outcome.failures().isEmpty() ? Exit.OK : Exit.FAILED).code();
+  }
+}

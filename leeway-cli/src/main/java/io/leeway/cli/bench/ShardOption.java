@@ -1,0 +1,19 @@
+package io.leeway.cli.bench;
+
+import io.leeway.workload.Shard;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The share of a fleet that falls to one process. */
+@Command
+final class ShardOption {
+  @Option(
+      names = "--shard",
+      paramLabel = "I/N",
+      description = "Only this share of the sources, counting from 0. Default: ${DEFAULT-VALUE}.")
+  String text = Shard.WHOLE.toString();
+
+  Shard get() {
+    return Shard.parse(text);
+  }
+}
