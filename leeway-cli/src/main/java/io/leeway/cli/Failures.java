@@ -91,7 +91,7 @@ final class Failures {
           new CommandFailure(
               Exit.UNAVAILABLE,
               message
-                  + "\nName a running cluster with --server or LEEWAY_SERVER, or start one with 'leeway up'.");
+                  + "\nIf these are the wrong addresses, give --server or set LEEWAY_SERVER. To start a local cluster, run 'leeway up'.");
     };
   }
 }

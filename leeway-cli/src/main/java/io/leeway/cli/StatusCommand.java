@@ -9,8 +9,7 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "status",
-    description =
-        "Show the cluster's health, as one coordinator sees it. Exits with 1 unless healthy.")
+    description = "Show the cluster's health, and exit with 1 if no coordinator is healthy.")
 final class StatusCommand implements Callable<Integer> {
   @Option(names = "--zones", description = "List every zone, and not only those with a problem.")
   boolean allZones;
@@ -32,8 +31,7 @@ final class StatusCommand implements Callable<Integer> {
         .row("seen by", status.coordinator() + ", " + health)
         .row(
             "sources",
-            "%d in %d zones, %d silent%s"
-                .formatted(status.sources(), status.zones().size(), status.silentSources(), hint))
+            "%d, of which %d silent%s".formatted(status.sources(), status.silentSources(), hint))
         .row(
             "queries",
             "%d: %d bounded, %d widened, %d unavailable"

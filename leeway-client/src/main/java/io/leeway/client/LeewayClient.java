@@ -8,6 +8,7 @@ import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -157,8 +158,17 @@ public final class LeewayClient implements AutoCloseable {
     requests.delete(path("coordinators", coordinator), Object.class);
   }
 
+  /**
+   * The cluster as a healthy coordinator sees it or, if there is none, as an unhealthy one does.
+   */
   public ClusterStatus status() {
-    return requests.get("/v1/status", ClusterStatus.class).body();
+    Requests.Reply<ClusterStatus> reply = requests.get("/v1/status", ClusterStatus.class);
+    Set<URI> unhealthy = new HashSet<>();
+    while (!reply.body().healthy() && unhealthy.add(reply.coordinator())) {
+      coordinators.failed(reply.coordinator());
+      reply = requests.get("/v1/status", ClusterStatus.class);
+    }
+    return reply.body();
   }
 
   /** Closes this client's watches. */

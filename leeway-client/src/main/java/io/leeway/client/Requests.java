@@ -33,8 +33,8 @@ final class Requests {
   private static final long PAUSE_BETWEEN_ROUNDS_US = 100_000;
   private static final String SERVER_TIME_HEADER = "Leeway-Now-Us";
 
-  /** A successful reply, and what it tells of the coordinator's clock. */
-  record Reply<T>(T body, ServerTime time) {}
+  /** A successful reply, who gave it, and what it tells of that coordinator's clock. */
+  record Reply<T>(T body, URI coordinator, ServerTime time) {}
 
   record Refusal(@Nullable Detail error) {
     record Detail(String code, String message, int column) {}
@@ -83,7 +83,8 @@ final class Requests {
             break;
           }
           try {
-            return attempt(request.uri(coordinator.resolve(path)).build(), limitUs, type);
+            return attempt(
+                coordinator, request.uri(coordinator.resolve(path)).build(), limitUs, type);
           } catch (IOException e) {
             failures.put(coordinator, String.valueOf(e.getMessage()));
           } catch (ExecutionException e) {
@@ -105,7 +106,7 @@ final class Requests {
     throw LeewayException.unavailable(message.toString());
   }
 
-  private <T> Reply<T> attempt(HttpRequest request, long limitUs, Class<T> type)
+  private <T> Reply<T> attempt(URI coordinator, HttpRequest request, long limitUs, Class<T> type)
       throws IOException, ExecutionException, TimeoutException, InterruptedException {
     long sentUs = clock.nowUs();
     // The request's own timeout would stop counting at the headers, and miss a stalled body.
@@ -122,7 +123,8 @@ final class Requests {
               .headers()
               .firstValueAsLong(SERVER_TIME_HEADER)
               .orElseThrow(() -> new IOException("the reply is not from a Leeway coordinator"));
-      return new Reply<>(Json.read(response.body(), type), new ServerTime(sentUs, serverUs));
+      return new Reply<>(
+          Json.read(response.body(), type), coordinator, new ServerTime(sentUs, serverUs));
     }
     LeewayException refusal = refusal(response.statusCode(), response.body());
     if (refusal.kind() == Kind.UNAVAILABLE) {

@@ -108,6 +108,16 @@ class RequestsTest {
   }
 
   @Test
+  void theStatusIsAHealthyCoordinatorsIfThereIsOne() {
+    first.replyWith(200, "{\"coordinator\":\"c1\",\"healthy\":false}");
+    second.replyWith(200, "{\"coordinator\":\"c2\",\"healthy\":true}");
+    assertThat(client.status().coordinator()).isEqualTo("c2");
+
+    second.close();
+    assertThat(client.status().coordinator()).isEqualTo("c1");
+  }
+
+  @Test
   void anIdCannotEscapeItsPlaceInThePath() {
     client.deleteQuery("a/b c?");
 
