@@ -130,10 +130,11 @@ final class HostFaults {
     Server server = victims.serverOn(host);
     Runnable resumeInput = server == null ? () -> {} : server.sleep();
     Runnable resumeProcess = host.pause();
+Runnable resumeClock = host.clock().halt();
     Runnable wake =
         once(
-            sleptUs -> {
-              host.clock().overlook(sleptUs);
+            () -> {
+resumeClock.run();
               clocksTampered.remove(host);
               resumeInput.run();
               resumeProcess.run();
@@ -154,19 +155,11 @@ final class HostFaults {
     return victims.fleet().twinOf(chance.pick(victims.fleet().servers()))::go;
   }
 
-  private Runnable once(Runnable action) {
-    return once(elapsedUs -> action.run());
-  }
-
-  /**
-   * What runs the action the first time that it is run, with the time that has passed since now.
-   */
-  private Runnable once(LongConsumer action) {
-    long fromUs = stage.nowUs();
-    Deque<LongConsumer> pending = new ArrayDeque<>(List.of(action));
+  private static Runnable once(Runnable action) {
+    Deque<Runnable> pending = new ArrayDeque<>(List.of(action));
     return () -> {
       if (!pending.isEmpty()) {
-        pending.remove().accept(stage.nowUs() - fromUs);
+        pending.remove().run();
       }
     };
   }

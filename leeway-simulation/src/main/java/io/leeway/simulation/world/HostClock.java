@@ -39,9 +39,10 @@ public final class HostClock implements Clock {
     wallOffsetUs += byUs;
   }
 
-  /** The host was asleep for this long, and its monotonic clock did not count the time. */
-  public void overlook(long sleptUs) {
-    monotonicAtBirthUs -= sleptUs;
+  /** The host sleeps. Returns what wakes it, with its monotonic clock where it was left. */
+  public Runnable halt() {
+    long haltedAtUs = monotonicUs();
+    return () -> monotonicAtBirthUs -= monotonicUs() - haltedAtUs;
   }
 
   /** The true time by which the monotonic clock will show a reading, looking an hour ahead. */
