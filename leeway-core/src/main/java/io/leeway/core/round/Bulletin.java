@@ -17,6 +17,9 @@ public final class Bulletin {
   private final Map<String, Answer> latest = new HashMap<>();
   private List<Answer> batch = new ArrayList<>();
 
+  /** The latest timestamp given to any deleted query, since its id may be put again. */
+  private long floorUs = Long.MIN_VALUE;
+
   public Bulletin(Audience audience) {
     this.audience = audience;
   }
@@ -27,18 +30,21 @@ public final class Bulletin {
     if (answer != null && nowUs < answer.expiresUs() && answer.timestampUs() >= query.sinceUs()) {
       return answer;
     }
-    long timestampUs = answer == null ? query.sinceUs() : answer.timestampUs();
-    return Answer.unavailable(query, timestampUs, nowUs, Reason.NO_CURRENT_ANSWER);
+    long timestampUs = answer == null ? Math.max(floorUs, query.sinceUs()) : answer.timestampUs();
+    Answer none = Answer.unavailable(query, timestampUs, nowUs, Reason.NO_CURRENT_ANSWER);
+    latest.putIfAbsent(query.id(), none);
+    return none;
   }
 
   public void delete(String query) {
-    latest.remove(query);
+    Answer last = latest.remove(query);
+    floorUs = last == null ? floorUs : Math.max(floorUs, last.timestampUs());
     audience.onDeleted(query);
   }
 
   void offer(Answer answer) {
     Answer last = latest.get(answer.query());
-    if (last == null || supersedes(answer, last)) {
+    if (last == null ? answer.timestampUs() >= floorUs : supersedes(answer, last)) {
       latest.put(answer.query(), answer);
       batch.add(answer);
     }

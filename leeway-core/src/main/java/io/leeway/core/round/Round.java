@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Round {
   private final long instantUs;
-  private final long expiresUs;
+  
   private final boolean beat;
   private final Surroundings around;
   private final TermBook book;
@@ -52,6 +52,7 @@ final class Round {
   private final Set<LiveTerm> changed = new LinkedHashSet<>();
   private final Set<LiveTerm> tooWide = new LinkedHashSet<>();
   private final Set<LiveTerm> measured = new HashSet<>();
+  private long expiresUs;
   private Roster roster;
   private OwnPart own;
   private Narrowing narrowing;
@@ -201,6 +202,8 @@ final class Round {
       return;
     }
     confirmed = true;
+    // The lease that was known when the round opened may have been out of date too.
+    expiresUs = instantUs + around.catalog().settings().rhythm().shelfLifeUs();
     if (latest.version() != roster.version()) {
       roster = latest;
       own = own.movedTo(latest);
