@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Round {
   private final long instantUs;
-  
+
   private final boolean beat;
   private final Surroundings around;
   private final TermBook book;

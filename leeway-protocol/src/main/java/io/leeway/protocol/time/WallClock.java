@@ -36,17 +36,12 @@ public final class WallClock {
     if (!lastReading.at(nowUs).overlaps(reading.time())) {
       steps++;
       lastStepAtUs = nowUs;
-      if (beforeStep == null) {
-        beforeStep = withDeclaredError(lastReading);
-      }
+      beforeStep = withEarlierAccounts(withDeclaredError(lastReading));
     } else if (nowUs - lastStepAtUs > PROBATION_US) {
       beforeStep = null;
     }
     lastReading = reading;
-    TimeFix declared = withDeclaredError(reading);
-    return beforeStep == null
-        ? declared
-        : new TimeFix(nowUs, declared.time().hull(beforeStep.at(nowUs)));
+    return withEarlierAccounts(withDeclaredError(reading));
   }
 
   /** How many steps {@link #read} has seen. */
@@ -62,6 +57,12 @@ public final class WallClock {
     return new TimeFix(
         afterUs,
         new Bracket(wallUs - READING_ERROR_US, wallUs + (afterUs - beforeUs) + READING_ERROR_US));
+  }
+
+  /** Any of them may be the true one: a host can sleep, and then have its clock set wrongly. */
+  private TimeFix withEarlierAccounts(TimeFix fix) {
+    long atUs = fix.monotonicUs();
+    return beforeStep == null ? fix : new TimeFix(atUs, fix.time().hull(beforeStep.at(atUs)));
   }
 
   private TimeFix withDeclaredError(TimeFix reading) {

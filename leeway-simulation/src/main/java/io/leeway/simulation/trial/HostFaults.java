@@ -11,7 +11,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /** Faults of processes and of their hosts' clocks. */
@@ -130,11 +129,11 @@ final class HostFaults {
     Server server = victims.serverOn(host);
     Runnable resumeInput = server == null ? () -> {} : server.sleep();
     Runnable resumeProcess = host.pause();
-Runnable resumeClock = host.clock().halt();
+    Runnable resumeClock = host.clock().halt();
     Runnable wake =
         once(
             () -> {
-resumeClock.run();
+              resumeClock.run();
               clocksTampered.remove(host);
               resumeInput.run();
               resumeProcess.run();
