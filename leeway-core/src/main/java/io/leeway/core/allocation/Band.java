@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.core.metric.Interval;
 import io.leeway.core.metric.Metric;
-import io.leeway.core.query.Reduction;
+import io.leeway.core.reduction.Allowance;
+import io.leeway.core.reduction.Reduction;
 import io.leeway.core.roster.Roster;
 import io.leeway.core.roster.Scope.Slice;
-import io.leeway.core.terms.Allowance;
 import io.leeway.core.terms.LiveTerm;
 import io.leeway.protocol.datagram.Reach;
 import java.util.List;

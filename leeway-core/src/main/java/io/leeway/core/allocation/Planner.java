@@ -1,7 +1,8 @@
 package io.leeway.core.allocation;
 
 import io.leeway.core.evidence.Mirror;
-import io.leeway.core.query.Reduction;
+import io.leeway.core.reduction.Fenced;
+import io.leeway.core.reduction.Reduction;
 import io.leeway.core.roster.Roster;
 import io.leeway.core.roster.Zone;
 import io.leeway.core.terms.LiveTerm;
@@ -83,6 +84,8 @@ public final class Planner {
         continue;
       } else if (term.reduction() == Reduction.SUM) {
         sumTerms.add(term);
+      } else if (term.reduction() instanceof Fenced fenced) {
+        Fences.allocate(term, fenced, roster, zones);
       } else {
         Band.allocate(term, roster, zones);
       }

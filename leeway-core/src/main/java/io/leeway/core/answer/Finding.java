@@ -6,7 +6,8 @@ import io.leeway.core.metric.Metric;
 import io.leeway.core.metric.Range;
 import io.leeway.core.query.Aggregate;
 import io.leeway.core.query.Query;
-import io.leeway.core.query.Reduction;
+import io.leeway.core.reduction.Gist;
+import io.leeway.core.reduction.Reduction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,7 @@ public record Finding(long instantUs, long expiresUs, Metric metric, int members
       return Answer.unavailable(standing, instantUs, expiresUs, Reason.NO_MEMBERS);
     }
     boolean anyReported = summary.reporting() > 0;
-    Range range = rangeOf(query, withMissing(query.aggregate().reduction()), members);
+    Range range = rangeOf(query, withMissing(query.term().reduction()), members);
     double allowedWidth = query.bound().allowedWidth(range);
     boolean bounded = missing() == 0 && range.width() <= allowedWidth;
     Status status = bounded ? Status.BOUNDED : anyReported ? Status.WIDENED : Status.UNAVAILABLE;
@@ -52,11 +53,9 @@ public record Finding(long instantUs, long expiresUs, Metric metric, int members
 
   /** A member of which there is no evidence may have had any value in the metric's range. */
   private Interval withMissing(Reduction reduction) {
-    if (missing() == 0) {
-      return summary.value();
-    }
-    Interval unknown = reduction.repeat(metric.anyValue(), missing());
-    return summary.reporting() == 0 ? unknown : reduction.apply(summary.value(), unknown);
+    return summary.reporting() == 0
+        ? metric.anyValue().times(reduction == Reduction.SUM ? members : 1)
+        : reduction.withMissing(summary.gist(), missing(), metric);
   }
 
   private Range rangeOf(Query query, Interval value, int count) {
@@ -72,11 +71,10 @@ public record Finding(long instantUs, long expiresUs, Metric metric, int members
   }
 
   private @Nullable Double peak(Aggregate aggregate) {
-    Range peak = metric.range(new Interval(summary.peak(), summary.peak()));
-    return switch (aggregate) {
-      case MAX -> peak.lo();
-      case MIN -> peak.hi();
-      case SUM, AVG -> null;
-    };
+    if (!(summary.gist() instanceof Gist.Peaked peaked)) {
+      return null;
+    }
+    Range peak = metric.range(new Interval(peaked.peak(), peaked.peak()));
+    return aggregate == Aggregate.MAX ? peak.lo() : peak.hi();
   }
 }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.core.answer.Absence;
 import io.leeway.core.answer.Reason;
-import io.leeway.core.answer.Summary;
 import io.leeway.core.link.Digest;
 import io.leeway.core.link.Digest.Sum;
 import io.leeway.core.link.Digest.Update;
@@ -12,7 +11,6 @@ import io.leeway.core.link.Group;
 import io.leeway.core.link.Plan.Pool;
 import io.leeway.core.link.Sample;
 import io.leeway.core.metric.Interval;
-import io.leeway.core.query.Reduction;
 import io.leeway.protocol.wire.WireReader;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -96,44 +94,18 @@ public final class ZoneEvidence {
     return probed.containsKey(group) || group.sources().allIn(updated);
   }
 
-  public Summary summarise(Reduction reduction, Group group) {
-    int reporting = 0;
-    long lo = 0;
-    long hi = 0;
-    long peak = 0;
-    Absence absence = Absence.NONE;
-    for (int i = 0; i < group.sources().size(); i++) {
-      int source = group.sources().get(i);
-      Interval value = value(source, group.metric());
-      if (value == null) {
-        absence = absence.plus(absenceOf(source));
-        continue;
-      }
-      long reached = reached(reduction, source, group.metric(), value);
-      boolean first = reporting++ == 0;
-      lo = first ? value.lo() : reduction.apply(lo, value.lo());
-      hi = first ? value.hi() : reduction.apply(hi, value.hi());
-      peak = first ? reached : reduction.apply(peak, reached);
-    }
-    Interval value = new Interval(lo, hi);
-    if (reduction == Reduction.SUM) {
-      value = narrower(value, pooled.get(group));
-      value = narrower(value, reporting == group.sources().size() ? probed.get(group) : null);
-    }
-    return new Summary(reporting, value, peak, absence);
+  public Extract extract(Group group) {
+    return new Extract(this, group);
   }
 
-  /**
-   * The furthest that a source certainly went, in the direction that a max or a min cares about.
-   */
-  private long reached(Reduction reduction, int source, int metric, Interval value) {
-    Interval extremes =
-        updated.get(source) ? requireNonNull(sample(source, metric)).extremes() : value;
-    return switch (reduction) {
-      case MAX -> extremes.hi() > value.hi() ? extremes.hi() : value.lo();
-      case MIN -> extremes.lo() < value.lo() ? extremes.lo() : value.hi();
-      case SUM -> 0;
-    };
+  /** The sharpest that is known of the sum of a group's members that have values. */
+  Interval sum(Group group, Interval ofValues, boolean allKnown) {
+    return narrower(narrower(ofValues, pooled.get(group)), allKnown ? probed.get(group) : null);
+  }
+
+  /** Null unless the source was passed on for this very instant. */
+  @Nullable Interval extremes(int source, int metric) {
+    return updated.get(source) ? requireNonNull(sample(source, metric)).extremes() : null;
   }
 
   /** Centres are the mirror's, not the instant's: the relay checked the pool against those. */
@@ -159,7 +131,7 @@ public final class ZoneEvidence {
     return new Interval(total - slack, total + readingWidths + slack);
   }
 
-  private Absence absenceOf(int source) {
+  Absence absenceOf(int source) {
     String id = mirror.zone().members().get(source).id();
     if (present.get(source)) {
       return Absence.of(id, Reason.VALUE_UNKNOWN);

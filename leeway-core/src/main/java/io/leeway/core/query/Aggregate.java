@@ -4,20 +4,11 @@ import java.util.Locale;
 
 /** How a query combines its members' values. */
 public enum Aggregate {
-  SUM(Reduction.SUM),
-  AVG(Reduction.SUM),
-  MIN(Reduction.MIN),
-  MAX(Reduction.MAX);
-
-  private final Reduction reduction;
-
-  Aggregate(Reduction reduction) {
-    this.reduction = reduction;
-  }
-
-  public Reduction reduction() {
-    return reduction;
-  }
+  SUM,
+  AVG,
+  MIN,
+  MAX,
+  QUANTILE;
 
   @Override
   public String toString() {

@@ -5,8 +5,7 @@ package io.leeway.core.query;
  *
  * @param everyUs the longest wanted between answers, or {@link #EVERY_BEAT}
  */
-public record Query(
-    Aggregate aggregate, String metric, Selector selector, Bound bound, long everyUs) {
+public record Query(Aggregate aggregate, Term term, Bound bound, long everyUs) {
   public static final long EVERY_BEAT = Long.MAX_VALUE;
 
   /** Throws {@link QuerySyntaxException}, which says where and what was expected. */
@@ -14,13 +13,19 @@ public record Query(
     return new QueryParser(text).query();
   }
 
-  public Term term() {
-    return new Term(aggregate.reduction(), metric, selector);
+  public String metric() {
+    return term.metric();
+  }
+
+  public Selector selector() {
+    return term.selector();
   }
 
   @Override
   public String toString() {
     String every = everyUs == EVERY_BEAT ? "" : " every " + everyUs / 1_000 + "ms";
-    return aggregate + "(" + metric + selector + ") " + bound + every;
+    String call =
+        aggregate == Aggregate.AVG ? "avg(" + metric() + selector() + ")" : term.toString();
+    return call + " " + bound + every;
   }
 }

@@ -2,6 +2,8 @@ package io.leeway.core.query;
 
 import com.google.re2j.PatternSyntaxException;
 import io.leeway.core.query.Matcher.Operator;
+import io.leeway.core.reduction.Quantile;
+import io.leeway.core.reduction.Reduction;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,7 +13,7 @@ import java.util.List;
  * Reads a query by recursive descent.
  *
  * <pre>
- * query    = aggregate "(" metric [selector] ")" bound ["every" number ("ms" | "s")]
+ * query    = aggregate "(" [number ","] metric [selector] ")" bound ["every" number ("ms" | "s")]
  * selector = "{" [matcher {"," matcher} [","]] "}"
  * matcher  = label ("=" | "!=" | "=~" | "!~") string
  * bound    = ("within" | "width") amount ["or" amount]
@@ -39,16 +41,13 @@ final class QueryParser {
 
   Query query() {
     Aggregate aggregate = aggregate();
-    cursor.expectSymbol("(");
-    String metric = cursor.identifier("a metric's name");
-    Selector selector = selector();
-    cursor.expectSymbol(")");
+    Term term = term(aggregate);
     Bound bound = bound();
     long everyUs = cursor.takeWord("every") ? everyUs() : Query.EVERY_BEAT;
     if (!cursor.atEnd()) {
       throw cursor.expected("the end of the query");
     }
-    return new Query(aggregate, metric, selector, bound, everyUs);
+    return new Query(aggregate, term, bound, everyUs);
   }
 
   private Aggregate aggregate() {
@@ -58,6 +57,31 @@ final class QueryParser {
       }
     }
     throw cursor.expected("one of " + Arrays.toString(Aggregate.values()));
+  }
+
+  private Term term(Aggregate aggregate) {
+    cursor.expectSymbol("(");
+    Reduction reduction =
+        switch (aggregate) {
+          case SUM, AVG -> Reduction.SUM;
+          case MIN -> Reduction.MIN;
+          case MAX -> Reduction.MAX;
+          case QUANTILE -> quantile();
+        };
+    String metric = cursor.identifier("a metric's name");
+    Selector selector = selector();
+    cursor.expectSymbol(")");
+    return new Term(reduction, metric, selector);
+  }
+
+  private Quantile quantile() {
+    int column = cursor.column();
+    BigDecimal q = cursor.number("a quantile from 0 to 1, such as 0.99");
+    if (q.signum() < 0 || q.compareTo(BigDecimal.ONE) > 0) {
+      throw new QuerySyntaxException(column, "a quantile is from 0 to 1: write 0.99 for the 99th");
+    }
+    cursor.expectSymbol(",");
+    return new Quantile(q);
   }
 
   private Selector selector() {

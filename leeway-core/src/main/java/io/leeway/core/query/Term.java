@@ -1,5 +1,6 @@
 package io.leeway.core.query;
 
+import io.leeway.core.reduction.Reduction;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -19,6 +20,6 @@ public record Term(Reduction reduction, String metric, Selector selector) {
 
   @Override
   public String toString() {
-    return reduction + "(" + metric + selector + ")";
+    return reduction.spell(metric + selector);
   }
 }

@@ -7,7 +7,8 @@ import io.leeway.core.catalog.Rosters;
 import io.leeway.core.catalog.StandingQuery;
 import io.leeway.core.link.Spike;
 import io.leeway.core.metric.Range;
-import io.leeway.core.query.Reduction;
+import io.leeway.core.reduction.Extreme;
+import io.leeway.core.reduction.Reduction;
 import io.leeway.core.roster.Positions;
 import io.leeway.core.roster.Roster;
 import io.leeway.core.roster.Scope.Slice;
@@ -113,7 +114,7 @@ public final class Lookout {
     told.keySet().removeIf(term -> term.queries().isEmpty());
     byZone.clear();
     for (LiveTerm term : book.terms()) {
-      if (term.reduction() != Reduction.SUM) {
+      if (term.reduction() instanceof Extreme) {
         for (Slice slice : term.scope(roster).slices()) {
           byZone
               .computeIfAbsent(slice.zone().number(), zone -> new ArrayList<>())

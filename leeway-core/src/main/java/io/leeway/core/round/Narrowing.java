@@ -6,7 +6,8 @@ import io.leeway.core.link.Frame;
 import io.leeway.core.link.Group;
 import io.leeway.core.link.Probe;
 import io.leeway.core.metric.Interval;
-import io.leeway.core.query.Reduction;
+import io.leeway.core.metric.Metric;
+import io.leeway.core.reduction.Selective;
 import io.leeway.core.roster.Positions;
 import io.leeway.core.roster.Roster;
 import io.leeway.core.roster.Scope.Slice;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /**
  * Chooses what to probe when a term comes out too wide. Every coordinator sees the same finding and
@@ -77,10 +79,12 @@ final class Narrowing {
     }
     // Each pass aims lower, and the last asks for everything that could help.
     double aim = allowed * AIM * (MAX_PASSES - 1 - last.passes()) / (MAX_PASSES - 1);
-    if (term.reduction() == Reduction.SUM) {
-      narrowSum(term, own.summaryOf(term).value().width() * (1 - aim / merged.width()));
+    if (term.reduction() instanceof Selective selective) {
+      Metric metric = roster.metrics().get(roster.metricIndex(term.term().metric()));
+      probeEach(term, selective.blurring(merged, aim / AIM, metric));
+      own.refocus(term, merged, nowUs);
     } else {
-      narrowExtreme(term, merged, aim / AIM);
+      narrowSum(term, own.summaryOf(term).value().width() * (1 - aim / merged.width()));
     }
     attempts.put(term, new Attempt(last.passes() + 1, nowUs + BETWEEN_PASSES_US));
     return nowUs + BETWEEN_PASSES_US;
@@ -120,7 +124,7 @@ final class Narrowing {
 
   private static void addPiece(List<Piece> pieces, ZoneEvidence zone, Group group) {
     if (!zone.isSharp(group)) {
-      pieces.add(new Piece(zone, group, zone.summarise(Reduction.SUM, group).value().width()));
+      pieces.add(new Piece(zone, group, zone.extract(group).sum().width()));
     }
   }
 
@@ -135,18 +139,14 @@ final class Narrowing {
     }
   }
 
-  /** Only a member that might lie further out than the bound allows can be making it too wide. */
-  private void narrowExtreme(LiveTerm term, Interval merged, double allowed) {
-    boolean max = term.reduction() == Reduction.MAX;
+  private void probeEach(LiveTerm term, Predicate<Interval> blurring) {
     forEachGroup(
         term,
         (zone, group) -> {
           for (int i = 0; i < group.sources().size(); i++) {
             int source = group.sources().get(i);
             Interval value = zone.value(source, group.metric());
-            if (value != null
-                && !zone.isSharp(source)
-                && (max ? value.hi() - merged.lo() : merged.hi() - value.lo()) > allowed) {
+            if (value != null && !zone.isSharp(source) && blurring.test(value)) {
               requestTo(zone).sources.set(source);
             }
           }

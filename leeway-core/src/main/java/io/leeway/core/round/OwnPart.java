@@ -1,6 +1,8 @@
 package io.leeway.core.round;
 
+import io.leeway.core.answer.Absence;
 import io.leeway.core.answer.Summary;
+import io.leeway.core.evidence.Extract;
 import io.leeway.core.evidence.Mirror;
 import io.leeway.core.evidence.ZoneEvidence;
 import io.leeway.core.link.Digest;
@@ -8,6 +10,9 @@ import io.leeway.core.link.Group;
 import io.leeway.core.link.Partial;
 import io.leeway.core.link.Partial.Covered;
 import io.leeway.core.link.Partial.Entry;
+import io.leeway.core.metric.Interval;
+import io.leeway.core.reduction.Gist;
+import io.leeway.core.reduction.Readings;
 import io.leeway.core.roster.Roster;
 import io.leeway.core.roster.Scope;
 import io.leeway.core.roster.Scope.Slice;
@@ -15,10 +20,12 @@ import io.leeway.core.terms.LiveTerm;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -39,6 +46,7 @@ final class OwnPart {
   private final BitSet awaitedZones = new BitSet();
   private final BitSet changedZones = new BitSet();
   private final Set<LiveTerm> addedTerms = new HashSet<>();
+  private final Map<LiveTerm, Interval> focuses = new HashMap<>();
   private List<Covered> covered = List.of();
   private boolean published;
   private long dueAtUs = Long.MAX_VALUE;
@@ -90,6 +98,15 @@ final class OwnPart {
 
   void add(LiveTerm term, long nowUs) {
     if (!evidence.isEmpty() && !entries.containsKey(term.key())) {
+      addedTerms.add(term);
+      changeAt(nowUs);
+    }
+  }
+
+  /** Has a term summarised again, more finely around where its result has turned out to be. */
+  void refocus(LiveTerm term, Interval focus, long nowUs) {
+    if (summaryOf(term).gist() instanceof Gist.Spread) {
+      focuses.put(term, focus);
       addedTerms.add(term);
       changeAt(nowUs);
     }
@@ -156,14 +173,25 @@ final class OwnPart {
   }
 
   private Summary summarise(LiveTerm term, int metric) {
-    Summary summary = Summary.NOTHING;
+    List<Readings> known = new ArrayList<>();
+    int reporting = 0;
+    Absence absence = Absence.NONE;
     for (Slice slice : term.scope(roster).slices()) {
       ZoneEvidence zone = evidence.get(slice.zone().number());
       if (zone != null) {
-        Summary part = zone.summarise(term.reduction(), new Group(metric, slice.positions()));
-        summary = summary.with(part, term.reduction());
+        Extract extract = zone.extract(new Group(metric, slice.positions()));
+        absence = absence.plus(extract.absence());
+        reporting += extract.size();
+        if (extract.size() > 0) {
+          known.add(extract);
+        }
       }
     }
-    return summary;
+    if (reporting == 0) {
+      return Summary.ofAbsent(absence);
+    }
+    Interval focus = Objects.requireNonNullElse(focuses.get(term), term.experience().focus());
+    Gist gist = term.reduction().reduce(known, roster.metrics().get(metric), focus);
+    return new Summary(reporting, gist, absence);
   }
 }

@@ -264,8 +264,7 @@ final class Round {
     Scope scope = term.scope(roster);
     Summary summary = tally.merge(term);
     if (verdictGiven && summary.reporting() < scope.members()) {
-      Summary unheard = new Summary(0, Interval.ZERO, 0, tally.uncovered(scope));
-      summary = summary.with(unheard, term.reduction());
+      summary = summary.with(Summary.ofAbsent(tally.uncovered(scope)), term.reduction());
     }
     return new Finding(instantUs, expiresUs, metric, scope.members(), summary);
   }
@@ -279,12 +278,13 @@ final class Round {
     if (finding.missing() > 0 || finding.members() == 0) {
       return;
     }
+    Interval value = finding.summary().value();
+    double allowed = term.allowance(value, finding.metric(), finding.members()).ticks();
+    experience.expectNear(value, allowed);
     if (beat && measured.add(term)) {
       experience.onFirstWidth(allBounded);
     }
     if (!allBounded) {
-      Interval value = finding.summary().value();
-      double allowed = term.allowance(value, finding.metric(), finding.members()).ticks();
       tooWide.add(term);
       narrowAgainAtUs = Math.min(narrowAgainAtUs, narrowing.narrow(term, value, allowed, nowUs));
     }

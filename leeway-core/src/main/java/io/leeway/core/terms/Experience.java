@@ -1,6 +1,7 @@
 package io.leeway.core.terms;
 
 import io.leeway.core.answer.Finding;
+import io.leeway.core.metric.Interval;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
@@ -16,8 +17,12 @@ public final class Experience {
   private static final double TRUST_LOST = 0.96;
   private static final double TRUST_REGAINED = 1.01;
 
+  /** More ticks than any metric has, and too few to overflow. */
+  private static final double FURTHEST_FOCUS = 0x1p42;
+
   private final Deque<Finding> newestFirst = new ArrayDeque<>();
   private double trust = MOST_TRUST;
+  private Interval focus = Interval.ZERO;
   private double ownDemand;
   private double othersDemand = Double.NaN;
 
@@ -46,6 +51,17 @@ public final class Experience {
     if (newestFirst.size() > BEATS_KEPT) {
       newestFirst.removeLast();
     }
+  }
+
+  /** Where the next result is expected. */
+  public Interval focus() {
+    return focus;
+  }
+
+  /** Expects it within the allowed width of this one. */
+  public void expectNear(Interval value, double allowedTicks) {
+    long reach = (long) Math.min(allowedTicks, FURTHEST_FOCUS);
+    focus = new Interval(value.middle() - reach, value.middle() + reach);
   }
 
   /**

@@ -9,6 +9,8 @@ import java.util.List;
 
 /** Makes up queries, in the user's own language. Each has a bound that exact values can meet. */
 final class RandomQuery {
+  private static final List<String> QUANTILES = List.of("0", "0.2", "0.5", "0.9", "0.99", "1");
+
   private final Fleet fleet;
   private final Chance chance;
 
@@ -22,8 +24,11 @@ final class RandomQuery {
 
   Question question() {
     Metric metric = chance.pick(fleet.metrics());
-    String aggregate = chance.pick(List.of("sum", "sum", "avg", "min", "max"));
-    return new Question(aggregate + "(" + metric.name() + selector() + ")", metric);
+    String series = metric.name() + selector();
+    String aggregate = chance.pick(List.of("sum", "sum", "avg", "min", "max", "quantile"));
+    String arguments =
+        aggregate.equals("quantile") ? chance.pick(QUANTILES) + ", " + series : series;
+    return new Question(aggregate + "(" + arguments + ")", metric);
   }
 
   /** Each call gives the question another bound. */

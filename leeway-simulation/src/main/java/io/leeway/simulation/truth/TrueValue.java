@@ -1,6 +1,7 @@
 package io.leeway.simulation.truth;
 
 import io.leeway.core.query.Query;
+import io.leeway.core.reduction.Quantile;
 import io.leeway.core.roster.Member;
 import io.leeway.core.roster.Roster;
 import java.math.BigDecimal;
@@ -8,6 +9,7 @@ import java.math.MathContext;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** What a query means, worked out by brute force and with none of the system's arithmetic. */
 public final class TrueValue {
@@ -35,7 +37,18 @@ public final class TrueValue {
               : Optional.of(sum(values).divide(new BigDecimal(values.size()), QUOTIENTS));
       case MIN -> values.stream().min(Double::compare).map(BigDecimal::new);
       case MAX -> values.stream().max(Double::compare).map(BigDecimal::new);
+      case QUANTILE -> quantile(((Quantile) query.term().reduction()).q(), values);
     };
+  }
+
+  /** The smallest value that at least that share of the values do not exceed. */
+  private static Optional<BigDecimal> quantile(BigDecimal share, Collection<Double> values) {
+    BigDecimal needed = share.multiply(new BigDecimal(values.size()));
+    List<Double> sorted = values.stream().sorted().toList();
+    return IntStream.range(0, sorted.size())
+        .filter(index -> new BigDecimal(index + 1).compareTo(needed) >= 0)
+        .mapToObj(index -> new BigDecimal(sorted.get(index)))
+        .findFirst();
   }
 
   private static boolean passes(Member member, Query query) {

@@ -1,4 +1,4 @@
-package io.leeway.core.terms;
+package io.leeway.core.reduction;
 
 /**
  * The width that a term may have, end to end.

@@ -1,0 +1,69 @@
+package io.leeway.core.reduction;
+
+import io.leeway.core.metric.Interval;
+import io.leeway.core.metric.Metric;
+import io.leeway.core.reduction.Gist.Peaked;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Takes the value that is furthest in one direction.
+ *
+ * @param direction 1 for a max, or -1 for a min
+ */
+public record Extreme(int direction) implements Selective {
+  @Override
+  public Gist reduce(List<Readings> zones, Metric metric, Interval focus) {
+    long lo = -direction * Long.MAX_VALUE;
+    long hi = lo;
+    long peak = lo;
+    for (Readings zone : zones) {
+      for (int member = 0; member < zone.size(); member++) {
+        Interval value = zone.value(member);
+        lo = further(lo, value.lo());
+        hi = further(hi, value.hi());
+        peak = further(peak, reached(value, zone.extremes(member)));
+      }
+    }
+    return new Peaked(new Interval(lo, hi), peak);
+  }
+
+  @Override
+  public Gist merge(Gist a, Gist b) {
+    long peak = further(((Peaked) a).peak(), ((Peaked) b).peak());
+    return new Peaked(further(a.value(), b.value()), peak);
+  }
+
+  @Override
+  public Interval withMissing(Gist gist, int missing, Metric metric) {
+    return missing == 0 ? gist.value() : further(gist.value(), metric.anyValue());
+  }
+
+  /** Only a member that might lie further out than the bound allows can be to blame. */
+  @Override
+  public Predicate<Interval> blurring(Interval result, double allowed, Metric metric) {
+    return member ->
+        (direction > 0 ? member.hi() - result.lo() : result.hi() - member.lo()) > allowed;
+  }
+
+  @Override
+  public String spell(String series) {
+    return (direction > 0 ? "max(" : "min(") + series + ")";
+  }
+
+  /** The furthest that a member certainly went. */
+  private long reached(Interval value, Interval extremes) {
+    if (direction > 0) {
+      return extremes.hi() > value.hi() ? extremes.hi() : value.lo();
+    }
+    return extremes.lo() < value.lo() ? extremes.lo() : value.hi();
+  }
+
+  private Interval further(Interval a, Interval b) {
+    return new Interval(further(a.lo(), b.lo()), further(a.hi(), b.hi()));
+  }
+
+  private long further(long a, long b) {
+    return direction > 0 ? Math.max(a, b) : Math.min(a, b);
+  }
+}

@@ -1,0 +1,55 @@
+package io.leeway.core.reduction;
+
+import io.leeway.core.metric.Interval;
+import io.leeway.protocol.wire.Vocabulary;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+
+/** What a reduction keeps of some members: its result for them, and what a merge needs besides. */
+public sealed interface Gist extends Vocabulary.Message {
+  Vocabulary<Gist> WIRE =
+      new Vocabulary<Gist>(1)
+          .with(1, Total.class, in -> new Total(Interval.read(in)))
+          .with(2, Peaked.class, in -> new Peaked(Interval.read(in), in.signed()))
+          .with(3, Spread.class, Spread::read);
+
+  /** The result over these members alone. */
+  Interval value();
+
+  /** Of a sum or a count. */
+  record Total(Interval value) implements Gist {
+    @Override
+    public void write(WireWriter out) {
+      value.write(out);
+    }
+  }
+
+  /**
+   * Of a max or a min.
+   *
+   * @param peak the furthest that a member is known to have gone
+   */
+  record Peaked(Interval value, long peak) implements Gist {
+    @Override
+    public void write(WireWriter out) {
+      value.write(out);
+      out.signed(peak);
+    }
+  }
+
+  /** Of a quantile: the lower ends of the members' intervals, and their upper ends. */
+  record Spread(Interval value, Runs lows, Runs highs) implements Gist {
+    @Override
+    public void write(WireWriter out) {
+      value.write(out);
+      lows.write(out);
+      highs.write(out);
+    }
+
+    private static Spread read(WireReader in) {
+      Spread spread = new Spread(Interval.read(in), Runs.read(in), Runs.read(in));
+      WireReader.require(spread.lows.size() == spread.highs.size(), "an interval has one end");
+      return spread;
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package io.leeway.core.reduction;
+
+import io.leeway.core.metric.Interval;
+import io.leeway.core.metric.Metric;
+import io.leeway.core.reduction.Gist.Spread;
+import io.leeway.protocol.datagram.Reach;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Takes the value of nearest rank: the ceil(q n)-th smallest, and at least the first.
+ *
+ * <p>The k-th smallest value lies between the k-th smallest of the intervals' lower ends and the
+ * k-th smallest of their upper ends. So the two are counted apart, and nobody's name is needed.
+ */
+public record Quantile(BigDecimal q) implements Fenced {
+  /** Of the allowed width. Two close reaches and the grid's rounding must fit in it. */
+  private static final double CLOSE = 0.42;
+
+  /** Also of the allowed width: the room to move that the fence leaves, and its tolerance. */
+  private static final double MARGIN = 0.4;
+
+  private static final double TOLERANCE = 0.5;
+
+  public Quantile {
+    q = q.stripTrailingZeros();
+  }
+
+  @Override
+  public Gist reduce(List<Readings> zones, Metric metric, Interval focus) {
+    long[] lows = new long[zones.stream().mapToInt(Readings::size).sum()];
+    long[] highs = new long[lows.length];
+    int next = 0;
+    for (Readings zone : zones) {
+      for (int member = 0; member < zone.size(); member++, next++) {
+        lows[next] = zone.value(member).lo();
+        highs[next] = zone.value(member).hi();
+      }
+    }
+    Grid grid = new Grid(focus);
+    return spread(grid.round(lows, Math::min), grid.round(highs, Math::max));
+  }
+
+  @Override
+  public Gist merge(Gist a, Gist b) {
+    Spread one = (Spread) a;
+    Spread other = (Spread) b;
+    return spread(one.lows().plus(other.lows()), one.highs().plus(other.highs()));
+  }
+
+  /** For the lower end the missing are all below the rest, and for the upper end all above. */
+  @Override
+  public Interval withMissing(Gist gist, int missing, Metric metric) {
+    Spread spread = (Spread) gist;
+    int known = spread.lows().size();
+    int rank = rankAmong(known + missing);
+    return new Interval(
+        rank > missing ? spread.lows().at(rank - missing) : metric.anyValue().lo(),
+        rank <= known ? spread.highs().at(rank) : metric.anyValue().hi());
+  }
+
+  /** A result is never wider than the widest of the intervals that reach into it. */
+  @Override
+  public Predicate<Interval> blurring(Interval result, double allowed, Metric metric) {
+    double rounding = Grid.ROUNDING * allowed;
+    return member ->
+        member.width() > allowed - rounding
+            && member.lo() < result.hi()
+            && member.hi() > result.lo();
+  }
+
+  @Override
+  public Fence fence(Interval lately, Allowance allowance, Metric metric) {
+    double width = allowance.ticks();
+    double tick = metric.tick();
+    Reach close = Reach.of(CLOSE * width * tick, lately.middle() * tick, allowance.relative());
+    return new Fence(
+        lately.lo() - MARGIN * width, lately.hi() + MARGIN * width, TOLERANCE * width, close);
+  }
+
+  @Override
+  public String spell(String series) {
+    return "quantile(" + q.toPlainString() + ", " + series + ")";
+  }
+
+  private Spread spread(Runs lows, Runs highs) {
+    int rank = rankAmong(lows.size());
+    return new Spread(new Interval(lows.at(rank), highs.at(rank)), lows, highs);
+  }
+
+  /** In decimal, since 0.07 times 100 is more than 7 in binary. */
+  private int rankAmong(int members) {
+    BigDecimal place = q.multiply(BigDecimal.valueOf(members));
+    return Math.max(1, place.setScale(0, RoundingMode.CEILING).intValueExact());
+  }
+}

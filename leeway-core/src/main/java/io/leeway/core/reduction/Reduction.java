@@ -1,0 +1,32 @@
+package io.leeway.core.reduction;
+
+import io.leeway.core.metric.Interval;
+import io.leeway.core.metric.Metric;
+import java.util.List;
+
+/**
+ * How intervals combine, in a metric's ticks. Each coordinator reduces the members that it has, and
+ * the parts can be merged in any order.
+ */
+public sealed interface Reduction permits Sum, Selective {
+  Reduction SUM = new Sum();
+  Reduction MIN = new Extreme(-1);
+  Reduction MAX = new Extreme(1);
+
+  /**
+   * Reduces some members.
+   *
+   * @param zones at least one, and none empty
+   * @param focus where the result is expected; a wrong guess can only make it wider
+   */
+  Gist reduce(List<Readings> zones, Metric metric, Interval focus);
+
+  /** The gist of both, which must be of this reduction and cover different members. */
+  Gist merge(Gist a, Gist b);
+
+  /** The result, counting some more members that may each have any value in the metric's range. */
+  Interval withMissing(Gist gist, int missing, Metric metric);
+
+  /** As it is written in a query, around a metric and its selector. */
+  String spell(String series);
+}

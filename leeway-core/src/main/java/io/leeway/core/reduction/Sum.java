@@ -1,0 +1,33 @@
+package io.leeway.core.reduction;
+
+import io.leeway.core.metric.Interval;
+import io.leeway.core.metric.Metric;
+import io.leeway.core.reduction.Gist.Total;
+import java.util.List;
+
+/** Adds the members' values. Its width is shared out as a budget, so it needs no fence. */
+record Sum() implements Reduction {
+  @Override
+  public Gist reduce(List<Readings> zones, Metric metric, Interval focus) {
+    Interval sum = Interval.ZERO;
+    for (Readings zone : zones) {
+      sum = sum.plus(zone.sum());
+    }
+    return new Total(sum);
+  }
+
+  @Override
+  public Gist merge(Gist a, Gist b) {
+    return new Total(a.value().plus(b.value()));
+  }
+
+  @Override
+  public Interval withMissing(Gist gist, int missing, Metric metric) {
+    return gist.value().plus(metric.anyValue().times(missing));
+  }
+
+  @Override
+  public String spell(String series) {
+    return "sum(" + series + ")";
+  }
+}
