@@ -42,6 +42,11 @@ public final class Agent implements AutoCloseable {
     return source.gauge(name);
   }
 
+  /** For a thread that polls for values, at least as often as the interval. */
+  public Pacer pacer(Duration interval) {
+    return new Pacer(source::pulse, interval);
+  }
+
   /** Whether the server counts towards answers, as far as it has been told. */
   public boolean isEnrolled() {
     return source.isEnrolled();

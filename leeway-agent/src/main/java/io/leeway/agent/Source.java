@@ -72,6 +72,7 @@ public final class Source implements Machine {
   private int unansweredBeats;
   private volatile boolean leaving;
   private volatile boolean enrolled;
+  private volatile Pulse pulse = Pulse.UNKNOWN;
 
   /**
    * Makes a source that has not yet said anything.
@@ -118,6 +119,11 @@ public final class Source implements Machine {
   /** Whether the relay last said that this source is on the roster. Any thread may ask. */
   public boolean isEnrolled() {
     return enrolled;
+  }
+
+  /** Where the beats fall, as of the last one. Any thread may ask. */
+  Pulse pulse() {
+    return pulse;
   }
 
   /** Asks to be retired; the source counts, and reports, until it is not enrolled. Any thread. */
@@ -199,6 +205,7 @@ public final class Source implements Machine {
     if (now.monotonicUs() >= reportDueAtUs(now)) {
       lastBeatUs = rhythm.beatAtOrBefore(earliestUs);
       nextBeatUs = rhythm.beatAfter(lastBeatUs);
+      pulse = new Pulse(rhythm, now.monotonicBefore(lastBeatUs), now.monotonicAfter(lastBeatUs));
       trackers.forEach(tracker -> tracker.closeBeat(now.monotonicUs()));
       boolean wantsTime = wantsTime(now);
       report(now, lastBeatUs, wantsTime);

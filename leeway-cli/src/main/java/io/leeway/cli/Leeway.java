@@ -25,6 +25,7 @@ import picocli.CommandLine.ScopeType;
     exitCodeListHeading = "%nExit codes:%n",
     subcommands = {
       UpCommand.class,
+      AgentCommand.class,
       CatalogCommand.class,
       CoordinatorCommand.class,
       RelayCommand.class,

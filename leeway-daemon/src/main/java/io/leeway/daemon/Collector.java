@@ -1,0 +1,98 @@
+package io.leeway.daemon;
+
+import io.leeway.agent.Agent;
+import io.leeway.agent.Pacer;
+import io.leeway.daemon.input.Input;
+import io.leeway.daemon.input.Sample;
+import io.leeway.daemon.input.Sampling;
+import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.time.TokenBucket;
+import java.io.IOException;
+import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Samples one input into its gauges, on a thread of its own so that it can delay no other.
+ *
+ * <p>A failed sample makes the gauges unknown at once. A sample that never returns needs no
+ * watchdog, because the agent lets a value stand only for {@link Sampling#maxAge}.
+ */
+final class Collector {
+  private static final Logger LOG = LoggerFactory.getLogger(Collector.class);
+  private static final int WARNINGS_IN_A_BURST = 5;
+  private static final double WARNINGS_PER_SECOND = 1 / 60.0;
+
+  private final Input input;
+  private final Agent agent;
+  private final Sampling sampling;
+  private final Thread thread;
+  private final TokenBucket warnings =
+      new TokenBucket(WARNINGS_IN_A_BURST, WARNINGS_PER_SECOND, Clock.SYSTEM.monotonicUs());
+  private String loggedProblem = "";
+
+  private Collector(Input input, Agent agent, Sampling sampling) {
+    this.input = input;
+    this.agent = agent;
+    this.sampling = sampling;
+    this.thread = new Thread(this::run, "collect " + input.name());
+  }
+
+  static Collector start(Input input, Agent agent, Sampling sampling) {
+    Collector collector = new Collector(input, agent, sampling);
+    collector.thread.setDaemon(true);
+    collector.thread.start();
+    return collector;
+  }
+
+  /** Does not wait, since the input may be hung. */
+  void stop() {
+    thread.interrupt();
+  }
+
+  private void run() {
+    Pacer pacer = agent.pacer(sampling.interval());
+    try (input) {
+      while (true) {
+        Sample sample = takeSample();
+        pacer.awaitClearOfBeat();
+        input.metrics().forEach(metric -> agent.gauge(metric).set(sample.get(metric)));
+        pacer.awaitSample();
+      }
+    } catch (InterruptedException e) {
+      LOG.debug("{} is stopped", input.name());
+    }
+  }
+
+  private Sample takeSample() {
+    Sample sample = new Sample(Clock.SYSTEM.monotonicUs());
+    String problem = "";
+    try {
+      input.read(sample);
+    } catch (IOException e) {
+      problem = Objects.requireNonNullElse(e.getMessage(), e.toString());
+    } catch (RuntimeException e) {
+      problem = "cannot make sense of it: " + e;
+    }
+    long nowUs = Clock.SYSTEM.monotonicUs();
+    boolean stale = nowUs - sample.atUs() > sampling.intervalUs();
+    if (stale && problem.isEmpty()) {
+      problem = "reading it takes longer than the interval";
+    }
+    logChange(problem, nowUs);
+    return stale ? new Sample(nowUs) : sample;
+  }
+
+  private void logChange(String problem, long nowUs) {
+    if (problem.equals(loggedProblem)) {
+      return;
+    }
+    if (problem.isEmpty()) {
+      LOG.info("{} is working again", input.name());
+      loggedProblem = problem;
+    } else if (warnings.tryTake(nowUs)) {
+      LOG.warn("{} has unknown values: {}", input.name(), problem);
+      loggedProblem = problem;
+    }
+  }
+}

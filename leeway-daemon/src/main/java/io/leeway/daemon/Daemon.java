@@ -1,0 +1,78 @@
+package io.leeway.daemon;
+
+import io.leeway.agent.Agent;
+import io.leeway.daemon.config.DaemonConfig;
+import io.leeway.daemon.input.Input;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An agent, and a collector for each of its inputs. */
+public final class Daemon implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Daemon.class);
+
+  /** Retiring takes three beats or so, and a service manager waits 90 s before it kills. */
+  private static final Duration RETIREMENT_PATIENCE = Duration.ofSeconds(30);
+
+  private final DaemonConfig config;
+  private final Agent agent;
+  private final List<Collector> collectors = new ArrayList<>();
+
+  private Daemon(DaemonConfig config, Agent agent) {
+    this.config = config;
+    this.agent = agent;
+  }
+
+  /** Fails only for what will not mend by itself, such as a port in use. Inputs may be down. */
+  public static Daemon start(DaemonConfig config) throws IOException {
+    // Inputs first, so that a daemon which cannot start does not enrol and then fall silent.
+    try {
+      for (Input input : config.inputs()) {
+        input.open();
+      }
+      return new Daemon(config, Agent.start(config.source())).collect();
+    } catch (IOException e) {
+      config.inputs().forEach(Input::close);
+      throw e;
+    }
+  }
+
+  /** Stops as planned: after retiring, if the config asks for that. */
+  @Override
+  public void close() {
+    if (config.retireOnStop()) {
+      retire();
+    }
+    collectors.forEach(Collector::stop);
+    agent.close();
+  }
+
+  private Daemon collect() {
+    for (Input input : config.inputs()) {
+      collectors.add(Collector.start(input, agent, config.sampling()));
+    }
+    LOG.info(
+        "{} reports {} to {}",
+        config.source().id(),
+        config.source().gauges(),
+        config.source().relays());
+    return this;
+  }
+
+  private void retire() {
+    try {
+      if (agent.retire(RETIREMENT_PATIENCE)) {
+        LOG.info("Retired");
+      } else {
+        LOG.warn(
+            "The cluster did not confirm the retirement: run 'leeway source retire {}'",
+            config.source().id());
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

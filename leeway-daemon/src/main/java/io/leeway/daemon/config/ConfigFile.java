@@ -1,0 +1,185 @@
+package io.leeway.daemon.config;
+
+import static java.util.function.Function.identity;
+
+import io.leeway.agent.SourceConfig;
+import io.leeway.daemon.input.HostInput;
+import io.leeway.daemon.input.Input;
+import io.leeway.daemon.input.NginxInput;
+import io.leeway.daemon.input.PrometheusInput;
+import io.leeway.daemon.input.Sampling;
+import io.leeway.daemon.input.Series;
+import io.leeway.daemon.input.StatsdInput;
+import io.leeway.protocol.text.Notation;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.tomlj.Toml;
+import org.tomlj.TomlParseError;
+import org.tomlj.TomlParseResult;
+
+/** Reads the daemon's config. Every mistake in it is an {@link IllegalArgumentException}. */
+public final class ConfigFile {
+  private static final Path PROC = Path.of("/proc");
+  private static final String STATSD_ADDRESS = "127.0.0.1:8125";
+  private static final Duration STATSD_SILENCE = Duration.ofSeconds(10);
+
+  private final Path folder;
+  private final UnaryOperator<InetSocketAddress> resolver;
+
+  /**
+   * Makes a reader.
+   *
+   * @param folder what paths in the file are relative to
+   * @param resolver looks up a host's name
+   */
+  ConfigFile(Path folder, UnaryOperator<InetSocketAddress> resolver) {
+    this.folder = folder;
+    this.resolver = resolver;
+  }
+
+  public static DaemonConfig read(Path file) throws IOException {
+    String text = Files.readString(file);
+    try {
+      return new ConfigFile(file.toAbsolutePath().resolveSibling(""), Notation::resolve)
+          .parse(text);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  DaemonConfig parse(String text) {
+    TomlParseResult toml = Toml.parse(text);
+    if (toml.hasErrors()) {
+      TomlParseError first = toml.errors().get(0);
+      throw new IllegalArgumentException(
+          "line " + first.position().line() + ": " + first.getMessage());
+    }
+    Section root = new Section(toml, "");
+    root.allowOnly(
+        "id",
+        "relays",
+        "labels",
+        "clock_error",
+        "retire_on_stop",
+        "interval",
+        "window",
+        "host",
+        "nginx",
+        "prometheus",
+        "statsd",
+        "relay");
+    Sampling sampling =
+        new Sampling(
+            root.optional("interval", Notation::duration).orElse(Sampling.DEFAULT.interval()),
+            root.optional("window", Notation::duration).orElse(Sampling.DEFAULT.window()));
+    List<Input> inputs = inputs(root, sampling);
+    return new DaemonConfig(
+        source(root, inputs, sampling),
+        sampling,
+        inputs,
+        root.flag("retire_on_stop"),
+        root.section("relay").map(this::relay));
+  }
+
+  private SourceConfig source(Section root, List<Input> inputs, Sampling sampling) {
+    SourceConfig.Builder source =
+        SourceConfig.builder(root.optional("id", identity()).orElseGet(ConfigFile::hostName));
+    root.list("relays", this::address).forEach(source::relay);
+    root.map("labels", identity()).forEach(source::label);
+    root.optional("clock_error", Notation::duration).ifPresent(source::clockError);
+    inputs.forEach(input -> input.metrics().forEach(source::gauges));
+    return source.maxAge(sampling.maxAge()).build();
+  }
+
+  private List<Input> inputs(Section root, Sampling sampling) {
+    List<Input> inputs = new ArrayList<>();
+    root.section("host").ifPresent(section -> inputs.add(host(section, sampling)));
+    root.section("nginx").ifPresent(section -> inputs.add(nginx(section, sampling)));
+    root.sections("prometheus").forEach(section -> inputs.add(prometheus(section, sampling)));
+    root.section("statsd").ifPresent(section -> inputs.add(statsd(section, sampling)));
+    if (inputs.isEmpty()) {
+      throw new IllegalArgumentException(
+          "there is nothing to report: add [host], [nginx], [[prometheus]] or [statsd]");
+    }
+    for (Input input : inputs) {
+      if (input.metrics().isEmpty()) {
+        throw new IllegalArgumentException(
+            input.name() + " has no metrics: give it gauges or rates");
+      }
+    }
+    return List.copyOf(inputs);
+  }
+
+  private static Input host(Section section, Sampling sampling) {
+    section.allowOnly("interfaces");
+    return new HostInput(PROC, section.list("interfaces", identity()), sampling);
+  }
+
+  private Input nginx(Section section, Sampling sampling) {
+    section.allowOnly("status_url", "access_log");
+    return new NginxInput(
+        section.required("status_url", ConfigFile::url),
+        section.optional("access_log", folder::resolve).orElse(null),
+        sampling);
+  }
+
+  private static Input prometheus(Section section, Sampling sampling) {
+    section.allowOnly("url", "gauges", "rates");
+    return new PrometheusInput(
+        section.required("url", ConfigFile::url),
+        section.map("gauges", Series::parse),
+        section.map("rates", Series::parse),
+        sampling);
+  }
+
+  private Input statsd(Section section, Sampling sampling) {
+    section.allowOnly("listen", "max_silence", "gauges", "rates");
+    return new StatsdInput(
+        section.optional("listen", this::address).orElseGet(() -> address(STATSD_ADDRESS)),
+        section.map("gauges", identity()),
+        section.map("rates", identity()),
+        section.optional("max_silence", Notation::duration).orElse(STATSD_SILENCE),
+        sampling);
+  }
+
+  private DaemonConfig.Relay relay(Section section) {
+    section.allowOnly("zone", "listen", "coordinators");
+    // Only checked here: a relay looks its coordinators up each time it dials.
+    if (section.list("coordinators", Notation::address).isEmpty()) {
+      throw section.missing("coordinators");
+    }
+    return new DaemonConfig.Relay(
+        section.required("zone", identity()),
+        section.required("listen", this::address),
+        section.list("coordinators", identity()));
+  }
+
+  private InetSocketAddress address(String text) {
+    return resolver.apply(Notation.address(text));
+  }
+
+  private static URI url(String text) {
+    URI url = URI.create(text);
+    if (!text.matches("https?://.*") || url.getHost() == null || url.getUserInfo() != null) {
+      throw new IllegalArgumentException(
+          "give a URL such as http://127.0.0.1:8080/status, with no password");
+    }
+    return url;
+  }
+
+  /** From the kernel, since the JDK's way of asking fails for a name that is not in the DNS. */
+  private static String hostName() {
+    try {
+      return Files.readString(PROC.resolve("sys/kernel/hostname")).strip();
+    } catch (IOException e) {
+      throw new IllegalArgumentException("cannot find this host's name: set id", e);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The daemon's config file, which docs/agent.md describes. */
+package io.leeway.daemon.config;

@@ -1,0 +1,65 @@
+package io.leeway.daemon.input;
+
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** The share of responses that failed, from a log in the combined or the common format. */
+final class AccessLog implements AutoCloseable {
+  private final Path path;
+  private final LogTail tail;
+  private final String ownRequest;
+  private final Rate failureRate;
+  private final Rate responseRate;
+  private long failures;
+  private long responses;
+
+  /** Requests for {@code ownPath} are the agent's, and are not counted. */
+  AccessLog(Path path, String ownPath, Sampling sampling) {
+    this.path = path;
+    this.tail = new LogTail(path);
+    this.ownRequest = "\"GET " + ownPath + " ";
+    this.failureRate = new Rate(sampling);
+    this.responseRate = new Rate(sampling);
+  }
+
+  /**
+   * The percentage of responses in the window whose status was 5xx, or NaN if it is not yet known.
+   *
+   * @param serving whether requests came in the window; if so, a quiet log is a broken one
+   */
+  double errorPercent(long nowUs, boolean serving) throws IOException {
+    tail.read(nowUs, this::count);
+    double failed = failureRate.perSecond(nowUs, failures);
+    double all = responseRate.perSecond(nowUs, responses);
+    if (all == 0 && serving) {
+      throw new IOException(
+          "requests are not showing in "
+              + path
+              + ": check that it is unbuffered and in the combined format");
+    }
+    return all == 0 ? 0 : 100 * (failed / all);
+  }
+
+  @Override
+  public void close() {
+    tail.close();
+  }
+
+  /** The status follows the first quoted field. A client cannot forge it: nginx escapes quotes. */
+  private void count(String line) {
+    int opening = line.indexOf('"');
+    int status = line.indexOf('"', opening + 1) + 2;
+    if (opening >= 0 && isStatusAt(line, status) && !line.startsWith(ownRequest, opening)) {
+      responses++;
+      failures += line.charAt(status) == '5' ? 1 : 0;
+    }
+  }
+
+  private static boolean isStatusAt(String line, int at) {
+    return line.startsWith("\" ", at - 2)
+        && line.startsWith(" ", at + 3)
+        && Character.isDigit(line.charAt(at))
+        && Character.isDigit(line.charAt(at + 1))
+        && Character.isDigit(line.charAt(at + 2));
+  }
+}

@@ -1,0 +1,140 @@
+package io.leeway.daemon.input;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.StringTokenizer;
+
+/** The host's own numbers, from Linux's /proc. */
+public final class HostInput implements Input {
+  private static final String CPU = "cpu_pct";
+  private static final String CONNECTIONS = "connections";
+  private static final String EGRESS = "egress_mbps";
+  private static final String INGRESS = "ingress_mbps";
+  private static final double MEGABITS_PER_BYTE = 8e-6;
+
+  /** Columns of stat: user, nice, system, irq, softirq and steal. User includes guests. */
+  private static final int[] BUSY_COLUMNS = {1, 2, 3, 6, 7, 8};
+
+  /** Columns of stat: idle and iowait. */
+  private static final int[] IDLE_COLUMNS = {4, 5};
+
+  private static final int RECEIVED_BYTES_COLUMN = 1;
+  private static final int SENT_BYTES_COLUMN = 9;
+  private static final int ROUTE_MASK_COLUMN = 7;
+
+  private final Path proc;
+  private final List<String> namedInterfaces;
+  private final Rate busy;
+  private final Rate idle;
+  private final Rate sent;
+  private final Rate received;
+
+  /**
+   * Reads the files under {@code proc}.
+   *
+   * @param interfaces whose traffic counts. If none, those with a default route: adding up all of
+   *     them would count a packet again for each bond, bridge or VLAN that it crosses.
+   */
+  public HostInput(Path proc, List<String> interfaces, Sampling sampling) {
+    this.proc = proc;
+    this.namedInterfaces = List.copyOf(interfaces);
+    this.busy = new Rate(sampling);
+    this.idle = new Rate(sampling);
+    this.sent = new Rate(sampling);
+    this.received = new Rate(sampling);
+  }
+
+  @Override
+  public String name() {
+    return "host";
+  }
+
+  @Override
+  public List<String> metrics() {
+    return List.of(EGRESS, INGRESS, CONNECTIONS, CPU);
+  }
+
+  @Override
+  public void read(Sample sample) throws IOException {
+    readCpu(sample);
+    readConnections(sample);
+    readTraffic(sample);
+  }
+
+  private void readCpu(Sample sample) throws IOException {
+    List<String> ticks = rows("stat", "cpu ").get(0);
+    double busyRate = busy.perSecond(sample.atUs(), sum(ticks, BUSY_COLUMNS));
+    double idleRate = idle.perSecond(sample.atUs(), sum(ticks, IDLE_COLUMNS));
+    sample.put(CPU, 100 * (busyRate / (busyRate + idleRate)));
+  }
+
+  /**
+   * The kernel keeps this count, for IPv6 too; listing net/tcp would cost more with every socket.
+   */
+  private void readConnections(Sample sample) throws IOException {
+    List<List<String>> namesAndValues = rows("net/snmp", "Tcp:");
+    sample.put(CONNECTIONS, sum(namesAndValues.get(1), namesAndValues.get(0).indexOf("CurrEstab")));
+  }
+
+  private void readTraffic(Sample sample) throws IOException {
+    List<String> interfaces = namedInterfaces.isEmpty() ? defaultRoutes() : namedInterfaces;
+    Map<String, Double> sentBytes = new HashMap<>();
+    Map<String, Double> receivedBytes = new HashMap<>();
+    for (List<String> row : rows("net/dev", "")) {
+      if (interfaces.contains(row.get(0))) {
+        sentBytes.put(row.get(0), sum(row, SENT_BYTES_COLUMN));
+        receivedBytes.put(row.get(0), sum(row, RECEIVED_BYTES_COLUMN));
+      }
+    }
+    if (!sentBytes.keySet().containsAll(interfaces)) {
+      throw new IOException("not all of " + interfaces + " exist: correct host.interfaces");
+    }
+    sample.put(EGRESS, MEGABITS_PER_BYTE * sent.perSecond(sample.atUs(), sentBytes));
+    sample.put(INGRESS, MEGABITS_PER_BYTE * received.perSecond(sample.atUs(), receivedBytes));
+  }
+
+  private List<String> defaultRoutes() throws IOException {
+    List<String> interfaces = new ArrayList<>();
+    for (List<String> route : rows("net/route", "")) {
+      if (route.get(ROUTE_MASK_COLUMN).equals("00000000")) {
+        interfaces.add(route.get(0));
+      }
+    }
+    if (interfaces.isEmpty()) {
+      throw new IOException("there is no default IPv4 route: name some host.interfaces");
+    }
+    return interfaces;
+  }
+
+  /** The words of each line that starts in a certain way. */
+  private List<List<String>> rows(String file, String prefix) throws IOException {
+    List<List<String>> rows = new ArrayList<>();
+    try {
+      for (String line : Files.readAllLines(proc.resolve(file), StandardCharsets.ISO_8859_1)) {
+        if (line.startsWith(prefix) && !line.isBlank()) {
+          List<Object> words = Collections.list(new StringTokenizer(line, " \t:"));
+          rows.add(words.stream().map(Object::toString).toList());
+        }
+      }
+    } catch (NoSuchFileException e) {
+      throw new IOException(e.getFile() + " is missing: [host] needs Linux's /proc", e);
+    }
+    return rows;
+  }
+
+  private static double sum(List<String> row, int... columns) {
+    double sum = 0;
+    for (int column : columns) {
+      sum += Double.parseDouble(row.get(column));
+    }
+    return sum;
+  }
+}

@@ -1,0 +1,25 @@
+package io.leeway.daemon.input;
+
+import java.io.IOException;
+import java.util.List;
+
+/** Something to read numbers from. It touches nothing until opened, and one thread reads it. */
+public interface Input extends AutoCloseable {
+  /** What to call it in logs. */
+  String name();
+
+  List<String> metrics();
+
+  /** Takes what it must hold from the start, such as a port. */
+  default void open() throws IOException {}
+
+  /**
+   * Puts the values that it knows now into the sample, and leaves the others out.
+   *
+   * @throws IOException to say why some are left out; those already put in still count
+   */
+  void read(Sample sample) throws IOException;
+
+  @Override
+  default void close() {}
+}

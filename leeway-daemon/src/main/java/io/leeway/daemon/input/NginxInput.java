@@ -1,0 +1,83 @@
+package io.leeway.daemon.input;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * nginx's load, from its stub_status page, and its error rate, from its access log. They are one
+ * input because the log of a dead nginx looks just like that of an idle one.
+ */
+public final class NginxInput implements Input {
+  private static final String REQUESTS = "nginx_requests_per_second";
+  private static final String CONNECTIONS = "nginx_connections";
+  private static final String ERRORS = "error_rate";
+  private static final int MAX_STATUS_CHARS = 1_000;
+  private static final Pattern STATUS =
+      Pattern.compile(
+          "Active connections: (\\d+) +server accepts handled requests +\\d+ \\d+ (\\d+) ");
+
+  private final URI statusUrl;
+  private final Page statusPage;
+  private final Rate requests;
+  private final @Nullable AccessLog log;
+  private long ownRequests;
+
+  public NginxInput(URI statusUrl, @Nullable Path accessLog, Sampling sampling) {
+    this.statusUrl = statusUrl;
+    this.statusPage = new Page(statusUrl, sampling.interval());
+    this.requests = new Rate(sampling);
+    this.log =
+        accessLog == null ? null : new AccessLog(accessLog, statusUrl.getRawPath(), sampling);
+  }
+
+  @Override
+  public String name() {
+    return "nginx";
+  }
+
+  @Override
+  public List<String> metrics() {
+    return log == null ? List.of(REQUESTS, CONNECTIONS) : List.of(REQUESTS, CONNECTIONS, ERRORS);
+  }
+
+  @Override
+  public void read(Sample sample) throws IOException {
+    Matcher status = fetchStatus();
+    // nginx counts the agent's own requests and connection with the rest.
+    ownRequests++;
+    double served = Double.parseDouble(status.group(2)) - ownRequests;
+    double perSecond = requests.perSecond(sample.atUs(), served);
+    sample.put(REQUESTS, perSecond);
+    sample.put(CONNECTIONS, Double.parseDouble(status.group(1)) - 1);
+    if (log != null) {
+      sample.put(ERRORS, log.errorPercent(sample.atUs(), perSecond > 0));
+    }
+  }
+
+  @Override
+  public void close() {
+    if (log != null) {
+      log.close();
+    }
+  }
+
+  private Matcher fetchStatus() throws IOException {
+    StringBuilder text = new StringBuilder();
+    statusPage.fetch(
+        line -> {
+          if (text.length() < MAX_STATUS_CHARS) {
+            text.append(line).append(' ');
+          }
+        });
+    Matcher status = STATUS.matcher(text);
+    if (!status.lookingAt()) {
+      throw new IOException(statusUrl + " is some other page: give its location 'stub_status;'");
+    }
+    return status;
+  }
+}

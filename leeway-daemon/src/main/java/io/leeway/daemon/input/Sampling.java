@@ -1,0 +1,37 @@
+package io.leeway.daemon.input;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import java.time.Duration;
+
+/**
+ * How inputs are read.
+ *
+ * @param interval the longest time between samples, and the longest that one may take
+ * @param window how far back a rate looks
+ */
+public record Sampling(Duration interval, Duration window) {
+  private static final Duration SHORTEST_INTERVAL = Duration.ofMillis(100);
+  private static final Duration LONGEST_INTERVAL = Duration.ofMinutes(1);
+  private static final Duration LONGEST_WINDOW = Duration.ofMinutes(10);
+
+  public static final Sampling DEFAULT = new Sampling(Duration.ofSeconds(1), Duration.ofSeconds(5));
+
+  public Sampling {
+    if (interval.compareTo(SHORTEST_INTERVAL) < 0 || interval.compareTo(LONGEST_INTERVAL) > 0) {
+      throw new IllegalArgumentException("give an interval between 100ms and 1m");
+    }
+    if (window.compareTo(interval) < 0 || window.compareTo(LONGEST_WINDOW) > 0) {
+      throw new IllegalArgumentException("give a window between the interval and 10m");
+    }
+  }
+
+  /** How long a value may stand: until the next sample has begun, and has had its time to end. */
+  public Duration maxAge() {
+    return interval.multipliedBy(2);
+  }
+
+  public long intervalUs() {
+    return MICROSECONDS.convert(interval);
+  }
+}

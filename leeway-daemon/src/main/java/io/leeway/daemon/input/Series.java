@@ -1,0 +1,112 @@
+package io.leeway.daemon.input;
+
+import io.leeway.protocol.datagram.Names;
+import java.util.HashMap;
+import java.util.Map;
+
+/** A name and labels as Prometheus spells them: {@code http_requests_total{code="500"}}. */
+public record Series(String name, Map<String, String> labels) {
+  /** One line of the text format. */
+  record Point(Series series, double value) {}
+
+  /** Reads a series that stands alone, as one does in the config. */
+  public static Series parse(String text) {
+    Cursor cursor = new Cursor(text);
+    Series series = cursor.series();
+    cursor.require(cursor.rest().isEmpty());
+    return series;
+  }
+
+  /** Reads a series and its value. A timestamp after them is ignored. */
+  static Point parseLine(String line) {
+    Cursor cursor = new Cursor(line);
+    Series series = cursor.series();
+    String value = cursor.rest().replace('\t', ' ').split(" ", 2)[0];
+    // An infinite value can be no more use in a sum than an unknown one.
+    return new Point(series, value.endsWith("Inf") ? Double.NaN : Double.parseDouble(value));
+  }
+
+  /** Whether the other has this name and these labels. An empty label is the same as none. */
+  boolean selects(Series other) {
+    return name.equals(other.name)
+        && labels.entrySet().stream()
+            .allMatch(
+                label -> label.getValue().equals(other.labels.getOrDefault(label.getKey(), "")));
+  }
+
+  private static final class Cursor {
+    private final String text;
+    private int at;
+
+    Cursor(String text) {
+      this.text = text;
+    }
+
+    Series series() {
+      String name = identifier();
+      Map<String, String> labels = new HashMap<>();
+      if (accept('{')) {
+        while (!accept('}')) {
+          String label = identifier();
+          require(accept('=') && accept('"'));
+          labels.put(label, restOfQuoted());
+          accept(',');
+        }
+      }
+      return new Series(name, labels);
+    }
+
+    String rest() {
+      return text.substring(at).strip();
+    }
+
+    void require(boolean condition) {
+      if (!condition) {
+        throw new IllegalArgumentException(
+            "expected a series such as name{label=\"value\"}, but it goes wrong at column "
+                + (at + 1));
+      }
+    }
+
+    private String identifier() {
+      skipBlanks();
+      int start = at;
+      while (at < text.length() && Names.isIdentifierPart(text.charAt(at))) {
+        at++;
+      }
+      require(at > start);
+      return text.substring(start, at);
+    }
+
+    private String restOfQuoted() {
+      StringBuilder value = new StringBuilder();
+      for (char c = next(); c != '"'; c = next()) {
+        if (c == '\\') {
+          char escaped = next();
+          value.append(escaped == 'n' ? '\n' : escaped);
+        } else {
+          value.append(c);
+        }
+      }
+      return value.toString();
+    }
+
+    private char next() {
+      require(at < text.length());
+      return text.charAt(at++);
+    }
+
+    private boolean accept(char expected) {
+      skipBlanks();
+      boolean found = at < text.length() && text.charAt(at) == expected;
+      at += found ? 1 : 0;
+      return found;
+    }
+
+    private void skipBlanks() {
+      while (at < text.length() && Character.isWhitespace(text.charAt(at))) {
+        at++;
+      }
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package io.leeway.daemon.input;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import io.leeway.protocol.time.Clock;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetSocketAddress;
+import java.net.SocketException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gauges and counters that programs push over UDP. Only silence can show that a sender is dead. */
+public final class StatsdInput implements Input {
+  private static final Logger LOG = LoggerFactory.getLogger(StatsdInput.class);
+  private static final int MAX_DATAGRAM_BYTES = 65_535;
+  private static final int SOCKET_BUFFER_BYTES = 4 << 20;
+
+  private final InetSocketAddress listen;
+  private final Map<String, String> gauges;
+  private final Map<String, String> counters;
+  private final Map<String, Rate> rates = new HashMap<>();
+  private final Sampling sampling;
+  private final StatsdTotals totals;
+  private @Nullable DatagramSocket socket;
+
+  /**
+   * Both maps are from a metric's name to its name in StatsD.
+   *
+   * @param maxSilence how long a name may go unsent before its value is unknown
+   */
+  public StatsdInput(
+      InetSocketAddress listen,
+      Map<String, String> gauges,
+      Map<String, String> counters,
+      Duration maxSilence,
+      Sampling sampling) {
+    this.listen = listen;
+    this.gauges = gauges;
+    this.counters = counters;
+    this.sampling = sampling;
+    this.totals =
+        new StatsdTotals(
+            Stream.concat(gauges.values().stream(), counters.values().stream()).toList(),
+            MICROSECONDS.convert(maxSilence));
+  }
+
+  @Override
+  public String name() {
+    return "statsd";
+  }
+
+  @Override
+  public List<String> metrics() {
+    return Stream.concat(gauges.keySet().stream(), counters.keySet().stream()).toList();
+  }
+
+  @Override
+  public void open() throws IOException {
+    DatagramSocket bound;
+    try {
+      bound = new DatagramSocket(listen);
+    } catch (SocketException e) {
+      throw new BindException("cannot listen for StatsD on " + listen + ": " + e.getMessage());
+    }
+    socket = bound;
+    bound.setReceiveBufferSize(SOCKET_BUFFER_BYTES);
+    Thread receiver = new Thread(() -> receive(bound), "receive statsd");
+    receiver.setDaemon(true);
+    receiver.start();
+  }
+
+  @Override
+  public void read(Sample sample) throws IOException {
+    List<String> silent = new ArrayList<>();
+    gauges.forEach(
+        (metric, name) -> {
+          sample.put(metric, totals.gauge(name, sample.atUs()));
+          if (Double.isNaN(sample.get(metric))) {
+            silent.add(name);
+          }
+        });
+    counters.forEach(
+        (metric, name) -> {
+          double total = totals.counter(name, sample.atUs());
+          if (Double.isNaN(total)) {
+            silent.add(name);
+          } else {
+            Rate rate = rates.computeIfAbsent(metric, first -> new Rate(sampling));
+            sample.put(metric, rate.perSecond(sample.atUs(), total));
+          }
+        });
+    if (!silent.isEmpty()) {
+      throw new IOException("no value has come lately for " + String.join(", ", silent));
+    }
+  }
+
+  @Override
+  public void close() {
+    if (socket != null) {
+      socket.close();
+    }
+  }
+
+  private void receive(DatagramSocket bound) {
+    byte[] bytes = new byte[MAX_DATAGRAM_BYTES];
+    LineSplitter splitter = new LineSplitter();
+    Consumer<String> lines = line -> totals.onLine(line, Clock.SYSTEM.monotonicUs());
+    try {
+      while (true) {
+        DatagramPacket packet = new DatagramPacket(bytes, bytes.length);
+        bound.receive(packet);
+        splitter.feed(bytes, packet.getLength(), lines);
+        splitter.finish(lines);
+      }
+    } catch (IOException e) {
+      if (!bound.isClosed()) {
+        LOG.error("The StatsD socket failed, so its values will be unknown: restart the agent", e);
+      }
+    }
+  }
+}

@@ -1,0 +1,164 @@
+package io.leeway.daemon;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import io.leeway.agent.SourceConfig;
+import io.leeway.daemon.config.ConfigFile;
+import io.leeway.daemon.config.DaemonConfig;
+import io.leeway.daemon.input.Input;
+import io.leeway.daemon.input.Sample;
+import io.leeway.daemon.input.Sampling;
+import io.leeway.protocol.datagram.Report;
+import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A whole daemon, on real threads and sockets, as its relay sees it. */
+class DaemonTest {
+  @TempDir Path folder;
+  private final FakeRelay relay = new FakeRelay();
+  private final FakeEndpoint first = new FakeEndpoint();
+  private final FakeEndpoint second = new FakeEndpoint();
+
+  DaemonTest() throws IOException {}
+
+  @AfterEach
+  void close() {
+    relay.close();
+    first.close();
+    second.close();
+  }
+
+  @Test
+  void anEndpointThatHangsIsUnknownUntilItRecoversAndHoldsUpNoOther() throws IOException {
+    first.serve("x 1");
+    second.serve("x 2");
+    try (Daemon ignored = start(scrape(first, "a") + scrape(second, "b"))) {
+      relay.await(report -> value(report, 0) == 1 && value(report, 1) == 2);
+
+      first.hang();
+      second.serve("x 3");
+      relay.await(report -> Double.isNaN(value(report, 0)) && value(report, 1) == 3);
+
+      first.serve("x 4");
+      relay.await(report -> value(report, 0) == 4);
+    }
+  }
+
+  @Test
+  void anInputThatNeverReturnsDoesNotLeaveItsValueFrozen() throws IOException {
+    StickingInput input = new StickingInput();
+    Sampling sampling = new Sampling(Duration.ofMillis(500), Duration.ofSeconds(1));
+    SourceConfig source =
+        SourceConfig.builder("s")
+            .relay(relay.address())
+            .gauges("a")
+            .maxAge(sampling.maxAge())
+            .build();
+    try (Daemon ignored =
+        Daemon.start(new DaemonConfig(source, sampling, List.of(input), false, Optional.empty()))) {
+      relay.await(report -> value(report, 0) == 1);
+      input.stuck = true;
+      relay.await(report -> Double.isNaN(value(report, 0)));
+    } finally {
+      input.released.complete(true);
+    }
+  }
+
+  @Test
+  void statsdArrivesOverUdp() throws IOException {
+    InetSocketAddress address = freeAddress();
+    try (Daemon ignored = start(statsd(address));
+        DatagramSocket sender = new DatagramSocket()) {
+      byte[] bytes = "other:1|c\ndepth:7|g".getBytes(UTF_8);
+      sender.send(new DatagramPacket(bytes, bytes.length, address));
+      relay.await(report -> value(report, 0) == 7);
+    }
+  }
+
+  @Test
+  void aPortInUseStopsItFromStarting() {
+    assertThatIOException()
+        .isThrownBy(() -> start(statsd(relay.address())))
+        .withMessageContaining("cannot listen for StatsD");
+  }
+
+  @Test
+  void aPlannedStopKeepsReportingUntilItIsRetired() throws Exception {
+    first.serve("x 1");
+    Daemon daemon = start("retire_on_stop = true\n" + scrape(first, "a"));
+    relay.await(report -> value(report, 0) == 1);
+
+    CompletableFuture<Void> stopped = CompletableFuture.runAsync(daemon::close);
+    relay.await(Report::leaving);
+    first.serve("x 2");
+    Report last = relay.await(report -> value(report, 0) == 2);
+    assertThat(stopped).isNotDone();
+
+    relay.confirmRetirement(last);
+    stopped.get(10, SECONDS);
+  }
+
+  private Daemon start(String rest) throws IOException {
+    String text =
+        "id = 's'\nrelays = ['127.0.0.1:%d']\ninterval = '500ms'\n%s"
+            .formatted(relay.address().getPort(), rest);
+    return Daemon.start(ConfigFile.read(Files.writeString(folder.resolve("agent.toml"), text)));
+  }
+
+  private static String scrape(FakeEndpoint endpoint, String metric) {
+    return "[[prometheus]]\nurl = '%s'\ngauges.%s = 'x'\n".formatted(endpoint.url(), metric);
+  }
+
+  private static String statsd(InetSocketAddress address) {
+    return "[statsd]\nlisten = '127.0.0.1:%d'\ngauges.queued = 'depth'"
+        .formatted(address.getPort());
+  }
+
+  private static InetSocketAddress freeAddress() throws IOException {
+    try (DatagramSocket socket = new DatagramSocket(new InetSocketAddress("127.0.0.1", 0))) {
+      return (InetSocketAddress) socket.getLocalSocketAddress();
+    }
+  }
+
+  private static double value(Report report, int gauge) {
+    return report.readings().get(gauge).lo();
+  }
+
+  /** As a read of a file on a dead disk would, it ignores every timeout and interrupt. */
+  private static final class StickingInput implements Input {
+    final CompletableFuture<Boolean> released = new CompletableFuture<>();
+    volatile boolean stuck;
+
+    @Override
+    public String name() {
+      return "sticking";
+    }
+
+    @Override
+    public List<String> metrics() {
+      return List.of("a");
+    }
+
+    @Override
+    public void read(Sample sample) {
+      if (stuck) {
+        released.join();
+      }
+      sample.put("a", 1);
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package io.leeway.daemon;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+
+/** Serves one page, which a test can change or break. */
+public final class FakeEndpoint implements AutoCloseable {
+  private enum Fault {
+    NONE,
+    ERROR,
+    CUT_SHORT,
+    HANG
+  }
+
+  private final HttpServer server;
+  private volatile String page = "";
+  private volatile Fault fault = Fault.NONE;
+
+  public FakeEndpoint() {
+    try {
+      server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    server.createContext(
+        "/",
+        exchange -> {
+          if (fault != Fault.HANG) {
+            byte[] body = page.getBytes(UTF_8);
+            exchange.sendResponseHeaders(
+                fault == Fault.ERROR ? 500 : 200, body.length + (fault == Fault.CUT_SHORT ? 9 : 0));
+            exchange.getResponseBody().write(body);
+            exchange.getResponseBody().flush();
+            exchange.close();
+          }
+        });
+    server.start();
+  }
+
+  public URI url() {
+    return URI.create("http://127.0.0.1:" + server.getAddress().getPort() + "/page");
+  }
+
+  public void serve(String text) {
+    page = text;
+    fault = Fault.NONE;
+  }
+
+  public void fail() {
+    fault = Fault.ERROR;
+  }
+
+  public void cutShort() {
+    fault = Fault.CUT_SHORT;
+  }
+
+  public void hang() {
+    fault = Fault.HANG;
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+}

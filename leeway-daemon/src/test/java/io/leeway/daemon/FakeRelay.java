@@ -1,0 +1,73 @@
+package io.leeway.daemon;
+
+import io.leeway.protocol.datagram.Ask;
+import io.leeway.protocol.datagram.Datagram;
+import io.leeway.protocol.datagram.Hello;
+import io.leeway.protocol.datagram.Order;
+import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.time.Bracket;
+import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.time.Echo;
+import io.leeway.protocol.time.Rhythm;
+import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Enrols one agent, and shows a test what it reports. */
+final class FakeRelay implements AutoCloseable {
+  private static final int PATIENCE_MS = 15_000;
+
+  private final DatagramSocket socket = new DatagramSocket(new InetSocketAddress("127.0.0.1", 0));
+  private final DatagramPacket packet = new DatagramPacket(new byte[2_000], 2_000);
+
+  FakeRelay() throws IOException {
+    socket.setSoTimeout(PATIENCE_MS);
+  }
+
+  InetSocketAddress address() {
+    return (InetSocketAddress) socket.getLocalSocketAddress();
+  }
+
+  /** Asks for reports, ten a second, until one is as wanted. */
+  Report await(Predicate<Report> wanted) throws IOException {
+    long deadlineUs = Clock.SYSTEM.monotonicUs() + PATIENCE_MS * 1_000L;
+    while (Clock.SYSTEM.monotonicUs() < deadlineUs) {
+      socket.receive(packet);
+      Datagram datagram =
+          Datagram.WIRE.decode(ByteBuffer.wrap(packet.getData(), 0, packet.getLength()));
+      if (datagram instanceof Hello hello) {
+        order(hello.source(), hello.incarnation(), hello.sentAtUs(), true);
+      }
+      reply(new Ask(datagram.source(), Clock.SYSTEM.wallUs() + 100_000, false));
+      if (datagram instanceof Report report && wanted.test(report)) {
+        return report;
+      }
+    }
+    throw new AssertionError("no report was as wanted");
+  }
+
+  void confirmRetirement(Report leaving) throws IOException {
+    order(leaving.source(), leaving.incarnation(), leaving.sentAtUs(), false);
+  }
+
+  @Override
+  public void close() {
+    socket.close();
+  }
+
+  private void order(String source, long incarnation, long askedAtUs, boolean enrolled)
+      throws IOException {
+    long nowUs = Clock.SYSTEM.wallUs();
+    Echo echo = new Echo(askedAtUs, 0, new Bracket(nowUs, nowUs));
+    reply(new Order(source, incarnation, echo, Rhythm.DEFAULT, enrolled, 0, List.of()));
+  }
+
+  private void reply(Datagram datagram) throws IOException {
+    byte[] bytes = Datagram.WIRE.encode(datagram);
+    socket.send(new DatagramPacket(bytes, bytes.length, packet.getSocketAddress()));
+  }
+}

@@ -1,0 +1,88 @@
+package io.leeway.daemon.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+class HostInputTest {
+  @TempDir Path proc;
+
+  @Test
+  void countsTrafficOnceThoughItCrossesABondAndItsMember() throws IOException {
+    Sample sample = secondSample(List.of());
+
+    assertThat(sample.get("egress_mbps")).isCloseTo(80, within(1e-9));
+    assertThat(sample.get("ingress_mbps")).isCloseTo(8, within(1e-9));
+    assertThat(sample.get("connections")).isEqualTo(42);
+    assertThat(sample.get("cpu_pct")).isEqualTo(25);
+  }
+
+  @Test
+  void addsUpTheInterfacesNamed() throws IOException {
+    assertThat(secondSample(List.of("eth0", "lo")).get("egress_mbps")).isCloseTo(88, within(1e-9));
+  }
+
+  @Test
+  void aMissingInterfaceMakesTrafficUnknownAndNothingElse() throws IOException {
+    Sample sample = secondSample(List.of("eth0", "eth9"));
+
+    assertThat(sample.get("egress_mbps")).isNaN();
+    assertThat(sample.get("cpu_pct")).isEqualTo(25);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void readsTheRealThing() {
+    Reader reader = new Reader(new HostInput(Path.of("/proc"), List.of("lo"), Sampling.DEFAULT));
+    reader.next();
+    Sample sample = reader.next();
+
+    assertThat(reader.problem()).isEmpty();
+    assertThat(sample.get("egress_mbps")).isBetween(0.0, 1e7);
+    assertThat(sample.get("connections")).isBetween(0.0, 1e7);
+  }
+
+  private Sample secondSample(List<String> interfaces) throws IOException {
+    Reader reader = new Reader(new HostInput(proc, interfaces, Sampling.DEFAULT));
+    writeProc(100);
+    reader.next();
+    writeProc(101);
+    return reader.next();
+  }
+
+  private void writeProc(long second) throws IOException {
+    Files.createDirectories(proc.resolve("net"));
+    Files.writeString(
+        proc.resolve("stat"),
+        "cpu  %d 0 %d %d %d 0 0 0 %1$d 0\ncpu0 1 1 1 1 1 1 1 1 1 1\n"
+            .formatted(20 * second, 5 * second, 70 * second, 5 * second));
+    Files.writeString(
+        proc.resolve("net/snmp"),
+        "Ip: Forwarding\nIp: 2\nTcp: MaxConn CurrEstab InSegs\nTcp: -1 42 7\n");
+    Files.writeString(
+        proc.resolve("net/route"),
+        """
+        Iface\tDestination\tGateway\tFlags\tRefCnt\tUse\tMetric\tMask\tMTU\tWindow\tIRTT
+        bond0\t00000000\t010200C0\t0003\t0\t0\t0\t00000000\t0\t0\t0
+        eth0\t000200C0\t00000000\t0001\t0\t0\t0\t00FFFFFF\t0\t0\t0
+        """);
+    Files.writeString(
+        proc.resolve("net/dev"),
+        """
+        Inter-|   Receive                                                |  Transmit
+         face |bytes    packets errs drop fifo frame compressed multicast|bytes    packets
+            lo: %1$d 1 0 0 0 0 0 0 %1$d 1 0 0 0 0 0 0
+          eth0:%1$d 1 0 0 0 0 0 0 %2$d 1 0 0 0 0 0 0
+         bond0: %1$d 1 0 0 0 0 0 0 %2$d 1 0 0 0 0 0 0
+        """
+            .formatted(1_000_000 * second, 10_000_000 * second));
+  }
+}

@@ -1,0 +1,99 @@
+package io.leeway.daemon.input;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.daemon.FakeEndpoint;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NginxInputTest {
+  @TempDir Path folder;
+  private final FakeEndpoint status = new FakeEndpoint();
+  private Path log;
+  private NginxInput input;
+  private Reader reader;
+  private int requests = 1_000;
+
+  @BeforeEach
+  void takeTheFirstSample() throws IOException {
+    log = Files.createFile(folder.resolve("access.log"));
+    input = new NginxInput(status.url(), log, Sampling.DEFAULT);
+    reader = new Reader(input);
+    sampleAfter(0);
+  }
+
+  @AfterEach
+  void close() {
+    input.close();
+    status.close();
+  }
+
+  @Test
+  void leavesOutTheAgentsOwnRequests() throws IOException {
+    log("/a", 200);
+    log("/b", 404);
+    log("/c", 200);
+    log("/d", 502);
+    log("/page", 200);
+    Sample sample = sampleAfter(4);
+
+    assertThat(sample.get("nginx_requests_per_second")).isEqualTo(4);
+    assertThat(sample.get("nginx_connections")).isEqualTo(7);
+    assertThat(sample.get("error_rate")).isEqualTo(25);
+  }
+
+  @Test
+  void aClientCannotForgeAnError() throws IOException {
+    log("/\\x22 500 0 \\x22", 400);
+    assertThat(sampleAfter(1).get("error_rate")).isZero();
+  }
+
+  @Test
+  void anIdleServerHasNoErrorsButADeadOneIsUnknown() {
+    assertThat(sampleAfter(0).get("error_rate")).isZero();
+
+    status.fail();
+    Sample sample = reader.next();
+    assertThat(input.metrics()).allMatch(metric -> Double.isNaN(sample.get(metric)));
+    assertThat(reader.problem()).contains("status 500");
+  }
+
+  @Test
+  void aLogThatCannotBeUnderstoodIsNotALogWithoutErrors() throws IOException {
+    Files.writeString(log, "{\"status\":500}\n", APPEND);
+    Sample sample = sampleAfter(1);
+
+    assertThat(sample.get("error_rate")).isNaN();
+    assertThat(sample.get("nginx_requests_per_second")).isEqualTo(1);
+    assertThat(reader.problem()).contains("combined format");
+  }
+
+  @Test
+  void saysSoWhenTheUrlIsSomeOtherPage() {
+    status.serve("<html>Welcome to nginx!</html>");
+    reader.next();
+    assertThat(reader.problem()).contains("stub_status");
+  }
+
+  private Sample sampleAfter(int clientRequests) {
+    requests += clientRequests + 1;
+    status.serve(
+        "Active connections: 8 \nserver accepts handled requests\n 9 9 %d \nReading: 0 Writing: 1 Waiting: 7 \n"
+            .formatted(requests));
+    return reader.next();
+  }
+
+  private void log(String path, int code) throws IOException {
+    Files.writeString(
+        log,
+        "::1 - - [04/Jan/2027:15:00:00 +0000] \"GET %s HTTP/1.1\" %d 500 \"-\" \"curl\"\n"
+            .formatted(path, code),
+        APPEND);
+  }
+}

@@ -1,0 +1,51 @@
+package io.leeway.daemon.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class StatsdTotalsTest {
+  private static final long SILENCE_US = 10_000_000;
+
+  private final StatsdTotals totals = new StatsdTotals(List.of("depth", "hits"), SILENCE_US);
+
+  @Test
+  void aGaugeIsSetOrChanged() {
+    send("depth:10|g", "depth:+5|g", "depth:-3|g|#queue:a");
+    assertThat(totals.gauge("depth", 0)).isEqualTo(12);
+  }
+
+  @Test
+  void aChangeToAnUnknownGaugeLeavesItUnknown() {
+    send("depth:+5|g");
+    assertThat(totals.gauge("depth", 0)).isNaN();
+  }
+
+  @Test
+  void aCounterAllowsForSampling() {
+    send("hits:1|c", "hits:2|c|@0.5", "hits:1:2|c|#code:200");
+    assertThat(totals.counter("hits", 0)).isEqualTo(8);
+  }
+
+  @Test
+  void silenceMakesBothUnknown() {
+    send("depth:10|g", "hits:1|c");
+    assertThat(totals.gauge("depth", SILENCE_US)).isEqualTo(10);
+    assertThat(totals.gauge("depth", SILENCE_US + 1)).isNaN();
+    assertThat(totals.counter("hits", SILENCE_US + 1)).isNaN();
+  }
+
+  @Test
+  void nonsenseDoesNotSpoilACounter() {
+    send("hits:1|c", "hits", ":", "hits:|", "hits:NaN|c", "hits:1|c|@0", "hits:9|ms", "other:1|c");
+    assertThat(totals.counter("hits", 0)).isEqualTo(1);
+    assertThat(totals.counter("other", 0)).isNaN();
+  }
+
+  private void send(String... lines) {
+    for (String line : lines) {
+      totals.onLine(line, 0);
+    }
+  }
+}
