@@ -30,6 +30,7 @@ public final class CoordinatorHost implements AutoCloseable {
   /** What undoes each step of starting, the latest first. */
   private final Deque<Runnable> closers = new ArrayDeque<>();
 
+  private final HttpApi api;
   private final CoordinatorConfig config;
   private final @Nullable RelayHost relay;
 
@@ -38,6 +39,8 @@ public final class CoordinatorHost implements AutoCloseable {
       // The built-in relay gets the second loop, so that neither waits for the other.
       EventLoops loops = new EventLoops("coordinator", options.relay() == null ? 1 : 2);
       closers.push(loops::close);
+      api = new HttpApi(new TrafficMetrics(meter, loops.malformedInput()));
+      closers.push(api::close);
       config = startCoordinator(options, loops, meter);
       relay = options.relay() == null ? null : startRelay(options.relay(), config, loops, meter);
     } catch (IOException | RuntimeException e) {
@@ -67,6 +70,10 @@ public final class CoordinatorHost implements AutoCloseable {
     return Objects.requireNonNull(relay, "this coordinator has no built-in relay").address();
   }
 
+  List<String> endpoints() {
+    return api.endpoints();
+  }
+
   /** Stops without a word to anyone, as a crash would. */
   @Override
   public synchronized void close() {
@@ -80,8 +87,6 @@ public final class CoordinatorHost implements AutoCloseable {
     Driver driver = loops.newDriver();
     ZooKeeperLog log = new ZooKeeperLog(options.catalog(), driver);
     closers.push(log::close);
-    HttpApi api = new HttpApi();
-    closers.push(api::close);
     TcpLinks links = new TcpLinks(loops, driver, meter.atCoordinator());
     closers.push(() -> driver.stop(links::close));
 

@@ -84,6 +84,14 @@ final class QueryParser {
     return new Quantile(q);
   }
 
+  Selector loneSelector() {
+    Selector selector = selector();
+    if (!cursor.atEnd()) {
+      throw cursor.expected("the end of the selector");
+    }
+    return selector;
+  }
+
   private Selector selector() {
     List<Matcher> matchers = new ArrayList<>();
     if (cursor.takeSymbol("{")) {

@@ -11,6 +11,11 @@ public record Selector(List<Matcher> matchers) {
         matchers.stream().distinct().sorted(Comparator.comparing(Matcher::toString)).toList();
   }
 
+  /** Reads one on its own, braces and all. Throws {@link QuerySyntaxException}. */
+  public static Selector parse(String text) {
+    return new QueryParser(text).loneSelector();
+  }
+
   @Override
   public String toString() {
     return matchers.isEmpty()

@@ -6,25 +6,50 @@ import io.leeway.core.answer.Answer;
 import io.leeway.core.answer.Status;
 import io.leeway.core.coordinator.Coordinator;
 import io.leeway.server.http.Routes.Reply;
+import io.leeway.server.series.History;
+import io.leeway.server.series.Point;
+import io.leeway.server.series.Series;
 import io.vertx.core.Future;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Callable;
 
-/** Gives a query's current answer, or a fresh one. */
+/** Gives a query's current answer, a fresh one, or its recent ones. */
 final class AnswerEndpoints {
+  private static final int DEFAULT_POINTS = 1_000;
+  private static final int MAX_POINTS = 10_000;
+
   private final Gateway gateway;
   private final FreshReads freshReads;
+  private final History history;
   private final ApiClock clock;
+
+  record HistoryJson(String query, List<Point> answers) {}
 
   private record Refresh(long instantUs, Snapshot latest) {}
 
-  AnswerEndpoints(Gateway gateway, FreshReads freshReads, ApiClock clock) {
+  AnswerEndpoints(Gateway gateway, FreshReads freshReads, History history, ApiClock clock) {
     this.gateway = gateway;
     this.freshReads = freshReads;
+    this.history = history;
     this.clock = clock;
   }
 
   void addTo(Routes routes) {
     routes.add(GET, "/v1/queries/:id/answer", this::answer);
+    routes.add(GET, "/v1/queries/:id/history", call -> history(call, routes));
+  }
+
+  private Future<Reply> history(Call call, Routes routes) {
+    String id = call.id("query id");
+    long fromUs = call.allowing("from_us", "until_us", "limit").whole("from_us", 0);
+    long untilUs = call.whole("until_us", Long.MAX_VALUE);
+    int limit = (int) Math.min(call.whole("limit", DEFAULT_POINTS), MAX_POINTS);
+    Callable<Reply> lookUp =
+        () ->
+            Reply.json(
+                new HistoryJson(id, history.between(Series.trackOf(id), fromUs, untilUs, limit)));
+    return gateway.requireQuery(id).compose(exists -> routes.offLoop(lookUp));
   }
 
   private Future<Reply> answer(Call call) {

@@ -56,6 +56,10 @@ final class Call {
     return this;
   }
 
+  String encodedParameters() {
+    return Objects.requireNonNullElse(context.request().query(), "");
+  }
+
   List<String> parameters(String name) {
     return context.queryParam(name);
   }

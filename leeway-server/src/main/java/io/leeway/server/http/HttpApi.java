@@ -3,18 +3,26 @@ package io.leeway.server.http;
 import io.leeway.core.answer.Audience;
 import io.leeway.core.coordinator.Coordinator;
 import io.leeway.protocol.time.Clock;
+import io.leeway.server.http.Routes.Reply;
 import io.leeway.server.net.Addresses;
+import io.leeway.server.series.History;
+import io.micrometer.core.instrument.binder.MeterBinder;
 import io.vertx.core.Context;
+import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.SocketAddress;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +40,10 @@ public final class HttpApi implements AutoCloseable {
   /** What is in this buffer can go stale but cannot be dropped, so it is not left to grow. */
   private static final int SEND_BUFFER_BYTES = 256 << 10;
 
+  /** Enough for five minutes of 5,000 queries. A small heap gives a tenth of itself instead. */
+  private static final long HISTORY_BYTES =
+      Math.min(40 << 20, Runtime.getRuntime().maxMemory() / 10);
+
   private final Vertx vertx =
       Vertx.vertx(
           new VertxOptions()
@@ -47,8 +59,20 @@ public final class HttpApi implements AutoCloseable {
   private final ApiClock clock = new ApiClock(Clock.SYSTEM);
   private final Streams streams = new Streams();
   private final FreshReads freshReads = new FreshReads(vertx);
-  private final Feed feed = new Feed(loop, List.of(streams, freshReads), streams::closeAll);
+  private final History history = new History(HISTORY_BYTES);
+  private final Meters meters;
+  private final Feed feed;
   private volatile @Nullable Routes routes;
+
+  /**
+   * Starts the API's threads.
+   *
+   * @param moreMetrics what else to show at {@code /metrics}
+   */
+  public HttpApi(MeterBinder moreMetrics) {
+    meters = new Meters(clock, moreMetrics);
+    feed = new Feed(loop, List.of(streams, freshReads, history, meters), streams::closeAll);
+  }
 
   /** Binds a port and returns its number. Requests are turned away until {@link #serve}. */
   public int listen(InetSocketAddress address) throws IOException {
@@ -94,10 +118,19 @@ public final class HttpApi implements AutoCloseable {
     Routes table = new Routes(vertx, clock);
     watches.addTo(table);
     new CatalogEndpoints(gateway).addTo(table);
-    new AnswerEndpoints(gateway, freshReads, clock).addTo(table);
+    new AnswerEndpoints(gateway, freshReads, history, clock).addTo(table);
     new ClusterEndpoints(gateway, clock).addTo(table);
+    new ScrapeEndpoints(gateway, meters, streams, clock).addTo(table);
+    new PrometheusEndpoints(history, clock, table).addToRoutes();
+    Reply description = description();
+    table.add(HttpMethod.GET, "/v1/openapi.yaml", call -> Future.succeededFuture(description));
     routes = table;
     vertx.setPeriodic(WatchEndpoints.HEARTBEAT_MS, timer -> watches.beat());
+  }
+
+  /** Each endpoint that is being served, as its method and path. */
+  public List<String> endpoints() {
+    return Objects.requireNonNull(routes).endpoints();
   }
 
   @Override
@@ -111,6 +144,14 @@ public final class HttpApi implements AutoCloseable {
       request.response().setStatusCode(ApiException.Code.UNAVAILABLE.httpStatus()).end();
     } else {
       table.handle(request);
+    }
+  }
+
+  private static Reply description() {
+    try (InputStream yaml = HttpApi.class.getResourceAsStream("openapi.yaml")) {
+      return new Reply(200, "application/yaml", yaml.readAllBytes());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -52,8 +52,8 @@ final class Routes {
     this.clock = clock;
     router = Router.router(vertx);
     refuseWith(Code.BAD_REQUEST, "the request is malformed; check the escapes in its URL");
-    refuseWith(Code.NOT_FOUND, "there is no such endpoint; /v1/openapi.json lists them");
-    refuseWith(Code.METHOD_NOT_ALLOWED, "use a method that /v1/openapi.json gives for this path");
+    refuseWith(Code.NOT_FOUND, "there is no such endpoint; /v1/openapi.yaml lists them");
+    refuseWith(Code.METHOD_NOT_ALLOWED, "use a method that /v1/openapi.yaml gives for this path");
   }
 
   /** Adds an endpoint that makes one reply. */

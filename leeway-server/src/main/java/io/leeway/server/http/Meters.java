@@ -1,0 +1,122 @@
+package io.leeway.server.http;
+
+import io.leeway.core.answer.Answer;
+import io.leeway.core.answer.Audience;
+import io.leeway.core.answer.Notice;
+import io.leeway.core.answer.Status;
+import io.leeway.core.coordinator.Overview;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Timer;
+import io.micrometer.core.instrument.binder.MeterBinder;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.ToIntFunction;
+import java.util.stream.LongStream;
+
+/** Leeway's measurements of itself. */
+final class Meters implements Audience {
+  /** They bracket the verdict at 550 ms, and the default shelf life. */
+  private static final Duration[] AGE_BUCKETS =
+      LongStream.of(100, 250, 600, 1_000, 3_000)
+          .mapToObj(Duration::ofMillis)
+          .toArray(Duration[]::new);
+
+  private final PrometheusMeterRegistry registry =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final ApiClock clock;
+  private final Map<Status, Counter> answers = new EnumMap<>(Status.class);
+  private final Counter notices;
+  private final Timer answerAge;
+
+  /** As of the scrape that is being served. */
+  private Overview overview = new Overview("", "not scraped yet", Map.of(), List.of(), List.of());
+
+  private int openStreams;
+
+  Meters(ApiClock clock, MeterBinder more) {
+    this.clock = clock;
+    List.of(more, new JvmMemoryMetrics(), new FileDescriptorMetrics(), new UptimeMetrics())
+        .forEach(binder -> binder.bindTo(registry));
+    notices =
+        Counter.builder("leeway.notices").description("Notices published.").register(registry);
+    answerAge =
+        Timer.builder("leeway.answer.age")
+            .description("How old the first answer of each batch was when it was published.")
+            .serviceLevelObjectives(AGE_BUCKETS)
+            .register(registry);
+    for (Status status : Status.values()) {
+      addMetersOf(status);
+    }
+    addClusterGauges();
+  }
+
+  synchronized String scrape(Overview seen, int streams) {
+    overview = seen;
+    openStreams = streams;
+    return registry.scrape();
+  }
+
+  @Override
+  public void onAnswers(List<Answer> batch) {
+    if (!batch.isEmpty()) {
+      answerAge.record(Duration.ofNanos(1_000 * (clock.nowUs() - batch.get(0).timestampUs())));
+    }
+    batch.forEach(answer -> Objects.requireNonNull(answers.get(answer.status())).increment());
+  }
+
+  @Override
+  public void onNotice(Notice notice) {
+    notices.increment();
+  }
+
+  @Override
+  public void onDeleted(String query) {}
+
+  private void addMetersOf(Status status) {
+    String name = status.name().toLowerCase(Locale.ROOT);
+    answers.put(
+        status,
+        Counter.builder("leeway.answers")
+            .description("Answers published.")
+            .tag("status", name)
+            .register(registry));
+    Gauge.builder("leeway.queries", () -> overview.answers().getOrDefault(status, 0))
+        .description("Queries, by the status of their current answer.")
+        .tag("status", name)
+        .register(registry);
+  }
+
+  private void addClusterGauges() {
+    addGauge(
+        "leeway.healthy",
+        "1 if this coordinator is fit to serve clients.",
+        seen -> seen.problem() == null ? 1 : 0);
+    addGauge(
+        "leeway.sources",
+        "Sources in the whole cluster.",
+        seen -> seen.zones().stream().mapToInt(state -> state.zone().size()).sum());
+    addGauge(
+        "leeway.silent.sources",
+        "Sources in the whole cluster that missed the last beat.",
+        seen -> seen.zones().stream().mapToInt(state -> state.silent().cardinality()).sum());
+    addGauge(
+        "leeway.unreachable.coordinators",
+        "Coordinators that this one does not hear from.",
+        seen -> (int) seen.coordinators().stream().filter(other -> !other.reachable()).count());
+    addGauge("leeway.watches", "Open streams of answers.", seen -> openStreams);
+  }
+
+  private void addGauge(String name, String help, ToIntFunction<Overview> reading) {
+    Gauge.builder(name, () -> reading.applyAsInt(overview)).description(help).register(registry);
+  }
+}

@@ -1,0 +1,51 @@
+package io.leeway.server.http;
+
+import static io.vertx.core.http.HttpMethod.GET;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.leeway.core.coordinator.Coordinator;
+import io.leeway.server.http.Routes.Reply;
+import io.leeway.server.series.Exposition;
+import io.vertx.core.Future;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** What a Prometheus scrapes: Leeway's own health and, apart from that, the queries' answers. */
+final class ScrapeEndpoints {
+  private static final String TEXT_FORMAT = "text/plain; version=0.0.4; charset=utf-8";
+
+  private final Gateway gateway;
+  private final Meters meters;
+  private final Streams streams;
+  private final ApiClock clock;
+
+  ScrapeEndpoints(Gateway gateway, Meters meters, Streams streams, ApiClock clock) {
+    this.gateway = gateway;
+    this.meters = meters;
+    this.streams = streams;
+    this.clock = clock;
+  }
+
+  void addTo(Routes routes) {
+    routes.add(GET, "/metrics", call -> ownMetrics(routes));
+    routes.add(GET, "/metrics/queries", call -> answers(call, routes));
+  }
+
+  private Future<Reply> ownMetrics(Routes routes) {
+    int watches = streams.count();
+    return gateway
+        .ask(Coordinator::overview)
+        .compose(overview -> render(routes, () -> meters.scrape(overview, watches)));
+  }
+
+  private Future<Reply> answers(Call call, Routes routes) {
+    Set<String> ids = Set.copyOf(call.allowing("query").parameters("query"));
+    return gateway
+        .ask(coordinator -> Snapshot.take(coordinator, ids))
+        .compose(now -> render(routes, () -> Exposition.of(now.answers(), clock.nowUs())));
+  }
+
+  private static Future<Reply> render(Routes routes, Supplier<String> text) {
+    return routes.offLoop(() -> new Reply(200, TEXT_FORMAT, text.get().getBytes(UTF_8)));
+  }
+}

@@ -1,0 +1,596 @@
+openapi: 3.1.0
+info:
+  title: Leeway
+  version: "1"
+  description: >-
+    Standing queries over a large fleet, answered within a guaranteed bound. Any coordinator serves
+    any request; on a 503, try another. Times are Unix microseconds. Later versions may add fields
+    to replies, and kinds of event to streams.
+
+paths:
+  /v1/queries:
+    get:
+      operationId: listQueries
+      summary: List the queries, by id. Linearizable.
+      responses:
+        "200":
+          description: All of them.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [queries]
+                properties:
+                  queries: {type: array, items: {$ref: "#/components/schemas/Query"}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/queries/{id}:
+    parameters: [$ref: "#/components/parameters/Id"]
+    put:
+      operationId: putQuery
+      summary: Register a query, or replace it. The same query again keeps its revision.
+      parameters: [$ref: "#/components/parameters/IdempotencyKey"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [query]
+              additionalProperties: false
+              properties:
+                query: {type: string, examples: ['sum(egress_mbps{region="eu"}) within 1%']}
+      responses:
+        "200": {$ref: "#/components/responses/Query"}
+        default: {$ref: "#/components/responses/Refusal"}
+    get:
+      operationId: getQuery
+      summary: Read a query. Linearizable.
+      responses:
+        "200": {$ref: "#/components/responses/Query"}
+        default: {$ref: "#/components/responses/Refusal"}
+    delete:
+      operationId: deleteQuery
+      summary: Delete a query. Succeeds whether or not it exists.
+      parameters: [$ref: "#/components/parameters/IdempotencyKey"]
+      responses:
+        "200":
+          description: It is gone.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [id, revision]
+                properties:
+                  id: {type: string}
+                  revision: {type: integer, format: int64}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/queries/{id}/answer:
+    parameters: [$ref: "#/components/parameters/Id"]
+    get:
+      operationId: getAnswer
+      summary: Read a query's current answer.
+      parameters:
+        - name: fresh
+          in: query
+          description: Wait for an answer about now, instead of taking the last beat's.
+          schema: {type: boolean, default: false}
+      responses:
+        "200":
+          description: Act on lo and hi only after reading the status.
+          headers:
+            Leeway-Now-Us:
+              description: The coordinator's time, by which to judge expires_us.
+              schema: {type: integer, format: int64}
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Answer"}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/queries/{id}/history:
+    parameters: [$ref: "#/components/parameters/Id"]
+    get:
+      operationId: getHistory
+      summary: Read the recent answers that this coordinator has in memory.
+      parameters:
+        - {name: from_us, in: query, schema: {type: integer, format: int64}}
+        - {name: until_us, in: query, schema: {type: integer, format: int64}}
+        - name: limit
+          in: query
+          description: If there are more, the latest are given.
+          schema: {type: integer, default: 1000, maximum: 10000}
+      responses:
+        "200":
+          description: Oldest first, and one for each timestamp.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [query, answers]
+                properties:
+                  query: {type: string}
+                  answers: {type: array, items: {$ref: "#/components/schemas/Point"}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/watch:
+    get:
+      operationId: watch
+      summary: Stream answers. With no query, those of all queries.
+      parameters:
+        - {name: query, in: query, schema: {type: array, items: {type: string}}}
+        - name: after_us
+          in: query
+          description: No answer with an earlier timestamp is sent.
+          schema: {type: integer, format: int64}
+        - $ref: "#/components/parameters/LastEventId"
+      responses:
+        "200": {$ref: "#/components/responses/Events"}
+        default: {$ref: "#/components/responses/Refusal"}
+    post:
+      operationId: watchMany
+      summary: The same, for more ids than fit a URL.
+      parameters: [$ref: "#/components/parameters/LastEventId"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                queries: {type: array, items: {type: string}}
+                after_us: {type: integer, format: int64}
+      responses:
+        "200": {$ref: "#/components/responses/Events"}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/metrics:
+    get:
+      operationId: listMetrics
+      summary: List the declared metrics. Linearizable.
+      responses:
+        "200":
+          description: All of them.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [metrics]
+                properties:
+                  metrics: {type: array, items: {$ref: "#/components/schemas/Metric"}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/metrics/{id}:
+    parameters: [$ref: "#/components/parameters/Id"]
+    put:
+      operationId: putMetric
+      summary: Declare a metric, or change its declaration.
+      parameters: [$ref: "#/components/parameters/IdempotencyKey"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [min, max, resolution]
+              additionalProperties: false
+              properties:
+                unit: {type: string}
+                min: {type: number}
+                max: {type: number}
+                resolution: {type: number}
+      responses:
+        "200":
+          description: It is declared.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Metric"}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/sources:
+    get:
+      operationId: listSources
+      summary: List the sources that counted at the last beat.
+      parameters:
+        - {name: silent, in: query, description: Only the silent ones., schema: {type: boolean}}
+        - {name: zone, in: query, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, default: 1000, maximum: 100000}}
+      responses:
+        "200":
+          description: The first of those that match, and how many match in all.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [total, sources]
+                properties:
+                  total: {type: integer}
+                  sources: {type: array, items: {$ref: "#/components/schemas/Source"}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/sources/{id}:
+    parameters: [$ref: "#/components/parameters/Id"]
+    delete:
+      operationId: retireSource
+      summary: Take a source off the roster.
+      parameters: [$ref: "#/components/parameters/IdempotencyKey"]
+      responses:
+        "200":
+          description: It no longer counts from the beat at effective_us.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [id, effective_us]
+                properties:
+                  id: {type: string}
+                  effective_us: {type: integer, format: int64}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/settings:
+    get:
+      operationId: getSettings
+      summary: Read the cluster's settings. Linearizable.
+      responses:
+        "200": {$ref: "#/components/responses/Settings"}
+        default: {$ref: "#/components/responses/Refusal"}
+    put:
+      operationId: putSettings
+      summary: Replace them.
+      parameters: [$ref: "#/components/parameters/IdempotencyKey"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Settings"}
+      responses:
+        "200": {$ref: "#/components/responses/Settings"}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/coordinators/{id}:
+    parameters: [$ref: "#/components/parameters/Id"]
+    delete:
+      operationId: forgetCoordinator
+      summary: Forget a coordinator that is gone for good.
+      parameters: [$ref: "#/components/parameters/IdempotencyKey"]
+      responses:
+        "200":
+          description: It is forgotten.
+          content:
+            application/json:
+              schema: {type: object, required: [id], properties: {id: {type: string}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/coordinators/{id}/drain:
+    parameters:
+      - $ref: "#/components/parameters/Id"
+      - $ref: "#/components/parameters/IdempotencyKey"
+    put:
+      operationId: drain
+      summary: Have a coordinator give up its zones and clients.
+      responses:
+        "200": {$ref: "#/components/responses/Draining"}
+        default: {$ref: "#/components/responses/Refusal"}
+    delete:
+      operationId: undrain
+      summary: Have it take them again.
+      responses:
+        "200": {$ref: "#/components/responses/Draining"}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: See the cluster as this coordinator does.
+      responses:
+        "200":
+          description: For operators. Unlike an answer, it promises nothing.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/ClusterStatus"}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/openapi.yaml:
+    get:
+      operationId: getDescription
+      responses:
+        "200": {description: This description., content: {application/yaml: {schema: {type: string}}}}
+
+  /healthz:
+    get:
+      operationId: getLiveness
+      summary: Replies for as long as the coordinator's thread runs.
+      responses:
+        "200": {$ref: "#/components/responses/Fine"}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /readyz:
+    get:
+      operationId: getReadiness
+      summary: 200 if the coordinator is fit to serve clients, or else 503 with the reason.
+      responses:
+        "200": {$ref: "#/components/responses/Fine"}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /metrics:
+    get:
+      operationId: scrapeOwnMetrics
+      summary: This coordinator's measurements of itself.
+      responses:
+        "200": {$ref: "#/components/responses/Scrape"}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /metrics/queries:
+    get:
+      operationId: scrapeAnswers
+      summary: The current answers as series. With no query, those of all queries.
+      parameters:
+        - {name: query, in: query, schema: {type: array, items: {type: string}}}
+      responses:
+        "200": {$ref: "#/components/responses/Scrape"}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /api/v1/query:
+    description: Prometheus's instant query, with query and time. Only selectors are understood.
+    get: {operationId: promQuery, responses: {default: {$ref: "#/components/responses/Prometheus"}}}
+    post: {operationId: promQueryByForm, responses: {default: {$ref: "#/components/responses/Prometheus"}}}
+  /api/v1/query_range:
+    description: Prometheus's range query, with query, start, end and step.
+    get: {operationId: promRange, responses: {default: {$ref: "#/components/responses/Prometheus"}}}
+    post: {operationId: promRangeByForm, responses: {default: {$ref: "#/components/responses/Prometheus"}}}
+  /api/v1/series:
+    description: The series in the history that a match[] selects.
+    get: {operationId: promSeries, responses: {default: {$ref: "#/components/responses/Prometheus"}}}
+    post: {operationId: promSeriesByForm, responses: {default: {$ref: "#/components/responses/Prometheus"}}}
+  /api/v1/labels:
+    description: The names of their labels.
+    get: {operationId: promLabels, responses: {default: {$ref: "#/components/responses/Prometheus"}}}
+    post: {operationId: promLabelsByForm, responses: {default: {$ref: "#/components/responses/Prometheus"}}}
+  /api/v1/label/{id}/values:
+    description: The values of one of their labels.
+    parameters: [$ref: "#/components/parameters/Id"]
+    get: {operationId: promLabelValues, responses: {default: {$ref: "#/components/responses/Prometheus"}}}
+  /api/v1/metadata:
+    description: What each kind of series means.
+    get: {operationId: promMetadata, responses: {default: {$ref: "#/components/responses/Prometheus"}}}
+
+components:
+  parameters:
+    Id:
+      name: id
+      in: path
+      required: true
+      description: 1 to 100 bytes of printable text.
+      schema: {type: string}
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: New for each write, and the same on each retry of it, so that it counts once.
+      schema: {type: string}
+    LastEventId:
+      name: Last-Event-ID
+      in: header
+      description: Acts as after_us.
+      schema: {type: integer, format: int64}
+
+  responses:
+    Query:
+      description: The query, in its canonical spelling.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Query"}}}
+    Settings:
+      description: The settings.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}
+    Draining:
+      description: The order is recorded. /v1/status shows when the zones have moved.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [id, draining]
+            properties:
+              id: {type: string}
+              draining: {type: boolean}
+    Fine:
+      description: All is well.
+      content:
+        application/json:
+          schema: {type: object, required: [status], properties: {status: {type: string}}}
+    Events:
+      description: >-
+        Server-sent events named answer, notice, deleted and heartbeat. The data of each is the
+        schema of that name.
+      content: {text/event-stream: {schema: {type: string}}}
+    Scrape:
+      description: Prometheus's text format.
+      content: {text/plain: {schema: {type: string}}}
+    Prometheus:
+      description: Prometheus's envelope.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [status]
+            properties:
+              status: {type: string, enum: [success, error]}
+              data: {}
+              errorType: {type: string}
+              error: {type: string}
+    Refusal:
+      description: 400, 404, 405, 409 or 413 for a request that is at fault; 503 to try elsewhere.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Refusal"}}}
+
+  schemas:
+    Refusal:
+      type: object
+      required: [error]
+      properties:
+        error:
+          type: object
+          required: [code, message]
+          properties:
+            code:
+              type: string
+              description: Only uncertain and internal leave open whether a write was made.
+              enum: [bad_request, bad_query, not_found, method_not_allowed, conflict, too_large,
+                     internal, unavailable, uncertain]
+            message: {type: string, description: What to do about it.}
+            column: {type: integer, description: "Where a bad query goes wrong, counting from 1."}
+
+    Query:
+      type: object
+      required: [id, query, revision]
+      properties:
+        id: {type: string}
+        query: {type: string}
+        revision: {type: integer, format: int64, description: Rises with each change.}
+
+    Status:
+      type: string
+      enum: [bounded, widened, unavailable]
+      description: >-
+        If bounded, the true value at the timestamp is from lo to hi, and that is no wider than was
+        asked. If widened, the true value is still from lo to hi. If unavailable, there are none.
+
+    Reason:
+      type: string
+      description: Why an answer is not bounded.
+      enum: [too_wide, value_unknown, source_silent, duplicate_source, zone_silent, no_members,
+             catalog_unconfirmed, no_current_answer]
+
+    Answer:
+      type: object
+      required: [query, revision, status, timestamp_us, expires_us, members, missing]
+      properties:
+        query: {type: string}
+        revision: {type: integer, format: int64, description: Of the query that this answers.}
+        status: {$ref: "#/components/schemas/Status"}
+        timestamp_us: {type: integer, format: int64}
+        expires_us: {type: integer, format: int64, description: From then on it is not current.}
+        lo: {type: number}
+        hi: {type: number}
+        allowed_width: {type: number, description: The most that the bound allows hi - lo to be.}
+        members: {type: integer}
+        missing: {type: integer, description: The members of which there is no evidence.}
+        reason: {$ref: "#/components/schemas/Reason"}
+        missing_sources: {type: array, maxItems: 10, items: {type: string}}
+        reported:
+          type: object
+          description: The aggregate over the members that are not missing, if some are.
+          required: [lo, hi]
+          properties:
+            lo: {type: number}
+            hi: {type: number}
+        peak:
+          type: number
+          description: For a max, the highest value known since the last beat; for a min, the lowest.
+
+    Point:
+      type: object
+      required: [timestamp_us, expires_us, revision, status]
+      properties:
+        timestamp_us: {type: integer, format: int64}
+        expires_us: {type: integer, format: int64}
+        revision: {type: integer, format: int64}
+        status: {$ref: "#/components/schemas/Status"}
+        lo: {type: number}
+        hi: {type: number}
+        reason: {$ref: "#/components/schemas/Reason"}
+
+    Notice:
+      type: object
+      description: At some instant from from_us to until_us, a max was at least lo or a min at most hi.
+      required: [query, source, from_us, until_us]
+      properties:
+        query: {type: string}
+        source: {type: string}
+        from_us: {type: integer, format: int64}
+        until_us: {type: integer, format: int64}
+        lo: {type: number}
+        hi: {type: number}
+
+    Deleted:
+      type: object
+      required: [query]
+      properties:
+        query: {type: string}
+
+    Heartbeat:
+      type: object
+      description: Comes every 250 ms. After 800 ms of silence, or if not healthy, try elsewhere.
+      required: [now_us, healthy]
+      properties:
+        now_us: {type: integer, format: int64}
+        healthy: {type: boolean}
+
+    Metric:
+      type: object
+      required: [name, unit, min, max, resolution]
+      properties:
+        name: {type: string}
+        unit: {type: string}
+        min: {type: number}
+        max: {type: number}
+        resolution: {type: number}
+
+    Source:
+      type: object
+      required: [id, zone, labels, silent]
+      properties:
+        id: {type: string}
+        zone: {type: string}
+        labels: {type: object, additionalProperties: {type: string}}
+        silent: {type: boolean}
+
+    Settings:
+      type: object
+      required: [lease_ms, retire_after_ms]
+      properties:
+        lease_ms: {type: integer, minimum: 2000, maximum: 60000}
+        retire_after_ms:
+          type: integer
+          format: int64
+          description: How long a source may be silent before it is retired, or 0 for ever.
+
+    ClusterStatus:
+      type: object
+      required: [coordinator, healthy, now_us, sources, silent_sources, queries, answers,
+                 coordinators, zones]
+      properties:
+        coordinator: {type: string}
+        healthy: {type: boolean}
+        problem: {type: string}
+        now_us: {type: integer, format: int64}
+        sources: {type: integer}
+        silent_sources: {type: integer}
+        queries: {type: integer}
+        answers:
+          type: object
+          required: [bounded, widened, unavailable]
+          properties:
+            bounded: {type: integer}
+            widened: {type: integer}
+            unavailable: {type: integer}
+        coordinators:
+          type: array
+          items:
+            type: object
+            required: [id, http, active, draining, reachable, zones, sources]
+            properties:
+              id: {type: string}
+              http: {type: string}
+              active: {type: boolean}
+              draining: {type: boolean}
+              reachable: {type: boolean}
+              zones: {type: integer}
+              sources: {type: integer}
+        zones:
+          type: array
+          items:
+            type: object
+            required: [name, sources, silent]
+            properties:
+              name: {type: string}
+              owner: {type: string}
+              sources: {type: integer}
+              silent: {type: integer}
