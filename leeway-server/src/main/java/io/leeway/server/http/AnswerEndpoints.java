@@ -62,9 +62,7 @@ final class AnswerEndpoints {
   }
 
   private Future<Answer> current(String id) {
-    return gateway
-        .ask(coordinator -> Snapshot.take(coordinator, Set.of(id)))
-        .map(snapshot -> usable(id, snapshot));
+    return gateway.snapshot(Set.of(id)).map(snapshot -> usable(id, snapshot));
   }
 
   private Future<Answer> fresh(String id) {

@@ -50,9 +50,7 @@ final class ClusterEndpoints {
   }
 
   private Future<Reply> status() {
-    return gateway
-        .ask(Coordinator::overview)
-        .map(overview -> Reply.json(StatusJson.of(overview, clock.nowUs())));
+    return gateway.overview().map(overview -> Reply.json(StatusJson.of(overview, clock.nowUs())));
   }
 
   private Future<Reply> listSources(Call call, Routes routes) {
@@ -60,7 +58,7 @@ final class ClusterEndpoints {
     String zone = call.parameter("zone");
     long limit = Math.min(call.whole("limit", DEFAULT_SOURCES), MAX_SOURCES);
     return gateway
-        .ask(Coordinator::overview)
+        .overview()
         .compose(seen -> routes.offLoop(() -> Reply.json(page(seen, silentOnly, zone, limit))));
   }
 

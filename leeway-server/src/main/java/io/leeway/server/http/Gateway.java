@@ -4,6 +4,7 @@ import io.leeway.core.catalog.Catalog;
 import io.leeway.core.catalog.Command;
 import io.leeway.core.catalog.Outcome;
 import io.leeway.core.coordinator.Coordinator;
+import io.leeway.core.coordinator.Overview;
 import io.leeway.protocol.wire.WireWriter;
 import io.leeway.server.http.ApiException.Code;
 import io.vertx.core.Future;
@@ -13,6 +14,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -32,6 +34,9 @@ final class Gateway {
   private final Executor coordinatorThread;
   private final Executor apiLoop;
   private final ApiClock clock;
+  private final Shared<Overview> overview = new Shared<>(() -> ask(Coordinator::overview));
+  private final Shared<Snapshot> allAnswers =
+      new Shared<>(() -> ask(host -> Snapshot.take(host, Set.of())));
   private int waiting;
 
   Gateway(Coordinator coordinator, Executor coordinatorThread, Executor apiLoop, ApiClock clock) {
@@ -44,6 +49,15 @@ final class Gateway {
   /** Asks about the coordinator as it is, whose catalog may be behind. */
   <T> Future<T> ask(Function<Coordinator, T> question) {
     return visit((host, reply) -> reply.accept(question.apply(host)));
+  }
+
+  Future<Overview> overview() {
+    return overview.ask();
+  }
+
+  /** No ids means all. */
+  Future<Snapshot> snapshot(Set<String> ids) {
+    return ids.isEmpty() ? allAnswers.ask() : ask(host -> Snapshot.take(host, ids));
   }
 
   /** Asks about a catalog that holds every write acknowledged so far, by any coordinator. */

@@ -114,9 +114,8 @@ public final class HttpApi implements AutoCloseable {
    */
   public void serve(Coordinator coordinator, Executor coordinatorThread) {
     Gateway gateway = new Gateway(coordinator, coordinatorThread, loop, clock);
-    WatchEndpoints watches = new WatchEndpoints(gateway, streams, clock);
     Routes table = new Routes(vertx, clock);
-    watches.addTo(table);
+    new WatchEndpoints(gateway, streams, clock).addTo(table);
     new CatalogEndpoints(gateway).addTo(table);
     new AnswerEndpoints(gateway, freshReads, history, clock).addTo(table);
     new ClusterEndpoints(gateway, clock).addTo(table);
@@ -125,7 +124,8 @@ public final class HttpApi implements AutoCloseable {
     Reply description = description();
     table.add(HttpMethod.GET, "/v1/openapi.yaml", call -> Future.succeededFuture(description));
     routes = table;
-    vertx.setPeriodic(WatchEndpoints.HEARTBEAT_MS, timer -> watches.beat());
+    Heartbeats heartbeats = new Heartbeats(gateway, streams, clock);
+    vertx.setPeriodic(Heartbeats.INTERVAL_MS, timer -> heartbeats.beat());
   }
 
   /** Each endpoint that is being served, as its method and path. */

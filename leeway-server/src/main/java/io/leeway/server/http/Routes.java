@@ -27,6 +27,8 @@ final class Routes {
   /** Lets a client judge expiry by the coordinator's clock rather than its own. */
   private static final String NOW_HEADER = "Leeway-Now-Us";
 
+  private static final int MAX_OFF_LOOP = 256;
+
   /** A response that is ready to send. */
   record Reply(int status, String contentType, byte[] body) {
     static Reply json(Object value) {
@@ -46,6 +48,7 @@ final class Routes {
   private final Router router;
   private final ApiClock clock;
   private final List<String> endpoints = new ArrayList<>();
+  private int offLoopWaiting;
 
   Routes(Vertx vertx, ApiClock clock) {
     this.vertx = vertx;
@@ -78,7 +81,11 @@ final class Routes {
 
   /** Makes a reply whose size grows with the cluster's on a worker, so that streams do not wait. */
   Future<Reply> offLoop(Callable<Reply> work) {
-    return vertx.executeBlocking(work, false);
+    if (offLoopWaiting >= MAX_OFF_LOOP) {
+      return Future.failedFuture(ApiException.unavailable("too many large requests are waiting"));
+    }
+    offLoopWaiting++;
+    return vertx.executeBlocking(work, false).andThen(done -> offLoopWaiting--);
   }
 
   /** Each as its method and path. */

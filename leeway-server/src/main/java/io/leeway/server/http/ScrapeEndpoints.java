@@ -3,7 +3,6 @@ package io.leeway.server.http;
 import static io.vertx.core.http.HttpMethod.GET;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.leeway.core.coordinator.Coordinator;
 import io.leeway.server.http.Routes.Reply;
 import io.leeway.server.series.Exposition;
 import io.vertx.core.Future;
@@ -34,14 +33,14 @@ final class ScrapeEndpoints {
   private Future<Reply> ownMetrics(Routes routes) {
     int watches = streams.count();
     return gateway
-        .ask(Coordinator::overview)
+        .overview()
         .compose(overview -> render(routes, () -> meters.scrape(overview, watches)));
   }
 
   private Future<Reply> answers(Call call, Routes routes) {
     Set<String> ids = Set.copyOf(call.allowing("query").parameters("query"));
     return gateway
-        .ask(coordinator -> Snapshot.take(coordinator, ids))
+        .snapshot(ids)
         .compose(now -> render(routes, () -> Exposition.of(now.answers(), clock.nowUs())));
   }
 

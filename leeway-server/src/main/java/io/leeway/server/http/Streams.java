@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -19,28 +20,21 @@ final class Streams implements Audience {
   /** Each may cost an entry here and one in its stream: about 200 bytes in all. */
   static final int MAX_SUBSCRIPTIONS = 500_000;
 
-  /** No queries means all. */
-  private record Subscription(Set<String> queries, int weight) {}
-
-  private final Map<Stream, Subscription> subscriptions = new HashMap<>();
+  private final Map<Stream, Set<String>> subscriptions = new HashMap<>();
   private final Map<String, List<Stream>> byQuery = new HashMap<>();
   private final List<Stream> watchingAll = new ArrayList<>();
   private final Set<Stream> unflushed = new HashSet<>();
-  private int totalWeight;
+  private int namedQueries;
+  private int queryCount;
 
-  /**
-   * Adds a stream.
-   *
-   * @param queries none means all
-   * @param registered how many queries there are, which is what watching all of them weighs
-   */
-  void add(Stream stream, Set<String> queries, int registered) {
-    int weight = queries.isEmpty() ? registered : queries.size();
-    if (subscriptions.size() >= MAX_STREAMS || totalWeight + weight > MAX_SUBSCRIPTIONS) {
+  /** Adds a stream. No queries means all. */
+  void add(Stream stream, Set<String> queries) {
+    int wanted = queries.isEmpty() ? queryCount : queries.size();
+    if (subscriptions.size() >= MAX_STREAMS || watched() + wanted > MAX_SUBSCRIPTIONS) {
       throw ApiException.unavailable("this coordinator serves as many watches as it can");
     }
-    totalWeight += weight;
-    subscriptions.put(stream, new Subscription(queries, weight));
+    namedQueries += queries.size();
+    subscriptions.put(stream, queries);
     if (queries.isEmpty()) {
       watchingAll.add(stream);
     }
@@ -48,15 +42,22 @@ final class Streams implements Audience {
   }
 
   void remove(Stream stream) {
-    Subscription subscription = subscriptions.remove(stream);
-    if (subscription == null) {
-      return;
-    }
-    totalWeight -= subscription.weight();
+    Set<String> queries = Objects.requireNonNullElse(subscriptions.remove(stream), Set.of());
+    namedQueries -= queries.size();
     watchingAll.remove(stream);
-    for (String query : subscription.queries()) {
+    for (String query : queries) {
       byQuery.computeIfPresent(
           query, (q, streams) -> streams.remove(stream) && streams.isEmpty() ? null : streams);
+    }
+  }
+
+  /** A watch of all queries grows with their number, so the newest may no longer fit. */
+  void setQueryCount(int count) {
+    queryCount = count;
+    while (watched() > MAX_SUBSCRIPTIONS) {
+      Stream newest = watchingAll.get(watchingAll.size() - 1);
+      remove(newest);
+      newest.close();
     }
   }
 
@@ -92,6 +93,10 @@ final class Streams implements Audience {
   public void onDeleted(String query) {
     offerState(query, () -> Event.deleted(query));
     flush();
+  }
+
+  private long watched() {
+    return namedQueries + (long) watchingAll.size() * queryCount;
   }
 
   private void offerState(String query, Supplier<Event> encoder) {

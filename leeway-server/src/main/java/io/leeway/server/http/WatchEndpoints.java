@@ -12,17 +12,14 @@ import io.vertx.core.http.HttpServerResponse;
 import java.util.List;
 import java.util.Set;
 
-/** Opens streams of server-sent events, and keeps their heartbeats coming. */
+/** Opens streams of server-sent events. */
 final class WatchEndpoints {
-  static final long HEARTBEAT_MS = 250;
-
   /** Room for 50,000 long ids. */
   private static final int MAX_BODY_BYTES = 6 << 20;
 
   private final Gateway gateway;
   private final Streams streams;
   private final ApiClock clock;
-  private boolean awaitingPulse;
 
   WatchEndpoints(Gateway gateway, Streams streams, ApiClock clock) {
     this.gateway = gateway;
@@ -33,17 +30,6 @@ final class WatchEndpoints {
   void addTo(Routes routes) {
     routes.addStream(GET, "/v1/watch", this::watchByParameters);
     routes.addStream(POST, "/v1/watch", this::watchByBody);
-  }
-
-  /** A heartbeat goes by way of the coordinator's thread, so none is sent while that is stuck. */
-  void beat() {
-    if (!awaitingPulse) {
-      awaitingPulse = true;
-      gateway
-          .ask(coordinator -> coordinator.problem() == null)
-          .andThen(done -> awaitingPulse = false)
-          .onSuccess(healthy -> streams.onHeartbeat(Event.heartbeat(clock.nowUs(), healthy)));
-    }
   }
 
   private Future<?> watchByParameters(Call call) {
@@ -68,7 +54,7 @@ final class WatchEndpoints {
     Set<String> queries = Set.copyOf(ids);
     long resumeUs = Math.max(afterUs, call.wholeHeader("Last-Event-ID", 0));
     return gateway
-        .ask(coordinator -> Snapshot.take(coordinator, queries))
+        .snapshot(queries)
         .andThen(
             taken -> {
               if (taken.succeeded() && !call.response().closed()) {
@@ -82,7 +68,7 @@ final class WatchEndpoints {
   private void open(
       HttpServerResponse response, Set<String> queries, long afterUs, Snapshot snapshot) {
     Stream stream = new Stream(new ResponseSocket(response), clock, afterUs);
-    streams.add(stream, queries, snapshot.answers().size());
+    streams.add(stream, queries);
     response
         .setChunked(true)
         .putHeader(HttpHeaders.CONTENT_TYPE, "text/event-stream")

@@ -2,6 +2,8 @@ package io.leeway.server.net;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.time.TokenBucket;
 import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -21,11 +23,14 @@ public final class EventLoops implements AutoCloseable {
   private static final int MAX_LOOKUPS_WAITING = 4_096;
   private static final long RESOLVER_IDLE_S = 30;
   private static final long SHUTDOWN_S = 2;
+  private static final double FAILED_DIAL_LINES_PER_SECOND = 1 / 30.0;
 
   private final IoEventLoopGroup group;
   private final ThreadPoolExecutor resolver;
   private final Consumer<Throwable> onBug;
   private final MalformedInput malformedInput = new MalformedInput();
+  private final TokenBucket failedDialLines =
+      new TokenBucket(1, FAILED_DIAL_LINES_PER_SECOND, Clock.SYSTEM.monotonicUs());
 
   /** Starts loops that stop the whole process if one of their machines throws. */
   public EventLoops(String name, int threads) {
@@ -55,6 +60,17 @@ public final class EventLoops implements AutoCloseable {
 
   public MalformedInput malformedInput() {
     return malformedInput;
+  }
+
+  /** Machines dial again and again, so only now and then is a failure worth a line. */
+  synchronized void noteFailedDial(String address, String why) {
+    if (failedDialLines.tryTake(Clock.SYSTEM.monotonicUs())) {
+      LOG.warn(
+          "Cannot connect to {}: {}. Check that a coordinator is running with that --listen or"
+              + " --advertise address. Still trying.",
+          address,
+          why);
+    }
   }
 
   /** Where host names are looked up, since that blocks. */

@@ -116,7 +116,7 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (cause instanceof DecoderException malformed && !broken) {
-      links.malformedInput().note(peer, malformed);
+      links.loops().malformedInput().note(peer, malformed);
     }
     breakOff(cause.toString());
   }
@@ -136,6 +136,9 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
       return;
     }
     LOG.debug("The link with {} has ended: {}", peer, why);
+    if (!connected && !closed) {
+      links.loops().noteFailedDial(peer, why);
+    }
     broken = true;
     awaitingConnection.clear();
     if (channel != null) {
@@ -157,7 +160,7 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
       knownToListener = true;
       links.listener().onFrame(this, frame);
     } catch (MalformedMessageException e) {
-      links.malformedInput().note(peer, e);
+      links.loops().malformedInput().note(peer, e);
       breakOff("it sent a malformed frame");
     }
   }

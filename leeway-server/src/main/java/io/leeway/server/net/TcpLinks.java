@@ -109,8 +109,8 @@ public final class TcpLinks implements Link.Dialer {
     return tally;
   }
 
-  MalformedInput malformedInput() {
-    return loops.malformedInput();
+  EventLoops loops() {
+    return loops;
   }
 
   Link.Listener listener() {
@@ -146,7 +146,7 @@ public final class TcpLinks implements Link.Dialer {
           .addListener(
               connected -> {
                 if (!connected.isSuccess()) {
-                  link.breakOff(connected.cause().toString());
+                  link.breakOff(String.valueOf(connected.cause().getMessage()));
                 }
               });
     }

@@ -121,14 +121,15 @@ class StreamsTest {
   }
 
   @Test
-  void turnsAwayAWatchThatWouldNotFitUntilAnotherEnds() {
-    Client first = new Client(0, "a");
-    Stream second = new Stream(first, clock, 0);
-    assertThatThrownBy(() -> streams.add(second, Set.of(), Streams.MAX_SUBSCRIPTIONS))
-        .hasMessageContaining("try another coordinator");
+  void servesOnlyAsManyWatchesAsFit() {
+    Client older = new Client(0);
+    Client newer = new Client(0);
+    streams.setQueryCount(Streams.MAX_SUBSCRIPTIONS);
+    assertThat(List.of(older.closed, newer.closed)).containsExactly(false, true);
+    assertThatThrownBy(() -> new Client(0, "a")).hasMessageContaining("try another coordinator");
 
-    first.stream.close();
-    streams.add(second, Set.of(), Streams.MAX_SUBSCRIPTIONS);
+    older.stream.close();
+    assertThat(new Client(0, "a").closed).isFalse();
   }
 
   @Test
@@ -155,7 +156,7 @@ class StreamsTest {
     Client(long afterUs, String... queries) {
       room.complete();
       stream = new Stream(this, clock, afterUs);
-      streams.add(stream, Set.of(queries), 0);
+      streams.add(stream, Set.of(queries));
     }
 
     Client stall() {
