@@ -84,6 +84,17 @@ class ApiTest {
     assertThatThrownBy(() -> client.answer(id)).hasMessageContaining("no query is named");
   }
 
+  /** The other coordinator lags by a millisecond at most, so it takes many tries to catch it. */
+  @Test
+  void aDeletedQueryIsAnsweredNowhere() throws Exception {
+    for (int round = 0; round < 100; round++) {
+      client.putQuery("fleeting", "sum(load) within 1");
+      assertThat(http.get("/v1/queries/fleeting/answer").status()).isEqualTo(200);
+      client.deleteQuery("fleeting");
+      assertThat(http.get("/v1/queries/fleeting/answer").status()).isEqualTo(404);
+    }
+  }
+
   @Test
   void aRetriedWriteDoesNotUndoALaterOne() throws Exception {
     Reply original = put("retried", "sum(load) within 1", "key");

@@ -17,7 +17,6 @@ import io.leeway.server.http.Routes.Reply;
 import io.vertx.core.Future;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /** Reads and writes what users register: queries, metrics and settings. All are linearizable. */
 final class CatalogEndpoints {
@@ -66,11 +65,7 @@ final class CatalogEndpoints {
   }
 
   private Future<Reply> getQuery(Call call) {
-    String id = call.id("query id");
-    return gateway
-        .read(catalog -> Optional.ofNullable(catalog.queries().get(id)))
-        .map(found -> found.orElseThrow(() -> ApiException.noSuchQuery(id)))
-        .map(query -> Reply.json(QueryJson.of(query)));
+    return gateway.requireQuery(call.id("query id")).map(query -> Reply.json(QueryJson.of(query)));
   }
 
   private Future<Reply> putQuery(Call call) {

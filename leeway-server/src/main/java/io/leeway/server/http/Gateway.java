@@ -3,6 +3,7 @@ package io.leeway.server.http;
 import io.leeway.core.catalog.Catalog;
 import io.leeway.core.catalog.Command;
 import io.leeway.core.catalog.Outcome;
+import io.leeway.core.catalog.StandingQuery;
 import io.leeway.core.coordinator.Coordinator;
 import io.leeway.core.coordinator.Overview;
 import io.leeway.protocol.wire.WireWriter;
@@ -75,16 +76,10 @@ final class Gateway {
         result -> result.orElseThrow(() -> ApiException.unavailable("cannot reach the catalog")));
   }
 
-  /** Fails unless the query exists. Only its absence needs the word of a current catalog. */
-  Future<Void> requireQuery(String id) {
-    Function<Catalog, Boolean> exists = catalog -> catalog.queries().containsKey(id);
-    return ask(host -> exists.apply(host.catalog()))
-        .compose(known -> known ? Future.succeededFuture(true) : read(exists))
-        .compose(
-            known ->
-                known
-                    ? Future.succeededFuture()
-                    : Future.failedFuture(ApiException.noSuchQuery(id)));
+  /** Fails unless the query exists. What is asked afterwards is of a catalog at least as new. */
+  Future<StandingQuery> requireQuery(String id) {
+    return read(catalog -> Optional.ofNullable(catalog.queries().get(id)))
+        .map(found -> found.orElseThrow(() -> ApiException.noSuchQuery(id)));
   }
 
   /** Succeeds only if the command is done and durable. */
