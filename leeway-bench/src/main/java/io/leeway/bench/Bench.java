@@ -3,6 +3,7 @@ package io.leeway.bench;
 import io.leeway.bench.fleet.Timeline;
 import io.leeway.bench.local.Arguments;
 import io.leeway.bench.local.Child;
+import io.leeway.bench.local.Duty;
 import io.leeway.bench.local.Folders;
 import io.leeway.bench.local.Launcher;
 import io.leeway.bench.local.LocalCluster;
@@ -124,10 +125,10 @@ public final class Bench {
               .with("--zone-size", shape.zoneSize())
               .with("--clock-error", shape.clockError());
       int heap = sizing.heapMegabytes(shard.size(workload.fleet().size()));
-      roles.add(launcher.start("fleet", "fleet-" + index, heap, arguments));
+      roles.add(launcher.start(Duty.FLEET, "fleet-" + index, heap, arguments));
     }
     Arguments arguments = roleArguments("clients", timeline).with("--server", cluster.urls());
-    roles.add(launcher.start("clients", "clients", CLIENTS_HEAP_MEGABYTES, arguments));
+    roles.add(launcher.start(Duty.CLIENTS, "clients", CLIENTS_HEAP_MEGABYTES, arguments));
     return roles;
   }
 

@@ -25,6 +25,10 @@ public record Outcome(List<String> failures, Verdict verdict, List<Usage> usage)
           "the replay fell %.1f s behind: use fewer sources, or a larger or quieter machine"
               .formatted(figures.applyLagMaxS()));
     }
+    if (figures.operationsUnacked() > 0) {
+      failures.add(
+          figures.operationsUnacked() + " writes were not acknowledged: see the clients' log");
+    }
     if (figures.age() == null) {
       failures.add("no answer was bounded after the warm-up");
     }

@@ -101,7 +101,7 @@ public final class OutcomeText {
     for (Usage role : roles) {
       line(
           "  %-18s %9d %15.2f %19d MB",
-          role.role(), role.processes(), role.cores(), role.peakMegabytes());
+          role.role().text(), role.processes(), role.cores(), role.peakMegabytes());
     }
   }
 

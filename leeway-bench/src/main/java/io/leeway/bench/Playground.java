@@ -52,7 +52,7 @@ public record Playground(int port, int sources, Consumer<String> out) {
           "eu-egress", "sum(egress_mbps{region=~\"eu-.*\"}) within 1%",
           "worst-errors", "max(error_rate) within 0.5",
           "mean-errors", "avg(error_rate{pool=\"p0\"}) within 0.05",
-          "most-connections", "max(connections) within 2%");
+          "p99-connections", "quantile(0.99, connections) within 2%");
 
   /** Runs until the process is stopped or the thread interrupted. */
   public void run(Launcher.Program program) throws IOException, InterruptedException {

@@ -1,6 +1,7 @@
 package io.leeway.bench;
 
 import io.leeway.bench.local.Child;
+import io.leeway.bench.local.Duty;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,9 +12,9 @@ import java.util.stream.Collectors;
  * What one role's processes took from the machine.
  *
  * @param cores their mean use together, after the warm-up
- * @param peakMegabytes the most resident memory that any one of them held
+ * @param peakMegabytes the most memory that any one of them held
  */
-public record Usage(String role, int processes, double cores, long peakMegabytes) {
+public record Usage(Duty role, int processes, double cores, long peakMegabytes) {
 
   /** The processor time that each child had used at one moment. */
   record Reading(long atUs, Map<Child, Duration> cpu) {
@@ -29,16 +30,16 @@ public record Usage(String role, int processes, double cores, long peakMegabytes
 
   static List<Usage> between(Reading first, Reading last, List<Child> children) {
     return children.stream()
-        .collect(Collectors.groupingBy(Child::role, LinkedHashMap::new, Collectors.toList()))
+        .collect(Collectors.groupingBy(Child::duty, LinkedHashMap::new, Collectors.toList()))
         .values()
         .stream()
         .map(
             role ->
                 new Usage(
-                    role.get(0).role(),
+                    role.get(0).duty(),
                     role.size(),
                     (double) (last.totalUs(role) - first.totalUs(role)) / (last.atUs - first.atUs),
-                    role.stream().mapToLong(Child::peakResidentBytes).max().orElse(0) >> 20))
+                    role.stream().mapToLong(Child::peakMemoryBytes).max().orElse(0) >> 20))
         .toList();
   }
 }

@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 
 /** A process that cannot outlive this one, and can be killed and started again. Any thread. */
@@ -23,7 +22,7 @@ public final class Child {
 
   private static final int LOG_LINES_SHOWN = 12;
 
-  private final String role;
+  private final Duty duty;
   private final String name;
   private final List<String> command;
   private final Path log;
@@ -31,7 +30,7 @@ public final class Child {
   private boolean struck;
   private Duration cpuOfEarlierLives = Duration.ZERO;
   private Duration cpuOfThisLife = Duration.ZERO;
-  private long peakResidentBytes;
+  private long peakMemoryBytes;
 
   /**
    * Starts it.
@@ -39,17 +38,17 @@ public final class Child {
    * @param command for every life
    * @param firstLifeOnly further arguments
    */
-  Child(String role, String name, List<String> command, List<String> firstLifeOnly, Path log)
+  Child(Duty duty, String name, List<String> command, List<String> firstLifeOnly, Path log)
       throws IOException {
-    this.role = role;
+    this.duty = duty;
     this.name = name;
     this.command = command;
     this.log = log;
     this.process = spawn(Stream.concat(command.stream(), firstLifeOnly.stream()).toList(), log);
   }
 
-  public String role() {
-    return role;
+  public Duty duty() {
+    return duty;
   }
 
   public String name() {
@@ -70,7 +69,9 @@ public final class Child {
   }
 
   public synchronized void kill() {
-    measure();
+    // Measured now, since the figures go with the process.
+    cpu();
+    peakMemoryBytes();
     struck = true;
     process.destroyForcibly().onExit().join();
   }
@@ -105,31 +106,32 @@ public final class Child {
 
   /** The processor time of all its lives so far. */
   public synchronized Duration cpu() {
-    measure();
+    if (process.isAlive()) {
+      process.info().totalCpuDuration().ifPresent(cpu -> cpuOfThisLife = cpu);
+    }
     return cpuOfEarlierLives.plus(cpuOfThisLife);
   }
 
-  /** The most memory that it has held at once, or 0 where the system does not say. */
-  public synchronized long peakResidentBytes() {
-    measure();
-    return peakResidentBytes;
-  }
-
-  private void measure() {
+  /**
+   * The most memory that it held at the end of an earlier life or holds now, or 0 where the system
+   * does not say. Its heap is never given back, so that is as good as its peak.
+   */
+  public synchronized long peakMemoryBytes() {
     if (process.isAlive()) {
-      process.info().totalCpuDuration().ifPresent(cpu -> cpuOfThisLife = cpu);
-      peakResidentBytes = Math.max(peakResidentBytes, highWaterMarkBytes().orElse(0L));
+      peakMemoryBytes = Math.max(peakMemoryBytes, proportionalSetBytes());
     }
+    return peakMemoryBytes;
   }
 
-  private Optional<Long> highWaterMarkBytes() {
+  /** The resident set would count a page three times that ZGC maps at three addresses. */
+  private long proportionalSetBytes() {
     try {
-      return Files.readAllLines(Path.of("/proc/" + process.pid() + "/status")).stream()
-          .filter(line -> line.startsWith("VmHWM:"))
-          .map(line -> 1_024 * Long.parseLong(line.replaceAll("\\D", "")))
-          .findFirst();
+      return Files.readAllLines(Path.of("/proc/" + process.pid() + "/smaps_rollup")).stream()
+          .filter(line -> line.startsWith("Pss:"))
+          .mapToLong(line -> 1_024 * Long.parseLong(line.replaceAll("\\D", "")))
+          .sum();
     } catch (IOException goneOrNotLinux) {
-      return Optional.empty();
+      return 0;
     }
   }
 

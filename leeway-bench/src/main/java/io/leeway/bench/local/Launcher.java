@@ -28,11 +28,11 @@ public final class Launcher implements AutoCloseable {
     this.logs = Files.createDirectories(logs);
   }
 
-  public Child start(String role, String name, int heapMegabytes, Arguments arguments)
+  public Child start(Duty duty, String name, int heapMegabytes, Arguments arguments)
       throws IOException {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(sizing.collectorOptions());
+    command.addAll(sizing.collectorOptions(duty));
     command.addAll(List.of("-Xms" + heapMegabytes + "m", "-Xmx" + heapMegabytes + "m"));
     // The JVM's statistics file is memory-mapped, and a busy disk can stall a pause on it.
     command.addAll(List.of("-XX:+PerfDisableSharedMem", "-XX:+ExitOnOutOfMemoryError"));
@@ -41,7 +41,7 @@ public final class Launcher implements AutoCloseable {
     command.add(program.mainClass().getName());
     command.addAll(arguments.everyLife());
     Child child =
-        new Child(role, name, command, arguments.firstLifeOnly(), logs.resolve(name + ".log"));
+        new Child(duty, name, command, arguments.firstLifeOnly(), logs.resolve(name + ".log"));
     children.add(child);
     return child;
   }

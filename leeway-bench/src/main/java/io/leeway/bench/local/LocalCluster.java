@@ -138,7 +138,7 @@ public final class LocalCluster {
             .with("--members", catalogAddresses)
             .with("--data", diskOf(name))
             .atFirst("--bootstrap");
-    return launcher.start("catalog", name, CATALOG_HEAP_MEGABYTES, arguments);
+    return launcher.start(Duty.CATALOG, name, CATALOG_HEAP_MEGABYTES, arguments);
   }
 
   private Child startCoordinator(int index) throws IOException {
@@ -152,7 +152,7 @@ public final class LocalCluster {
             .with("--clock-error", shape.clockError())
             .with("--traffic-file", newTrafficFile(name));
     shape.allocator().ifPresent(allocator -> arguments.with("--allocator", allocator));
-    return launcher.start("coordinators", name, shape.coordinatorHeapMegabytes(), arguments);
+    return launcher.start(Duty.COORDINATORS, name, shape.coordinatorHeapMegabytes(), arguments);
   }
 
   private Child startRelayHost(int host, Path workloadFolder) throws IOException {
@@ -168,7 +168,7 @@ public final class LocalCluster {
             .with("--clock-error", shape.clockError())
             .with("--traffic-file", newTrafficFile(name));
     int held = relays.seatsOfHost(host).stream().mapToInt(s -> s.zone().sources().size()).sum();
-    return launcher.start("relays", name, sizing.heapMegabytes(held), arguments);
+    return launcher.start(Duty.RELAYS, name, sizing.heapMegabytes(held), arguments);
   }
 
   private Path newTrafficFile(String name) {

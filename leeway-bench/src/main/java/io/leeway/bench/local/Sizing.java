@@ -47,17 +47,20 @@ public record Sizing(int cores, int sources, int metrics) {
     return 8_000_000 + sources * 1_000_000L / Math.min(6_000, 500 * cores);
   }
 
-  /** A report that waits out a long collection is late, so pauses matter more than throughput. */
-  public List<String> collectorOptions() {
+  /**
+   * All allocation happens in the burst, so that is where a collector's pauses fall. A process of
+   * thousands of agents or dozens of relays would pause them all at once, as no real fleet does, so
+   * it gets a concurrent collector.
+   */
+  public List<String> collectorOptions(Duty duty) {
     if (cores < ROOMY_CORES) {
       return List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
     }
-    return List.of(
-        "-XX:+UseG1GC",
-        "-XX:MaxGCPauseMillis=15",
-        "-XX:MaxTenuringThreshold=2",
-        "-XX:ParallelGCThreads=" + Math.min(6, cores / 2),
-        "-XX:CICompilerCount=3");
+    return switch (duty) {
+      case FLEET, RELAYS, CLIENTS -> List.of("-XX:+UseZGC", "-XX:ConcGCThreads=2");
+      case CATALOG, COORDINATORS ->
+          List.of("-XX:+UseG1GC", "-XX:ParallelGCThreads=" + Math.min(8, cores / 2));
+    };
   }
 
   /** For the agents; the relays get as many again. */
