@@ -38,6 +38,9 @@ public final class Source implements Machine {
   /** And sooner if drift has added this much to the doubt about it. */
   private static final long TOLERABLE_DRIFT_US = 8_000;
 
+  /** And sooner in proportion if the doubt is more than this, as after one slow round trip. */
+  private static final long USUAL_DOUBT_US = 25_000;
+
   /** After this many unanswered requests for the time, the other relays are tried too. */
   private static final int PATIENCE_BEATS = 3;
 
@@ -169,8 +172,9 @@ public final class Source implements Machine {
     TimeFix now = time.now();
     if (now != null) {
       // Spread out, so that sources which started together do not all ask together.
-      timeCheckAtUs = now.monotonicUs() + random.nextLong(TIME_CHECK_US / 2, TIME_CHECK_US * 3 / 2);
+      long delayUs = random.nextLong(TIME_CHECK_US / 2, TIME_CHECK_US * 3 / 2);
       doubtAtTimeCheckUs = now.time().widthUs();
+      timeCheckAtUs = now.monotonicUs() + delayUs * USUAL_DOUBT_US / Math.max(USUAL_DOUBT_US, doubtAtTimeCheckUs);
       helloRetryUs = FIRST_HELLO_RETRY_US;
       nextHelloAtUs = now.monotonicUs();
       unansweredBeats = 0;
