@@ -174,7 +174,9 @@ public final class Source implements Machine {
       // Spread out, so that sources which started together do not all ask together.
       long delayUs = random.nextLong(TIME_CHECK_US / 2, TIME_CHECK_US * 3 / 2);
       doubtAtTimeCheckUs = now.time().widthUs();
-      timeCheckAtUs = now.monotonicUs() + delayUs * USUAL_DOUBT_US / Math.max(USUAL_DOUBT_US, doubtAtTimeCheckUs);
+      timeCheckAtUs =
+          now.monotonicUs()
+              + delayUs * USUAL_DOUBT_US / Math.max(USUAL_DOUBT_US, doubtAtTimeCheckUs);
       helloRetryUs = FIRST_HELLO_RETRY_US;
       nextHelloAtUs = now.monotonicUs();
       unansweredBeats = 0;

@@ -1,5 +1,8 @@
 package io.leeway.cli;
 
+import io.leeway.simulation.trial.Tally;
+import io.leeway.simulation.trial.Findings.Failure;
+import io.leeway.simulation.trial.Findings;
 import io.leeway.simulation.trial.Campaign;
 import io.leeway.simulation.trial.Trial;
 import java.io.PrintWriter;
@@ -55,15 +58,17 @@ final class SimulateCommand implements Callable<Integer> {
       throw new CommandFailure(Exit.BAD_INPUT, "--trace follows one seed: leave out --seeds");
     }
     PrintWriter out = spec.commandLine().getOut();
-    List<Trial.Failure> failures =
-        trace
-            ? Trial.run(firstSeed, out::println).stream().toList()
+    Findings findings = trace ? Trial.run(firstSeed, out::println)
             : Campaign.run(firstSeed, seeds, threads, this::showProgress);
-    if (failures.isEmpty()) {
+    Tally checked = findings.checked();
+    out.printf(
+        "Through %,d faults: %,d bounded, %,d widened and %,d unavailable answers, and %,d notices.%n",
+        checked.faults(), checked.bounded(), checked.widened(), checked.unavailable(), checked.notices());
+    if (findings.failures().isEmpty()) {
       out.printf("Seeds %d to %d kept every promise.%n", firstSeed, firstSeed + seeds - 1);
       return Exit.OK.code();
     }
-    describe(failures, out);
+    describe(findings.failures(), out);
     return Exit.FAILED.code();
   }
 
@@ -74,15 +79,15 @@ final class SimulateCommand implements Callable<Integer> {
   }
 
   /** Describes the first failure of each kind, since one bug tends to fail many seeds. */
-  private void describe(List<Trial.Failure> failures, PrintWriter out) {
-    Map<String, List<Trial.Failure>> byInvariant =
+  private void describe(List<Failure> failures, PrintWriter out) {
+    Map<String, List<Failure>> byInvariant =
         failures.stream()
             .collect(
-                Collectors.groupingBy(Trial.Failure::invariant, TreeMap::new, Collectors.toList()));
+                Collectors.groupingBy(Failure::invariant, TreeMap::new, Collectors.toList()));
     byInvariant.forEach(
         (invariant, all) -> {
-          Trial.Failure first = all.get(0);
-          List<Long> some = all.stream().limit(SEEDS_NAMED).map(Trial.Failure::seed).toList();
+          Failure first = all.get(0);
+          List<Long> some = all.stream().limit(SEEDS_NAMED).map(Failure::seed).toList();
           out.printf("%s failed in %d, among them %s.%n", invariant, all.size(), some);
           out.printf("Seed %d, %s%n", first.seed(), first.description());
           out.printf("To replay it: ./leeway simulate --seed %d --trace%n%n", first.seed());

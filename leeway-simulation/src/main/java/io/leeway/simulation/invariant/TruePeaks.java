@@ -21,7 +21,8 @@ final class TruePeaks implements Invariant {
       return;
     }
     long timestampUs = claim.answer().timestampUs();
-    long beatUs = truth.ledger().slowestRhythmSince(timestampUs).beatUs();
+    // An agent keeps to the longer beat until it has heard that the lease was shortened.
+    long beatUs = truth.ledger().slowestRhythmSince(Long.MIN_VALUE).beatUs();
     Bracket when = new Bracket(timestampUs - beatUs, truth.nowUs());
     boolean ofMax = claim.query().aggregate() == Aggregate.MAX;
     Predicate<Double> asFar = value -> ofMax ? value >= peak : value <= peak;

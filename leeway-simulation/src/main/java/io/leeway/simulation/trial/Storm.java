@@ -49,7 +49,7 @@ final class Storm {
             ? chance.spreadUs(SHORTEST_US, LONGEST_US)
             : chance.between(SHORTEST_US, LONGEST_US / 2);
     long lengthUs = Math.min(wantedUs, stage.calmFromUs() - stage.nowUs());
-    stage.trace().note("fault:", fault.name(), "until", stage.nowUs() + lengthUs);
+    stage.trace().count(Tally.FAULT, "fault:", fault.name(), "until", stage.nowUs() + lengthUs);
     Runnable end = fault.blow().strike(lengthUs);
     stage
         .timeline()

@@ -16,12 +16,13 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The story of a trial, told only to whoever asks for it. */
+/** The story of a trial: always counted, and told to whoever asks for it. */
 final class Trace implements Wiretap {
   private static final Pattern UNIX_TIME = Pattern.compile("\\b1[78]\\d{14}\\b");
 
   private final Timeline timeline;
   private final @Nullable Consumer<String> reader;
+  private Tally tally = Tally.NONE;
 
   Trace(Timeline timeline, @Nullable Consumer<String> reader) {
     this.timeline = timeline;
@@ -34,6 +35,15 @@ final class Trace implements Wiretap {
         .matcher(text)
         .replaceAll(
             time -> BigDecimal.valueOf(Long.parseLong(time.group()) - World.START_US, 6) + "s");
+  }
+
+  Tally tally() {
+    return tally;
+  }
+
+  void count(Tally what, Object... words) {
+    tally = tally.plus(what);
+    note(words);
   }
 
   void note(Object... words) {
@@ -53,13 +63,13 @@ final class Trace implements Wiretap {
     return new Audience() {
       @Override
       public void onAnswers(List<Answer> answers) {
-        answers.forEach(answer -> note(host, "says", answer));
+        answers.forEach(answer -> count(Tally.of(answer), host, "says", answer));
         audience.onAnswers(answers);
       }
 
       @Override
       public void onNotice(Notice notice) {
-        note(host, "says", notice);
+        count(Tally.NOTICE, host, "says", notice);
         audience.onNotice(notice);
       }
 

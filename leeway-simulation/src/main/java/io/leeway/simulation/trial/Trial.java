@@ -7,7 +7,7 @@ import io.leeway.simulation.world.World;
 import io.leeway.simulation.world.Writes;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.util.Optional;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -17,13 +17,6 @@ public final class Trial {
   private static final long SHORTEST_STORM_US = 15_000_000;
   private static final long LONGEST_STORM_US = 35_000_000;
   private static final long LAST_LISTING_US = 100_000;
-
-  /**
-   * How a trial went wrong.
-   *
-   * @param invariant the promise that was broken, or "Crash" if something threw
-   */
-  public record Failure(long seed, String invariant, String description) {}
 
   private final Stage stage;
   private final Chance chance;
@@ -40,17 +33,17 @@ public final class Trial {
   }
 
   /** Runs a seed, telling each of its events to the reader if there is one. */
-  public static Optional<Failure> run(long seed, @Nullable Consumer<String> reader) {
+  public static Findings run(long seed, @Nullable Consumer<String> reader) {
     Trial trial = new Trial(seed, reader);
     try {
       trial.play();
-      return Optional.empty();
+      return new Findings(trial.stage.trace().tally(), List.of());
     } catch (Violation violation) {
-      return Optional.of(trial.failure(seed, violation.invariant(), violation.getMessage()));
+      return trial.failure(seed, violation.invariant(), violation.getMessage());
     } catch (RuntimeException crash) {
       StringWriter stack = new StringWriter();
       crash.printStackTrace(new PrintWriter(stack));
-      return Optional.of(trial.failure(seed, "Crash", stack.toString()));
+      return trial.failure(seed, "Crash", stack.toString());
     }
   }
 
@@ -72,7 +65,9 @@ public final class Trial {
     stage.timeline().runUntil(stage.nowUs() + LAST_LISTING_US);
   }
 
-  private Failure failure(long seed, String invariant, @Nullable String complaint) {
-    return new Failure(seed, invariant, Trace.inSeconds("at " + stage.nowUs() + ": " + complaint));
+  private Findings failure(long seed, String invariant, @Nullable String complaint) {
+    String description = Trace.inSeconds("at " + stage.nowUs() + ": " + complaint);
+    return new Findings(
+        stage.trace().tally(), List.of(new Findings.Failure(seed, invariant, description)));
   }
 }

@@ -13,15 +13,15 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import javax.tools.ToolProvider;
 
 /**
- * The whole system with a bug planted in it. Patched copies of production source files are compiled
- * and put first on the class path of a loader of their own, so production code needs no switch.
+ * The whole system with a bug planted in it. A patched copy of one production source file is
+ * compiled and put first on the class path of a loader of its own, so production code needs no
+ * switch.
  */
 final class Mutant implements AutoCloseable {
   /**
@@ -39,7 +39,7 @@ final class Mutant implements AutoCloseable {
       String spaced =
           code.replaceAll("\\s", "")
               .chars()
-              .mapToObj(c -> java.util.regex.Pattern.quote(Character.toString(c)))
+              .mapToObj(c -> Pattern.quote(Character.toString(c)))
               .collect(Collectors.joining("\\s*"));
       String[] parts = source.split(spaced, -1);
       assertThat(parts.length - 1)
@@ -53,8 +53,8 @@ final class Mutant implements AutoCloseable {
 
   private final URLClassLoader loader;
 
-  Mutant(List<Patch> patches, Path scratch) throws IOException {
-    compile(patches, scratch);
+  Mutant(Patch patch, Path scratch) throws IOException {
+    compile(patch, scratch);
     List<URL> urls = new ArrayList<>(List.of(scratch.toUri().toURL()));
     for (String entry : CLASS_PATH.split(File.pathSeparator, -1)) {
       urls.add(Path.of(entry).toUri().toURL());
@@ -67,10 +67,10 @@ final class Mutant implements AutoCloseable {
   Optional<String> brokenBy(long seed) throws ReflectiveOperationException {
     Method run =
         loader.loadClass(Trial.class.getName()).getMethod("run", long.class, Consumer.class);
-    Object failure = ((Optional<?>) run.invoke(null, seed, null)).orElse(null);
-    return failure == null
+    List<?> failures = (List<?>) field(run.invoke(null, seed, null), "failures");
+    return failures.isEmpty()
         ? Optional.empty()
-        : Optional.of((String) failure.getClass().getMethod("invariant").invoke(failure));
+        : Optional.of((String) field(failures.get(0), "invariant"));
   }
 
   @Override
@@ -78,20 +78,19 @@ final class Mutant implements AutoCloseable {
     loader.close();
   }
 
-  private static void compile(List<Patch> patches, Path scratch) throws IOException {
-    Set<String> copies = new TreeSet<>();
-    for (Patch patch : patches) {
-      Path copy = scratch.resolve(patch.file().getFileName());
-      Path original = copies.add(copy.toString()) ? patch.file() : copy;
-      Files.writeString(copy, patch.applyTo(Files.readString(original)));
-    }
-    List<String> arguments =
-        new ArrayList<>(List.of("-proc:none", "-cp", CLASS_PATH, "-d", scratch.toString()));
-    arguments.addAll(copies);
+  /** The loader's records are not of the classes that this one knows by the same names. */
+  private static Object field(Object record, String name) throws ReflectiveOperationException {
+    return record.getClass().getMethod(name).invoke(record);
+  }
+
+  private static void compile(Patch patch, Path scratch) throws IOException {
+    Path copy = scratch.resolve(patch.file().getFileName());
+    Files.writeString(copy, patch.applyTo(Files.readString(patch.file())));
+    String[] arguments = {
+      "-proc:none", "-cp", CLASS_PATH, "-d", scratch.toString(), copy.toString()
+    };
     ByteArrayOutputStream errors = new ByteArrayOutputStream();
-    int status =
-        ToolProvider.getSystemJavaCompiler()
-            .run(null, null, errors, arguments.toArray(String[]::new));
+    int status = ToolProvider.getSystemJavaCompiler().run(null, null, errors, arguments);
     assertThat(status).as("the patched copy compiles: %s", errors).isZero();
   }
 }

@@ -1,0 +1,164 @@
+package io.leeway.simulation.scenario;
+
+import static io.leeway.simulation.scenario.Scene.BEAT_US;
+import static io.leeway.simulation.scenario.Scene.SECOND_US;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.core.answer.Reason;
+import io.leeway.core.answer.Status;
+import io.leeway.core.catalog.Command;
+import io.leeway.protocol.time.Rhythm;
+import io.leeway.simulation.scenario.Scene.Told;
+import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.CoordinatorHost;
+import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.RelayHost;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** What random trials cannot ask for: that one fault, on its own, costs no more than it must. */
+class ScenariosTest {
+  private static final long TEN_MINUTES_US = 600 * SECOND_US;
+
+  private final Scene scene = new Scene();
+
+  @Test
+  void aCutSourceIsNamedInTimeAndCostsOtherQueriesNothing() {
+    Host cut = scene.source("a1");
+    long lastHeardUs = Rhythm.DEFAULT.beatAtOrBefore(scene.nowUs());
+    scene.world.network().impair((from, to) -> from == cut || to == cut, Conditions.CUT);
+
+    List<Told> told = scene.run(3 * BEAT_US);
+
+    assertThat(told)
+        .filteredOn(one -> isOf(one, "b", "c", "d"))
+        .hasSize(27)
+        .allMatch(this::isBounded);
+    assertThat(told)
+        .filteredOn(one -> isOf(one, "a", "all"))
+        .hasSize(18)
+        .allMatch(one -> one.answer().missingSources().equals(List.of("a1")))
+        .allMatch(one -> one.answer().reported() != null)
+        .anyMatch(one -> one.atUs() < lastHeardUs + 3 * SECOND_US);
+  }
+
+  @Test
+  void aSourceThatDiedBeforeEveryProcessRestartedIsMissingUntilItIsRetired() {
+    scene.source("a1").kill();
+    scene.run(2 * BEAT_US);
+    List<Host> cluster = new ArrayList<>(scene.world.coordinators());
+    cluster.addAll(scene.world.relays());
+    cluster.forEach(Host::kill);
+    cluster.forEach(Host::start);
+    scene.run(5 * BEAT_US);
+
+    assertThat(scene.run(BEAT_US))
+        .filteredOn(one -> isOf(one, "all"))
+        .hasSize(3)
+        .allMatch(one -> one.answer().missingSources().equals(List.of("a1")));
+
+    scene.submit(new Command.Retire(List.of("a1")));
+    scene.run(BEAT_US);
+    assertAllBounded(scene.run(BEAT_US));
+  }
+
+  @Test
+  void aRetiredSourceThatIsAliveIsEnrolledAgain() {
+    scene.submit(new Command.Retire(List.of("a1")));
+
+    assertThat(scene.run(5 * BEAT_US))
+        .filteredOn(one -> isOf(one, "all"))
+        .extracting(one -> one.answer().members())
+        .contains(7)
+        .endsWith(8);
+  }
+
+  @Test
+  void coordinatorsAreAddedAndDrainedWithNoWidenedAnswer() {
+    CoordinatorHost drained = scene.ownerOf("a");
+    CoordinatorHost added = scene.addCoordinator();
+    assertAllBounded(scene.run(3 * BEAT_US).stream().filter(one -> one.by() != added).toList());
+
+    scene.submit(new Command.Drain(drained.config().id(), true));
+
+    assertAllBounded(scene.run(3 * BEAT_US));
+    assertThat(scene.ownerOf("a")).isNotSameAs(drained);
+    assertThat(added.isHealthy()).isTrue();
+  }
+
+  @Test
+  void aKilledCoordinatorsSitesMoveAndAreRebalancedOnItsReturn() {
+    CoordinatorHost owner = scene.ownerOf("a");
+    owner.kill();
+    scene.run(BEAT_US);
+    assertAllBounded(scene.run(BEAT_US));
+
+    owner.start();
+    scene.run(3 * BEAT_US);
+
+    assertThat(Stream.of("a", "b", "c", "d").map(scene::ownerOf)).contains(owner);
+    assertAllBounded(scene.run(BEAT_US));
+  }
+
+  @Test
+  void eitherRelayOfASiteIsEnough() {
+    for (RelayHost relay : scene.world.relaysOf("a")) {
+      Runnable wake = relay.pause();
+      scene.run(2 * BEAT_US);
+      assertAllBounded(scene.run(BEAT_US));
+      wake.run();
+      scene.run(2 * BEAT_US);
+    }
+  }
+
+  @Test
+  void nothingIsBoundedWithoutTheCatalog() {
+    Runnable restore = scene.world.log().impair((host, way) -> true, Conditions.CUT);
+
+    assertThat(scene.run(3 * BEAT_US))
+        .isNotEmpty()
+        .allMatch(one -> one.answer().reason() == Reason.CATALOG_UNCONFIRMED);
+
+    restore.run();
+    scene.run(2 * BEAT_US);
+    assertAllBounded(scene.run(BEAT_US));
+  }
+
+  @Test
+  void aCoordinatorThatStartsWithAWrongClockIsOutvoted() {
+    CoordinatorHost wrong = scene.ownerOf("a");
+    wrong.kill();
+    wrong.clock().stepWall(TEN_MINUTES_US);
+    wrong.start();
+
+    assertStandsDown(wrong);
+  }
+
+  @Test
+  void aCoordinatorWhoseClockStaysSteppedIsOutvotedAfterItsProbation() {
+    CoordinatorHost wrong = scene.ownerOf("a");
+    wrong.clock().stepWall(-SECOND_US / 5);
+
+    assertStandsDown(wrong);
+  }
+
+  private void assertStandsDown(CoordinatorHost wrong) {
+    assertThat(scene.run(25 * BEAT_US)).noneMatch(one -> one.by() == wrong);
+    assertThat(wrong.coordinator().problem()).contains("clock");
+    assertAllBounded(scene.run(BEAT_US));
+  }
+
+  private void assertAllBounded(List<Told> told) {
+    assertThat(told).anyMatch(one -> isOf(one, "all")).allMatch(this::isBounded);
+  }
+
+  private boolean isBounded(Told told) {
+    return told.answer().status() == Status.BOUNDED;
+  }
+
+  private static boolean isOf(Told told, String... queries) {
+    return List.of(queries).contains(told.answer().query());
+  }
+}

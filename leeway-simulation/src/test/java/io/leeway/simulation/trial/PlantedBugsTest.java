@@ -1,0 +1,147 @@
+package io.leeway.simulation.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.simulation.trial.Mutant.Patch;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A simulation that passes proves something only if it would have failed. Each of these must. */
+class PlantedBugsTest {
+  /** Far more than any needs, so that a change which reshuffles the seeds does not matter. */
+  private static final int MAX_SEEDS = 300;
+
+  enum Bug {
+    /** A source that was passed on once is taken to be in its filter until it says otherwise. */
+    SILENCE_IS_TAKEN_AS_INSIDE_THE_FILTER(
+        "Containment|Lease|Membership",
+        new Patch(
+            "core.evidence.ZoneEvidence",
+            "BitSet vouched = digest.present();",
+            """
+            BitSet vouched = (BitSet) digest.present().clone();
+            for (int source = 0; source < samples.length; source++) {
+              if (digest.complete() && mirror.row(source) != null) vouched.set(source);
+            }
+            """)),
+
+    /** The latest plan's slack is used, though the relay may still be keeping a wider one. */
+    A_SHRINK_COUNTS_BEFORE_IT_IS_CONFIRMED(
+        "Containment",
+        new Patch(
+            "core.evidence.Mirror",
+            "return plans.getOrDefault(id, Plan.NONE);",
+            """
+            Plan confirmed = plans.getOrDefault(id, Plan.NONE);
+            List<Plan.Pool> ordered = plans.lastEntry().getValue().pools();
+            return new Plan(id, confirmed.pools().stream()
+                .map(old -> ordered.stream().filter(pool -> pool.group().equals(old.group()))
+                    .findAny().orElse(old))
+                .toList());
+            """)),
+
+    /**
+     * A source that this coordinator has not heard of in its own session is not counted as a
+     * member.
+     */
+    A_SILENT_SOURCE_IS_FORGOTTEN_AT_FAILOVER(
+        "Membership",
+        new Patch(
+            "core.round.Round",
+            "return new Finding(instantUs, expiresUs, metric, scope.members(), summary);",
+            """
+            int members = scope.members();
+            for (Slice slice : scope.slices()) {
+              Mirror mirror = around.mirrors().get(slice.zone().number());
+              if (mirror != null && verdictGiven && mirror.matches(roster)) {
+                for (int i = 0; i < slice.positions().size(); i++) {
+                  if (mirror.last(slice.positions().get(i), 0) == null) members--;
+                }
+              }
+            }
+            if (members != summary.reporting()) members = scope.members();
+            return new Finding(instantUs, expiresUs, metric, members, summary);
+            """)),
+
+    /** The partials of two coordinators that both have a zone are both added in. */
+    A_SITE_IS_COUNTED_TWICE(
+        "Containment|Membership|Lease",
+        new Patch("core.round.Tally", "&& !sheet.zones.intersects(countedZones)", "")),
+
+    /**
+     * An agent reports the value at its best guess of the instant, and not the hull of its doubt.
+     */
+    CLOCK_ERROR_IS_IGNORED(
+        "Containment",
+        new Patch(
+            "agent.Source",
+            "tracker.read(fromUs, untilUs,",
+            "tracker.read((fromUs + untilUs) / 2, (fromUs + untilUs) / 2,")),
+
+    /** The catalog is not confirmed after the instant, so a bound may have changed unnoticed. */
+    AN_ANSWER_IS_LABELLED_BY_A_STALE_REVISION(
+        "CurrentRevision",
+        new Patch(
+            "core.round.Round", "around.whenCurrent(this::onConfirmed);", "onConfirmed(true);")),
+
+    A_DELETE_IS_ACKNOWLEDGED_BEFORE_IT_IS_DURABLE(
+        "Durability",
+        new Patch(
+            "core.catalog.CatalogReplica",
+            "Request request = new Request(key, command);",
+            """
+            Request request = new Request(key, command);
+            if (command instanceof Command.DeleteQuery) done.accept(Outcome.done(0));
+            """)),
+
+    A_LATE_ANSWER_OVERTAKES_A_NEWER_ONE(
+        "Order",
+        new Patch(
+            "core.round.Bulletin",
+            "return answer.timestampUs() > last.timestampUs();",
+            "return true;")),
+
+    A_LATE_REPORT_HIDES_A_LAPSED_LEASE(
+        "Lease", new Patch("core.relay.Tenant", "heldUntilUs = beatAtUs + Rhythm.VERDICT_US;", "")),
+
+    A_BOUND_IS_TAKEN_AS_TWICE_AS_LOOSE(
+        "Width",
+        new Patch(
+            "core.answer.Finding",
+            "range.width() <= allowedWidth",
+            "range.width() <= 2 * allowedWidth")),
+
+    A_NOTICE_IS_DATED_BY_ITS_ARRIVAL(
+        "TrueNotices",
+        new Patch("core.relay.Relay", "alarm.value(), alarm.when()", "alarm.value(), now.time()"));
+
+    /** The invariants that may be the first to notice, as a regular expression. */
+    final String caughtBy;
+
+    final Patch patch;
+
+    Bug(String caughtBy, Patch patch) {
+      this.caughtBy = caughtBy;
+      this.patch = patch;
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void isCaught(Bug bug, @TempDir Path scratch) throws Exception {
+    try (Mutant mutant = new Mutant(bug.patch, scratch)) {
+      for (long seed = 1; seed <= MAX_SEEDS; seed++) {
+        if (mutant.brokenBy(seed).filter(name -> name.matches(bug.caughtBy)).isPresent()) {
+          assertThat(Trial.run(seed, null).failures())
+              .as("seed %d without the bug", seed)
+              .isEmpty();
+          System.out.printf("%s is caught by seed %d%n", bug, seed);
+          return;
+        }
+      }
+    }
+    throw new AssertionError(bug + " survived " + MAX_SEEDS + " seeds");
+  }
+}

@@ -1,0 +1,51 @@
+package io.leeway.simulation.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TrialTest {
+  private static final int SEEDS = 300;
+
+  @Test
+  void everyPromiseHoldsAndTheClusterRecovers() throws InterruptedException {
+    int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
+
+    Findings findings = Campaign.run(1, SEEDS, threads, finished -> {});
+
+    Tally checked = findings.checked();
+    assertThat(findings.failures())
+        .as("replay one with ./leeway simulate --seed S --trace")
+        .isEmpty();
+    assertThat(checked.bounded()).isGreaterThan(checked.unavailable());
+    assertThat(List.of(checked.faults(), checked.widened(), checked.notices()))
+        .allMatch(count -> count > SEEDS);
+  }
+
+  /** Each of these once failed; journal/simulation.md says why. */
+  @ParameterizedTest
+  @ValueSource(longs = {490, 845, 1219, 1389, 1524, 5671, 6899, 9625})
+  void aSeedThatFoundABugPasses(long seed) {
+    assertThat(Trial.run(seed, null).failures()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void aSeedAlwaysTellsTheSameStory(long seed) {
+    List<String> first = new ArrayList<>();
+    List<String> second = new ArrayList<>();
+
+    Trial.run(seed, first::add);
+    Trial.run(seed, second::add);
+
+    assertThat(first).hasSizeGreaterThan(100);
+    assertThat(Arrays.mismatch(first.toArray(), second.toArray()))
+        .as("first differing line")
+        .isEqualTo(-1);
+  }
+}
