@@ -224,7 +224,8 @@ public final class Coordinator implements Machine, Link.Listener {
         switchboard.onFrame(link, frame, now);
       }
     } else if (frame instanceof PeerHeartbeat heartbeat) {
-      peers.onHeartbeat(peer, heartbeat, now);
+      // A clock on probation agrees with anyone, and would emerge from it with their blessing.
+      peers.onHeartbeat(peer, heartbeat, wallClock.atFaceValue());
     } else if (frame instanceof Partial partial) {
       rounds.onPartial(peer, partial, now);
     } else if (frame instanceof Refresh refresh) {

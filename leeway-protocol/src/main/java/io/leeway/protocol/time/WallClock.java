@@ -44,6 +44,11 @@ public final class WallClock {
     return withEarlierAccounts(withDeclaredError(reading));
   }
 
+  /** What the wall clock alone said at the last {@link #read}: all that outlasts a probation. */
+  public TimeFix atFaceValue() {
+    return withDeclaredError(lastReading);
+  }
+
   /** How many steps {@link #read} has seen. */
   public int steps() {
     return steps;
