@@ -1,9 +1,9 @@
 package io.leeway.cli;
 
-import io.leeway.simulation.trial.Tally;
-import io.leeway.simulation.trial.Findings.Failure;
-import io.leeway.simulation.trial.Findings;
 import io.leeway.simulation.trial.Campaign;
+import io.leeway.simulation.trial.Findings;
+import io.leeway.simulation.trial.Findings.Failure;
+import io.leeway.simulation.trial.Tally;
 import io.leeway.simulation.trial.Trial;
 import java.io.PrintWriter;
 import java.util.List;
@@ -58,12 +58,18 @@ final class SimulateCommand implements Callable<Integer> {
       throw new CommandFailure(Exit.BAD_INPUT, "--trace follows one seed: leave out --seeds");
     }
     PrintWriter out = spec.commandLine().getOut();
-    Findings findings = trace ? Trial.run(firstSeed, out::println)
+    Findings findings =
+        trace
+            ? Trial.run(firstSeed, out::println)
             : Campaign.run(firstSeed, seeds, threads, this::showProgress);
     Tally checked = findings.checked();
     out.printf(
         "Through %,d faults: %,d bounded, %,d widened and %,d unavailable answers, and %,d notices.%n",
-        checked.faults(), checked.bounded(), checked.widened(), checked.unavailable(), checked.notices());
+        checked.faults(),
+        checked.bounded(),
+        checked.widened(),
+        checked.unavailable(),
+        checked.notices());
     if (findings.failures().isEmpty()) {
       out.printf("Seeds %d to %d kept every promise.%n", firstSeed, firstSeed + seeds - 1);
       return Exit.OK.code();
@@ -82,8 +88,7 @@ final class SimulateCommand implements Callable<Integer> {
   private void describe(List<Failure> failures, PrintWriter out) {
     Map<String, List<Failure>> byInvariant =
         failures.stream()
-            .collect(
-                Collectors.groupingBy(Failure::invariant, TreeMap::new, Collectors.toList()));
+            .collect(Collectors.groupingBy(Failure::invariant, TreeMap::new, Collectors.toList()));
     byInvariant.forEach(
         (invariant, all) -> {
           Failure first = all.get(0);

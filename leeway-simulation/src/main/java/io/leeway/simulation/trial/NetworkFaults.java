@@ -1,5 +1,6 @@
 package io.leeway.simulation.trial;
 
+import io.leeway.core.link.Heartbeat;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
@@ -13,6 +14,8 @@ import java.util.function.BiPredicate;
 
 /** Faults of the network and of the catalog. */
 final class NetworkFaults {
+  private static final long CONGESTION_BUILDS_US = 2_000_000;
+
   private final Stage stage;
   private final Chance chance;
   private final Victims victims;
@@ -47,6 +50,12 @@ final class NetworkFaults {
         new Fault("degrade the network of relays", us -> degrade(victims.relays())),
         new Fault("degrade the network of coordinators", us -> degrade(victims.coordinators())),
         new Fault("degrade all the network", us -> network.impair((from, to) -> true, poor())),
+        new Fault(
+            "congest the way to relays",
+            us -> congest(victims.relays(), CoordinatorHost.class, us)),
+        new Fault(
+            "congest the way to coordinators",
+            us -> congest(victims.coordinators(), Host.class, us)),
         new Fault("stall the catalog", us -> log.impair((host, way) -> true, Conditions.CUT)),
         new Fault("degrade the catalog", us -> degradeCatalog(victims.coordinators())),
         new Fault("compact the catalog", us -> compactOften(us)));
@@ -96,6 +105,29 @@ final class NetworkFaults {
     return network.impair(
         (from, to) -> (outwards && struck.contains(from)) || (inwards && struck.contains(to)),
         poor());
+  }
+
+  /**
+   * A queue builds up too slowly for any timeout to notice, so links live on far behind the times.
+   */
+  private Runnable congest(List<Host> struck, Class<? extends Host> senders, long lengthUs) {
+    long endsAtUs = stage.nowUs() + lengthUs;
+    Conditions more = Conditions.delayed(chance.between(50_000, 400_000), 0);
+    for (long afterUs = 0;
+        afterUs < Math.min(lengthUs, CONGESTION_BUILDS_US);
+        afterUs += Heartbeat.INTERVAL_US) {
+      stage
+          .timeline()
+          .after(
+              afterUs,
+              () -> {
+                Runnable lift =
+                    network.impair(
+                        (from, to) -> senders.isInstance(from) && struck.contains(to), more);
+                stage.timeline().at(endsAtUs, lift);
+              });
+    }
+    return () -> {};
   }
 
   /** It lags, and loses, repeats and reorders appends. */

@@ -27,19 +27,36 @@ class PlantedBugsTest {
             }
             """)),
 
-    /** The latest plan's slack is used, though the relay may still be keeping a wider one. */
+    /** A filter is taken to be as narrow as was ordered, though the order may never arrive. */
     A_SHRINK_COUNTS_BEFORE_IT_IS_CONFIRMED(
         "Containment",
         new Patch(
-            "core.evidence.Mirror",
-            "return plans.getOrDefault(id, Plan.NONE);",
+            "core.zone.Post",
+            "send(new Rules(mirror.session(), orders));",
             """
-            Plan confirmed = plans.getOrDefault(id, Plan.NONE);
-            List<Plan.Pool> ordered = plans.lastEntry().getValue().pools();
-            return new Plan(id, confirmed.pools().stream()
-                .map(old -> ordered.stream().filter(pool -> pool.group().equals(old.group()))
-                    .findAny().orElse(old))
-                .toList());
+            send(new Rules(mirror.session(), orders));
+            for (ForSource order : orders) {
+              var hoped = new ArrayList<io.leeway.core.link.Sample>();
+              for (int m = 0; m < mirror.metrics().size(); m++) {
+                var was = mirror.last(order.position(), m);
+                if (was == null || m >= order.rules().size()) break;
+                var metric = mirror.metrics().get(m);
+                var value = metric.range(was.reading());
+                var rule = order.rules().get(m);
+                double reach = rule.reach().at(value.lo());
+                var ordered = metric.ticks(
+                    Math.min(value.lo(), Math.max(value.lo() - reach, rule.floor())),
+                    Math.max(value.hi(), Math.min(value.hi() + reach, rule.ceiling())));
+                var filter = ordered.width() < was.filter().width() ? ordered : was.filter();
+                hoped.add(new io.leeway.core.link.Sample(
+                    was.reading(), filter, was.centre(), was.noise(), was.extremes()));
+              }
+              if (hoped.size() == mirror.metrics().size()) {
+                var none = new java.util.BitSet();
+                var update = List.of(new Digest.Update(order.position(), hoped));
+                mirror.apply(new Digest(0, 0, 0, none, none, true, update, 0, none, List.of()));
+              }
+            }
             """)),
 
     /**
