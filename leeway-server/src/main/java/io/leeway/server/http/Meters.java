@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.ToIntFunction;
 import java.util.stream.LongStream;
 
@@ -51,7 +52,7 @@ final class Meters implements Audience {
         Counter.builder("leeway.notices").description("Notices published.").register(registry);
     answerAge =
         Timer.builder("leeway.answer.age")
-            .description("How old the first answer of each batch was when it was published.")
+            .description("How old answers were when they were published.")
             .serviceLevelObjectives(AGE_BUCKETS)
             .register(registry);
     for (Status status : Status.values()) {
@@ -68,10 +69,11 @@ final class Meters implements Audience {
 
   @Override
   public void onAnswers(List<Answer> batch) {
-    if (!batch.isEmpty()) {
-      answerAge.record(Duration.ofNanos(1_000 * (clock.nowUs() - batch.get(0).timestampUs())));
+    long nowUs = clock.nowUs();
+    for (Answer answer : batch) {
+      answerAge.record(nowUs - answer.timestampUs(), TimeUnit.MICROSECONDS);
+      Objects.requireNonNull(answers.get(answer.status())).increment();
     }
-    batch.forEach(answer -> Objects.requireNonNull(answers.get(answer.status())).increment());
   }
 
   @Override
