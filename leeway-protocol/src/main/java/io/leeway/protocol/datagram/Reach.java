@@ -12,6 +12,8 @@ public record Reach(float amount, boolean relative) {
     if (!(amount >= 0) || (relative && Float.isInfinite(amount))) {
       throw new IllegalArgumentException("not a reach: " + amount);
     }
+    // No share of a value is the same as no distance from it, and the wire has one form for both.
+    relative &= amount > 0;
   }
 
   /** The reach that is {@code distance} at {@code value}, and follows the value if asked to. */

@@ -1,0 +1,99 @@
+package io.leeway.protocol.datagram;
+
+import static net.jqwik.api.Combinators.combine;
+
+import io.leeway.protocol.time.Bracket;
+import io.leeway.protocol.time.Echo;
+import io.leeway.protocol.time.Rhythm;
+import java.util.TreeMap;
+import net.jqwik.api.Arbitraries;
+import net.jqwik.api.Arbitrary;
+import net.jqwik.api.ArbitrarySupplier;
+
+/** Generates every kind of datagram. */
+final class Datagrams implements ArbitrarySupplier<Datagram> {
+  private final Arbitrary<String> id =
+      Arbitraries.strings().alpha().withChars("-. é字").ofMinLength(1).ofMaxLength(30);
+  private final Arbitrary<String> name =
+      Arbitraries.strings().alpha().ofMinLength(1).ofMaxLength(20);
+  private final Arbitrary<Long> signed = Arbitraries.longs();
+  private final Arbitrary<Long> unsigned = Arbitraries.longs().greaterOrEqual(0);
+  private final Arbitrary<Boolean> flag = Arbitraries.of(true, false);
+  private final Arbitrary<Float> level =
+      Arbitraries.oneOf(
+          Arbitraries.floats(), Arbitraries.of(Float.NEGATIVE_INFINITY, Float.POSITIVE_INFINITY));
+
+  @Override
+  public Arbitrary<Datagram> get() {
+    return Arbitraries.<Datagram>oneOf(
+        combine(
+                id,
+                signed,
+                signed,
+                Arbitraries.maps(name, id).ofMaxSize(6).map(TreeMap::new),
+                name.list().ofMaxSize(6))
+            .as(Hello::new),
+        combine(
+                id,
+                signed,
+                signed,
+                signed,
+                unsigned,
+                flag,
+                flag,
+                readings().list().ofMaxSize(Datagram.MAX_GAUGES))
+            .as(Report::new),
+        combine(
+                id,
+                signed,
+                Arbitraries.integers().between(0, Datagram.MAX_GAUGES),
+                Arbitraries.doubles(),
+                brackets())
+            .as(Alarm::new),
+        combine(id, signed, flag).as(Ask::new),
+        combine(
+                id,
+                signed,
+                echoes(),
+                rhythms(),
+                flag,
+                unsigned,
+                rules().list().ofMaxSize(Datagram.MAX_GAUGES))
+            .as(Order::new),
+        id.map(StandingBy::new));
+  }
+
+  private Arbitrary<Reading> readings() {
+    Arbitrary<Double> value = Arbitraries.doubles().between(-1e6, 1e6);
+    Arbitrary<Float> spike = Arbitraries.oneOf(Arbitraries.floats(), Arbitraries.just(Float.NaN));
+    Arbitrary<Float> reach = Arbitraries.of(Float.NaN, 1f, 50f, Float.POSITIVE_INFINITY);
+    Arbitrary<Reading> known =
+        combine(value, Arbitraries.of(0.0, 0.1), reach, spike, spike)
+            .as(
+                (lo, range, by, peak, trough) ->
+                    new Reading(
+                        lo, lo + range, (float) (lo - by), (float) (lo + by), peak, trough));
+    return Arbitraries.oneOf(known, Arbitraries.just(Reading.UNKNOWN));
+  }
+
+  private Arbitrary<FilterRule> rules() {
+    Arbitrary<Reach> reach =
+        Arbitraries.oneOf(
+            combine(Arbitraries.floats().greaterOrEqual(0), flag).as(Reach::new),
+            Arbitraries.just(Reach.UNLIMITED));
+    return combine(reach, level, level, reach, reach, reach).as(FilterRule::new);
+  }
+
+  private Arbitrary<Echo> echoes() {
+    return combine(signed, unsigned, brackets()).as(Echo::new);
+  }
+
+  private Arbitrary<Rhythm> rhythms() {
+    return Arbitraries.longs().between(2_000_000, 60_000_000).map(Rhythm::new);
+  }
+
+  private Arbitrary<Bracket> brackets() {
+    return combine(signed, unsigned)
+        .as((start, width) -> new Bracket(start / 2, start / 2 + width / 2));
+  }
+}

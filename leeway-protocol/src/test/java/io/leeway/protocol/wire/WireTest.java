@@ -1,0 +1,73 @@
+package io.leeway.protocol.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Function;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.LongRange;
+
+class WireTest {
+  @Property
+  void numbersComeBackAsTheyWent(
+      @ForAll long signed, @ForAll @LongRange(min = 0) long unsigned, @ForAll long bits) {
+    double wide = Double.longBitsToDouble(bits);
+    float narrow = Float.intBitsToFloat((int) bits);
+    WireWriter out =
+        new WireWriter()
+            .signed(signed)
+            .unsigned(unsigned)
+            .fixed64(bits)
+            .float64(wide)
+            .float32(narrow);
+
+    assertThat(
+            read(
+                out,
+                in ->
+                    List.of(in.signed(), in.unsigned(), in.fixed64(), in.float64(), in.float32())))
+        .containsExactly(signed, unsigned, bits, wide, narrow);
+  }
+
+  @Property(tries = 200)
+  void textAndBitsComeBackAsTheyWent(@ForAll String text, @ForAll byte[] bytes) {
+    BitSet bits = BitSet.valueOf(bytes);
+    WireWriter out =
+        new WireWriter().text(text).bits(bits).optional(text, (item, to) -> to.text(item));
+
+    assertThat(
+            read(
+                out,
+                in -> List.of(in.text(), in.bits(), String.valueOf(in.optional(WireReader::text)))))
+        .containsExactly(text, bits, text);
+  }
+
+  @Example
+  void whatNoWriterWouldWriteIsRefused() {
+    assertRefused("ffffffff07", WireReader::bytes, "a length exceeds the message");
+    assertRefused("ffffffff07", WireReader::texts, "a length exceeds the message");
+    assertRefused("ffffffff08", WireReader::index, "an index is too large");
+    assertRefused("ffffffffffffffffff01", WireReader::unsigned, "a number is too large");
+    assertRefused("8080808080808080808000", WireReader::signed, "a number does not end");
+    assertRefused("02ffffffffffffffff7f", WireReader::bracket, "a time overflows");
+    assertRefused("06", in -> in.choice(Thread.State.values()), "an unknown choice");
+    assertRefused("0000", WireReader::octet, "bytes are left over");
+    assertRefused("000000", WireReader::float32, "the message is cut short");
+  }
+
+  private static List<Object> read(WireWriter out, Function<WireReader, List<Object>> read) {
+    return WireReader.decode(ByteBuffer.wrap(out.toBytes()), read);
+  }
+
+  private static void assertRefused(String hex, Function<WireReader, ?> read, String problem) {
+    assertThatExceptionOfType(MalformedMessageException.class)
+        .isThrownBy(() -> WireReader.decode(ByteBuffer.wrap(HexFormat.of().parseHex(hex)), read))
+        .withMessage(problem);
+  }
+}
