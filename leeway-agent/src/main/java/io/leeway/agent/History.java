@@ -25,10 +25,21 @@ final class History {
   private static final int MIN = 2;
   private static final int MAX = 3;
   private static final int LAST = 4;
-  private static final int FIELDS = 5;
+  private static final int ALL_KNOWN = 5;
+  private static final int FIELDS = 6;
 
-  /** The values set from one reading of the monotonic clock to another. NaN if any was unknown. */
-  record Slot(long number, long firstUs, long lastUs, double min, double max, double last) {}
+  /**
+   * The values set from one reading of the monotonic clock to another. The least and greatest are
+   * of the known ones, so that an unknown value cannot hide a spike beside it.
+   */
+  record Slot(
+      long number,
+      long firstUs,
+      long lastUs,
+      double min,
+      double max,
+      double last,
+      boolean allKnown) {}
 
   /** The least and greatest of some values. */
   record Hull(double lo, double hi) {}
@@ -57,16 +68,17 @@ final class History {
       return;
     }
     long nowUs = clock.monotonicUs();
-    boolean opens = newest < 0 || nowUs - ring[offset(newest) + FIRST_US] >= windowUs;
-    if (opens) {
-      newest++;
-      VarHandle.storeStoreFence();
-      ring[offset(newest) + FIRST_US] = nowUs;
+    if (newest < 0 || nowUs - ring[offset(newest) + FIRST_US] >= windowUs) {
+      openSlot(nowUs);
     }
     int at = offset(newest);
     ring[at + LAST_US] = nowUs;
-    store(at + MIN, opens ? value : Math.min(value, load(at + MIN)));
-    store(at + MAX, opens ? value : Math.max(value, load(at + MAX)));
+    if (Double.isFinite(value)) {
+      store(at + MIN, Math.min(value, load(at + MIN)));
+      store(at + MAX, Math.max(value, load(at + MAX)));
+    } else {
+      ring[at + ALL_KNOWN] = 0;
+    }
     store(at + LAST, value);
     sequence.setRelease(unlocked + 2);
   }
@@ -80,14 +92,15 @@ final class History {
       if (slot.firstUs() > untilUs) {
         continue;
       }
-      if (heldUntilUs - slot.lastUs() > maxAgeUs) {
+      boolean settledBefore = slot.lastUs() < fromUs;
+      boolean known = settledBefore ? Double.isFinite(slot.last()) : slot.allKnown();
+      if (!known || heldUntilUs - slot.lastUs() > maxAgeUs) {
         return null;
       }
-      boolean settledBefore = slot.lastUs() < fromUs;
       lo = Math.min(lo, settledBefore ? slot.last() : slot.min());
       hi = Math.max(hi, settledBefore ? slot.last() : slot.max());
       if (slot.firstUs() < fromUs) {
-        return Double.isFinite(lo) && Double.isFinite(hi) ? new Hull(lo, hi) : null;
+        return new Hull(lo, hi);
       }
       heldUntilUs = slot.firstUs();
     }
@@ -101,6 +114,17 @@ final class History {
       recent.add(slot);
     }
     return recent;
+  }
+
+  private void openSlot(long nowUs) {
+    newest++;
+    // A reader of the old slot in this place must see that it is overwritten before it is.
+    VarHandle.storeStoreFence();
+    int at = offset(newest);
+    ring[at + FIRST_US] = nowUs;
+    ring[at + ALL_KNOWN] = 1;
+    store(at + MIN, Double.POSITIVE_INFINITY);
+    store(at + MAX, Double.NEGATIVE_INFINITY);
   }
 
   private @Nullable Slot newest() {
@@ -134,7 +158,8 @@ final class History {
             ring[at + LAST_US],
             load(at + MIN),
             load(at + MAX),
-            load(at + LAST));
+            load(at + LAST),
+            ring[at + ALL_KNOWN] != 0);
     // The caller checks for a writer next, and these reads must not drift past that check.
     VarHandle.acquireFence();
     return slot;
