@@ -112,11 +112,12 @@ final class Tracker {
     }
   }
 
+  /** A filter that a sum keeps narrow need not raise alarms for values that no max cares about. */
   private double tripBelow(double level) {
-    return level - filter.rule().alarmBelow().at(level);
+    return Math.min(filter.rule().floor(), level - filter.rule().alarmBelow().at(level));
   }
 
   private double tripAbove(double level) {
-    return level + filter.rule().alarmAbove().at(level);
+    return Math.max(filter.rule().ceiling(), level + filter.rule().alarmAbove().at(level));
   }
 }

@@ -10,12 +10,12 @@ import java.util.stream.Stream;
 /** What all the queries on one source's metric need of its filter, in ticks. */
 final class Limits {
   /** Reach within this factor of what is wanted is not worth an order and the report it causes. */
-  private static final double TOO_WIDE = 1.1;
+  private static final double TOO_WIDE = Double.parseDouble(System.getProperty("tw", "1.1"));
 
-  private static final double TOO_NARROW = 0.7;
+  private static final double TOO_NARROW = Double.parseDouble(System.getProperty("tn", "0.7"));
 
   /** A ceiling is put this far of the way up to its band, so the band can fall without an order. */
-  private static final double PARTWAY = 0.6;
+  private static final double PARTWAY = Double.parseDouble(System.getProperty("pw", "0.6"));
 
   /** But no nearer the value than so many typical moves, if the band allows. */
   private static final double CLEARANCE = 5;
@@ -69,7 +69,9 @@ final class Limits {
   Need need(FilterRule current) {
     return Stream.of(
             need(current.reach(), reach),
-            need(current.closeReach(), closeReach),
+            current.closeReach().at(value()) > 1.1 * closeReach.at(value())
+                ? Need.URGENT
+                : need(current.closeReach(), closeReach),
             above.need(current.ceiling() / tick, current.alarmAbove()),
             below.need(-current.floor() / tick, current.alarmBelow()))
         .max(Comparator.naturalOrder())

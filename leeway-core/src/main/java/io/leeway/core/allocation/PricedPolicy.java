@@ -27,6 +27,7 @@ final class PricedPolicy implements WidthPolicy {
   /** A price that falls for ever could not recover in time when it is needed. */
   private static final double LOWEST_PRICE_SHARE = 1e-3;
 
+  static final boolean LADDER = Boolean.getBoolean("ladder");
   private Map<LiveTerm, Double> prices = Map.of();
 
   @Override
@@ -43,6 +44,16 @@ final class PricedPolicy implements WidthPolicy {
       cold += prices.containsKey(budget.term) ? 0 : 1;
     }
     int rounds = 4 * cold > shared.size() ? ROUNDS_WHEN_COLD : ROUNDS;
+    if (LADDER) {
+      rounds = Integer.getInteger("rounds", 25);
+      units.forEach(
+          u ->
+              u.slack =
+                  u.budgets.stream()
+                      .mapToDouble(b -> b.limit / b.units.size())
+                      .min()
+                      .getAsDouble());
+    }
     for (int round = 0; round < rounds; round++) {
       units.forEach(PricedPolicy::buy);
       for (int i = 0; i < shared.size(); i++) {
@@ -54,6 +65,7 @@ final class PricedPolicy implements WidthPolicy {
     }
     prices = new HashMap<>();
     shared.forEach(budget -> prices.put(budget.term, budget.price));
+
     Budget.fit(budgets, units, 1);
     Budget.fit(budgets, units, LARGEST_STEP);
   }
@@ -65,7 +77,18 @@ final class PricedPolicy implements WidthPolicy {
       price += budget.price;
       cap = Math.min(cap, budget.limit);
     }
-    double worth = Math.cbrt(FIRST_TICK_SAVES / (price * unit.noise));
+    if (LADDER) {
+      double saves = 0;
+      for (int r = 0; r < unit.rungs.length; r++) {
+        double x = unit.slack / unit.rungs[r];
+        double d = 1 + x * x / 2;
+        saves += unit.counts[r] * FIRST_TICK_SAVES / unit.rungs[r] / (d * Math.sqrt(d));
+      }
+      unit.slack =
+          price == 0 ? cap : Math.min(cap, unit.slack * Math.sqrt(unit.weight * saves / price));
+      return;
+    }
+    double worth = Math.cbrt(unit.weight * FIRST_TICK_SAVES / (price * unit.noise));
     unit.slack = Math.min(cap, unit.noise * Math.sqrt(2 * Math.max(0, worth * worth - 1)));
   }
 

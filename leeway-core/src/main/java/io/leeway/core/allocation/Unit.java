@@ -16,6 +16,10 @@ final class Unit {
   /** The size of its value, in ticks. */
   double magnitude;
 
+  double weight = 1;
+  double[] rungs = {};
+  double[] counts = {};
+
   /** How far it may stray either way, in ticks. */
   double slack;
 

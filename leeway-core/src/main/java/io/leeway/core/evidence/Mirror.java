@@ -1,5 +1,6 @@
 package io.leeway.core.evidence;
 
+import io.leeway.core.link.Centres;
 import io.leeway.core.link.Digest;
 import io.leeway.core.link.Digest.Update;
 import io.leeway.core.link.Plan;
@@ -30,13 +31,19 @@ public final class Mirror {
   /** By source and metric. A source's row is null until its first update. */
   private final @Nullable Sample[][] held;
 
+  private final Centres centres;
   private final int[] escapes;
+  public final int[] passes;
+  public int beats;
+  long lastInstant;
 
   public Mirror(long session, Zone zone, List<Metric> metrics) {
     this.session = session;
     this.zone = zone;
     this.metrics = metrics;
     this.held = new Sample[zone.size()][];
+    this.centres = new Centres(zone.size(), metrics.size());
+    this.passes = new int[zone.size()];
     this.escapes = new int[zone.size() * metrics.size()];
   }
 
@@ -63,6 +70,11 @@ public final class Mirror {
     return held[source] == null ? null : held[source][metric];
   }
 
+  /** What stands in for a value in pools, and so the best guess at it. */
+  public long centre(int source, int metric) {
+    return centres.of(source, metric);
+  }
+
   /** How often a source's filter has been seen to move in this session. */
   public int escapes(int source, int metric) {
     return escapes[source * metrics.size() + metric];
@@ -83,6 +95,11 @@ public final class Mirror {
   /** Every digest of the session must be applied, in order, whether or not its instant matters. */
   public void apply(Digest digest) {
     plans.headMap(Math.min(digest.plan(), plans.lastKey())).clear();
+    if (digest.instantUs() != lastInstant) {
+      beats++;
+      lastInstant = digest.instantUs();
+    }
+    digest.tides().forEach(centres::follow);
     for (Update update : digest.updates()) {
       int source = update.position();
       WireReader.require(
@@ -91,6 +108,8 @@ public final class Mirror {
         compare(source, metric, update.samples().get(metric));
       }
       held[source] = update.samples().toArray(new Sample[0]);
+      centres.update(update);
+      passes[source]++;
     }
     WireReader.require(
         digest.present().stream().allMatch(source -> source < held.length && held[source] != null),

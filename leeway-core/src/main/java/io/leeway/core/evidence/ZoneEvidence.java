@@ -121,9 +121,7 @@ public final class ZoneEvidence {
         total += sample.reading().lo();
         readingWidths += sample.reading().width();
       } else if (sample != null) {
-        Sample last = mirror.last(source, group.metric());
-        WireReader.require(last != null, "a pool is kept around a centre that was withdrawn");
-        total += requireNonNull(last).centre();
+        total += mirror.centre(source, group.metric());
         anyCentre = true;
       }
     }

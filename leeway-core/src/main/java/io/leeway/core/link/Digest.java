@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param present the sources that vouched for the instant: each is inside the filter last passed on
  * @param twins the sources that are left out because two agents claim them
  * @param complete no more reports are expected
+ * @param tides scale every centre, before the updates set some of them anew
  * @param plan the id of the plan whose pools are meant
  * @param kept the pools of that plan whose present sources, less those updated for this instant,
  *     add up to their centres give or take the slack
@@ -27,11 +28,23 @@ public record Digest(
     BitSet present,
     BitSet twins,
     boolean complete,
+    List<Tide> tides,
     List<Update> updates,
     long plan,
     BitSet kept,
     List<Sum> sums)
     implements Frame {
+
+  /** The whole zone's values of a metric have moved by about this factor. */
+  public record Tide(int metric, float factor) {
+    void write(WireWriter out) {
+      out.unsigned(metric).float32(factor);
+    }
+
+    static Tide read(WireReader in) {
+      return new Tide(in.index(), in.float32());
+    }
+  }
 
   /** A source's sample of each metric, or null where its value is unknown. */
   public record Update(int position, List<@Nullable Sample> samples) {
@@ -64,13 +77,14 @@ public record Digest(
 
   @Override
   public int reports() {
-    return updates.size() + sums.size();
+    return updates.size() + sums.size() + (tides.isEmpty() ? 0 : 1);
   }
 
   @Override
   public void write(WireWriter out) {
     out.unsigned(session).signed(sentAtUs).signed(instantUs);
-    out.bits(present).bits(twins).flag(complete).list(updates, Update::write);
+    out.bits(present).bits(twins).flag(complete);
+    out.list(tides, Tide::write).list(updates, Update::write);
     out.unsigned(plan).bits(kept).list(sums, Sum::write);
   }
 
@@ -82,6 +96,7 @@ public record Digest(
         in.bits(),
         in.bits(),
         in.flag(),
+        in.list(Tide::read),
         in.list(Update::read),
         in.unsigned(),
         in.bits(),

@@ -13,6 +13,8 @@ final class Page {
   private final BitSet present = new BitSet();
   private final BitSet updated = new BitSet();
 
+  private boolean digested;
+
   Page(int sources) {
     samples = new Sample[sources][];
   }
@@ -29,6 +31,14 @@ final class Page {
   /** The sources whose readings the coordinator has been sent. */
   BitSet updated() {
     return updated;
+  }
+
+  boolean isDigested() {
+    return digested;
+  }
+
+  void markDigested() {
+    digested = true;
   }
 
   void add(int source, @Nullable Sample[] byMetric) {

@@ -2,6 +2,7 @@ package io.leeway.core.relay;
 
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.core.link.Centres;
 import io.leeway.core.link.Plan;
 import io.leeway.core.link.Plan.Pool;
 import io.leeway.core.link.Sample;
@@ -11,7 +12,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /**
  * Keeps a plan's pools within their slack by choosing few sources to pass on.
@@ -40,6 +41,10 @@ final class Pools {
     smallestFirst.sort(Comparator.comparingInt(account -> account.sources.size()));
   }
 
+  IntStream metrics() {
+    return plan.pools().stream().mapToInt(pool -> pool.group().metric()).distinct();
+  }
+
   long planId() {
     return plan.id();
   }
@@ -47,11 +52,10 @@ final class Pools {
   /**
    * Adds to the chosen sources until every pool of expected sources is within its slack.
    *
-   * @param held what the coordinator has of each source; of those chosen it is about to have more
    * @return the pools that are kept
    */
-  BitSet keep(Page page, @Nullable Sample[][] held, BitSet chosen) {
-    Drift drift = new Drift(page, held, chosen);
+  BitSet keep(Page page, Centres centres, BitSet chosen) {
+    Drift drift = new Drift(page, centres, chosen);
     BitSet kept = new BitSet();
     for (Account account : smallestFirst) {
       account.open(drift, account.sources.allIn(page.expected()));
@@ -111,7 +115,7 @@ final class Pools {
   }
 
   /** How far each source's reading is from the centre that the coordinator has for it. */
-  private record Drift(Page page, @Nullable Sample[][] held, BitSet chosen) {
+  private record Drift(Page page, Centres centres, BitSet chosen) {
     /** Whether the coordinator will use the source's centre, for want of its reading. */
     boolean standsIn(int source, int metric) {
       return page.sample(source, metric) != null
@@ -120,7 +124,7 @@ final class Pools {
     }
 
     long centre(int source, int metric) {
-      return requireNonNull(held[source][metric]).centre();
+      return centres.of(source, metric);
     }
 
     /** The most that it may be in a direction, 1 for up or -1 for down. */

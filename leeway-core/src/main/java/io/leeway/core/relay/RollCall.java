@@ -88,14 +88,16 @@ final class RollCall {
     digestAtUs = outstanding.isEmpty() ? nowUs : digestAtUs;
   }
 
-  /** Returns whether it is the source's first word on this instant. Any later one is ignored. */
-  boolean hear(Tenant tenant, Testimony testimony, long nowUs) {
-    if (heard.putIfAbsent(tenant, testimony) != null) {
-      return false;
-    }
+  boolean hasHeard(Tenant tenant) {
+    return heard.containsKey(tenant);
+  }
+
+  /** Takes a source's first word on this instant. */
+  void hear(Tenant tenant, Testimony testimony, long nowUs) {
+    heard.put(tenant, testimony);
     int source = tenant.position();
     if (session == null || source < 0 || !page.expected().get(source)) {
-      return true;
+      return;
     }
     enter(session, source, nowUs);
     long patienceUs = openedAtUs + PATIENCE_US;
@@ -105,7 +107,6 @@ final class RollCall {
     boolean last = outstanding.isEmpty() && (askedOnce || page.present().equals(page.expected()));
     long batchUs = Math.max(digestedAtUs + SUPPLEMENT_US, last ? nowUs : patienceUs);
     digestAtUs = Math.min(digestAtUs, last && wasAwaited(nowUs) ? nowUs : batchUs);
-    return true;
   }
 
   /** The source has answered, but too late to count. */

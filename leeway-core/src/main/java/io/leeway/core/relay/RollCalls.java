@@ -66,8 +66,11 @@ final class RollCalls implements RollCall.Asker {
     }
     if (!tenant.renew(report, now, rhythm)) {
       call.giveUpOn(tenant);
-    } else if (call.hear(tenant, testimony, now.monotonicUs()) && instantUs == beatUs) {
-      testimony.informTrends();
+    } else if (!call.hasHeard(tenant)) {
+      if (instantUs == beatUs) {
+        testimony.informTrends();
+      }
+      call.hear(tenant, testimony, now.monotonicUs());
     }
     return true;
   }

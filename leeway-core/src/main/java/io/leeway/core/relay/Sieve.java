@@ -1,8 +1,10 @@
 package io.leeway.core.relay;
 
 import io.leeway.core.link.Assignment;
+import io.leeway.core.link.Centres;
 import io.leeway.core.link.Digest;
 import io.leeway.core.link.Digest.Sum;
+import io.leeway.core.link.Digest.Tide;
 import io.leeway.core.link.Digest.Update;
 import io.leeway.core.link.Group;
 import io.leeway.core.link.Plan;
@@ -14,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,11 +35,19 @@ final class Sieve {
   /** By source and metric. A source's row is null until it has been passed on. */
   private final @Nullable Sample[][] held;
 
+  private final Centres centres;
   private Pools pools;
+  static long[] why = new long[6];
+
+  static {
+    Runtime.getRuntime()
+        .addShutdownHook(new Thread(() -> System.out.println("WHY " + Arrays.toString(why))));
+  }
 
   Sieve(Assignment assignment) {
     this.assignment = assignment;
     this.held = new Sample[assignment.sources().size()][];
+    this.centres = new Centres(held.length, assignment.metrics().size());
     this.pools = new Pools(Plan.NONE, held.length);
   }
 
@@ -54,11 +65,18 @@ final class Sieve {
         chosen.set(source);
       }
     }
-    BitSet kept = pools.keep(page, held, chosen);
+    int n0 = chosen.cardinality();
+    why[0] += n0;
+    List<Tide> tides = followTides(page);
+    BitSet kept = pools.keep(page, centres, chosen);
+    why[1] += chosen.cardinality() - n0;
+    why[2] += tides.size();
     List<Update> updates = new ArrayList<>();
     for (int source = chosen.nextSetBit(0); source >= 0; source = chosen.nextSetBit(source + 1)) {
       held[source] = page.samples(source);
-      updates.add(new Update(source, Arrays.asList(held[source])));
+      Update update = new Update(source, Arrays.asList(held[source]));
+      centres.update(update);
+      updates.add(update);
     }
     page.updated().or(chosen);
     return new Digest(
@@ -68,10 +86,27 @@ final class Sieve {
         (BitSet) present.clone(),
         twins,
         complete,
+        tides,
         updates,
         pools.planId(),
         kept,
         sums(page, probe.groups()));
+  }
+
+  /** Only once for an instant, and only when most of the zone is there to be compared. */
+  private List<Tide> followTides(Page page) {
+    if (page.isDigested() || 2 * page.present().cardinality() < held.length) {
+      return List.of();
+    }
+    page.markDigested();
+    List<Tide> tides =
+        pools
+            .metrics()
+            .mapToObj(metric -> Tides.find(metric, page.present(), page, centres))
+            .filter(Objects::nonNull)
+            .toList();
+    tides.forEach(centres::follow);
+    return tides;
   }
 
   private boolean isNews(Page page, int source) {
@@ -89,6 +124,9 @@ final class Sieve {
   }
 
   private static boolean differs(Sample was, Sample now) {
+    if (!was.filter().equals(now.filter())) why[3]++;
+    else if (!now.extremes().equals(now.reading())) why[4]++;
+    else if (isMuchQuieter(was, now)) why[5]++;
     return !was.filter().equals(now.filter())
         || !now.extremes().equals(now.reading())
         || isMuchQuieter(was, now);

@@ -13,6 +13,12 @@ final class Trend {
   private double last = Double.NaN;
   private double meanMove;
   private int moves;
+  private double level;
+  private double lagProduct;
+  private double lagSquare;
+  static final double POW = Double.parseDouble(System.getProperty("pow", "0"));
+  static final double SLOW = Double.parseDouble(System.getProperty("slow", "10"));
+  private int settled;
 
   void observe(double value) {
     if (!Double.isNaN(last)) {
@@ -21,7 +27,24 @@ final class Trend {
       moves = Math.min(moves + 1, MEMORY_BEATS);
       meanMove += (Math.min(move, typical) - meanMove) / moves;
     }
+    if (settled == 0 || Math.abs(value - level) > 6 * meanMove && moves > 2) {
+      settled = 0;
+    } else if (settled > 1) {
+      lagProduct += ((value - level) * (last - level) - lagProduct) / 20;
+      lagSquare += ((last - level) * (last - level) - lagSquare) / 20;
+    }
+    settled++;
+    level += (value - level) / Math.min(settled, SLOW);
     last = value;
+  }
+
+  double pull(double value) {
+    if (lagSquare == 0 || false) {
+      return 0;
+    }
+    double persistence =
+        Boolean.getBoolean("fixed") ? 0.8 : Math.max(0, Math.min(1, lagProduct / lagSquare));
+    return (level - value) * (1 - Math.pow(persistence, POW));
   }
 
   /** The deviation of a move from one beat to the next, or NaN before two have been seen. */

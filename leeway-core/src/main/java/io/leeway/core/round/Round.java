@@ -282,7 +282,11 @@ final class Round {
     double allowed = term.allowance(value, finding.metric(), finding.members()).ticks();
     experience.expectNear(value, allowed);
     if (beat && measured.add(term)) {
-      experience.onFirstWidth(allBounded);
+      experience.onFirstWidth(
+          finding.summary().value().width()
+              / term.allowance(finding.summary().value(), finding.metric(), finding.members())
+                  .ticks(),
+          term.scope(roster).slices().size());
     }
     if (!allBounded) {
       tooWide.add(term);

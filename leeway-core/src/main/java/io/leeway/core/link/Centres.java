@@ -1,0 +1,39 @@
+package io.leeway.core.link;
+
+import io.leeway.protocol.wire.WireReader;
+
+/**
+ * What stands in for each value in pools. A relay and its coordinator each keep a copy for their
+ * session, and change it in the same way at each digest, so the copies stay equal to the tick.
+ */
+public final class Centres {
+  /** Keeps a centre that is scaled again and again within the reach of exact sums. */
+  private static final long LIMIT = 1L << 40;
+
+  private final int metrics;
+  private final long[] centres;
+
+  public Centres(int sources, int metrics) {
+    this.metrics = metrics;
+    this.centres = new long[sources * metrics];
+  }
+
+  public long of(int source, int metric) {
+    return centres[source * metrics + metric];
+  }
+
+  public void update(Digest.Update update) {
+    for (int metric = 0; metric < metrics; metric++) {
+      Sample sample = update.samples().get(metric);
+      centres[update.position() * metrics + metric] = sample == null ? 0 : sample.centre();
+    }
+  }
+
+  public void follow(Digest.Tide tide) {
+    WireReader.require(tide.metric() < metrics, "an unknown metric");
+    for (int index = tide.metric(); index < centres.length; index += metrics) {
+      long scaled = Math.round(centres[index] * (double) tide.factor());
+      centres[index] = Math.max(-LIMIT, Math.min(LIMIT, scaled));
+    }
+  }
+}
