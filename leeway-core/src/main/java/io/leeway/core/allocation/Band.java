@@ -60,7 +60,6 @@ final class Band {
             .toList();
     OptionalLong bottom =
         term.experience().recent().stream()
-            .limit(Integer.getInteger("hist", 6))
             .map(finding -> finding.summary().value())
             .mapToLong(value -> direction > 0 ? value.lo() : -value.hi())
             .min();

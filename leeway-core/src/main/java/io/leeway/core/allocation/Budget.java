@@ -18,8 +18,6 @@ final class Budget {
   /** What a tick of slack is worth here, in reports a beat. */
   double price;
 
-  double share;
-
   Budget(LiveTerm term, List<Unit> units, double limit) {
     this.term = term;
     this.units = units;

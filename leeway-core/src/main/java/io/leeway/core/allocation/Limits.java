@@ -9,13 +9,16 @@ import java.util.stream.Stream;
 
 /** What all the queries on one source's metric need of its filter, in ticks. */
 final class Limits {
-  /** Reach within this factor of what is wanted is not worth an order and the report it causes. */
-  private static final double TOO_WIDE = Double.parseDouble(System.getProperty("tw", "1.1"));
+  /** A reach within these factors of what is wanted is not worth an order and its report. */
+  private static final double TOO_WIDE = 1.5;
 
-  private static final double TOO_NARROW = Double.parseDouble(System.getProperty("tn", "0.7"));
+  private static final double TOO_NARROW = 0.5;
+
+  /** A sum's errors of allocation average out over its members, but a leader's stands alone. */
+  private static final double TOO_WIDE_IF_CLOSE = 1.1;
 
   /** A ceiling is put this far of the way up to its band, so the band can fall without an order. */
-  private static final double PARTWAY = Double.parseDouble(System.getProperty("pw", "0.6"));
+  private static final double PARTWAY = 0.6;
 
   /** But no nearer the value than so many typical moves, if the band allows. */
   private static final double CLEARANCE = 5;
@@ -68,22 +71,18 @@ final class Limits {
 
   Need need(FilterRule current) {
     return Stream.of(
-            need(current.reach(), reach),
-            current.closeReach().at(value()) > 1.1 * closeReach.at(value())
-                ? Need.URGENT
-                : need(current.closeReach(), closeReach),
+            need(current.reach(), reach, TOO_WIDE),
+            need(current.closeReach(), closeReach, TOO_WIDE_IF_CLOSE),
             above.need(current.ceiling() / tick, current.alarmAbove()),
             below.need(-current.floor() / tick, current.alarmBelow()))
         .max(Comparator.naturalOrder())
         .orElseThrow();
   }
 
-  private Need need(Reach current, Reach wanted) {
+  private Need need(Reach current, Reach wanted, double tooWide) {
     double has = current.at(value());
     double wants = wanted.at(value());
-    return has > TOO_WIDE * wants
-        ? Need.URGENT
-        : has < TOO_NARROW * wants ? Need.USEFUL : Need.NONE;
+    return has > tooWide * wants ? Need.URGENT : has < TOO_NARROW * wants ? Need.USEFUL : Need.NONE;
   }
 
   private Reach tighter(Reach a, Reach b) {

@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the sums' bounds into budgets, has a policy share them, and writes down the result. */
 final class SumAllocation {
-  static final int MODE = Integer.getInteger("share", 0);
   private final boolean pooled;
   private final WidthPolicy policy;
 
@@ -44,19 +43,6 @@ final class SumAllocation {
     List<Unit> units = zones.values().stream().flatMap(zone -> zone.units().stream()).toList();
     policy.share(budgets, units);
     units.forEach(this::grant);
-    if (MODE == 3)
-      for (Budget b : budgets) {
-        double p = b.price;
-        if (b.units.size() == 1) {
-          Unit unit = b.units.get(0);
-          for (int r = 0; r < unit.rungs.length; r++) {
-            double x = b.limit / unit.rungs[r];
-            double d = 1 + x * x / 2;
-            p += unit.counts[r] * 0.8 / unit.rungs[r] / (d * Math.sqrt(d));
-          }
-        }
-        b.term.experience().demand(Math.max(0.01, b.share) * Math.pow(p, 0.12));
-      }
   }
 
   private @Nullable Budget budget(LiveTerm term, Roster roster, Map<Integer, ZoneDraft> zones) {
@@ -85,7 +71,6 @@ final class SumAllocation {
     double share = claimShare(term.experience(), units, memberShare);
     Budget budget =
         new Budget(term, units, Math.max(1, width / 2 * share * term.experience().trust()));
-    budget.share = share;
     for (Unit unit : units) {
       unit.budgets.add(budget);
       unit.relative &= allowance.relative();
@@ -115,16 +100,9 @@ final class SumAllocation {
 
   /** Coordinators share a width as one would share it among all their units: by the cube root. */
   private static double claimShare(Experience experience, List<Unit> units, double memberShare) {
-    if (MODE == 3) {
-      double o = experience.othersDemand(), d = experience.ownDemand();
-      return Double.isNaN(o) || d == 0 ? memberShare : d / (d + o);
-    }
     double demand = 0;
     for (Unit unit : units) {
-      demand +=
-          MODE == 1
-              ? unit.group.sources().size()
-              : MODE == 2 ? unit.magnitude : Math.cbrt(unit.noise * unit.noise);
+      demand += Math.cbrt(unit.savings.noise() * unit.savings.noise());
     }
     experience.demand(demand);
     double others = experience.othersDemand();

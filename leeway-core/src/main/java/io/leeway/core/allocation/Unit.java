@@ -9,28 +9,27 @@ import java.util.List;
 final class Unit {
   final ZoneDraft zone;
   final Group group;
-
-  /** The deviation of its move from one beat to the next, in ticks. */
-  double noise;
+  final Savings savings;
 
   /** The size of its value, in ticks. */
-  double magnitude;
+  final double magnitude;
 
-  double weight = 1;
-  double[] rungs = {};
-  double[] counts = {};
+  final List<Budget> budgets = new ArrayList<>();
 
   /** How far it may stray either way, in ticks. */
   double slack;
 
-  /** Whether every sum that it is in allows more as the values grow. */
+  /**
+   * Whether its values cannot be negative, and every sum that it is in allows more as they grow.
+   */
   boolean relative;
 
-  final List<Budget> budgets = new ArrayList<>();
-
-  Unit(ZoneDraft zone, Group group) {
+  Unit(ZoneDraft zone, Group group, Savings savings, double magnitude, boolean relative) {
     this.zone = zone;
     this.group = group;
+    this.savings = savings;
+    this.magnitude = magnitude;
+    this.relative = relative;
   }
 
   /** Slack that is large beside the value must not grow with it: one jump would take it all. */

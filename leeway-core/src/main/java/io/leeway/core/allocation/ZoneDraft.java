@@ -25,11 +25,6 @@ final class ZoneDraft {
   /** Taken as a value's noise until its relay has seen it move. */
   private static final double ASSUMED_NOISE_SHARE = 0.02;
 
-  static final double WQ = Double.parseDouble(System.getProperty("wq", "0")),
-      WP = Double.parseDouble(System.getProperty("wp", "1")),
-      WS = Double.parseDouble(System.getProperty("ws", "0"));
-  static final double GAMMA = Double.parseDouble(System.getProperty("gamma", "0")),
-      STRETCH = Double.parseDouble(System.getProperty("stretch", "1"));
   private final Post post;
   private final Mirror mirror;
   private final @Nullable Limits[][] limits;
@@ -118,52 +113,29 @@ final class ZoneDraft {
   }
 
   private @Nullable Unit measure(Group group) {
-    boolean known = false;
-    double variance = 0;
+    Metric metric = mirror.metrics().get(group.metric());
+    double leastNoise = metric.resolution() / metric.tick() / 2;
+    double[] variances = new double[group.sources().size()];
+    int known = 0;
     double total = 0;
-    double[] vs = new double[group.sources().size()];
-    int n = 0;
-    for (int i = 0; i < group.sources().size(); i++) {
-      Sample sample = mirror.last(group.sources().get(i), group.metric());
+    for (int i = 0; i < variances.length; i++) {
+      int source = group.sources().get(i);
+      Sample sample = mirror.last(source, group.metric());
       if (sample != null) {
-        known = true;
-        total += sample.centre();
+        double centre = mirror.centre(source, group.metric());
         double noise =
-            Float.isFinite(sample.noise()) ? sample.noise() : ASSUMED_NOISE_SHARE * sample.centre();
-        variance += noise * noise;
-        vs[n++] = noise * noise;
+            Float.isFinite(sample.noise())
+                ? sample.noise()
+                : ASSUMED_NOISE_SHARE * Math.abs(centre);
+        noise = Math.max(noise, leastNoise);
+        variances[known++] = noise * noise;
+        total += centre;
       }
     }
-    if (!known) {
+    if (known == 0) {
       return null;
     }
-    Metric metric = mirror.metrics().get(group.metric());
-    Unit unit = new Unit(this, group);
-    unit.noise = Math.max(Math.sqrt(variance), metric.resolution() / metric.tick() / 2);
-    unit.magnitude = Math.abs(total);
-    Arrays.sort(vs, 0, n);
-    int k = Math.min(n, 6);
-    unit.rungs = new double[k];
-    unit.counts = new double[k];
-    double cum = 0;
-    double fl = metric.resolution() / metric.tick() / 2;
-    for (int i = 0; i < n; i++) {
-      cum += vs[i];
-      int r = i * k / n;
-      unit.rungs[r] = Math.max(fl, Math.sqrt(cum)) * STRETCH;
-      unit.counts[r] += Math.pow(i + 1, -GAMMA);
-    }
-    double q = 0, w = 0;
-    for (int i = 0; i < group.sources().size(); i++) {
-      int s = group.sources().get(i);
-      Sample sm = mirror.last(s, group.metric());
-      double v =
-          sm == null || !Float.isFinite(sm.noise()) ? 1 : sm.noise() * (double) sm.noise() + 1;
-      q += v * Math.max(0, mirror.passes[s] - 2) / Math.max(4.0, mirror.beats - 2);
-      w += v;
-    }
-    unit.weight = Math.pow(1 - WQ * Math.min(1, q / w), WP) * Math.pow(group.sources().size(), WS);
-    unit.relative = metric.min() >= 0;
-    return unit;
+    Savings savings = new Savings(Arrays.copyOf(variances, known));
+    return new Unit(this, group, savings, Math.abs(total), metric.min() >= 0);
   }
 }

@@ -13,7 +13,8 @@ public final class Extract implements Readings {
   private final ZoneEvidence zone;
   private final Group group;
   private final int[] sources;
-  private final Interval[] values;
+  private final long[] los;
+  private final long[] his;
   private int size;
   private Absence absence = Absence.NONE;
 
@@ -21,7 +22,8 @@ public final class Extract implements Readings {
     this.zone = zone;
     this.group = group;
     this.sources = new int[group.sources().size()];
-    this.values = new Interval[sources.length];
+    this.los = new long[sources.length];
+    this.his = new long[sources.length];
     for (int i = 0; i < sources.length; i++) {
       int source = group.sources().get(i);
       Interval value = zone.value(source, group.metric());
@@ -29,7 +31,8 @@ public final class Extract implements Readings {
         absence = absence.plus(zone.absenceOf(source));
       } else {
         sources[size] = source;
-        values[size++] = value;
+        los[size] = value.lo();
+        his[size++] = value.hi();
       }
     }
   }
@@ -45,13 +48,13 @@ public final class Extract implements Readings {
 
   @Override
   public Interval value(int member) {
-    return values[member];
+    return new Interval(los[member], his[member]);
   }
 
   @Override
   public Interval extremes(int member) {
     return Objects.requireNonNullElse(
-        zone.extremes(sources[member], group.metric()), values[member]);
+        zone.extremes(sources[member], group.metric()), value(member));
   }
 
   @Override
@@ -59,8 +62,8 @@ public final class Extract implements Readings {
     long lo = 0;
     long hi = 0;
     for (int member = 0; member < size; member++) {
-      lo += values[member].lo();
-      hi += values[member].hi();
+      lo += los[member];
+      hi += his[member];
     }
     return zone.sum(group, new Interval(lo, hi), size == sources.length);
   }

@@ -33,9 +33,6 @@ public final class Mirror {
 
   private final Centres centres;
   private final int[] escapes;
-  public final int[] passes;
-  public int beats;
-  long lastInstant;
 
   public Mirror(long session, Zone zone, List<Metric> metrics) {
     this.session = session;
@@ -43,7 +40,7 @@ public final class Mirror {
     this.metrics = metrics;
     this.held = new Sample[zone.size()][];
     this.centres = new Centres(zone.size(), metrics.size());
-    this.passes = new int[zone.size()];
+
     this.escapes = new int[zone.size() * metrics.size()];
   }
 
@@ -95,10 +92,7 @@ public final class Mirror {
   /** Every digest of the session must be applied, in order, whether or not its instant matters. */
   public void apply(Digest digest) {
     plans.headMap(Math.min(digest.plan(), plans.lastKey())).clear();
-    if (digest.instantUs() != lastInstant) {
-      beats++;
-      lastInstant = digest.instantUs();
-    }
+
     digest.tides().forEach(centres::follow);
     for (Update update : digest.updates()) {
       int source = update.position();
@@ -109,15 +103,10 @@ public final class Mirror {
       }
       held[source] = update.samples().toArray(new Sample[0]);
       centres.update(update);
-      passes[source]++;
     }
     WireReader.require(
         digest.present().stream().allMatch(source -> source < held.length && held[source] != null),
         "a source is vouched for that was never passed on");
-  }
-
-  @Nullable Sample[] row(int source) {
-    return held[source];
   }
 
   /** No pools, for a plan that has been forgotten. */

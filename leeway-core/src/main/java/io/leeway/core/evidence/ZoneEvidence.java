@@ -1,7 +1,5 @@
 package io.leeway.core.evidence;
 
-import static java.util.Objects.requireNonNull;
-
 import io.leeway.core.answer.Absence;
 import io.leeway.core.answer.Reason;
 import io.leeway.core.link.Digest;
@@ -22,8 +20,16 @@ import org.jspecify.annotations.Nullable;
 public final class ZoneEvidence {
   private final Mirror mirror;
 
-  /** By source and metric, as they were when the source was vouched for. */
-  private final @Nullable Sample[][] samples;
+  private final int sources;
+
+  /**
+   * Where each value was, by metric and then source, with lo above hi for no evidence. Flat, since
+   * every term reads its members' in the short time between the last digest and the answer.
+   */
+  private final long[] bounds;
+
+  /** Of the few values that spiked, by the same index. */
+  private final Map<Integer, Interval> spiked = new HashMap<>();
 
   private final BitSet present = new BitSet();
   private final BitSet updated = new BitSet();
@@ -34,7 +40,11 @@ public final class ZoneEvidence {
 
   public ZoneEvidence(Mirror mirror) {
     this.mirror = mirror;
-    this.samples = new Sample[mirror.zone().size()][];
+    this.sources = mirror.zone().size();
+    this.bounds = new long[2 * sources * mirror.metrics().size()];
+    for (int index = 0; index < bounds.length; index += 2) {
+      bounds[index] = 1;
+    }
   }
 
   public Mirror mirror() {
@@ -46,13 +56,13 @@ public final class ZoneEvidence {
     BitSet vouched = digest.present();
     for (int source = vouched.nextSetBit(0); source >= 0; source = vouched.nextSetBit(source + 1)) {
       if (!present.get(source)) {
-        samples[source] = mirror.row(source);
+        copy(source, false);
       }
     }
     present.or(vouched);
     for (Update update : digest.updates()) {
       WireReader.require(vouched.get(update.position()), "an update of an absent source");
-      samples[update.position()] = mirror.row(update.position());
+      copy(update.position(), true);
       updated.set(update.position());
     }
     twins = digest.twins();
@@ -73,7 +83,7 @@ public final class ZoneEvidence {
   public BitSet silent() {
     BitSet silent = new BitSet();
     if (complete) {
-      silent.set(0, samples.length);
+      silent.set(0, sources);
       silent.andNot(present);
     }
     return silent;
@@ -81,8 +91,10 @@ public final class ZoneEvidence {
 
   /** Where a source's value was, or null if there is no evidence. */
   public @Nullable Interval value(int source, int metric) {
-    Sample sample = sample(source, metric);
-    return sample == null ? null : updated.get(source) ? sample.reading() : sample.filter();
+    int index = index(source, metric);
+    return bounds[index] > bounds[index + 1]
+        ? null
+        : new Interval(bounds[index], bounds[index + 1]);
   }
 
   /** Whether a probe could add nothing. */
@@ -103,9 +115,9 @@ public final class ZoneEvidence {
     return narrower(narrower(ofValues, pooled.get(group)), allKnown ? probed.get(group) : null);
   }
 
-  /** Null unless the source was passed on for this very instant. */
+  /** Null unless the value spiked since the last beat. */
   @Nullable Interval extremes(int source, int metric) {
-    return updated.get(source) ? requireNonNull(sample(source, metric)).extremes() : null;
+    return updated.get(source) ? spiked.get(index(source, metric)) : null;
   }
 
   /** Centres are the mirror's, not the instant's: the relay checked the pool against those. */
@@ -116,11 +128,11 @@ public final class ZoneEvidence {
     boolean anyCentre = false;
     for (int i = 0; i < group.sources().size(); i++) {
       int source = group.sources().get(i);
-      Sample sample = sample(source, group.metric());
-      if (sample != null && updated.get(source)) {
-        total += sample.reading().lo();
-        readingWidths += sample.reading().width();
-      } else if (sample != null) {
+      Interval value = value(source, group.metric());
+      if (value != null && updated.get(source)) {
+        total += value.lo();
+        readingWidths += value.width();
+      } else if (value != null) {
         total += mirror.centre(source, group.metric());
         anyCentre = true;
       }
@@ -139,8 +151,22 @@ public final class ZoneEvidence {
     return complete ? Absence.of(id, Reason.SOURCE_SILENT) : Absence.NONE;
   }
 
-  private @Nullable Sample sample(int source, int metric) {
-    return samples[source] == null ? null : samples[source][metric];
+  /** Takes a source's readings from the mirror if they are of this instant, or else its filters. */
+  private void copy(int source, boolean exactly) {
+    for (int metric = 0; metric < mirror.metrics().size(); metric++) {
+      Sample sample = mirror.last(source, metric);
+      Interval value = sample == null ? null : exactly ? sample.reading() : sample.filter();
+      int index = index(source, metric);
+      bounds[index] = value == null ? 1 : value.lo();
+      bounds[index + 1] = value == null ? 0 : value.hi();
+      if (exactly && sample != null && !sample.extremes().equals(value)) {
+        spiked.put(index, sample.extremes());
+      }
+    }
+  }
+
+  private int index(int source, int metric) {
+    return 2 * (metric * sources + source);
   }
 
   private static Interval narrower(Interval known, @Nullable Interval other) {

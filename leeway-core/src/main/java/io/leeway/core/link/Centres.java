@@ -25,15 +25,18 @@ public final class Centres {
   public void update(Digest.Update update) {
     for (int metric = 0; metric < metrics; metric++) {
       Sample sample = update.samples().get(metric);
-      centres[update.position() * metrics + metric] = sample == null ? 0 : sample.centre();
+      centres[update.position() * metrics + metric] = sample == null ? 0 : limited(sample.centre());
     }
   }
 
   public void follow(Digest.Tide tide) {
     WireReader.require(tide.metric() < metrics, "an unknown metric");
     for (int index = tide.metric(); index < centres.length; index += metrics) {
-      long scaled = Math.round(centres[index] * (double) tide.factor());
-      centres[index] = Math.max(-LIMIT, Math.min(LIMIT, scaled));
+      centres[index] = limited(Math.round(centres[index] * (double) tide.factor()));
     }
+  }
+
+  private static long limited(long centre) {
+    return Math.max(-LIMIT, Math.min(LIMIT, centre));
   }
 }

@@ -13,7 +13,7 @@ final class Page {
   private final BitSet present = new BitSet();
   private final BitSet updated = new BitSet();
 
-  private boolean digested;
+  private boolean tidesTaken;
 
   Page(int sources) {
     samples = new Sample[sources][];
@@ -33,12 +33,11 @@ final class Page {
     return updated;
   }
 
-  boolean isDigested() {
-    return digested;
-  }
-
-  void markDigested() {
-    digested = true;
+  /** True only the first time. */
+  boolean takeTidesTurn() {
+    boolean first = !tidesTaken;
+    tidesTaken = true;
+    return first;
   }
 
   void add(int source, @Nullable Sample[] byMetric) {

@@ -37,12 +37,6 @@ final class Sieve {
 
   private final Centres centres;
   private Pools pools;
-  static long[] why = new long[6];
-
-  static {
-    Runtime.getRuntime()
-        .addShutdownHook(new Thread(() -> System.out.println("WHY " + Arrays.toString(why))));
-  }
 
   Sieve(Assignment assignment) {
     this.assignment = assignment;
@@ -65,12 +59,10 @@ final class Sieve {
         chosen.set(source);
       }
     }
-    int n0 = chosen.cardinality();
-    why[0] += n0;
+
     List<Tide> tides = followTides(page);
     BitSet kept = pools.keep(page, centres, chosen);
-    why[1] += chosen.cardinality() - n0;
-    why[2] += tides.size();
+
     List<Update> updates = new ArrayList<>();
     for (int source = chosen.nextSetBit(0); source >= 0; source = chosen.nextSetBit(source + 1)) {
       held[source] = page.samples(source);
@@ -95,14 +87,13 @@ final class Sieve {
 
   /** Only once for an instant, and only when most of the zone is there to be compared. */
   private List<Tide> followTides(Page page) {
-    if (page.isDigested() || 2 * page.present().cardinality() < held.length) {
+    if (2 * page.present().cardinality() < held.length || !page.takeTidesTurn()) {
       return List.of();
     }
-    page.markDigested();
     List<Tide> tides =
         pools
             .metrics()
-            .mapToObj(metric -> Tides.find(metric, page.present(), page, centres))
+            .mapToObj(metric -> Tides.find(metric, page, centres))
             .filter(Objects::nonNull)
             .toList();
     tides.forEach(centres::follow);
@@ -124,9 +115,7 @@ final class Sieve {
   }
 
   private static boolean differs(Sample was, Sample now) {
-    if (!was.filter().equals(now.filter())) why[3]++;
-    else if (!now.extremes().equals(now.reading())) why[4]++;
-    else if (isMuchQuieter(was, now)) why[5]++;
+
     return !was.filter().equals(now.filter())
         || !now.extremes().equals(now.reading())
         || isMuchQuieter(was, now);

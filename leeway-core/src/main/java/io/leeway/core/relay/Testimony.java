@@ -49,9 +49,7 @@ record Testimony(Incarnation run, List<Reading> readings) {
       peak = Math.max(peak, metric.ticks(reading.peak(), reading.peak()).lo());
     }
     float noise = (float) (trend.noise() / metric.tick());
-    long centre =
-        value.middle()
-            + Math.round(trend.pull(reading.lo() / 2 + reading.hi() / 2) / metric.tick());
+    long centre = Math.round(trend.forecast(reading.lo() / 2 + reading.hi() / 2) / metric.tick());
     return new Sample(value, filter, centre, noise, new Interval(trough, peak));
   }
 }

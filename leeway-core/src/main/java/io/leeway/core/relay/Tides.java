@@ -4,9 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.core.link.Centres;
 import io.leeway.core.link.Digest.Tide;
-import io.leeway.core.link.Sample;
+import io.leeway.core.metric.Interval;
 import java.util.Arrays;
-import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,42 +15,31 @@ import org.jspecify.annotations.Nullable;
 final class Tides {
   private static final int FEWEST_SOURCES = 8;
 
-  /** A source that has moved this many typical deviations more than the rest is left out. */
-  private static final double OUTLIER = 4;
-
-  /** A tide smaller than this many standard errors is as likely to be noise. */
-  private static final double SIGNIFICANT = Double.parseDouble(System.getProperty("sig", "1e9"));
+  /** A tide smaller than about its own standard error is as likely to be noise. */
+  private static final double SIGNIFICANT = 1.5;
 
   private Tides() {}
 
-  /** The factor by which the given sources' readings have left their centres, if it is clear. */
-  static @Nullable Tide find(int metric, BitSet sources, Page page, Centres centres) {
-    int[] usable =
-        sources.stream()
+  /** The median factor by which readings have left their centres, if it is clearly not 1. */
+  static @Nullable Tide find(int metric, Page page, Centres centres) {
+    double[] ratios =
+        page.present().stream()
             .filter(source -> page.sample(source, metric) != null && centres.of(source, metric) > 0)
+            .mapToDouble(source -> ratio(source, metric, page, centres))
             .toArray();
-    if (usable.length < FEWEST_SOURCES) {
+    if (ratios.length < FEWEST_SOURCES) {
       return null;
     }
-    double[] ratios = new double[usable.length];
-    for (int i = 0; i < usable.length; i++) {
-      Sample sample = requireNonNull(page.sample(usable[i], metric));
-      ratios[i] = sample.reading().middle() / (double) centres.of(usable[i], metric);
-    }
     double median = median(ratios);
-    double deviation =
-        median(Arrays.stream(ratios).map(ratio -> Math.abs(ratio - median)).toArray());
-    double readings = 0;
-    double weights = 0;
-    for (int i = 0; i < usable.length; i++) {
-      if (Math.abs(ratios[i] - median) <= OUTLIER * deviation) {
-        readings += ratios[i] * centres.of(usable[i], metric);
-        weights += centres.of(usable[i], metric);
-      }
-    }
-    float factor = (float) (Boolean.getBoolean("med") ? median : readings / weights);
-    boolean clear = Math.abs(factor - 1) > SIGNIFICANT * deviation / Math.sqrt(usable.length);
-    return clear && factor > 0 && Float.isFinite(factor) ? new Tide(metric, factor) : null;
+    double spread = median(Arrays.stream(ratios).map(ratio -> Math.abs(ratio - median)).toArray());
+    float factor = (float) median;
+    boolean clear = Math.abs(factor - 1) > SIGNIFICANT * spread / Math.sqrt(ratios.length);
+    return clear && factor > 0 ? new Tide(metric, factor) : null;
+  }
+
+  private static double ratio(int source, int metric, Page page, Centres centres) {
+    Interval reading = requireNonNull(page.sample(source, metric)).reading();
+    return reading.middle() / (double) centres.of(source, metric);
   }
 
   private static double median(double[] values) {

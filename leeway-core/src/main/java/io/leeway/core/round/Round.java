@@ -282,11 +282,7 @@ final class Round {
     double allowed = term.allowance(value, finding.metric(), finding.members()).ticks();
     experience.expectNear(value, allowed);
     if (beat && measured.add(term)) {
-      experience.onFirstWidth(
-          finding.summary().value().width()
-              / term.allowance(finding.summary().value(), finding.metric(), finding.members())
-                  .ticks(),
-          term.scope(roster).slices().size());
+      experience.onFirstWidth(allBounded);
     }
     if (!allBounded) {
       tooWide.add(term);

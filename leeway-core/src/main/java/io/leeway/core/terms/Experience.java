@@ -73,21 +73,7 @@ public final class Experience {
   }
 
   /** Whether a beat's evidence, before any probe, was sharp enough. */
-  static final double OVER = Double.parseDouble(System.getProperty("over", "0"));
-
-  static final double AIM = Double.parseDouble(System.getProperty("aim", "0.98"));
-  private final Deque<Double> uses = new ArrayDeque<>();
-
-  public void onFirstWidth(double use, int slices) {
-    if (OVER > 0) {
-      if (use > 2) return;
-      uses.addFirst(use / trust);
-      if (uses.size() > 8) uses.removeLast();
-      double cap = uses.size() < 4 ? 0.99 : 0.99 + OVER * (1 - 1 / Math.sqrt(slices));
-      trust = Math.max(LEAST_TRUST, Math.min(cap, AIM / Collections.max(uses)));
-      return;
-    }
-    boolean fitted = use <= 1;
+  public void onFirstWidth(boolean fitted) {
     trust =
         Math.max(LEAST_TRUST, Math.min(MOST_TRUST, trust * (fitted ? TRUST_REGAINED : TRUST_LOST)));
   }
