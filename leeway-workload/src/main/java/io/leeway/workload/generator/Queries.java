@@ -79,7 +79,8 @@ final class Queries {
     Operation.Put old = standing.get(which);
     if (dice.chance(0.5)) {
       Bound bound = old.bound().times(dice.oneOf(List.of(0.5, 2.0)));
-      operations.add(new Operation.Put(step, old.id(), old.expression(), bound));
+      standing.set(which, new Operation.Put(step, old.id(), old.expression(), bound));
+      operations.add(standing.get(which));
     } else {
       standing.remove(which);
       operations.add(new Operation.Delete(step, old.id()));

@@ -2,13 +2,17 @@ package io.leeway.workload.generator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.workload.Bound;
 import io.leeway.workload.Fault;
 import io.leeway.workload.Metric;
 import io.leeway.workload.Operation;
+import io.leeway.workload.Shard;
 import io.leeway.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -47,6 +51,28 @@ class GeneratorTest {
     assertThat(workload.operations())
         .map(operation -> ((Operation.Put) operation).expression().selector())
         .noneMatch(selector -> workload.fleet().select(selector).isEmpty());
+  }
+
+  /** Putting the same query again is a retry, which rightly makes no new revision. */
+  @Test
+  void everyLaterPutChangesTheBound() throws IOException {
+    Workload workload = Generator.write(SMALL.withQueries(5, 1, true), List.of(), folder);
+    Map<String, Bound> bounds = new HashMap<>();
+
+    for (Operation operation : workload.operations()) {
+      if (operation instanceof Operation.Put put) {
+        assertThat(put.bound()).isNotEqualTo(bounds.put(put.id(), put.bound()));
+      }
+    }
+  }
+
+  @Test
+  void aShardGetsTheValuesThatItHasInTheWhole() throws IOException {
+    Workload whole = Generator.write(SMALL, List.of(), folder.resolve("whole"));
+    Workload half = Generator.write(SMALL, List.of(), new Shard(1, 2), folder.resolve("half"));
+
+    assertThat(half.values().get(50, 60, 0)).isEqualTo(whole.values().get(50, 60, 0));
+    assertThat(half.values().get(50, 59, 0)).isZero();
   }
 
   @Test
