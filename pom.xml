@@ -19,6 +19,7 @@
     <module>leeway-server</module>
     <module>leeway-client</module>
     <module>leeway-daemon</module>
+    <module>leeway-micrometer</module>
     <module>leeway-workload</module>
     <module>leeway-simulation</module>
     <module>leeway-bench</module>
@@ -273,6 +274,13 @@
           </plugin>
         </plugins>
       </build>
+    </profile>
+    <!-- Microbenchmarks, which are no part of the usual build: see docs/agent.md. -->
+    <profile>
+      <id>jmh</id>
+      <modules>
+        <module>leeway-jmh</module>
+      </modules>
     </profile>
   </profiles>
 </project>

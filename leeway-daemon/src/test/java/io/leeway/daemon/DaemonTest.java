@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import io.leeway.agent.FakeRelay;
 import io.leeway.agent.SourceConfig;
 import io.leeway.daemon.config.ConfigFile;
 import io.leeway.daemon.config.DaemonConfig;

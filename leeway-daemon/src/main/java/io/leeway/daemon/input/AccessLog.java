@@ -1,5 +1,6 @@
 package io.leeway.daemon.input;
 
+import io.leeway.agent.Rate;
 import java.io.IOException;
 import java.nio.file.Path;
 
@@ -18,8 +19,8 @@ final class AccessLog implements AutoCloseable {
     this.path = path;
     this.tail = new LogTail(path);
     this.ownRequest = "\"GET " + ownPath + " ";
-    this.failureRate = new Rate(sampling);
-    this.responseRate = new Rate(sampling);
+    this.failureRate = sampling.newRate();
+    this.responseRate = sampling.newRate();
   }
 
   /**

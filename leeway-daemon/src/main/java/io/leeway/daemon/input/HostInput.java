@@ -1,5 +1,6 @@
 package io.leeway.daemon.input;
 
+import io.leeway.agent.Rate;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -46,10 +47,10 @@ public final class HostInput implements Input {
   public HostInput(Path proc, List<String> interfaces, Sampling sampling) {
     this.proc = proc;
     this.namedInterfaces = List.copyOf(interfaces);
-    this.busy = new Rate(sampling);
-    this.idle = new Rate(sampling);
-    this.sent = new Rate(sampling);
-    this.received = new Rate(sampling);
+    this.busy = sampling.newRate();
+    this.idle = sampling.newRate();
+    this.sent = sampling.newRate();
+    this.received = sampling.newRate();
   }
 
   @Override

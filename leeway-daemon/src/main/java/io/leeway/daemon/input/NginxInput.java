@@ -1,5 +1,6 @@
 package io.leeway.daemon.input;
 
+import io.leeway.agent.Rate;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -30,7 +31,7 @@ public final class NginxInput implements Input {
   public NginxInput(URI statusUrl, @Nullable Path accessLog, Sampling sampling) {
     this.statusUrl = statusUrl;
     this.statusPage = new Page(statusUrl, sampling.interval());
-    this.requests = new Rate(sampling);
+    this.requests = sampling.newRate();
     this.log =
         accessLog == null ? null : new AccessLog(accessLog, statusUrl.getRawPath(), sampling);
   }

@@ -1,5 +1,6 @@
 package io.leeway.daemon.input;
 
+import io.leeway.agent.Rate;
 import io.leeway.daemon.input.Series.Point;
 import java.io.IOException;
 import java.net.URI;
@@ -35,7 +36,7 @@ public final class PrometheusInput implements Input {
     this.page = new Page(url, sampling.interval());
     gauges.forEach((metric, selector) -> choices.add(new Choice(metric, selector, null)));
     rates.forEach(
-        (metric, selector) -> choices.add(new Choice(metric, selector, new Rate(sampling))));
+        (metric, selector) -> choices.add(new Choice(metric, selector, sampling.newRate())));
   }
 
   @Override

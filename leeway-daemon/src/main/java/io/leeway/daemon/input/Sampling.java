@@ -2,6 +2,7 @@ package io.leeway.daemon.input;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import io.leeway.agent.Rate;
 import java.time.Duration;
 
 /**
@@ -29,6 +30,10 @@ public record Sampling(Duration interval, Duration window) {
   /** How long a value may stand: until the next sample has begun, and has had its time to end. */
   public Duration maxAge() {
     return interval.multipliedBy(2);
+  }
+
+  Rate newRate() {
+    return new Rate(window, maxAge());
   }
 
   public long intervalUs() {

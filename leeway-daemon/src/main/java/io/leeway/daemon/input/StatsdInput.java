@@ -2,6 +2,7 @@ package io.leeway.daemon.input;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import io.leeway.agent.Rate;
 import io.leeway.protocol.time.Clock;
 import java.io.IOException;
 import java.net.BindException;
@@ -96,7 +97,7 @@ public final class StatsdInput implements Input {
           if (Double.isNaN(total)) {
             silent.add(name);
           } else {
-            Rate rate = rates.computeIfAbsent(metric, first -> new Rate(sampling));
+            Rate rate = rates.computeIfAbsent(metric, first -> sampling.newRate());
             sample.put(metric, rate.perSecond(sample.atUs(), total));
           }
         });

@@ -1,4 +1,4 @@
-package io.leeway.daemon;
+package io.leeway.agent;
 
 import io.leeway.protocol.datagram.Ask;
 import io.leeway.protocol.datagram.Datagram;
@@ -18,22 +18,22 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /** Enrols one agent, and shows a test what it reports. */
-final class FakeRelay implements AutoCloseable {
+public final class FakeRelay implements AutoCloseable {
   private static final int PATIENCE_MS = 15_000;
 
   private final DatagramSocket socket = new DatagramSocket(new InetSocketAddress("127.0.0.1", 0));
   private final DatagramPacket packet = new DatagramPacket(new byte[2_000], 2_000);
 
-  FakeRelay() throws IOException {
+  public FakeRelay() throws IOException {
     socket.setSoTimeout(PATIENCE_MS);
   }
 
-  InetSocketAddress address() {
+  public InetSocketAddress address() {
     return (InetSocketAddress) socket.getLocalSocketAddress();
   }
 
   /** Asks for reports, ten a second, until one is as wanted. */
-  Report await(Predicate<Report> wanted) throws IOException {
+  public Report await(Predicate<Report> wanted) throws IOException {
     long deadlineUs = Clock.SYSTEM.monotonicUs() + PATIENCE_MS * 1_000L;
     while (Clock.SYSTEM.monotonicUs() < deadlineUs) {
       socket.receive(packet);
@@ -50,7 +50,7 @@ final class FakeRelay implements AutoCloseable {
     throw new AssertionError("no report was as wanted");
   }
 
-  void confirmRetirement(Report leaving) throws IOException {
+  public void confirmRetirement(Report leaving) throws IOException {
     order(leaving.source(), leaving.incarnation(), leaving.sentAtUs(), false);
   }
 

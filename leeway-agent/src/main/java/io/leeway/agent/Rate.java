@@ -1,19 +1,20 @@
-package io.leeway.daemon.input;
+package io.leeway.agent;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
 
 /**
- * How fast some counters have risen, together, over a window.
+ * How fast some counters have risen, together, over a window. For one thread.
  *
  * <p>The window is made of the steps from one sample to the next. A step whose rise cannot be known
  * is left out, time and all, and not guessed at: one in which a counter was reset, came or went, or
  * one so long that a reset could hide in it.
  */
-final class Rate {
+public final class Rate {
   private record Step(long middleUs, long lengthUs, double rise) {}
 
   private final long windowUs;
@@ -22,17 +23,17 @@ final class Rate {
   private Map<?, Double> lastTotals = Map.of();
   private long lastAtUs;
 
-  Rate(Sampling sampling) {
-    this.windowUs = MICROSECONDS.convert(sampling.window());
-    this.longestStepUs = MICROSECONDS.convert(sampling.maxAge());
+  public Rate(Duration window, Duration longestStep) {
+    this.windowUs = MICROSECONDS.convert(window);
+    this.longestStepUs = MICROSECONDS.convert(longestStep);
   }
 
-  double perSecond(long nowUs, double total) {
+  public double perSecond(long nowUs, double total) {
     return perSecond(nowUs, Map.of("", total));
   }
 
   /** Takes each counter's total, by name. Returns NaN if the window has no step. */
-  double perSecond(long nowUs, Map<?, Double> totals) {
+  public double perSecond(long nowUs, Map<?, Double> totals) {
     double rise = riseTo(totals);
     long lengthUs = nowUs - lastAtUs;
     if (Double.isFinite(rise) && lengthUs <= longestStepUs) {

@@ -1,4 +1,4 @@
-package io.leeway.daemon.input;
+package io.leeway.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class RateTest {
   private static final long SECOND = 1_000_000;
 
-  private final Rate rate = new Rate(new Sampling(Duration.ofSeconds(1), Duration.ofSeconds(3)));
+  private final Rate rate = new Rate(Duration.ofSeconds(3), Duration.ofSeconds(2));
 
   @Test
   void isUnknownUntilTheSecondSample() {

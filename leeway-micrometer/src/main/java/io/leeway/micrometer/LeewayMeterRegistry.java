@@ -1,0 +1,120 @@
+package io.leeway.micrometer;
+
+import io.leeway.agent.Agent;
+import io.leeway.agent.Pacer;
+import io.leeway.agent.Rate;
+import io.leeway.agent.SourceConfig;
+import io.leeway.protocol.time.Clock;
+import io.micrometer.core.instrument.Tags;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Reports chosen meters to Leeway, through an agent of its own.
+ *
+ * <pre>{@code
+ * Metrics.addRegistry(LeewayMeterRegistry.builder()
+ *     .gauge("jobs_queued", "executor.queued", "name", "jobs")
+ *     .rate("requests_per_second", Duration.ofSeconds(5), "http.server.requests")
+ *     .start(SourceConfig.builder("api-3").relay(relay)));
+ * }</pre>
+ *
+ * <p>It is a registry, and not a reader of another, because many registries reset their counters at
+ * every step.
+ */
+public final class LeewayMeterRegistry extends SimpleMeterRegistry {
+  private static final System.Logger LOG = System.getLogger(LeewayMeterRegistry.class.getName());
+  private static final Duration INTERVAL = Duration.ofSeconds(1);
+
+  /** So that a gauge whose function hangs leaves values unknown, and not frozen. */
+  private static final Duration MAX_AGE = INTERVAL.multipliedBy(2);
+
+  private final Agent agent;
+  private final List<Selection> selections;
+  private final Thread sampler = new Thread(this::sampleUntilClosed, "leeway-micrometer");
+
+  private LeewayMeterRegistry(Agent agent, List<Selection> selections) {
+    this.agent = agent;
+    this.selections = selections;
+  }
+
+  public static Builder builder() {
+    return new Builder();
+  }
+
+  /** For retiring before a planned shutdown, and for gauges that are set directly. */
+  public Agent agent() {
+    return agent;
+  }
+
+  @Override
+  public void close() {
+    sampler.interrupt();
+    agent.close();
+    super.close();
+  }
+
+  private void sampleUntilClosed() {
+    Pacer pacer = agent.pacer(INTERVAL);
+    try {
+      while (true) {
+        pacer.awaitSample();
+        for (Selection selection : selections) {
+          double value = sample(selection);
+          pacer.awaitClearOfBeat();
+          agent.gauge(selection.metric()).set(value);
+        }
+      }
+    } catch (InterruptedException e) {
+      LOG.log(Level.DEBUG, "the registry is closed");
+    }
+  }
+
+  private double sample(Selection selection) {
+    long startUs = Clock.SYSTEM.monotonicUs();
+    try {
+      double value = selection.sample(this, startUs);
+      boolean stale = Clock.SYSTEM.monotonicUs() - startUs > INTERVAL.toMillis() * 1_000;
+      return stale ? Double.NaN : value;
+    } catch (RuntimeException e) {
+      LOG.log(Level.DEBUG, selection.metric() + " is unknown, since one of its meters failed", e);
+      return Double.NaN;
+    }
+  }
+
+  /** Each metric adds up the meters that have a name, and tags given as keys and values in turn. */
+  public static final class Builder {
+    private final List<Selection> selections = new ArrayList<>();
+
+    private Builder() {}
+
+    /** Reports gauges as they are. */
+    public Builder gauge(String metric, String meterName, String... tags) {
+      selections.add(new Selection(metric, meterName, Tags.of(tags), null));
+      return this;
+    }
+
+    /** Reports how fast counters rise, or how often timers and summaries record, in a second. */
+    public Builder rate(String metric, Duration window, String meterName, String... tags) {
+      if (window.compareTo(INTERVAL) < 0) {
+        throw new IllegalArgumentException("give " + metric + " a window of a second or more");
+      }
+      selections.add(new Selection(metric, meterName, Tags.of(tags), new Rate(window, MAX_AGE)));
+      return this;
+    }
+
+    /** Adds the metrics to the source, sets its maximum age to 2 s, and starts it. Call it once. */
+    public LeewayMeterRegistry start(SourceConfig.Builder source) throws IOException {
+      selections.forEach(selection -> source.gauges(selection.metric()));
+      Agent agent = Agent.start(source.maxAge(MAX_AGE).build());
+      LeewayMeterRegistry registry = new LeewayMeterRegistry(agent, List.copyOf(selections));
+      registry.sampler.setDaemon(true);
+      registry.sampler.start();
+      return registry;
+    }
+  }
+}

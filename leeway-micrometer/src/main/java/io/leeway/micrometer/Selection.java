@@ -1,0 +1,40 @@
+package io.leeway.micrometer;
+
+import io.leeway.agent.Rate;
+import io.micrometer.core.instrument.Measurement;
+import io.micrometer.core.instrument.Meter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Statistic;
+import io.micrometer.core.instrument.Tags;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The meters that add up to one metric: those with a name and some tags.
+ *
+ * @param rate if they count something; otherwise they are gauges
+ */
+record Selection(String metric, String meterName, Tags tags, @Nullable Rate rate) {
+  /** NaN if no meter is selected, or any of them has no value. */
+  double sample(MeterRegistry registry, long nowUs) {
+    if (rate != null) {
+      return rate.perSecond(nowUs, measure(registry, Statistic.COUNT));
+    }
+    return measure(registry, Statistic.VALUE).values().stream()
+        .reduce(Double::sum)
+        .orElse(Double.NaN);
+  }
+
+  private Map<Meter.Id, Double> measure(MeterRegistry registry, Statistic statistic) {
+    Map<Meter.Id, Double> values = new HashMap<>();
+    for (Meter meter : registry.find(meterName).tags(tags).meters()) {
+      for (Measurement measurement : meter.measure()) {
+        if (measurement.getStatistic() == statistic) {
+          values.put(meter.getId(), measurement.getValue());
+        }
+      }
+    }
+    return values;
+  }
+}
