@@ -18,15 +18,7 @@ class AlarmTest {
 
   @BeforeEach
   void enrol() {
-    Reach margin = new Reach(10, false);
-    FilterRule rule =
-        new FilterRule(
-            new Reach(5, false),
-            Float.NEGATIVE_INFINITY,
-            Float.POSITIVE_INFINITY,
-            Reach.UNLIMITED,
-            margin,
-            margin);
+    FilterRule rule = withCeiling(105);
     scene.load.set(100);
     scene.errors.set(100);
     scene.order(1, rule, rule);
@@ -59,6 +51,16 @@ class AlarmTest {
   void anEscapeWithinTheMarginWaitsForTheBeat() {
     spike(scene.load, 115);
     assertThat(scene.take()).isEmpty();
+  }
+
+  @Test
+  void soDoesASpikeThatStaysUnderTheCeiling() {
+    scene.order(2, withCeiling(500), withCeiling(500));
+    spike(scene.load, 500);
+    assertThat(scene.take()).isEmpty();
+
+    spike(scene.load, 501);
+    assertThat(scene.take(Alarm.class)).hasSize(1);
   }
 
   @Test
@@ -110,6 +112,12 @@ class AlarmTest {
 
     assertThat(scene.take(Alarm.class)).isEmpty();
     assertThat(nextLoad().peak()).isNaN();
+  }
+
+  private static FilterRule withCeiling(float ceiling) {
+    Reach reach = new Reach(5, false);
+    Reach margin = new Reach(10, false);
+    return new FilterRule(reach, 95, ceiling, reach, margin, margin);
   }
 
   private void spike(Gauge gauge, double value) {

@@ -12,7 +12,7 @@ import io.leeway.protocol.wire.WireWriter;
  *
  * @param reach the most that any filter may extend from the value
  * @param closeReach the same for a value outside the floor and the ceiling
- * @param alarmAbove a value this far above its filter is announced at once
+ * @param alarmAbove a value this far above its filter, and over the ceiling, is announced at once
  * @param alarmBelow likewise, below
  */
 public record FilterRule(
