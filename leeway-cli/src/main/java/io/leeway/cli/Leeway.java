@@ -38,6 +38,7 @@ import picocli.CommandLine.ScopeType;
       DrainCommand.class,
       SimulateCommand.class,
       ReplayCommand.class,
+      RivalsCommand.class,
       BenchCommand.class,
       CompletionCommand.class,
     })

@@ -1,0 +1,114 @@
+package io.leeway.simulation.rivals;
+
+import io.leeway.protocol.time.Rhythm;
+import io.leeway.workload.Workload;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Replays a workload, without its faults, for every rival. Traffic is in percent of streaming. */
+public final class Rivals {
+  /**
+   * @param tuning the one in the sweep that sent fewest messages, growth included
+   */
+  public record Result(String workload, List<Cost> rivals, Tuning tuning, List<Tried> sweep) {}
+
+  /**
+   * What one rival costs.
+   *
+   * @param receivedPercent by coordinators; a message and the report in it count as one
+   * @param growthPercent the messages that coordinators send back
+   * @param outsidePercent of all queries at all steps, how often the latest answer, as a single
+   *     number, is further from the truth of that moment than the bound; null if not worked out
+   */
+  public record Cost(
+      String rival,
+      double sentPercent,
+      double receivedPercent,
+      double growthPercent,
+      @Nullable Double outsidePercent) {}
+
+  /** What classic filters cost with one tuning. */
+  public record Tried(
+      Tuning tuning, double escapesPercent, double heartbeatsPercent, double growthPercent) {
+
+    double sentPercent() {
+      return escapesPercent + heartbeatsPercent;
+    }
+
+    double allPercent() {
+      return sentPercent() + growthPercent;
+    }
+  }
+
+  private final Trace trace;
+  private final Examiner examiner;
+  private final List<Budgets> budgets;
+
+  private Rivals(Workload workload) {
+    List<Question> questions = Question.allOf(workload);
+    this.trace = Trace.of(workload, Rhythm.DEFAULT.beatUs());
+    this.examiner = new Examiner(trace, questions);
+    this.budgets =
+        IntStream.range(0, trace.metrics())
+            .mapToObj(metric -> Budgets.of(examiner, metric, trace.sources()))
+            .toList();
+  }
+
+  public static Result run(Workload workload) {
+    Rivals rivals = new Rivals(workload);
+    List<Tried> sweep = Tuning.sweep().parallelStream().map(rivals::attempt).toList();
+    Tuning best =
+        sweep.stream().min(Comparator.comparingDouble(Tried::allPercent)).orElseThrow().tuning();
+    return new Result(workload.outline().name(), rivals.costs(best), best, sweep);
+  }
+
+  private List<Cost> costs(Tuning best) {
+    List<Budgets> totalsOnly = budgets.stream().map(Budgets::totalsOnly).toList();
+    List<Cost> costs = new ArrayList<>();
+    costs.add(new Cost("streaming", 100, 100, 0, 0.0));
+    costs.add(sampling("sampling, aligned", Sampling.alignedOutsidePercent(trace, examiner)));
+    costs.add(sampling("sampling, staggered", Sampling.staggeredOutsidePercent(trace, examiner)));
+    costs.add(classic("classic, uniform", Tuning.UNIFORM));
+    costs.add(classic("classic, as published", Tuning.PAPER));
+    costs.add(classic("classic, tuned", best));
+    Tried relieved = new ClassicFilters(trace, totalsOnly, best).run((beliefs, step) -> {});
+    costs.add(classic("classic, tuned, totals only", relieved, null));
+    costs.addAll(hindsight("hindsight", budgets));
+    costs.addAll(hindsight("hindsight, totals only", totalsOnly));
+    return costs;
+  }
+
+  private Tried attempt(Tuning tuning) {
+    return new ClassicFilters(trace, budgets, tuning).run((beliefs, step) -> {});
+  }
+
+  private Cost sampling(String name, double outsidePercent) {
+    return new Cost(name, trace.everyBeatPercent(), trace.everyBeatPercent(), 0, outsidePercent);
+  }
+
+  private Cost classic(String name, Tuning tuning) {
+    DoubleSummaryStatistics outside = new DoubleSummaryStatistics();
+    Tried tried =
+        new ClassicFilters(trace, budgets, tuning)
+            .run((beliefs, step) -> outside.accept(examiner.outsidePercent(beliefs, step)));
+    return classic(name, tried, outside.getAverage());
+  }
+
+  private static Cost classic(String name, Tried tried, @Nullable Double outsidePercent) {
+    double sent = tried.sentPercent();
+    return new Cost(name, sent, sent, tried.growthPercent(), outsidePercent);
+  }
+
+  /** Its sources report to relays at every beat, and the relays pass on the escapes. */
+  private List<Cost> hindsight(String name, List<Budgets> toFit) {
+    Hindsight.Outcome outcome = new Hindsight(trace, toFit).solve();
+    double sent = trace.everyBeatPercent();
+    return List.of(
+        new Cost(name + ": found", sent, outcome.foundPercent(), 0, null),
+        new Cost(name + ": at least", sent, outcome.atLeastPercent(), 0, null));
+  }
+}
