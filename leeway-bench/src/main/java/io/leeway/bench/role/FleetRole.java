@@ -3,6 +3,8 @@ package io.leeway.bench.role;
 import io.leeway.bench.fleet.SimulatedFleet;
 import io.leeway.bench.fleet.Timeline;
 import io.leeway.bench.role.ClockComparison.Offset;
+import io.leeway.server.TrafficMeter;
+import io.leeway.server.TrafficMeter.Counter;
 import io.leeway.workload.Shard;
 import io.leeway.workload.Workload;
 import io.leeway.workload.files.Json;
@@ -57,12 +59,11 @@ public record FleetRole(
   }
 
   private List<TrafficRow> sample(SimulatedFleet fleet) throws InterruptedException {
+    TrafficMeter meter = TrafficMeter.inMemory();
     return TrafficSampler.sample(
         timeline,
-        atUs -> {
-          long sent = fleet.sent();
-          return new TrafficRow(atUs, sent, 0, 0, 0, sent);
-        });
+        List.of(meter),
+        () -> meter.sourcesSent(fleet.sent() - meter.total(Counter.SOURCE_MESSAGES)));
   }
 
   private Offset clockOffset() throws IOException, InterruptedException {

@@ -2,9 +2,7 @@ package io.leeway.bench.role;
 
 import io.leeway.bench.fleet.Timeline;
 import io.leeway.server.TrafficMeter;
-import io.leeway.server.TrafficMeter.Counter;
 import io.leeway.workload.record.RecordFolder;
-import io.leeway.workload.record.TrafficRow;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,20 +21,6 @@ public record MeterRole(Timeline timeline, List<Path> trafficFiles, Parts parts,
       meters.add(TrafficMeter.inFile(file));
     }
     RecordFolder part = parts.create(Parts.Role.METER, name);
-    part.traffic().write(TrafficSampler.sample(timeline, atUs -> totals(meters, atUs)));
-  }
-
-  private static TrafficRow totals(List<TrafficMeter> meters, long atUs) {
-    return new TrafficRow(
-        atUs,
-        sum(meters, Counter.SOURCE_MESSAGES),
-        sum(meters, Counter.COORDINATOR_MESSAGES),
-        sum(meters, Counter.COORDINATOR_REPORTS),
-        sum(meters, Counter.COORDINATOR_BYTES),
-        sum(meters, Counter.ALL_MESSAGES));
-  }
-
-  private static long sum(List<TrafficMeter> meters, Counter counter) {
-    return meters.stream().mapToLong(meter -> meter.total(counter)).sum();
+    part.traffic().write(TrafficSampler.sample(timeline, meters, () -> {}));
   }
 }
