@@ -25,10 +25,12 @@ import picocli.CommandLine.Spec;
 /** Public so that {@code leeway} can list it. */
 @Command(
     name = "bench",
-    description = "Replay a workload against real processes, check every answer, and measure.",
+    description = {
+      "Replay a workload against real processes, check every answer, and measure.",
+      "Its commands are the steps of a run, for use by hand on several machines: see docs/bench.md."
+    },
     abbreviateSynopsis = true,
     sortOptions = false,
-    commandListHeading = "%nThe steps of a run, for use by hand on several machines:%n",
     footer = {
       "%nExamples:",
       "  leeway bench",
