@@ -123,7 +123,9 @@ public record Playground(int port, int sources, Consumer<String> out) {
     String servers = cluster.urls().stream().map(URI::toString).collect(Collectors.joining(","));
     return """
 
-        Leeway is up. Its servers have the metrics egress_mbps, connections and error_rate, and the
+        Leeway is up. See it in a browser at %s
+
+        Its servers have the metrics egress_mbps, connections and error_rate, and the
         labels site, region, rack, pool and hardware. In another terminal, try:
         %s
           ./leeway watch
@@ -137,6 +139,7 @@ public record Playground(int port, int sources, Consumer<String> out) {
 
         Logs are in %s. Ctrl-C stops everything and keeps nothing."""
         .formatted(
+            cluster.urls().get(1),
             port == USUAL_PORT ? "" : "\n  export LEEWAY_SERVER=" + servers,
             cluster.urls().get(0),
             DOWNTIME_US / 1_000_000,

@@ -103,7 +103,7 @@ public final class CoordinatorHost implements AutoCloseable {
               driver.start(made);
               return made;
             });
-    api.serve(coordinator, driver);
+    api.serve(coordinator, driver, meter);
     return identity;
   }
 

@@ -167,6 +167,33 @@ class ApiTest {
         .isGreaterThan(cluster.meter.total(Counter.COORDINATOR_MESSAGES));
   }
 
+  @Test
+  void theOwnerOfAZoneShowsItsPoolsFiltersAndTraffic() throws Exception {
+    boolean firstOwns = "c1".equals(http.get("/v1/status").json().at("/zones/0/owner").asText());
+    Http owner = new Http((firstOwns ? first : second).httpAddress());
+    Http other = new Http((firstOwns ? second : first).httpAddress());
+    JsonNode sum =
+        await(
+            () -> owner.get("/v1/queries/total/filters").json(), seen -> seen.get("pools").has(0));
+
+    assertThat(sum.at("/pools/0/members").asInt()).isEqualTo(3);
+    assertThat(sum.at("/pools/0/width").asDouble()).isBetween(0.5, 2.0);
+    assertThat(owner.get("/v1/queries/worst/filters").json().get("pools")).isEmpty();
+    assertThat(other.get("/v1/queries/total/filters").text())
+        .contains("\"members\":3,\"owned_members\":0");
+    assertThat(owner.get("/v1/traffic").json().get("sources").asInt()).isEqualTo(3);
+    assertThat(other.get("/v1/traffic").json().get("sources").asInt()).isZero();
+  }
+
+  @Test
+  void queriesThatAreNotBoundedAreListed() throws Exception {
+    client.putQuery("nobody", "max(load{site='nowhere'}) within 1");
+    JsonNode unbounded =
+        await(() -> http.get("/v1/unbounded").json(), seen -> !seen.toString().contains("total"));
+
+    assertThat(unbounded.get("unavailable")).map(JsonNode::asText).contains("nobody");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -182,6 +209,11 @@ class ApiTest {
           DELETE | /v1/coordinators/c1/drain    |                                     | 200 | false
           GET    | /v1/status                   |                                     | 200 | c1
           GET    | /v1/openapi.yaml             |                                     | 200 | openapi
+          GET    | /                            |                                     | 200 | main.js
+          GET    | /console/data/api.js         |                                     | 200 | export
+          GET    | /console/none.js             |                                     | 404 | no such file
+          GET    | /console/..%2Fhttp%2Fopenapi.yaml |                                | 404 | not_found
+          GET    | /v1/queries/never/filters    |                                     | 404 | register it
           GET    | /healthz                     |                                     | 200 | alive
           GET    | /metrics                     |                                     | 200 | leeway_sources 3
           GET    | /metrics/queries?query=total |                                     | 200 | _status{query="total"}

@@ -28,6 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 final class Description {
   static final JsonNode DOCUMENT = load();
+  private static final String PARAMETER = "\\{(\\w+)}";
   private static final List<String> METHODS = List.of("get", "put", "post", "delete");
   private static final Map<JsonNode, Validator> VALIDATORS = new ConcurrentHashMap<>();
 
@@ -37,7 +38,7 @@ final class Description {
   static List<String> endpoints() {
     List<String> endpoints = new ArrayList<>();
     for (Map.Entry<String, JsonNode> path : DOCUMENT.get("paths").properties()) {
-      String spelt = path.getKey().replace("{id}", ":id");
+      String spelt = path.getKey().replaceAll(PARAMETER, ":$1");
       METHODS.stream()
           .filter(path.getValue()::has)
           .forEach(method -> endpoints.add(method.toUpperCase(Locale.ROOT) + " " + spelt));
@@ -66,7 +67,7 @@ final class Description {
     String method = response.request().method().toLowerCase(Locale.ROOT);
     for (Map.Entry<String, JsonNode> path : DOCUMENT.get("paths").properties()) {
       JsonNode responses = path.getValue().path(method).path("responses");
-      if (response.uri().getRawPath().matches(path.getKey().replace("{id}", "[^/]+"))
+      if (response.uri().getRawPath().matches(path.getKey().replaceAll(PARAMETER, "[^/]+"))
           && !responses.isMissingNode()) {
         String status = Integer.toString(response.statusCode());
         return responses.get(responses.has(status) ? status : "default");

@@ -57,6 +57,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -118,6 +119,10 @@ public final class Coordinator implements Machine, Link.Listener {
     this.rounds = new Rounds(wiring, book, bulletin);
     this.lookout = new Lookout(book, audience);
     this.planner = new Planner(config.allocator(), book);
+  }
+
+  public String id() {
+    return config.id();
   }
 
   public CatalogLog.Listener logListener() {
@@ -211,6 +216,13 @@ public final class Coordinator implements Machine, Link.Listener {
       zones.add(new ZoneState(zone, owner == null ? null : owner.id(), attendance.silentIn(zone)));
     }
     return new Overview(config.id(), problem(), answers, colleagues, zones);
+  }
+
+  /** Empty if there is no such query. */
+  public Optional<FilterSurvey> surveyFilters(String queryId) {
+    Roster roster = rounds.rosterInFocus(wallClock.read());
+    return Optional.ofNullable(book.ofQuery(queryId))
+        .map(term -> FilterSurvey.of(config.id(), term, roster, switchboard.mirrors()));
   }
 
   @Override

@@ -89,6 +89,11 @@ public final class Mirror {
     return plan;
   }
 
+  /** The plan that the relay follows, or is about to. */
+  public Plan latestPlan() {
+    return plan(plans.lastKey());
+  }
+
   /** Every digest of the session must be applied, in order, whether or not its instant matters. */
   public void apply(Digest digest) {
     plans.headMap(Math.min(digest.plan(), plans.lastKey())).clear();

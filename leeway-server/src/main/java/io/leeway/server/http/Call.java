@@ -34,6 +34,10 @@ final class Call {
     return id;
   }
 
+  String pathPart(String name) {
+    return context.pathParam(name);
+  }
+
   @Nullable String header(String name) {
     return context.request().getHeader(name);
   }

@@ -3,6 +3,7 @@ package io.leeway.server.http;
 import io.leeway.core.answer.Audience;
 import io.leeway.core.coordinator.Coordinator;
 import io.leeway.protocol.time.Clock;
+import io.leeway.server.TrafficMeter;
 import io.leeway.server.http.Routes.Reply;
 import io.leeway.server.net.Addresses;
 import io.leeway.server.series.History;
@@ -112,13 +113,15 @@ public final class HttpApi implements AutoCloseable {
    *
    * @param coordinatorThread runs a task as an event of the coordinator's
    */
-  public void serve(Coordinator coordinator, Executor coordinatorThread) {
+  public void serve(Coordinator coordinator, Executor coordinatorThread, TrafficMeter traffic) {
     Gateway gateway = new Gateway(coordinator, coordinatorThread, loop, clock);
     Routes table = new Routes(vertx, clock);
     new WatchEndpoints(gateway, streams, clock).addTo(table);
     new CatalogEndpoints(gateway).addTo(table);
     new AnswerEndpoints(gateway, freshReads, history, clock).addTo(table);
     new ClusterEndpoints(gateway, clock).addTo(table);
+    new InsightEndpoints(gateway, traffic).addTo(table);
+    ConsoleFiles.addTo(table);
     new ScrapeEndpoints(gateway, meters, streams, clock).addTo(table);
     new PrometheusEndpoints(history, clock, table).addToRoutes();
     Reply description = description();

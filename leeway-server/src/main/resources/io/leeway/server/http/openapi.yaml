@@ -113,6 +113,36 @@ paths:
                   answers: {type: array, items: {$ref: "#/components/schemas/Point"}}
         default: {$ref: "#/components/responses/Refusal"}
 
+  /v1/queries/{id}/filters:
+    parameters: [$ref: "#/components/parameters/Id"]
+    get:
+      operationId: getFilters
+      summary: See a query's filters and pools beside their noise, in this coordinator's zones.
+      responses:
+        "200":
+          description: For operators. No answer depends on it.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/FilterSurvey"}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/unbounded:
+    get:
+      operationId: listUnbounded
+      summary: List the queries whose current answer at this coordinator is not bounded.
+      responses:
+        "200":
+          description: Their ids, by status.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [widened, unavailable]
+                properties:
+                  widened: {type: array, items: {type: string}}
+                  unavailable: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Refusal"}
+
   /v1/watch:
     get:
       operationId: watch
@@ -291,6 +321,41 @@ paths:
               schema: {$ref: "#/components/schemas/ClusterStatus"}
         default: {$ref: "#/components/responses/Refusal"}
 
+  /v1/traffic:
+    get:
+      operationId: getTraffic
+      summary: Read what this coordinator has received from relays, agents and other coordinators.
+      responses:
+        "200":
+          description: Running totals. They grow in a burst after each beat.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Traffic"}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /:
+    get:
+      operationId: getConsole
+      summary: The web console.
+      responses:
+        "200": {description: Its page., content: {text/html: {schema: {type: string}}}}
+  /console/{file}:
+    parameters: [$ref: "#/components/parameters/File"]
+    get:
+      operationId: getConsoleFile
+      responses:
+        "200": {$ref: "#/components/responses/ConsoleFile"}
+        default: {$ref: "#/components/responses/Refusal"}
+  /console/{folder}/{file}:
+    parameters:
+      - {name: folder, in: path, required: true, schema: {type: string}}
+      - $ref: "#/components/parameters/File"
+    get:
+      operationId: getConsoleFileInFolder
+      responses:
+        "200": {$ref: "#/components/responses/ConsoleFile"}
+        default: {$ref: "#/components/responses/Refusal"}
+
   /v1/openapi.yaml:
     get:
       operationId: getDescription
@@ -363,6 +428,7 @@ components:
       required: true
       description: 1 to 100 bytes of printable text.
       schema: {type: string}
+    File: {name: file, in: path, required: true, schema: {type: string}}
     IdempotencyKey:
       name: Idempotency-Key
       in: header
@@ -401,6 +467,12 @@ components:
         Server-sent events named answer, notice, deleted and heartbeat. The data of each is the
         schema of that name.
       content: {text/event-stream: {schema: {type: string}}}
+    ConsoleFile:
+      description: One of the console's scripts, styles or images.
+      content:
+        text/javascript: {schema: {type: string}}
+        text/css: {schema: {type: string}}
+        image/svg+xml: {schema: {type: string}}
     Scrape:
       description: Prometheus's text format.
       content: {text/plain: {schema: {type: string}}}
@@ -551,6 +623,55 @@ components:
           type: integer
           format: int64
           description: How long a source may be silent before it is retired, or 0 for ever.
+
+    Traffic:
+      type: object
+      required: [now_us, beat_us, zones, sources, messages, reports, bytes]
+      properties:
+        now_us: {type: integer, format: int64}
+        beat_us: {type: integer, format: int64, description: Each source sends once in this time.}
+        zones: {type: integer, description: Those that it owns now.}
+        sources: {type: integer, description: The sources of those zones.}
+        messages: {type: integer, format: int64, description: "In units of 1,400 bytes begun."}
+        reports:
+          type: integer
+          format: int64
+          description: The messages, plus one for each source or group whose value they carried.
+        bytes: {type: integer, format: int64}
+
+    FilterSurvey:
+      type: object
+      description: >-
+        A width is from end to end, and noise is the deviation of a move from one beat to the next.
+        Both are in the metric's unit.
+      required: [coordinator, unit, members, owned_members, sources, pools]
+      properties:
+        coordinator: {type: string}
+        unit: {type: string}
+        members: {type: integer}
+        owned_members: {type: integer, description: The members in this coordinator's zones.}
+        sources:
+          type: array
+          description: Owned members' own filters, which all their queries share. Thinned if many.
+          maxItems: 400
+          items:
+            type: object
+            required: [source, noise, width]
+            properties:
+              source: {type: string}
+              noise: {type: number}
+              width: {type: number}
+        pools:
+          type: array
+          description: If the query is a pooled sum, its width is spent on these, not on filters.
+          items:
+            type: object
+            required: [zone, members, noise, width]
+            properties:
+              zone: {type: string}
+              members: {type: integer}
+              noise: {type: number}
+              width: {type: number}
 
     ClusterStatus:
       type: object

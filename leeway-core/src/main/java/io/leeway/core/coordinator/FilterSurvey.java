@@ -1,0 +1,115 @@
+package io.leeway.core.coordinator;
+
+import io.leeway.core.evidence.Mirror;
+import io.leeway.core.link.Group;
+import io.leeway.core.link.Plan.Pool;
+import io.leeway.core.link.Sample;
+import io.leeway.core.metric.Metric;
+import io.leeway.core.reduction.Reduction;
+import io.leeway.core.roster.Roster;
+import io.leeway.core.roster.Scope;
+import io.leeway.core.roster.Scope.Slice;
+import io.leeway.core.terms.LiveTerm;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * How wide a query's filters and pools are beside the noise of what they hold, in the zones that
+ * one coordinator owns. It is for operators: no answer depends on it.
+ *
+ * <p>Widths are from end to end, and noise is the deviation of a move from one beat to the next.
+ * Both are in the metric's unit, and as of each source's last update.
+ *
+ * @param members the query's, in all zones
+ * @param ownedMembers those in zones whose relay is in session with this coordinator
+ * @param sources those of them whose noise is known, thinned out evenly if they are many
+ * @param pools none unless the query is a sum and sums are pooled
+ */
+public record FilterSurvey(
+    String coordinator,
+    String unit,
+    int members,
+    int ownedMembers,
+    List<SourceFilter> sources,
+    List<ZonePool> pools) {
+
+  private static final int MAX_SOURCES = 400;
+
+  /** A source has one filter for each metric, which all its queries share. */
+  public record SourceFilter(String source, double noise, double width) {}
+
+  /** The noise is that of the sum, taking the sources to move independently. */
+  public record ZonePool(String zone, int members, double noise, double width) {}
+
+  private record Owned(Mirror mirror, Group group) {}
+
+  static FilterSurvey of(
+      String coordinator, LiveTerm term, Roster roster, Map<Integer, Mirror> mirrors) {
+    Scope scope = term.scope(roster);
+    int index = roster.metricIndex(term.term().metric());
+    if (index < 0) {
+      return new FilterSurvey(coordinator, "", scope.members(), 0, List.of(), List.of());
+    }
+    List<Owned> zones = new ArrayList<>();
+    for (Slice slice : scope.slices()) {
+      Mirror mirror = mirrors.get(slice.zone().number());
+      if (mirror != null && mirror.matches(roster)) {
+        zones.add(new Owned(mirror, new Group(index, slice.positions())));
+      }
+    }
+    Metric metric = roster.metrics().get(index);
+    int owned = zones.stream().mapToInt(zone -> zone.group().sources().size()).sum();
+    return new FilterSurvey(
+        coordinator,
+        metric.unit(),
+        scope.members(),
+        owned,
+        filters(zones, 1 + (owned - 1) / MAX_SOURCES, metric.tick()),
+        term.reduction() == Reduction.SUM ? pools(zones, metric.tick()) : List.of());
+  }
+
+  private static List<SourceFilter> filters(List<Owned> zones, int stride, double tick) {
+    List<SourceFilter> filters = new ArrayList<>();
+    int passed = 0;
+    for (Owned zone : zones) {
+      for (int i = 0; i < zone.group().sources().size(); i++) {
+        int source = zone.group().sources().get(i);
+        Sample sample = zone.mirror().last(source, zone.group().metric());
+        if (passed++ % stride == 0 && sample != null && Float.isFinite(sample.noise())) {
+          String id = zone.mirror().zone().members().get(source).id();
+          filters.add(new SourceFilter(id, sample.noise() * tick, sample.filter().width() * tick));
+        }
+      }
+    }
+    return filters;
+  }
+
+  private static List<ZonePool> pools(List<Owned> zones, double tick) {
+    List<ZonePool> pools = new ArrayList<>();
+    for (Owned zone : zones) {
+      zone.mirror().latestPlan().pools().stream()
+          .filter(pool -> pool.group().equals(zone.group()))
+          .forEach(pool -> pools.add(measure(pool, zone.mirror(), tick)));
+    }
+    return pools;
+  }
+
+  private static ZonePool measure(Pool pool, Mirror mirror, double tick) {
+    Group group = pool.group();
+    long centres = 0;
+    double variance = 0;
+    for (int i = 0; i < group.sources().size(); i++) {
+      Sample sample = mirror.last(group.sources().get(i), group.metric());
+      if (sample != null) {
+        centres += sample.centre();
+        variance += Float.isFinite(sample.noise()) ? Math.pow(sample.noise(), 2) : 0;
+      }
+    }
+    return new ZonePool(
+        mirror.zone().name(),
+        group.sources().size(),
+        Math.sqrt(variance) * tick,
+        2 * tick * pool.slackAt(centres));
+  }
+}

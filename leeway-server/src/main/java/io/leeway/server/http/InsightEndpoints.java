@@ -1,0 +1,78 @@
+package io.leeway.server.http;
+
+import static io.vertx.core.http.HttpMethod.GET;
+
+import io.leeway.core.answer.Answer;
+import io.leeway.core.answer.Status;
+import io.leeway.core.catalog.Catalog;
+import io.leeway.core.coordinator.Coordinator;
+import io.leeway.core.roster.Zone;
+import io.leeway.server.TrafficMeter;
+import io.leeway.server.TrafficMeter.Counter;
+import io.leeway.server.http.Routes.Reply;
+import io.vertx.core.Future;
+import java.util.List;
+import java.util.Set;
+
+/** What the console needs beyond answers and status. All of it is one coordinator's view. */
+final class InsightEndpoints {
+  record Unbounded(List<String> widened, List<String> unavailable) {}
+
+  /** The counters are running totals, and the zones and sources those that it owns now. */
+  record Traffic(
+      long nowUs, long beatUs, int zones, int sources, long messages, long reports, long bytes) {}
+
+  private final Gateway gateway;
+  private final TrafficMeter meter;
+
+  InsightEndpoints(Gateway gateway, TrafficMeter meter) {
+    this.gateway = gateway;
+    this.meter = meter;
+  }
+
+  void addTo(Routes routes) {
+    routes.add(GET, "/v1/unbounded", call -> unbounded(routes));
+    routes.add(GET, "/v1/traffic", call -> gateway.ask(this::traffic).map(Reply::json));
+    routes.add(GET, "/v1/queries/:id/filters", this::filters);
+  }
+
+  private Future<Reply> unbounded(Routes routes) {
+    return gateway
+        .ask(coordinator -> Snapshot.take(coordinator, Set.of()).answers())
+        .compose(
+            answers ->
+                routes.offLoop(
+                    () ->
+                        Reply.json(
+                            new Unbounded(
+                                idsOf(answers, Status.WIDENED),
+                                idsOf(answers, Status.UNAVAILABLE)))));
+  }
+
+  private static List<String> idsOf(List<Answer> answers, Status status) {
+    return answers.stream().filter(answer -> answer.status() == status).map(Answer::query).toList();
+  }
+
+  private Traffic traffic(Coordinator coordinator) {
+    Catalog catalog = coordinator.catalog();
+    List<Zone> owned =
+        catalog.rosters().latest().zones().stream()
+            .filter(zone -> catalog.placement().owns(coordinator.id(), zone.number()))
+            .toList();
+    return new Traffic(
+        coordinator.nowUs(),
+        catalog.settings().rhythm().beatUs(),
+        owned.size(),
+        owned.stream().mapToInt(Zone::size).sum(),
+        meter.total(Counter.COORDINATOR_MESSAGES),
+        meter.total(Counter.COORDINATOR_REPORTS),
+        meter.total(Counter.COORDINATOR_BYTES));
+  }
+
+  private Future<Reply> filters(Call call) {
+    String id = call.id("query id");
+    return gateway
+        .ask(coordinator -> coordinator.surveyFilters(id))
+        .map(survey -> Reply.json(survey.orElseThrow(() -> ApiException.noSuchQuery(id))));
+  }
+}

@@ -1,0 +1,96 @@
+// A query's answers as a band over time, large or small.
+
+import { svg } from "../ui/dom.js";
+import { points } from "./frame.js";
+import { linear, padded, time } from "./scale.js";
+
+const SPARKLINE = { width: 84, height: 30 };
+
+/** A widened interval can reach a million times further than the plot does. */
+const OVERSHOOT_PX = 4;
+
+/** `shown` has the `stretches` and `spikes` from `fromUs` to `untilUs`. */
+export function bandChart(frame, shown, pointedAt) {
+  const x = time(shown.fromUs, shown.untilUs, 0, frame.width);
+  const y = linear(...extent(shown), frame.height, 0);
+  const cursorX = pointedAt && x(pointedAt.timestamp_us);
+  return frame.draw(
+    "The query's answers over time",
+    x,
+    y,
+    marks(shown, x, y, frame.height),
+    pointedAt && svg("line.cursor", { x1: cursorX, x2: cursorX, y2: frame.height }),
+  );
+}
+
+export function sparkline(shown) {
+  const x = time(shown.fromUs, shown.untilUs, 0, SPARKLINE.width);
+  const y = linear(...extent(shown), SPARKLINE.height, 0);
+  const attributes = { ...SPARKLINE, "aria-hidden": true };
+  return svg("svg.sparkline", attributes, marks(shown, x, y, SPARKLINE.height));
+}
+
+/** Widened answers would flatten the bounded ones, so they set the scale only if alone. */
+function extent({ stretches, spikes }) {
+  const endsOf = (status) =>
+    stretches
+      .filter((stretch) => stretch.status === status)
+      .flatMap((stretch) => stretch.answers.flatMap(({ lo, hi }) => [lo, hi]))
+      .filter(Number.isFinite);
+  const bounded = endsOf("bounded");
+  return padded([...(bounded.length > 0 ? bounded : endsOf("widened")), ...spikes.map(levelOf)]);
+}
+
+function marks({ stretches, spikes }, x, y, heightPx) {
+  const nearY = (value) => Math.min(Math.max(y(value), -OVERSHOOT_PX), heightPx + OVERSHOOT_PX);
+  const shade = ({ status, fromUs, untilUs }) =>
+    svg(`rect.stretch.${status}`, {
+      x: x(fromUs),
+      width: Math.max(1, x(untilUs) - x(fromUs)),
+      height: heightPx,
+    });
+  const hasRange = ({ answers }) => answers.length > 0 && answers.every((one) => "lo" in one);
+  return [
+    svg("g", stretches.filter(({ status }) => status !== "bounded").map(shade)),
+    svg(
+      "g",
+      stretches.filter(hasRange).map((stretch) => band(stretch, x, nearY)),
+    ),
+    svg(
+      "g",
+      spikes.map((notice) => spike(notice, x, y)),
+    ),
+  ];
+}
+
+/** The last answer is held to the stretch's end, or a stretch of one answer could not be seen. */
+function band({ status, answers, untilUs }, x, y) {
+  const held = [...answers, { ...answers.at(-1), timestamp_us: untilUs }];
+  const edge = (end) => held.map((answer) => [x(answer.timestamp_us), y(answer[end])]);
+  return svg(
+    `g.band.${status}`,
+    svg("polygon", { points: points([...edge("hi"), ...edge("lo").reverse()]) }),
+    svg("polyline", { points: points(edge("hi")) }),
+    svg("polyline", { points: points(edge("lo")) }),
+  );
+}
+
+function spike(notice, x, y) {
+  const transform = `translate(${x(notice.from_us)} ${y(levelOf(notice))})`;
+  return svg("circle.spike", { transform, r: 3.5 });
+}
+
+function levelOf(notice) {
+  return notice.lo ?? notice.hi;
+}
+
+/** What a timeline has to show for so long before now. */
+export function recent(timeline, lengthUs, nowUs) {
+  const fromUs = nowUs - lengthUs;
+  return {
+    fromUs,
+    untilUs: nowUs,
+    stretches: timeline.stretches(fromUs, nowUs),
+    spikes: timeline.spikes.filter((notice) => notice.from_us >= fromUs),
+  };
+}

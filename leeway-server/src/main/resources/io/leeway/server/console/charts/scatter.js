@@ -1,0 +1,33 @@
+// Widths against noise, both on logarithmic scales.
+
+import { svg } from "../ui/dom.js";
+import { logarithmic } from "./scale.js";
+
+const FEW_DOTS = 40;
+
+/** Each dot has `noise`, `width` and `title`. */
+export function scatterChart(frame, dots) {
+  const x = logarithmic(
+    dots.map((dot) => dot.noise),
+    0,
+    frame.width,
+  );
+  const y = logarithmic(
+    dots.map((dot) => dot.width),
+    frame.height,
+    0,
+  );
+  const [least, most] = x.ends;
+  const r = dots.length <= FEW_DOTS ? 5 : 2.5;
+  const circle = ({ noise, width, title }) =>
+    svg("circle.dot", { cx: x(noise), cy: y(width), r }, svg("title", title));
+  return frame.draw(
+    "Width against noise",
+    x,
+    y,
+    svg("line.diagonal", { x1: x(least), y1: y(least), x2: x(most), y2: y(most) }),
+    svg("text", { x: 4, y: 11 }, "↑ width"),
+    svg("text.up", { x: frame.width, y: frame.height - 5 }, "typical move in a beat →"),
+    dots.map(circle),
+  );
+}

@@ -1,0 +1,89 @@
+// The console's copy of the registered queries and metrics.
+
+import { call, describe, get, queryPath } from "./api.js";
+import { elapsedMs, moment } from "./clock.js";
+
+/** The list can be a megabyte, so it is read often only while it is known to be out of date. */
+const REFRESH_MS = 30_000;
+const CATCH_UP_MS = 2000;
+
+export class Catalog {
+  /** In order of id, and replaced rather than changed. Null until it has been read. */
+  queries = null;
+  metrics = [];
+
+  /** Why the last reading failed, or null. */
+  problem = null;
+
+  #byId = new Map();
+  #askedAt = null;
+  #behind = true;
+  #writes = 0;
+
+  query(id) {
+    return this.#byId.get(id);
+  }
+
+  /** The unit of a query's value. A count and a ratio have none. */
+  unitOf({ query }) {
+    const bare = query.replace(/"(\\.|[^"\\])*"/g, "");
+    const words = bare.replace(/\{.*?\}|by \(.*?\)/g, "").match(/\w+/g);
+    const metric = this.metrics.find(({ name }) => words.slice(1).includes(name));
+    return words[0] === "count" || bare.includes("/") ? "" : (metric?.unit ?? "");
+  }
+
+  /** Reads the list again if it is time to. `count` is how many the coordinator last said. */
+  maybeRefresh(count) {
+    const behind = this.#behind || (count !== undefined && count !== this.#byId.size);
+    if (!this.#askedAt || elapsedMs(this.#askedAt) > (behind ? CATCH_UP_MS : REFRESH_MS)) {
+      this.#refresh();
+    }
+  }
+
+  async put(id, query) {
+    const saved = await call("PUT", queryPath(id), { query });
+    this.#writes++;
+    this.#replace([...this.#without(id), saved]);
+  }
+
+  async delete(id) {
+    await call("DELETE", queryPath(id));
+    this.onDeleted(id);
+  }
+
+  onAnswer({ query, revision }) {
+    this.#behind ||= revision > (this.query(query)?.revision ?? 0);
+  }
+
+  onDeleted(id) {
+    this.#writes++;
+    this.#replace(this.#without(id));
+  }
+
+  async #refresh() {
+    const writesBefore = this.#writes;
+    this.#askedAt = moment();
+    try {
+      const [{ queries }, { metrics }] = await Promise.all([get("v1/queries"), get("v1/metrics")]);
+      this.metrics = metrics;
+      this.problem = null;
+      // A list that was read before a write would undo it on the screen.
+      this.#behind = this.#writes !== writesBefore;
+      if (!this.#behind) {
+        this.#replace(queries);
+      }
+    } catch (failure) {
+      this.problem = describe(failure);
+      this.#behind = true;
+    }
+  }
+
+  #without(id) {
+    return (this.queries ?? []).filter((query) => query.id !== id);
+  }
+
+  #replace(queries) {
+    this.queries = queries.sort((a, b) => (a.id < b.id ? -1 : 1));
+    this.#byId = new Map(queries.map((query) => [query.id, query]));
+  }
+}

@@ -1,0 +1,79 @@
+// The cluster's status and the coordinator's traffic, sampled once a beat.
+
+import { get } from "./api.js";
+import { nowUs, sleep } from "./clock.js";
+
+const RETRY_MS = 1000;
+const SAMPLES_KEPT = 500;
+
+/** Traffic comes in a burst after each beat. Samples taken this long after it hold whole bursts. */
+const QUIET_US = 900_000;
+
+/** A rate is taken over this many beats, to even out orders and probes. */
+const BEATS_IN_RATE = 3;
+
+export class Cluster {
+  /** The last status that was read, however long ago. */
+  lastStatus = null;
+
+  /** The same, or null if a later try has failed. */
+  status = null;
+
+  /** Each has `timeUs`, `sources`, `beatUs`, and `messages`, `reports` and `bytes` a second. */
+  rates = [];
+
+  /** How often streaming would send for each source. Leeway cannot see that, so the user says. */
+  changesPerSecond = 5;
+
+  #totals = [];
+
+  async sampleForEver() {
+    for (;;) {
+      await sleep(await this.#sample());
+    }
+  }
+
+  /** What streaming would send each second in place of this traffic. */
+  streaming(rate) {
+    return rate.sources * this.changesPerSecond;
+  }
+
+  /** Resolves to the wait until the next sample. */
+  async #sample() {
+    try {
+      const [status, totals] = await Promise.all([get("v1/status"), get("v1/traffic")]);
+      this.status = this.lastStatus = status;
+      this.#addTotals(totals);
+      return (totals.beat_us - ((nowUs() - QUIET_US) % totals.beat_us)) / 1000;
+    } catch {
+      this.status = null;
+      this.#totals = [];
+      return RETRY_MS;
+    }
+  }
+
+  /** Totals of another set of zones, or from before a restart, do not make a rate with these. */
+  #addTotals(last) {
+    const beatOf = (totals) => Math.floor(totals.now_us / totals.beat_us);
+    const comparable = (earlier) =>
+      earlier.zones === last.zones &&
+      earlier.messages <= last.messages &&
+      earlier.now_us % earlier.beat_us > QUIET_US / 2 &&
+      beatOf(earlier) < beatOf(last);
+    this.#totals = [...this.#totals.filter(comparable).slice(-BEATS_IN_RATE), last];
+    const first = this.#totals[0];
+    if (first !== last) {
+      const seconds = ((beatOf(last) - beatOf(first)) * last.beat_us) / 1e6;
+      const perSecond = (counter) => (last[counter] - first[counter]) / seconds;
+      const rate = {
+        timeUs: last.now_us,
+        sources: last.sources,
+        beatUs: last.beat_us,
+        messages: perSecond("messages"),
+        reports: perSecond("reports"),
+        bytes: perSecond("bytes"),
+      };
+      this.rates = [...this.rates, rate].slice(-SAMPLES_KEPT);
+    }
+  }
+}

@@ -1,0 +1,46 @@
+// A reply that is kept up to date for as long as something on the screen reads it.
+
+import { describe, get } from "./api.js";
+import { elapsedMs, moment } from "./clock.js";
+
+export class Poll {
+  /** Why the last request failed, or null. */
+  problem = null;
+
+  #everyMs;
+  #path = null;
+  #reply = null;
+  #askedAt = null;
+  #waiting = false;
+
+  constructor(everyMs) {
+    this.#everyMs = everyMs;
+  }
+
+  /** The last reply from this path, or null if there is none yet or the last request failed. */
+  read(path) {
+    const idle = this.#askedAt && !this.#waiting && elapsedMs(this.#askedAt) > 3 * this.#everyMs;
+    if (path !== this.#path || idle) {
+      this.#path = path;
+      this.#reply = this.#askedAt = this.problem = null;
+    }
+    if (!this.#waiting && (!this.#askedAt || elapsedMs(this.#askedAt) >= this.#everyMs)) {
+      this.#ask(path);
+    }
+    return this.#reply;
+  }
+
+  async #ask(path) {
+    this.#waiting = true;
+    this.#askedAt = moment();
+    const [reply, problem] = await get(path).then(
+      (json) => [json, null],
+      (failure) => [null, describe(failure)],
+    );
+    this.#waiting = false;
+    if (path === this.#path) {
+      this.#reply = reply;
+      this.problem = problem;
+    }
+  }
+}

@@ -1,0 +1,70 @@
+// What the console has heard of one query.
+
+const MAX_ANSWERS = 5000;
+const MAX_SPIKES = 200;
+
+export class Timeline {
+  /** Oldest first, and one for each timestamp. Those from the history have fewer fields. */
+  answers = [];
+  spikes = [];
+
+  /** The last answer from the stream. It may have expired. */
+  latest = null;
+
+  /** A second answer for the same instant is a better one. An older one is ignored. */
+  addAnswer(answer) {
+    if (this.latest && answer.timestamp_us < this.latest.timestamp_us) {
+      return;
+    }
+    this.latest = answer;
+    this.#merge(this.answers, [answer]);
+  }
+
+  addHistory(points) {
+    this.#merge(points, this.answers);
+  }
+
+  addSpike(notice) {
+    this.spikes = [...this.spikes, notice].slice(-MAX_SPIKES);
+  }
+
+  /** The answer that may be shown as current at this time, or null. */
+  current(nowUs) {
+    return this.latest && nowUs < this.latest.expires_us ? this.latest : null;
+  }
+
+  /**
+   * Cuts the time since `fromUs` into runs of answers with one status and reason. Where an answer
+   * expired before the next one came there is a run with no answers, whose status is "gap".
+   */
+  stretches(fromUs, nowUs) {
+    const stretches = [];
+    this.answers.forEach((answer, index) => {
+      const nextUs = this.answers[index + 1]?.timestamp_us ?? nowUs;
+      const untilUs = Math.min(nextUs, answer.expires_us);
+      if (untilUs > fromUs) {
+        extend(stretches, answer, untilUs);
+      }
+      if (untilUs < nextUs && nextUs > fromUs) {
+        stretches.push({ status: "gap", fromUs: untilUs, untilUs: nextUs, answers: [] });
+      }
+    });
+    return stretches;
+  }
+
+  #merge(answers, preferred) {
+    const byInstant = new Map([...answers, ...preferred].map((one) => [one.timestamp_us, one]));
+    this.answers = [...byInstant.values()]
+      .sort((a, b) => a.timestamp_us - b.timestamp_us)
+      .slice(-MAX_ANSWERS);
+  }
+}
+
+function extend(stretches, answer, untilUs) {
+  const { status, reason } = answer;
+  if (stretches.at(-1)?.status !== status || stretches.at(-1).reason !== reason) {
+    stretches.push({ status, reason, fromUs: answer.timestamp_us, answers: [] });
+  }
+  stretches.at(-1).untilUs = untilUs;
+  stretches.at(-1).answers.push(answer);
+}

@@ -1,0 +1,57 @@
+// The console. data/ keeps what the coordinator has said, and views/ draws it afresh several times a
+// second, so that an answer leaves the screen when it expires whether or not anything else happens.
+
+import { Catalog } from "./data/catalog.js";
+import { Cluster } from "./data/cluster.js";
+import { Watch } from "./data/watch.js";
+import { byId } from "./ui/dom.js";
+import { currentRoute } from "./ui/route.js";
+import { DRAW_EVERY_MS } from "./views/answer.js";
+import { ClusterPage } from "./views/cluster-page.js";
+import { drawHeader } from "./views/header.js";
+import { QueriesPage } from "./views/queries-page.js";
+import { SignIn } from "./views/sign-in.js";
+import { drawSummary } from "./views/summary.js";
+import { TrafficPage } from "./views/traffic-page.js";
+
+const catalog = new Catalog();
+const cluster = new Cluster();
+const watch = new Watch(catalog);
+const data = { catalog, cluster, watch };
+
+const signIn = new SignIn();
+
+/** Each has `draw(subject)`, which returns the ids of the queries that it showed. */
+const pages = {
+  queries: new QueriesPage(data),
+  traffic: new TrafficPage(data),
+  cluster: new ClusterPage(data),
+};
+
+function draw() {
+  const { page, subject } = currentRoute();
+  for (const name of Object.keys(pages)) {
+    byId(`${name}-page`).hidden = name !== page;
+  }
+  catalog.maybeRefresh(cluster.status?.queries);
+  signIn.draw();
+  drawHeader(data, page);
+  drawSummary(data);
+  watch.follow(pages[page].draw(subject));
+}
+
+let frame;
+
+function drawSoon() {
+  cancelAnimationFrame(frame);
+  frame = requestAnimationFrame(draw);
+}
+
+for (const event of ["hashchange", "resize", "click", "input", "scroll", "pointermove"]) {
+  window.addEventListener(event, drawSoon, { capture: true });
+}
+// A hidden tab gets no frames, and must not come back showing the answers that it left with.
+document.addEventListener("visibilitychange", draw);
+setInterval(drawSoon, DRAW_EVERY_MS);
+cluster.sampleForEver();
+draw();

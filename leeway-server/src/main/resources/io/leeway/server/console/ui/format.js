@@ -1,0 +1,80 @@
+// Numbers and times as people read them. An interval is only ever rounded outwards.
+
+const MAX_DECIMALS = 15;
+
+/** However narrow an interval is, digits beyond about the sixth say nothing to a reader. */
+const FINEST_SHARE = 1e-3;
+
+const formats = new Map();
+
+/** Making a format is slow, and the page shows hundreds of numbers several times a second. */
+function written(value, options) {
+  const key = JSON.stringify(options);
+  if (!formats.has(key)) {
+    formats.set(key, new Intl.NumberFormat("en", options));
+  }
+  return formats.get(key).format(value + 0);
+}
+
+export function fixed(value, decimals = 0) {
+  return written(value, { minimumFractionDigits: decimals, maximumFractionDigits: decimals });
+}
+
+/** Such as 0.0312 or 4.56M. */
+export function brief(value, digits = 3) {
+  return written(value, { notation: "compact", maximumSignificantDigits: digits });
+}
+
+export function percent(share) {
+  return `${written(100 * share, { maximumSignificantDigits: share < 0.1 ? 2 : 3 })}%`;
+}
+
+export function counted(count, one, many = `${one}s`) {
+  return `${fixed(count)} ${count === 1 ? one : many}`;
+}
+
+export function withUnit(text, unit) {
+  return unit === "%" ? text + unit : `${text} ${unit}`.trim();
+}
+
+/** Such as "12.3 to 14.6". */
+export function span(interval) {
+  const { lo, hi, text } = outwards(interval);
+  return lo === hi ? text(lo) : `${text(lo)} to ${text(hi)}`;
+}
+
+/** The texts of a middle, and of a margin that reaches both ends from it. */
+export function middleAndMargin(interval) {
+  const { lo, hi, text } = outwards(interval);
+  const middle = Math.round((lo + hi) / 2);
+  return { middle: text(middle), margin: text(Math.max(middle - lo, hi - middle)) };
+}
+
+/**
+ * The ends as whole steps of a power of ten, and the way to write a number of such steps. They are
+ * about a hundredth of the bound, so that rounding hardly widens an answer.
+ */
+function outwards({ lo, hi, allowed_width: allowed = 0 }) {
+  const scale = Math.max((hi - lo) / 2, allowed / 2, FINEST_SHARE * Math.abs(lo));
+  const exact = lo === hi && Number.isInteger(lo);
+  const wanted = exact ? 0 : 2 - Math.floor(Math.log10(scale));
+  const decimals = Math.min(Math.max(wanted, 0), MAX_DECIMALS);
+  const steps = 10 ** decimals;
+  return {
+    lo: Math.floor(lo * steps),
+    hi: Math.ceil(hi * steps),
+    text: (count) => fixed(count / steps, decimals),
+  };
+}
+
+export function timeOfDay(timeUs) {
+  return new Date(timeUs / 1000).toTimeString().slice(0, 8);
+}
+
+export function duration(lengthUs) {
+  const seconds = lengthUs / 1e6;
+  if (seconds < 10) {
+    return `${fixed(seconds, 1)} s`;
+  }
+  return seconds < 120 ? `${fixed(seconds)} s` : `${fixed(seconds / 60)} min`;
+}

@@ -1,0 +1,49 @@
+// What each reason for an answer that is not bounded means, and what an operator can do about it.
+
+const REASONS = {
+  too_wide: {
+    title: "Not sharp enough",
+    meaning: "Every server reported, but not precisely enough to meet the bound.",
+    advice: "If it lasts, loosen the bound, or check that the servers' clocks are disciplined.",
+  },
+  value_unknown: {
+    title: "Value unknown",
+    meaning: "An agent is alive, but its value is unset, too old or outside the metric's range.",
+    advice: "Check the agent's input on that server, and the metric's declared range.",
+  },
+  source_silent: {
+    title: "Source silent",
+    meaning: "A server that did not report may be anywhere in the metric's range.",
+    advice: "Restart its agent. If the server is gone for good, retire it on the Cluster page.",
+  },
+  duplicate_source: {
+    title: "Duplicate source",
+    meaning: "Two agents claim the same id, so neither is believed.",
+    advice: "Stop one of them, or give it an id of its own.",
+  },
+  zone_silent: {
+    title: "Zone silent",
+    meaning: "Nothing was heard of a whole zone: its relays or its coordinator are out of reach.",
+    advice: "A failover mends this within seconds. If it lasts, check the zone's relays and link.",
+  },
+  no_members: {
+    title: "No members",
+    meaning: "The selector matches no server.",
+    advice: "Check its labels against the sources on the Cluster page.",
+  },
+  catalog_unconfirmed: {
+    title: "Catalog unconfirmed",
+    meaning: "The coordinator could not confirm that it knows the latest queries and servers.",
+    advice: "Check that most of the catalog's members are running and can be reached.",
+  },
+  no_current_answer: {
+    title: "No current answer",
+    meaning: "The query is new, or its last answer has expired.",
+    advice: "If it lasts for more than a few seconds, check this coordinator on the Cluster page.",
+  },
+};
+
+/** A later version of the server may have reasons that this page has not heard of. */
+export function explain(reason) {
+  return REASONS[reason] ?? { title: reason.replaceAll("_", " "), meaning: "", advice: "" };
+}

@@ -1,0 +1,146 @@
+// Coordinators, zones and sources.
+
+import { call } from "../data/api.js";
+import { Poll } from "../data/poll.js";
+import { byId, html, show } from "../ui/dom.js";
+import { fixed } from "../ui/format.js";
+import { badge, empty, legend, table } from "../ui/parts.js";
+import { linkTo } from "../ui/route.js";
+import { confirm } from "./confirmation.js";
+import { consoleLink } from "./header.js";
+
+const SOURCES_EVERY_MS = 2000;
+const SOURCES_SHOWN = 100;
+const NATURAL = new Intl.Collator("en", { numeric: true });
+
+export class ClusterPage {
+  #data;
+  #sources = new Poll(SOURCES_EVERY_MS);
+
+  constructor(data) {
+    this.#data = data;
+  }
+
+  /** With a zone, its sources are listed. Without, the silent ones of all zones are. */
+  draw(zone) {
+    const status = this.#data.watch.state === "live" && this.#data.cluster.status;
+    show(
+      byId("cluster-page"),
+      status
+        ? [html("div.pair", coordinators(status), this.#sourcesCard(zone)), zones(status, zone)]
+        : html("section.card", empty("Not connected", "The cluster's state is not known.")),
+    );
+    return [];
+  }
+
+  #sourcesCard(zone) {
+    const which = zone ? { zone } : { silent: true };
+    const parameters = new URLSearchParams({ ...which, limit: SOURCES_SHOWN });
+    const page = this.#sources.read(`v1/sources?${parameters}`);
+    const more =
+      page?.total > SOURCES_SHOWN && `The first ${SOURCES_SHOWN} of ${fixed(page.total)}.`;
+    return html(
+      "section.card.sources",
+      html(
+        "div.toolbar",
+        html("h2", zone ? `Sources in ${zone}` : "Silent sources"),
+        html(
+          "span.note",
+          more,
+          " ",
+          zone && html("a", { href: linkTo("cluster") }, "Show the silent"),
+        ),
+      ),
+      page ? sources(page.sources, zone) : html("p.note", this.#sources.problem ?? "Loading"),
+    );
+  }
+}
+
+function coordinators(status) {
+  const row = (one) => [
+    html("strong", one.id === status.coordinator ? `${one.id} (this one)` : consoleLink(one)),
+    stateOf(one),
+    html("code", one.http),
+    fixed(one.zones),
+    fixed(one.sources),
+  ];
+  return html(
+    "section.card",
+    html("div.toolbar", html("h2", "Coordinators")),
+    table(["Id", "State", "Address", "#Zones", "#Sources"], status.coordinators.map(row)),
+  );
+}
+
+function stateOf({ active, draining, reachable }) {
+  if (!reachable) {
+    return badge("unavailable", "unreachable");
+  } else if (draining) {
+    return badge("widened", "draining");
+  }
+  return active ? badge("bounded", "serving") : badge("quiet", "joining");
+}
+
+function sources(list, zone) {
+  if (list.length === 0) {
+    return zone
+      ? empty("No sources", "None is enrolled in this zone.")
+      : empty("None", "Every source reported at the last beat.");
+  }
+  const labelsOf = ({ labels }) => Object.entries(labels).map((pair) => pair.join("="));
+  const row = (source) => [
+    html("strong", source.id),
+    source.silent ? badge("widened", "silent") : badge("bounded", "reporting"),
+    html("span.note", zone ? "" : `${source.zone}: `, labelsOf(source).join(", ")),
+    source.silent && html("button", { type: "button", onclick: () => retire(source.id) }, "Retire"),
+  ];
+  return html("div.scrolling", table(["Id", "State", "Labels", "#"], list.map(row)));
+}
+
+function retire(id) {
+  confirm(
+    `Retire ${id}?`,
+    "It will count in no query. Do this only if the server is gone: while it runs, answers " +
+      "would be bounded without it.",
+    "Retire",
+    () => call("DELETE", `v1/sources/${encodeURIComponent(id)}`),
+  );
+}
+
+/** Those in trouble come first. */
+function zones(status, chosen) {
+  const silentShare = (zone) => zone.silent / Math.max(1, zone.sources);
+  const ordered = status.zones.toSorted(
+    (a, b) => silentShare(b) - silentShare(a) || NATURAL.compare(a.name, b.name),
+  );
+  const tile = (zone) =>
+    html(
+      `a.zone.${toneOf(zone)}`,
+      { href: linkTo("cluster", zone.name), "aria-current": zone.name === chosen && "true" },
+      html("strong", zone.name),
+      html("span", zone.owner ?? "no owner"),
+      html(
+        "small",
+        zone.silent > 0 && `${fixed(zone.silent)} silent of `,
+        fixed(zone.sources),
+        " sources",
+      ),
+    );
+  return html(
+    "section.card",
+    html(
+      "div.toolbar",
+      html("h2", "Zones and their owners"),
+      legend({ bounded: "All reporting", widened: "Some silent", unavailable: "All silent" }),
+    ),
+    ordered.length > 0
+      ? html("div.zones", ordered.map(tile))
+      : empty("No zones yet", "Start a relay and an agent. The agent enrols itself."),
+  );
+}
+
+function toneOf({ sources: all, silent }) {
+  if (silent === 0) {
+    return "bounded";
+  }
+  return silent < all ? "widened" : "unavailable";
+}

@@ -1,0 +1,70 @@
+// The top bar, and the banner that appears when the page cannot be trusted to be live.
+
+import { token } from "../data/api.js";
+import { byId, html, show } from "../ui/dom.js";
+import { badge } from "../ui/parts.js";
+import { linkTo, PAGES } from "../ui/route.js";
+
+export function drawHeader({ cluster, watch }, page) {
+  const tab = ([name, label]) =>
+    html("a", { href: linkTo(name), "aria-current": name === page && "page" }, label);
+  const lost = watch.state === "lost" && !token.refused;
+  document.body.classList.toggle("lost", lost);
+  show(byId("pages"), Object.entries(PAGES).map(tab));
+  show(
+    byId("connection"),
+    connection(watch.state, cluster.lastStatus),
+    token.get() && html("button", { type: "button", onclick: signOut }, "Sign out"),
+  );
+  show(byId("banner"), lost ? lostBanner(cluster.lastStatus) : unfitBanner(cluster.status));
+}
+
+/** A link to the same page of another coordinator's console. */
+export function consoleLink({ id, http }) {
+  return html("a", { href: `${location.protocol}//${http}/${location.hash}` }, id);
+}
+
+function connection(state, status) {
+  if (token.refused) {
+    return badge("quiet", "Not signed in");
+  } else if (state === "lost") {
+    return badge("unavailable", "Connection lost");
+  } else if (state === "connecting" || !status) {
+    return badge("quiet", "Connecting");
+  }
+  return status.healthy
+    ? badge("bounded", `Live from ${status.coordinator}`)
+    : badge("widened", `${status.coordinator} is not healthy`);
+}
+
+function lostBanner(status) {
+  return html(
+    "p.banner.unavailable",
+    html("strong", `Lost the connection to ${status?.coordinator ?? "the coordinator"}.`),
+    " Nothing on this page is current. Trying again.",
+    elsewhere(status),
+  );
+}
+
+function unfitBanner(status) {
+  return (
+    status?.healthy === false &&
+    html(
+      "p.banner.widened",
+      html("strong", `${status.coordinator} is not fit to serve clients:`),
+      ` ${status.problem}.`,
+      elsewhere(status),
+    )
+  );
+}
+
+function elsewhere(status) {
+  const others = status?.coordinators.filter(({ id }) => id !== status.coordinator) ?? [];
+  const links = others.map((other, index) => [index > 0 && " or ", consoleLink(other)]);
+  return others.length > 0 && [" You can open the console of ", links, "."];
+}
+
+function signOut() {
+  token.forget();
+  location.reload();
+}

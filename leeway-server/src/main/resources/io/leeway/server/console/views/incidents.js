@@ -1,0 +1,63 @@
+// The stretches that were not bounded, and the spikes, newest first.
+
+import { html } from "../ui/dom.js";
+import { duration, fixed, span, timeOfDay, withUnit } from "../ui/format.js";
+import { empty } from "../ui/parts.js";
+import { explain } from "../ui/reasons.js";
+
+const MOST_SHOWN = 30;
+
+export function incidents({ stretches, spikes }, unit) {
+  const all = [
+    ...stretches.filter(({ status }) => status !== "bounded").map(ofStretch),
+    ...spikes.map((notice) => ofSpike(notice, unit)),
+  ];
+  const newest = all.sort((a, b) => b.fromUs - a.fromUs).slice(0, MOST_SHOWN);
+  return [
+    html("h2", "Widened stretches and spikes"),
+    newest.length > 0
+      ? html("ol.incidents", newest.map(item))
+      : empty("None in this window", "Spikes are shown from when the query came into view."),
+  ];
+}
+
+/** Empty for an answer from the history, which keeps no names. */
+export function whoIsMissing({ missing, missing_sources: named = [] }) {
+  if (named.length === 0) {
+    return missing > 0 ? fixed(missing) : "";
+  }
+  const others = missing - named.length;
+  return named.join(", ") + (others > 0 ? ` and ${fixed(others)} more` : "");
+}
+
+function item({ kind, fromUs, title, note, advice }) {
+  return html(
+    "li",
+    { title: advice },
+    html(`i.swatch.${kind}`),
+    html("strong", title),
+    html("time", timeOfDay(fromUs)),
+    html("p.note", note),
+  );
+}
+
+function ofStretch({ status, reason, fromUs, untilUs, answers }) {
+  const length = duration(untilUs - fromUs);
+  if (status === "gap") {
+    const note = "The last answer expired before another reached this page.";
+    return { kind: status, fromUs, title: `No answer for ${length}`, note };
+  }
+  const { title, meaning, advice } = explain(reason);
+  const worst = answers.reduce((a, b) => ((b.missing ?? 0) > (a.missing ?? 0) ? b : a));
+  const missing = whoIsMissing(worst);
+  const note = missing ? `Missing: ${missing}` : meaning;
+  return { kind: status, fromUs, title: `${title} for ${length}`, note, advice };
+}
+
+/** The end of the rounded span that leaves "at least" or "at most" true. */
+function ofSpike({ source, from_us: fromUs, lo, hi }, unit) {
+  const ends = span({ lo: lo ?? hi, hi: lo ?? hi }).split(" to ");
+  const claim = lo === undefined ? `at most ${ends.at(-1)}` : `at least ${ends[0]}`;
+  const note = `Announced by ${source} without waiting for the beat.`;
+  return { kind: "spike", fromUs, title: `Spike to ${withUnit(claim, unit)}`, note };
+}

@@ -1,0 +1,113 @@
+// The dialog that adds a query or changes one.
+
+import { describe } from "../data/api.js";
+import { byId, html, show } from "../ui/dom.js";
+import { expression } from "../ui/parts.js";
+import { linkTo } from "../ui/route.js";
+
+export class QueryEditor {
+  #catalog;
+  #dialog = byId("editor");
+  #form = this.#dialog.querySelector("form");
+  #fields = this.#form.elements;
+
+  /** Why the text as it stands could not be saved, or null. */
+  #failure = null;
+
+  constructor({ catalog }) {
+    this.#catalog = catalog;
+    this.#fields.cancel.addEventListener("click", () => this.#dialog.close());
+    this.#form.addEventListener("input", () => (this.#failure = null));
+    this.#form.addEventListener("submit", (event) => {
+      event.preventDefault();
+      this.#save();
+    });
+    this.#fields.query.addEventListener("keydown", (event) => {
+      if (event.key === "Enter" && !event.shiftKey) {
+        event.preventDefault();
+        this.#fields.save.click();
+      }
+    });
+  }
+
+  openNew() {
+    this.#open("New query", { id: "", query: "" });
+  }
+
+  /** The bound is selected, so that typing replaces it. */
+  openExisting(query) {
+    this.#open(`Change ${query.id}`, query);
+    const bound = /(?<=\bwithin )[^"]*?(?=$| every| for)/.exec(query.query);
+    this.#fields.query.focus();
+    if (bound) {
+      this.#fields.query.setSelectionRange(bound.index, bound.index + bound[0].length);
+    }
+  }
+
+  draw() {
+    if (this.#dialog.open) {
+      const { queryId, query, save } = this.#fields;
+      const replaces = !queryId.readOnly && this.#catalog.query(queryId.value.trim());
+      show(save, replaces ? "Replace the query of that id" : "Save");
+      show(byId("editor-problem"), this.#failure && problem(query.value, this.#failure));
+      show(byId("editor-help"), this.#examples());
+    }
+  }
+
+  #open(title, { id, query }) {
+    show(byId("editor-title"), title);
+    this.#fields.queryId.value = id;
+    this.#fields.queryId.readOnly = id !== "";
+    this.#fields.query.value = query;
+    this.#failure = null;
+    this.#dialog.showModal();
+  }
+
+  async #save() {
+    const { queryId, query, save } = this.#fields;
+    const id = queryId.value.trim();
+    save.disabled = true;
+    try {
+      await this.#catalog.put(id, query.value);
+      this.#dialog.close();
+      location.assign(linkTo("queries", id));
+    } catch (failure) {
+      this.#failure = failure;
+      if (failure.column) {
+        query.focus();
+        query.setSelectionRange(failure.column - 1, failure.column - 1);
+      }
+    } finally {
+      save.disabled = false;
+    }
+  }
+
+  #examples() {
+    const names = this.#catalog.metrics.map(({ name }) => name);
+    if (names.length === 0) {
+      return html("p.note", "No metric is declared yet. Declare one with: leeway metric --help");
+    }
+    const example = (text) =>
+      html(
+        "button.example",
+        { type: "button", onclick: () => (this.#fields.query.value = text) },
+        expression(text),
+      );
+    return [
+      html("p.note", `Metrics: ${names.join(", ")}. Examples:`),
+      [`sum(${names[0]}) within 1%`, `max(${names.at(-1)}{site=~".+"}) within 0.5`].map(example),
+    ];
+  }
+}
+
+/** Columns count from 1, and can be one past the end. */
+function problem(text, failure) {
+  const at = failure.column - 1;
+  const [culprit] = /^(\w+|.?)/su.exec(text.slice(at));
+  const pointer = [
+    text.slice(0, at),
+    html("mark", culprit || " "),
+    text.slice(at + culprit.length),
+  ];
+  return html("div.problem", at >= 0 && html("pre", pointer), html("p", describe(failure)));
+}

@@ -1,0 +1,55 @@
+// The four figures at the top of every page.
+
+import { byId, show } from "../ui/dom.js";
+import { counted, fixed, percent } from "../ui/format.js";
+import { stat } from "../ui/parts.js";
+import { floorOf } from "./traffic-page.js";
+
+export function drawSummary({ cluster, watch }) {
+  const status = watch.state === "live" && cluster.status;
+  const rate = status && cluster.rates.at(-1);
+  const orUnknown = (figure) => figure || ["–", ""];
+  show(
+    byId("summary"),
+    stat("Bounded answers", ...orUnknown(status && answers(status))),
+    stat("Sources reporting", ...orUnknown(status && sources(status))),
+    stat("Coordinators", ...orUnknown(status && coordinators(status))),
+    stat(
+      status
+        ? `Traffic into ${status.coordinator}, against streaming`
+        : "Traffic against streaming",
+      ...orUnknown(rate?.sources && traffic(rate, cluster)),
+    ),
+  );
+}
+
+function answers({ queries, answers: { bounded, widened, unavailable } }) {
+  return [
+    `${fixed(bounded)} of ${fixed(queries)}`,
+    `${fixed(widened)} widened, ${fixed(unavailable)} unavailable`,
+  ];
+}
+
+function sources({ sources: all, silent_sources: silent, zones }) {
+  return [
+    `${fixed(all - silent)} of ${fixed(all)}`,
+    `${fixed(silent)} silent, in a fleet of ${counted(zones.length, "zone")}`,
+  ];
+}
+
+function coordinators({ coordinators: all }) {
+  const working = all.filter((one) => one.active && one.reachable && !one.draining);
+  const others = all.filter((one) => !working.includes(one)).map(({ id }) => id);
+  return [
+    `${working.length} of ${all.length}`,
+    others.length > 0 ? `not serving: ${others.join(", ")}` : "all serving",
+  ];
+}
+
+function traffic(rate, cluster) {
+  const share = (perSecond) => percent(perSecond / cluster.streaming(rate));
+  return [
+    `${share(rate.reports)} in reports`,
+    `${share(rate.messages)} in messages; sources send at least ${share(floorOf(rate))}`,
+  ];
+}

@@ -1,0 +1,141 @@
+// Real processes for the console to look at: a catalog, a coordinator with its relay, and agents.
+
+import { spawn } from "node:child_process";
+import { randomInt } from "node:crypto";
+import { createSocket } from "node:dgram";
+import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { createServer } from "node:net";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+
+const LEEWAY = fileURLToPath(new URL("../../../../leeway", import.meta.url));
+const PATIENCE_MS = 120_000;
+
+/** Offsets from the first port. The catalog takes four, and each agent one for StatsD. */
+const PORT = { catalog: 0, links: 4, http: 5, relay: 6, statsd: 7, count: 12 };
+
+export class Cluster {
+  #folder = mkdtempSync(join(tmpdir(), "leeway-console-"));
+  #processes = new Map();
+  #statsdPorts = new Map();
+  #statsd = createSocket("udp4");
+  #firstPort;
+
+  get url() {
+    return `http://${this.#address("http")}`;
+  }
+
+  /** Starts an agent for each entry of `loads`, and resolves when its value has been counted. */
+  async start(loads) {
+    this.#firstPort = await freePorts(PORT.count);
+    const catalog = this.#address("catalog");
+    const data = join(this.#folder, "catalog");
+    this.#run(
+      "catalog",
+      "catalog",
+      "--id=1",
+      `--members=${catalog}`,
+      `--data=${data}`,
+      "--bootstrap",
+    );
+    this.#run(
+      "c1",
+      "coordinator",
+      "--id=c1",
+      `--catalog=${catalog}`,
+      `--listen=${this.#address("links")}`,
+      `--http=${this.#address("http")}`,
+      `--relay-listen=${this.#address("relay")}`,
+    );
+    await until(() =>
+      this.put("metrics/load", { unit: "jobs", min: 0, max: 1000, resolution: 0.1 }),
+    );
+    Object.keys(loads).forEach((id) => this.#runAgent(id));
+    await this.put("queries/total", { query: "sum(load) within 1" });
+    await until(async () => {
+      Object.entries(loads).forEach(([id, load]) => this.setLoad(id, load));
+      const answer = await (await fetch(`${this.url}/v1/queries/total/answer`)).json();
+      return answer.status === "bounded" && answer.members === this.#statsdPorts.size;
+    });
+  }
+
+  /** Resolves to whether the write was made. */
+  async put(path, body) {
+    const response = await fetch(`${this.url}/v1/${path}`, {
+      method: "PUT",
+      body: JSON.stringify(body),
+    });
+    await response.text();
+    return response.ok;
+  }
+
+  setLoad(agent, value) {
+    this.#statsd.send(`load:${value}|g`, this.#statsdPorts.get(agent), "127.0.0.1");
+  }
+
+  signal(name, signal) {
+    this.#processes.get(name).kill(signal);
+  }
+
+  stop() {
+    this.#processes.forEach((child) => child.kill("SIGKILL"));
+    this.#statsd.close();
+    rmSync(this.#folder, { recursive: true, maxRetries: 5 });
+  }
+
+  #runAgent(id) {
+    const port = this.#firstPort + PORT.statsd + this.#statsdPorts.size;
+    const file = join(this.#folder, `${id}.toml`);
+    const settings = [
+      `id = "${id}"`,
+      `relays = ["${this.#address("relay")}"]`,
+      `labels.site = "ams"`,
+      `statsd.listen = "127.0.0.1:${port}"`,
+      `statsd.max_silence = "900s"`,
+      `statsd.gauges.load = "load"`,
+    ];
+    writeFileSync(file, settings.join("\n"));
+    this.#statsdPorts.set(id, port);
+    this.#run(id, "agent", `--config=${file}`);
+  }
+
+  #run(name, ...words) {
+    const env = { ...process.env, LEEWAY_LOG: "error" };
+    this.#processes.set(
+      name,
+      spawn(LEEWAY, words, { env, stdio: ["ignore", "ignore", "inherit"] }),
+    );
+  }
+
+  #address(use) {
+    return `127.0.0.1:${this.#firstPort + PORT[use]}`;
+  }
+}
+
+async function until(check) {
+  const deadlineMs = Date.now() + PATIENCE_MS;
+  while (!(await check().catch(() => false))) {
+    if (Date.now() > deadlineMs) {
+      throw new Error(`gave up waiting for ${check}`);
+    }
+    await sleep(250);
+  }
+}
+
+/** The first of some consecutive ports, below those that go to outgoing connections. */
+async function freePorts(count) {
+  const first = randomInt(10_000, 30_000);
+  const free = await Promise.all(
+    Array.from({ length: count }, (_, index) => isFree(first + index)),
+  );
+  return free.every(Boolean) ? first : freePorts(count);
+}
+
+function isFree(port) {
+  return new Promise((resolve) => {
+    const server = createServer().on("error", () => resolve(false));
+    server.listen(port, "127.0.0.1", () => server.close(() => resolve(true)));
+  });
+}

@@ -1,0 +1,204 @@
+// The console in headless Chromium, against real processes. The agents hold 10, 20 and 30.
+
+import assert from "node:assert/strict";
+import { after, afterEach, before, beforeEach, test } from "node:test";
+import { fileURLToPath } from "node:url";
+import { chromium } from "playwright-core";
+import { Cluster } from "./cluster.js";
+import { Proxy } from "./proxy.js";
+
+const SCREENSHOTS = fileURLToPath(new URL("../../../target/console/", import.meta.url));
+const PATIENCE_MS = 40_000;
+const HOUR_MS = 3_600_000;
+const MANY = 5000;
+
+const cluster = new Cluster();
+const proxy = new Proxy();
+let browser;
+let page;
+let complaints;
+
+before(async () => {
+  await cluster.start({ s1: 10, s2: 20, s3: 30 });
+  await proxy.start(cluster.url);
+  browser = await chromium.launch({ executablePath: process.env.CHROMIUM ?? "/usr/bin/chromium" });
+});
+
+after(async () => {
+  cluster.stop();
+  proxy.stop();
+  await browser?.close();
+});
+
+beforeEach(async () => {
+  Object.assign(proxy, { token: null, dropsAnswers: false });
+  complaints = [];
+  page = await browser.newPage({ viewport: { width: 1440, height: 900 } });
+  page.setDefaultTimeout(PATIENCE_MS);
+  page.on("pageerror", (error) => complaints.push(error.stack));
+  page.on(
+    "console",
+    (line) => /Policy|Trusted|attribute/.test(line.text()) && complaints.push(line.text()),
+  );
+  page.on("request", (sent) => sent.url().startsWith(proxy.url) || complaints.push(sent.url()));
+});
+
+afterEach(async ({ name }) => {
+  await page.screenshot({ path: `${SCREENSHOTS}${name.replace(/\W+/g, "-")}.png` });
+  await page.close();
+  assert.deepEqual(complaints, []);
+});
+
+const visit = (route) => page.goto(`${proxy.url}/#/${route}`);
+const press = (name) => page.getByRole("button", { name, exact: true }).last().click();
+const see = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
+
+/** Changes an agent's value until the test ends, and then gives it that of the first tick. */
+function keepSetting(t, agent, valueAt) {
+  let tick = 0;
+  const timer = setInterval(() => cluster.setLoad(agent, valueAt(tick++)), 700);
+  t.after(() => {
+    clearInterval(timer);
+    cluster.setLoad(agent, valueAt(0));
+  });
+}
+
+test("a bounded answer holds the true value and is drawn as a band", async () => {
+  const response = await visit("queries/total");
+  await see(".headline", "bounded");
+  const shown = await page.textContent(".headline .value");
+  const [, middle, margin] = /([\d.]+)(?: ± ([\d.]+))? jobs/.exec(shown);
+
+  assert.ok(Math.abs(middle - 60) <= Number(margin ?? 0) + 1e-9, shown);
+  assert.match(response.headers()["content-security-policy"], /default-src 'none'/);
+  await see("#band .band.bounded");
+});
+
+test("a sum shows its pool, and the filter of a server that has been seen to move", async (t) => {
+  keepSetting(t, "s2", (tick) => 20 + 5 * (tick % 3));
+  await visit("queries/total");
+
+  await see("#filters-foot", /pool.*3 of 3 servers/);
+  await press("Servers");
+  await see("#filters-chart .dot", /^s2: .* jobs wide, moves about [1-9]/);
+});
+
+test("an expired answer is not shown, though heartbeats go on and the clock is slow", async () => {
+  await page.clock.setSystemTime(Date.now() - HOUR_MS);
+  await visit("queries/total");
+  await see(".headline", "bounded");
+  proxy.dropsAnswers = true;
+
+  await see(".headline", "no current answer");
+  assert.equal(await page.textContent(".headline .value"), "–");
+  assert.equal(await page.locator(".query .badge.bounded").count(), 0);
+  await see("#connection", "Live from c1");
+  await see("#events", "No answer for");
+});
+
+test("a paused coordinator is shown as a lost connection until it is back", async (t) => {
+  await visit("queries/total");
+  await see(".headline", "bounded");
+  cluster.signal("c1", "SIGSTOP");
+  t.after(() => cluster.signal("c1", "SIGCONT"));
+
+  await see("#banner", "Lost the connection to c1");
+  assert.equal(await page.locator(".badge.bounded").count(), 0);
+  assert.doesNotMatch(await page.textContent("#summary"), /\d/);
+  await page.screenshot({ path: `${SCREENSHOTS}lost.png` });
+  cluster.signal("c1", "SIGCONT");
+  await see(".headline", "bounded");
+  await see("#connection", "Live from c1");
+});
+
+test("a silent source is named, its stretch is marked, and its query is found by status", async (t) => {
+  await cluster.put("queries/others", { query: 'sum(load{id!="s2"}) within 1' });
+  await visit("queries/total");
+  cluster.signal("s2", "SIGSTOP");
+  t.after(() => cluster.signal("s2", "SIGCONT"));
+
+  await see(".explanation", /Source silent.*Missings2.*Restart its agent/);
+  await see("#band .stretch.widened");
+  await press("Widened");
+  await see("#status-filter", "1 query");
+  assert.deepEqual(await page.locator(".query > strong").allTextContents(), ["total"]);
+  await page.screenshot({ path: `${SCREENSHOTS}widened.png` });
+  await page.getByRole("link", { name: "Cluster" }).click();
+  await see(".sources tr", /s2silent/);
+  await see(".zone.widened", "1 silent of 3");
+});
+
+test("a query is added after a mistake is pointed at, then changed and deleted", async () => {
+  const id = "<b>mean</b> #1/é";
+  await visit("queries");
+  await press("New query");
+  await page.getByLabel("Id", { exact: true }).fill(id);
+  await page.getByLabel("Query", { exact: true }).fill("avg(load) inside 2");
+  await press("Save");
+  await see("#editor mark", /^inside$/);
+  await page.screenshot({ path: `${SCREENSHOTS}mistake.png` });
+
+  await page.getByLabel("Query", { exact: true }).fill("avg(load) within 2");
+  await press("Save");
+  await see("h1", id);
+  await see(".headline", "Allowed± 2");
+
+  await press("Change bound");
+  await page.keyboard.type("0.5\n");
+  await see(".headline", "Allowed± 0.5");
+
+  await press("Delete");
+  await page.locator("#confirmation .danger").click();
+  await page.locator(".query", { hasText: id }).waitFor({ state: "detached" });
+});
+
+test("a spike is marked", async (t) => {
+  await cluster.put("queries/worst", { query: "max(load) within 1" });
+  await visit("queries/worst");
+  await see(".headline", "bounded");
+  // A spike is announced only once the agent has been given a ceiling, so they are kept coming.
+  keepSetting(t, "s1", (tick) => (tick % 10 === 9 ? 500 : 10));
+
+  await see("#events li", /Spike to at least (499|500).*by s1/);
+  await see("#band circle.spike");
+});
+
+test("traffic gives reports beside messages, and the sources' floor", async () => {
+  await visit("traffic");
+  await see("#traffic-table tr", /^Streaming15100%/);
+  await see("#traffic-table tr", /^The sources' floor211.1%/);
+  await see("#traffic-table tr", /^Reports in[1-9]/);
+  await see("#summary", /in reports.*in messages; sources send at least 11.1%/);
+  await page.locator("#changes").fill("10");
+  await see("#traffic-table tr", /^Streaming30100%/);
+});
+
+test("a refusal asks for a token, and again if it is wrong", async () => {
+  proxy.token = "right";
+  await visit("queries/total");
+  await page.getByLabel("API token").fill("wrong");
+  await press("Sign in");
+  await see("#sign-in", "That token was refused");
+  await page.screenshot({ path: `${SCREENSHOTS}sign-in.png` });
+  await page.getByLabel("API token").fill("right");
+  await press("Sign in");
+  await see(".headline", "bounded");
+});
+
+test("of 5,000 queries only those in view are drawn and watched", async () => {
+  const ids = Array.from({ length: MANY }, (_, index) => `z${String(index).padStart(4, "0")}`);
+  const put = (id) => cluster.put(`queries/${id}`, { query: 'avg(load{site="ams"}) within 5' });
+  for (let first = 0; first < MANY; first += 50) {
+    assert.ok((await Promise.all(ids.slice(first, first + 50).map(put))).every(Boolean));
+  }
+  await visit("queries/total");
+  await see(".query", "z0001");
+  await page.locator("#query-list").evaluate((list) => list.scrollTo(0, list.scrollHeight));
+
+  await see(".query", /z4999.*bounded/);
+  assert.ok((await page.locator(".query").count()) < 30);
+  assert.ok(proxy.watched.length < 30 && proxy.watched.includes("z4999"), `${proxy.watched}`);
+  await page.locator("#search").fill("ams Z123");
+  await see("#status-filter", "10 queries");
+  await see(".query", /z1230.*bounded/);
+});
