@@ -47,6 +47,7 @@ final class Operator {
                 () -> withServer(this::shutDown),
                 cluster::grow,
                 this::drain,
+                this::forget,
                 this::redeclare,
                 this::configure),
             0.3);
@@ -95,8 +96,16 @@ final class Operator {
   }
 
   private void drain() {
-    String id = chance.pick(stage.world().coordinators()).config().id();
-    submit(new Command.Drain(id, chance.of(0.7)), () -> {});
+    submit(new Command.Drain(anyCoordinator(), chance.of(0.7)), () -> {});
+  }
+
+  /** Refused unless it has been evicted, and then a mistake, since it will be back. */
+  private void forget() {
+    submit(new Command.Forget(anyCoordinator()), () -> {});
+  }
+
+  private String anyCoordinator() {
+    return chance.pick(stage.world().coordinators()).config().id();
   }
 
   /** A new range or resolution changes the size of a tick, and so the meaning of every number. */

@@ -15,7 +15,7 @@ public abstract sealed class Host permits SourceHost, RelayHost, CoordinatorHost
   Host(World world, String name) {
     this.world = world;
     this.name = name;
-    this.clock = new HostClock(world.timeline(), world.random().nextLong(-1L << 40, 1L << 40));
+    this.clock = new HostClock(world.timeline(), drawUptimeUs());
     this.program = new Program(this, world.timeline());
     program.kill(false);
   }
@@ -42,6 +42,9 @@ public abstract sealed class Host permits SourceHost, RelayHost, CoordinatorHost
   /** Does nothing if the process is alive. */
   public void start() {
     if (!isAlive()) {
+      if (!powered) {
+        clock.restartMonotonicAt(drawUptimeUs());
+      }
       powered = true;
       program = new Program(this, world.timeline());
       program.start(boot(program, world.random().split()));
@@ -72,6 +75,14 @@ public abstract sealed class Host permits SourceHost, RelayHost, CoordinatorHost
 
   boolean isPowered() {
     return powered;
+  }
+
+  /**
+   * Often much like another host's, so that mistaking one's clock for another's can go unnoticed.
+   */
+  private long drawUptimeUs() {
+    RandomGenerator random = world.random();
+    return random.nextBoolean() ? random.nextLong(5_000_000) : random.nextLong(-1L << 40, 1L << 40);
   }
 
   @Override

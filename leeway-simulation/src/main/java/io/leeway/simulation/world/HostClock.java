@@ -42,7 +42,11 @@ public final class HostClock implements Clock {
   /** The host sleeps. Returns what wakes it, with its monotonic clock where it was left. */
   public Runnable halt() {
     long haltedAtUs = monotonicUs();
-    return () -> monotonicAtBirthUs -= monotonicUs() - haltedAtUs;
+    return () -> restartMonotonicAt(haltedAtUs);
+  }
+
+  void restartMonotonicAt(long readingUs) {
+    monotonicAtBirthUs += readingUs - monotonicUs();
   }
 
   /** The true time by which the monotonic clock will show a reading, looking an hour ahead. */

@@ -11,6 +11,7 @@ import io.leeway.core.answer.Notice;
 import io.leeway.core.catalog.Catalog;
 import io.leeway.core.catalog.Command;
 import io.leeway.core.catalog.Outcome;
+import io.leeway.core.coordinator.Coordinator;
 import io.leeway.core.metric.Metric;
 import io.leeway.core.query.Query;
 import io.leeway.protocol.time.Rhythm;
@@ -49,6 +50,8 @@ final class Scene {
   private final Truth truth = Truth.of(world);
   private final Writes writes = new Writes(world);
   private final Map<String, SourceHost> sources = new HashMap<>();
+  private final Map<String, Values.Series> series = new HashMap<>();
+  private final Map<Host, Audience> audiences = new HashMap<>();
   private final List<Told> told = new ArrayList<>();
 
   /** Returns once everything is bounded, a second after a beat. */
@@ -99,7 +102,25 @@ final class Scene {
     return List.copyOf(told);
   }
 
-  private void put(String id, String query) {
+  /** Lets time pass until it is so long after the next beat. */
+  List<Told> runPastBeat(long byUs) {
+    return run(Rhythm.DEFAULT.beatAfter(nowUs()) + byUs - nowUs());
+  }
+
+  void set(String source, double value) {
+    requireNonNull(series.get(source)).add(LOAD.name(), nowUs(), value);
+    source(source).set(0, value);
+  }
+
+  /** Reads a query's latest answer, and checks it like any other. */
+  Answer read(CoordinatorHost host, String query) {
+    Coordinator coordinator = host.coordinator();
+    Answer answer = coordinator.latest(requireNonNull(coordinator.catalog().queries().get(query)));
+    requireNonNull(audiences.get(host)).onAnswers(List.of(answer));
+    return answer;
+  }
+
+  void put(String id, String query) {
     submit(new Command.PutQuery(id, Query.parse(query)));
   }
 
@@ -114,14 +135,9 @@ final class Scene {
     SourceConfig.Builder config = SourceConfig.builder(id).label("site", site).gauges(LOAD.name());
     world.relaysOf(site).forEach(relay -> config.relay(relay.address()));
     SourceHost host = world.addSource(id, config.build());
-    Values.Series series = truth.values().open(id, nowUs());
+    series.put(id, truth.values().open(id, nowUs()));
     SplittableRandom random = new SplittableRandom(id.hashCode());
-    Runnable sample =
-        () -> {
-          double value = random.nextDouble(100, 110);
-          series.add(LOAD.name(), nowUs(), value);
-          host.set(0, value);
-        };
+    Runnable sample = () -> set(id, random.nextDouble(100, 110));
     // Half-way between beats, so that doubt about the time costs no width.
     world.timeline().after(BEAT_US / 2, () -> world.timeline().every(BEAT_US, sample));
     sources.put(id, host);
@@ -130,6 +146,7 @@ final class Scene {
 
   private Audience listenTo(Host host) {
     Witness witness = new Witness(truth);
+    audiences.put(host, witness);
     return new Audience() {
       @Override
       public void onAnswers(List<Answer> answers) {

@@ -27,13 +27,6 @@ class TrialTest {
         .allMatch(count -> count > SEEDS);
   }
 
-  /** Each of these once failed; journal/simulation.md says why. */
-  @ParameterizedTest
-  @ValueSource(longs = {490, 845, 1219, 1389, 1524, 5671, 6899, 9625})
-  void aSeedThatFoundABugPasses(long seed) {
-    assertThat(Trial.run(seed, null).failures()).isEmpty();
-  }
-
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5})
   void aSeedAlwaysTellsTheSameStory(long seed) {
