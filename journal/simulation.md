@@ -1,0 +1,63 @@
+# The simulation, and what it found
+
+## The problem
+
+The wrong answers that matter need two or three faults to meet within milliseconds. Real processes give a few such
+meetings a minute, and never the same one twice.
+
+## Choices
+
+- **The production classes, and real bytes.** Every message is encoded and decoded, so codecs are under test and no
+  object is shared between hosts. A frame that its receiver calls malformed fails the seed: no process here lies.
+- **Truth is worked out apart from the system**: each value is recorded as it is set, and each query is evaluated by brute
+  force in `BigDecimal`. The roster is the exception. It comes from the production fold over the log, in a replica that
+  nothing can disturb, so `Tenure` and `Durability` check that fold against what users asked for and were told.
+- **Each seed uses only some kinds of fault.** With all at once nothing is bounded, and every promise is kept too easily.
+  The command prints how many answers were bounded: a little over half.
+- **Faults and changes of value cluster around beats**, at distances from 10 µs to 550 ms, since the races are there.
+- **Bugs are planted by compiling a patched copy of one source file** into a class loader of its own. Production code has
+  no switch for it, and a patch that no longer applies fails the test.
+
+## What it found
+
+The first run failed 258 of 4,000 seeds, on code that had replayed the calm `kestrel` workload without an offence.
+
+| bug | shown by | seeds |
+| --- | --- | --- |
+| An agent whose host had slept mapped an instant to too early a reading of its monotonic clock, and vouched for an older value. **A wrong bounded answer.** | `Containment` | about 1 in 40 |
+| A source that was off the roster when its relays swapped reported to the standby for ever, and nobody asked for it. | `Recovery` | 1 in 60 |
+| A peak could be many beats old, after a pause or a change of lease. | `TruePeaks` | 1 in 70 |
+| A coordinator that lost a zone and regained it numbered sessions from 1 again on the same link, so old digests passed for new. | a crash | 1 in 1,000 |
+| A relay that had slept did not notice that leases had run out. | `Lease` | under 1 in 500 |
+| An answer's expiry came from a lease that had since been shortened. | `Lease` | 1 in 1,000 |
+| An id that was deleted and put again went back in time at a coordinator that lagged. | `Order` | 1 in 1,000 |
+| A coordinator that slept and was then stepped back kept two accounts of the time, both wrong, and served expired answers. | `Lease` | 1 in 1,500 |
+| One slow round trip left an agent's readings blurred for up to 80 s. | `Recovery` | 1 in 4,000 |
+| A coordinator whose clock stayed stepped agreed with everyone during its probation, and answered by the wrong clock for a moment when that ended. | `ScenariosTest` | none can |
+
+The last is outside the random mix, whose steps of a coordinator's clock are undone within 12 s. Three of the ten need a
+host that sleeps, which no list of faults had asked for.
+
+The fix for the two accounts has a price: a coordinator whose clock is stepped and at once put right now stands down for
+30 s, where it used to return at once. A step and its correction look just like a sleep and a wrong step.
+
+## Wrong guesses
+
+- **That a failing seed could be kept as a regression test.** A seed tells another story as soon as anything draws one
+  more random number or sends one more message. So the bugs are scripts in `RegressionsTest`, and each was seen to fail
+  with its fix undone. The stale lease has no script, and is left to the seeds.
+- **The simulation had two bugs of its own.** A sleeping host's monotonic clock could wake slightly behind where it
+  stopped. And `TruePeaks` allowed one beat of the present lease, though just after the lease is shortened the previous
+  beat was a long one; it now allows a beat of the longest lease that the trial has had.
+- **That every planted bug would be easy to catch.** Counting a filter's shrink too soon fails 1 seed in 5. The same
+  mistake with a pool's slack fails only 1 in 100: a plan has over a second to arrive, and a link that is suddenly that
+  slow times out. Congestion that creeps up was added for it. It is not among the planted bugs of `mvn verify`, being
+  too slow to find.
+- **That a full-size replay would take seconds.** `leeway replay` keeps values off the event queue, and plays 6,000
+  sources for 60 s in about 7 s. But 60,000 for 120 s took 140 to 170 s on a busy machine: 36% in the coordinators' own
+  `poll`, 23% in setting 108 million gauges, and the rest spread thin. It is worth having for being exact and repeatable.
+
+## Not covered
+
+Zones have at most a few dozen sources, so limits on queues and budgets are seldom reached. The faults of ZooKeeper
+itself, the HTTP API and the clients' failover are tested with real processes only.
