@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * A relay's evidence about one instant, as a difference from what it has said in this session. More
  * digests for the instant may follow, as late reports come in and probes are answered.
  *
+ * @param first the first of this instant. Later ones build on it, and prove nothing without it
  * @param present the sources that vouched for the instant: each is inside the filter last passed on
  * @param twins the sources that are left out because two agents claim them
  * @param complete no more reports are expected
@@ -25,6 +26,7 @@ public record Digest(
     long session,
     long sentAtUs,
     long instantUs,
+    boolean first,
     BitSet present,
     BitSet twins,
     boolean complete,
@@ -82,7 +84,7 @@ public record Digest(
 
   @Override
   public void write(WireWriter out) {
-    out.unsigned(session).signed(sentAtUs).signed(instantUs);
+    out.unsigned(session).signed(sentAtUs).signed(instantUs).flag(first);
     out.bits(present).bits(twins).flag(complete);
     out.list(tides, Tide::write).list(updates, Update::write);
     out.unsigned(plan).bits(kept).list(sums, Sum::write);
@@ -93,6 +95,7 @@ public record Digest(
         in.unsigned(),
         in.signed(),
         in.signed(),
+        in.flag(),
         in.bits(),
         in.bits(),
         in.flag(),

@@ -12,6 +12,7 @@ final class Page {
   private final BitSet expected = new BitSet();
   private final BitSet present = new BitSet();
   private final BitSet updated = new BitSet();
+  private boolean digested;
 
   private boolean tidesTaken;
 
@@ -37,6 +38,13 @@ final class Page {
   boolean takeTidesTurn() {
     boolean first = !tidesTaken;
     tidesTaken = true;
+    return first;
+  }
+
+  /** Returns whether this is the first time. */
+  boolean markDigested() {
+    boolean first = !digested;
+    digested = true;
     return first;
   }
 

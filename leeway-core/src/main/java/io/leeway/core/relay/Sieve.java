@@ -75,6 +75,7 @@ final class Sieve {
         assignment.session(),
         nowUs,
         probe.instantUs(),
+        page.markDigested(),
         (BitSet) present.clone(),
         twins,
         complete,

@@ -86,9 +86,13 @@ final class OwnPart {
   void add(Mirror mirror, Digest digest, long nowUs) {
     int zone = mirror.zone().number();
     ZoneEvidence known = evidence.get(zone);
-    if (known == null || known.mirror() != mirror) {
+    if (digest.first()) {
       known = new ZoneEvidence(mirror);
       evidence.put(zone, known);
+    } else if (known == null || known.mirror() != mirror) {
+      // The first came when it was of no use, and the mirror may since have moved to other
+      // instants.
+      return;
     }
     known.add(digest);
     changedZones.set(zone);

@@ -52,9 +52,14 @@ class PlantedBugsTest {
                     was.reading(), filter, was.centre(), was.noise(), was.extremes()));
               }
               if (hoped.size() == mirror.metrics().size()) {
-                var none = new java.util.BitSet();
-                var update = List.of(new Digest.Update(order.position(), hoped));
-                mirror.apply(new Digest(0, 0, 0, none, none, true, update, 0, none, List.of()));
+                try {
+                  var held = Mirror.class.getDeclaredField("held");
+                  held.setAccessible(true);
+                  ((Object[]) held.get(mirror))[order.position()] =
+                      hoped.toArray(new io.leeway.core.link.Sample[0]);
+                } catch (ReflectiveOperationException e) {
+                  throw new AssertionError(e);
+                }
               }
             }
             """)),
