@@ -1,5 +1,6 @@
 package io.leeway.simulation.trial;
 
+import io.leeway.protocol.time.Rhythm;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -43,12 +44,18 @@ final class Storm {
     }
   }
 
+  /** Some end between a beat and its verdict, when what was held up can still just count. */
+  private long drawLengthUs() {
+    long nowUs = stage.nowUs();
+    return switch (chance.count(0, 2)) {
+      case 0 -> chance.spreadUs(SHORTEST_US, LONGEST_US);
+      case 1 -> chance.between(SHORTEST_US, LONGEST_US / 2);
+      default -> stage.rhythm().beatAfter(nowUs) + chance.between(0, Rhythm.VERDICT_US) - nowUs;
+    };
+  }
+
   private void strike(Fault fault) {
-    long wantedUs =
-        chance.of(0.5)
-            ? chance.spreadUs(SHORTEST_US, LONGEST_US)
-            : chance.between(SHORTEST_US, LONGEST_US / 2);
-    long lengthUs = Math.min(wantedUs, stage.calmFromUs() - stage.nowUs());
+    long lengthUs = Math.min(drawLengthUs(), stage.calmFromUs() - stage.nowUs());
     stage.trace().count(Tally.FAULT, "fault:", fault.name(), "until", stage.nowUs() + lengthUs);
     Runnable end = fault.blow().strike(lengthUs);
     stage

@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** A simulation that passes proves something only if it would have failed. Each of these must. */
 class PlantedBugsTest {
   /** Far more than any needs, so that a change which reshuffles the seeds does not matter. */
-  private static final int MAX_SEEDS = 300;
+  private static final int MAX_SEEDS = 1_000;
 
   enum Bug {
     /** A source that was passed on once is taken to be in its filter until it says otherwise. */
@@ -22,8 +22,9 @@ class PlantedBugsTest {
             "BitSet vouched = digest.present();",
             """
             BitSet vouched = (BitSet) digest.present().clone();
-            for (int source = 0; source < samples.length; source++) {
-              if (digest.complete() && mirror.row(source) != null) vouched.set(source);
+            for (int source = 0; source < mirror.zone().size(); source++) {
+              boolean known = !mirror.metrics().isEmpty() && mirror.last(source, 0) != null;
+              if (digest.complete() && known) vouched.set(source);
             }
             """)),
 
