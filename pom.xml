@@ -15,6 +15,7 @@
     <module>leeway-protocol</module>
     <module>leeway-agent</module>
     <module>leeway-core</module>
+    <module>leeway-security</module>
     <module>leeway-catalog</module>
     <module>leeway-server</module>
     <module>leeway-client</module>
@@ -74,6 +75,11 @@
       <dependency>
         <groupId>io.leeway</groupId>
         <artifactId>leeway-core</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.leeway</groupId>
+        <artifactId>leeway-security</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

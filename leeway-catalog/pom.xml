@@ -19,10 +19,14 @@
       <artifactId>leeway-core</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.leeway</groupId>
+      <artifactId>leeway-security</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.apache.zookeeper</groupId>
       <artifactId>zookeeper</artifactId>
       <exclusions>
-        <!-- Native libraries of ZooKeeper's Netty transport, which is not the one in use. -->
+        <!-- Native libraries that ZooKeeper's Netty transport, used for TLS, can do without. -->
         <exclusion>
           <groupId>io.netty</groupId>
           <artifactId>netty-tcnative-boringssl-static</artifactId>
@@ -32,6 +36,12 @@
           <artifactId>netty-transport-native-epoll</artifactId>
         </exclusion>
       </exclusions>
+    </dependency>
+    <!-- With which it finds out that it must. -->
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-transport-classes-epoll</artifactId>
+      <scope>runtime</scope>
     </dependency>
     <!-- ZooKeeper's server needs these two, but leaves them to whoever embeds it. -->
     <dependency>

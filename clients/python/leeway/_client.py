@@ -27,12 +27,25 @@ class Client:
     attempts. Across all its reads and watches a query's timestamps never go back, and an answer
     that has expired is given as unavailable. To that end it remembers one answer for each query
     that it has seen.
+
+    A cluster with security needs https addresses, a `token`, and as `ca` the path of its ca.pem.
+    For anything else about TLS, give a context as `tls` in place of `ca`.
     """
 
     def __init__(
-        self, servers: Sequence[str], *, timeout_s: float = 10.0, tls: ssl.SSLContext | None = None
+        self,
+        servers: Sequence[str],
+        *,
+        timeout_s: float = 10.0,
+        token: str | None = None,
+        ca: str | None = None,
+        tls: ssl.SSLContext | None = None,
     ) -> None:
-        self._coordinators = Coordinators(servers, tls)
+        if ca and tls:
+            raise ValueError("give ca or tls, and not both")
+        if ca:
+            tls = ssl.create_default_context(cafile=ca)
+        self._coordinators = Coordinators(servers, tls, token)
         self._timeout_s = timeout_s
         self._latest = LatestAnswers()
 

@@ -10,7 +10,7 @@ from contextlib import closing, contextmanager
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from urllib.parse import urlsplit
 
-from ._model import BadRequest, Conflict, Json, LeewayError, NotFound, Unavailable
+from ._model import BadRequest, Conflict, Denied, Json, LeewayError, NotFound, Unavailable
 
 # The ways in which one coordinator can fail while another may do better. The last two are replies
 # that cannot be read.
@@ -20,7 +20,9 @@ FAILURES = (Unavailable, OSError, HTTPException, ValueError, KeyError)
 class Coordinators:
     """The coordinators in order of preference. One that fails goes to the back."""
 
-    def __init__(self, addresses: Sequence[str], tls: ssl.SSLContext | None) -> None:
+    def __init__(
+        self, addresses: Sequence[str], tls: ssl.SSLContext | None, token: str | None
+    ) -> None:
         if isinstance(addresses, str) or not addresses:
             raise ValueError("give a list of coordinators, such as ['http://127.0.0.1:7400']")
         for address in addresses:
@@ -30,6 +32,7 @@ class Coordinators:
         self._lock = threading.Lock()
         self._line = list(addresses)
         self._tls = tls
+        self._token = token
 
     def in_order(self) -> list[str]:
         with self._lock:
@@ -52,6 +55,8 @@ class Coordinators:
     ) -> Iterator[HTTPResponse]:
         """Yields a successful response. Any one wait on its socket fails after `silence_s`."""
         headers = {"Content-Type": "application/json"}
+        if self._token:
+            headers["Authorization"] = f"Bearer {self._token.strip()}"
         if idempotency_key:
             headers["Idempotency-Key"] = idempotency_key
         with closing(self._connection(address, silence_s)) as connection:
@@ -76,4 +81,5 @@ def _refusal(response: HTTPResponse) -> LeewayError:
         return Unavailable(f"HTTP {response.status}, and not from a Leeway coordinator")
     if response.status // 100 != 4:
         return Unavailable(*details)
-    return {404: NotFound, 409: Conflict}.get(response.status, BadRequest)(*details)
+    kinds = {401: Denied, 403: Denied, 404: NotFound, 409: Conflict}
+    return kinds.get(response.status, BadRequest)(*details)

@@ -127,6 +127,10 @@ class BadRequest(LeewayError):
     """The request itself is wrong. Nothing was changed."""
 
 
+class Denied(LeewayError):
+    """The token is missing or unknown, or its role does not allow this. Nothing was changed."""
+
+
 class NotFound(LeewayError):
     """There is no such query."""
 

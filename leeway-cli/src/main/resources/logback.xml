@@ -13,6 +13,9 @@
   <!-- ZooKeeper warns, with a stack trace, of every attempt to reconnect. -->
   <logger name="org.apache.zookeeper" level="${LEEWAY_ZOOKEEPER_LOG:-error}"/>
 
+  <!-- It logs an error for every failed handshake, with which a stranger could fill the disk. -->
+  <logger name="org.apache.zookeeper.server.NettyServerCnxnFactory" level="${LEEWAY_ZOOKEEPER_LOG:-off}"/>
+
   <root level="warn">
     <appender-ref ref="stderr"/>
   </root>

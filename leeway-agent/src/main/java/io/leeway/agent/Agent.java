@@ -12,6 +12,7 @@ import java.time.Duration;
  * Agent agent = Agent.start(SourceConfig.builder("cache-17")
  *     .label("site", "ams-3")
  *     .relay(new InetSocketAddress("relay-a.ams-3", 7420))
+ *     .keyFile(Path.of("/etc/leeway/source.key"))
  *     .gauges("egress_mbps")
  *     .build());
  * agent.gauge("egress_mbps").set(1520.4);
@@ -35,7 +36,21 @@ public final class Agent implements AutoCloseable {
         throw new IOException("cannot resolve the relay " + relay.getHostString());
       }
     }
-    return new Agent(new AgentLoop(new InetSocketAddress(0), "leeway-agent"), config);
+    return new Agent(new AgentLoop(bindAddress(config), "leeway-agent"), config);
+  }
+
+  private static InetSocketAddress bindAddress(SourceConfig config) {
+    if (config.keys() != null || config.insecureNetwork()) {
+      return new InetSocketAddress(0);
+    }
+    for (InetSocketAddress relay : config.relays()) {
+      if (!relay.getAddress().isLoopbackAddress()) {
+        throw new IllegalArgumentException(
+            "the relay %s is not on loopback, and this source has no key: give it the file that 'leeway keys source' made, or allow an insecure network"
+                .formatted(relay.getHostString()));
+      }
+    }
+    return new InetSocketAddress(config.relays().get(0).getAddress(), 0);
   }
 
   public Gauge gauge(String name) {

@@ -1,7 +1,9 @@
 package io.leeway.agent;
 
 import io.leeway.protocol.datagram.Datagram;
+import io.leeway.protocol.seal.Courier;
 import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.time.TokenBucket;
 import io.leeway.protocol.wire.MalformedMessageException;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -35,6 +37,7 @@ public final class AgentLoop implements AutoCloseable {
   private static final int DATAGRAMS_PER_TURN = 256;
 
   private static final long IDLE_US = 1_000_000;
+  private static final double WARNINGS_PER_SECOND = 1.0 / 60;
 
   private final DatagramChannel channel;
   private final Selector selector;
@@ -48,6 +51,9 @@ public final class AgentLoop implements AutoCloseable {
   private final AtomicReference<@Nullable Hosted> woken = new AtomicReference<>();
 
   private final AtomicLong sent = new AtomicLong();
+  private final AtomicLong refused = new AtomicLong();
+  private final TokenBucket warnings =
+      new TokenBucket(1, WARNINGS_PER_SECOND, Clock.SYSTEM.monotonicUs());
   private volatile boolean running = true;
 
   private record Timer(long dueUs, Hosted hosted) {}
@@ -94,6 +100,11 @@ public final class AgentLoop implements AutoCloseable {
     return sent.get();
   }
 
+  /** How many datagrams were garbage, forged or replayed. */
+  public long refused() {
+    return refused.get();
+  }
+
   @Override
   public void close() {
     running = false;
@@ -125,15 +136,25 @@ public final class AgentLoop implements AutoCloseable {
         return;
       }
       try {
-        Datagram datagram = Datagram.WIRE.decode(received.flip());
-        Hosted entry = hosted.get(datagram.source());
-        if (entry != null && entry.passes.test(datagram)) {
-          entry.source.onDatagram(from, datagram);
-          entry.poll();
+        Hosted entry = hosted.get(Courier.claimedSource(received.flip()));
+        if (entry != null) {
+          entry.receive(from, received);
         }
       } catch (MalformedMessageException e) {
-        LOG.log(Level.DEBUG, "ignored a datagram from {0}: {1}", from, e.getMessage());
+        refuse(from, e);
       }
+    }
+  }
+
+  private void refuse(InetSocketAddress from, MalformedMessageException problem) {
+    long count = refused.incrementAndGet();
+    if (warnings.tryTake(Clock.SYSTEM.monotonicUs())) {
+      LOG.log(
+          Level.WARNING,
+          "Refused a datagram from {0} ({1} refused so far): {2}",
+          from,
+          count,
+          problem.getMessage());
     }
   }
 
@@ -167,12 +188,17 @@ public final class AgentLoop implements AutoCloseable {
   private final class Hosted {
     final Source source;
     final Predicate<Datagram> passes;
+    final Courier courier;
     final AtomicBoolean isWoken = new AtomicBoolean();
     @Nullable Hosted nextWoken;
     long dueUs = Long.MAX_VALUE;
 
     Hosted(SourceConfig config, Clock clock, Predicate<Datagram> passes) {
       this.passes = passes;
+      this.courier =
+          config.keys() == null
+              ? Courier.plain(this::transmit)
+              : Courier.atSource(config.id(), config.keys(), clock, this::transmit);
       this.source = new Source(config, clock, new SplittableRandom(seed()), this::send, this::wake);
     }
 
@@ -196,12 +222,26 @@ public final class AgentLoop implements AutoCloseable {
       }
     }
 
+    void receive(InetSocketAddress from, ByteBuffer packet) {
+      Datagram datagram = courier.receive(from, packet);
+      if (datagram != null && passes.test(datagram)) {
+        source.onDatagram(from, datagram);
+        poll();
+      }
+    }
+
     private void send(InetSocketAddress to, Datagram datagram) {
+      if (passes.test(datagram)) {
+        courier.send(to, datagram);
+      } else {
+        sent.incrementAndGet();
+      }
+    }
+
+    private void transmit(InetSocketAddress to, byte[] packet) {
       sent.incrementAndGet();
       try {
-        if (passes.test(datagram)) {
-          channel.send(ByteBuffer.wrap(Datagram.WIRE.encode(datagram)), to);
-        }
+        channel.send(ByteBuffer.wrap(packet), to);
       } catch (IOException e) {
         LOG.log(Level.DEBUG, "a datagram to {0} was not sent: {1}", to, e.getMessage());
       }

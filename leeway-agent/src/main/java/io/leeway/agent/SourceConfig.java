@@ -2,7 +2,11 @@ package io.leeway.agent;
 
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.Hello;
+import io.leeway.protocol.seal.KeyRing;
+import io.leeway.protocol.seal.SecretFile;
+import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -11,6 +15,8 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Who a source is and where it reports.
@@ -19,6 +25,8 @@ import java.util.TreeMap;
  * @param clockErrorUs how far the host's wall clock is promised to be from true time, if at all
  * @param maxAgeUs how long a gauge's value stands without being set again
  * @param historySlots how finely each gauge remembers its last three seconds
+ * @param keys what its datagrams are sealed with, or null if they are not
+ * @param insecureNetwork whether unsealed datagrams may leave this machine
  */
 public record SourceConfig(
     String id,
@@ -27,7 +35,9 @@ public record SourceConfig(
     List<String> gauges,
     OptionalLong clockErrorUs,
     long maxAgeUs,
-    int historySlots) {
+    int historySlots,
+    @Nullable Supplier<KeyRing> keys,
+    boolean insecureNetwork) {
 
   public SourceConfig {
     labels = Collections.unmodifiableSortedMap(new TreeMap<>(labels));
@@ -63,6 +73,8 @@ public record SourceConfig(
     private OptionalLong clockErrorUs = OptionalLong.empty();
     private long maxAgeUs = Long.MAX_VALUE;
     private int historySlots = 1024;
+    private @Nullable Supplier<KeyRing> keys;
+    private boolean insecureNetwork;
 
     private Builder(String id) {
       this.id = id;
@@ -105,8 +117,28 @@ public record SourceConfig(
       return this;
     }
 
+    /**
+     * Seals datagrams with the file that {@code leeway keys source} made, and follows its changes.
+     */
+    public Builder keyFile(Path file) throws IOException {
+      return keys(SecretFile.watch(file, KeyRing::parse));
+    }
+
+    /** For keys that are not in a file. They are asked for with each datagram, so never block. */
+    public Builder keys(Supplier<KeyRing> current) {
+      keys = current;
+      return this;
+    }
+
+    /** Lets a source with no key use a relay on another machine, where anyone can speak for it. */
+    public Builder allowInsecureNetwork() {
+      insecureNetwork = true;
+      return this;
+    }
+
     public SourceConfig build() {
-      return new SourceConfig(id, labels, relays, gauges, clockErrorUs, maxAgeUs, historySlots);
+      return new SourceConfig(
+          id, labels, relays, gauges, clockErrorUs, maxAgeUs, historySlots, keys, insecureNetwork);
     }
   }
 }

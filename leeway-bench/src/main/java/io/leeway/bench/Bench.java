@@ -1,5 +1,6 @@
 package io.leeway.bench;
 
+import io.leeway.bench.fleet.Secrets;
 import io.leeway.bench.fleet.Timeline;
 import io.leeway.bench.local.Arguments;
 import io.leeway.bench.local.Child;
@@ -13,6 +14,7 @@ import io.leeway.bench.role.Background;
 import io.leeway.bench.role.Merger;
 import io.leeway.bench.role.MeterRole;
 import io.leeway.bench.role.Parts;
+import io.leeway.security.authority.KeyFolder;
 import io.leeway.workload.Shard;
 import io.leeway.workload.Workload;
 import io.leeway.workload.WorkloadFolder;
@@ -44,6 +46,7 @@ public final class Bench {
   private final RecordFolder record;
   private final LocalCluster.Shape shape;
   private final Consumer<String> progress;
+  private final Secrets secrets;
   private final Sizing sizing;
   private final Parts parts;
 
@@ -51,9 +54,14 @@ public final class Bench {
    * Prepares a run.
    *
    * @param recordFolder gets the record, and every process's log under logs/
+   * @param secure whether to make keys for the run, and to seal and encrypt as a deployment would
    */
   public Bench(
-      Path workloadFolder, Path recordFolder, LocalCluster.Shape shape, Consumer<String> progress)
+      Path workloadFolder,
+      Path recordFolder,
+      LocalCluster.Shape shape,
+      boolean secure,
+      Consumer<String> progress)
       throws IOException {
     this.workloadFolder = workloadFolder;
     this.workload = WorkloadFolder.read(workloadFolder);
@@ -62,6 +70,8 @@ public final class Bench {
     }
     this.record = RecordFolder.create(recordFolder);
     this.shape = shape;
+    this.secrets =
+        secure ? Secrets.in(recordFolder.resolve(SCRATCH).resolve("keys")) : Secrets.NONE;
     this.progress = progress;
     this.sizing = Sizing.of(workload.fleet().size(), workload.outline().metrics().size());
     this.parts = new Parts(recordFolder.resolve(SCRATCH).resolve("parts"));
@@ -72,14 +82,15 @@ public final class Bench {
     Folders.delete(scratch);
     List<Usage> usage;
     try (Launcher launcher = new Launcher(program, sizing, record.path().resolve(LOGS))) {
-      LocalCluster cluster = new LocalCluster(shape, workload, sizing, launcher, scratch);
+      LocalCluster cluster = new LocalCluster(shape, secrets, workload, sizing, launcher, scratch);
       progress.accept(
-          "Starting %d coordinators and %d catalog members, for %,d sources in %,d zones"
+          "Starting %d coordinators and %d catalog members, for %,d sources in %,d zones, security %s"
               .formatted(
                   shape.coordinators(),
                   shape.catalogMembers(),
                   workload.fleet().size(),
-                  cluster.relays().zones().size()));
+                  cluster.relays().zones().size(),
+                  secrets.folder().isPresent() ? "on" : "off"));
       cluster.start(workloadFolder);
       usage = replay(cluster, launcher);
     }
@@ -94,7 +105,7 @@ public final class Bench {
     Timeline timeline = new Timeline(Timeline.nowUs() + sizing.leadUs(), workload.outline());
     List<Child> roles = startRoles(cluster, launcher, timeline);
     MeterRole meter = new MeterRole(timeline, cluster.trafficFiles(), parts, "local");
-    Progress teller = new Progress(timeline, workload.faults(), cluster.urls(), progress);
+    Progress teller = new Progress(timeline, workload.faults(), cluster, progress);
     try (Saboteur saboteur = new Saboteur(cluster, timeline, workload.faults());
         Background<?> metering = Background.run("meter", meter::run);
         Background<?> telling = Background.run("progress", teller::tell)) {
@@ -136,6 +147,7 @@ public final class Bench {
     return new Arguments("bench", role)
         .with("--workload", workloadFolder)
         .with("--start", BigDecimal.valueOf(timeline.startUs(), 6))
+        .with("--keys", secrets.folder().map(KeyFolder::root))
         .with("--parts", parts.folder());
   }
 

@@ -1,5 +1,6 @@
 package io.leeway.bench;
 
+import io.leeway.bench.fleet.Secrets;
 import io.leeway.bench.fleet.SimulatedFleet;
 import io.leeway.bench.fleet.Timeline;
 import io.leeway.bench.local.Child;
@@ -62,7 +63,8 @@ public record Playground(int port, int sources, Consumer<String> out) {
         Launcher launcher = new Launcher(program, sizing, folder.path().resolve("logs"))) {
       Path workloadFolder = folder.path().resolve("workload");
       Workload workload = Generator.write(recipe, List.of(), workloadFolder);
-      LocalCluster cluster = new LocalCluster(shape(), workload, sizing, launcher, folder.path());
+      LocalCluster cluster =
+          new LocalCluster(shape(), Secrets.NONE, workload, sizing, launcher, folder.path());
       out.accept("Starting a catalog, %d coordinators and the relays".formatted(COORDINATORS));
       cluster.start(workloadFolder);
       out.accept("Enrolling %,d simulated servers".formatted(sources));
@@ -92,7 +94,8 @@ public record Playground(int port, int sources, Consumer<String> out) {
       throws IOException, InterruptedException {
     Timeline timeline = new Timeline(Timeline.nowUs(), workload.outline());
     SimulatedFleet.Options options =
-        new SimulatedFleet.Options(cluster.relays(), Shard.WHOLE, 1, CLOCK_ERROR);
+        new SimulatedFleet.Options(
+            cluster.relays(), Shard.WHOLE, 1, CLOCK_ERROR, cluster.secrets());
     try (SimulatedFleet fleet = new SimulatedFleet(workload, timeline, options)) {
       fleet.play(Integer.MAX_VALUE, (step, source, beforeUs, afterUs) -> {});
     }

@@ -1,24 +1,24 @@
 package io.leeway.bench;
 
 import io.leeway.bench.fleet.Timeline;
+import io.leeway.bench.local.LocalCluster;
 import io.leeway.client.ClusterStatus;
 import io.leeway.client.LeewayClient;
 import io.leeway.client.LeewayException;
 import io.leeway.workload.Fault;
-import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** Says every few seconds how far a run has got, and what the cluster thinks of itself. */
-record Progress(Timeline timeline, List<Fault> faults, List<URI> cluster, Consumer<String> out) {
+record Progress(Timeline timeline, List<Fault> faults, LocalCluster cluster, Consumer<String> out) {
   private static final long EVERY_US = 5_000_000;
 
   /** Blocks until the end of the run. */
   void tell() throws InterruptedException {
     try (LeewayClient client =
-        LeewayClient.builder(cluster).timeout(Duration.ofSeconds(3)).build()) {
+        cluster.secrets().client(cluster.urls()).timeout(Duration.ofSeconds(3)).build()) {
       long firstUs =
           Timeline.nowUs() + Math.floorMod(timeline.startUs() - Timeline.nowUs(), EVERY_US);
       for (long atUs = firstUs; atUs < timeline.endUs(); atUs += EVERY_US) {

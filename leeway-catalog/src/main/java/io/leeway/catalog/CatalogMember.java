@@ -34,9 +34,13 @@ public final class CatalogMember implements AutoCloseable {
   /** Starts a member, and returns without waiting for the others. */
   public static CatalogMember start(MemberConfig config) throws IOException {
     PeerSettings.applyToProcess();
+    if (config.credentials() != null) {
+      MemberTls.applyToProcess(config.credentials());
+    }
     // The port comes first, so that a member started twice fails before it touches the folder.
     StandingServer standingServer =
-        new StandingServer(config.id(), config.standingAddress(config.id()));
+        new StandingServer(
+            config.id(), config.standingAddress(config.id()), MemberTls.amongMembers(config));
     try {
       CatalogMember member = new CatalogMember(config, standingServer);
       standingServer.serve(member.peer::standing);

@@ -7,6 +7,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +40,7 @@ final class Guard {
 
   private final MemberConfig config;
   private final StandingServer.Source self;
+  private final @Nullable SSLContext tls;
   private final Path acceptLossFile;
   private boolean lossAccepted;
   private long nextWarningNs = System.nanoTime() + FIRST_WARNING_NS;
@@ -45,6 +48,7 @@ final class Guard {
   Guard(MemberConfig config, StandingServer.Source self) throws IOException {
     this.config = config;
     this.self = self;
+    this.tls = MemberTls.amongMembers(config);
     this.acceptLossFile = config.dataDir().resolve(ACCEPT_LOSS_FILE).toAbsolutePath();
     // One that is here already was meant for another occasion, and may have come with an old disk.
     Files.deleteIfExists(acceptLossFile);
@@ -79,7 +83,7 @@ final class Guard {
       if (id == config.id()) {
         standings.put(id, self.standing());
       } else {
-        StandingServer.ask(id, config.standingAddress(id))
+        StandingServer.ask(id, config.standingAddress(id), tls)
             .ifPresent(standing -> standings.put(id, standing));
       }
     }

@@ -1,9 +1,11 @@
 package io.leeway.catalog;
 
+import io.leeway.security.Credentials;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a catalog member needs to know.
@@ -13,9 +15,14 @@ import java.util.stream.Collectors;
  *     this port and the next three
  * @param dataDir this member's own folder
  * @param bootstrap whether it may help to found a new catalog if every member's folder is empty
+ * @param credentials for TLS on all four ports, or null for none
  */
 public record MemberConfig(
-    int id, List<InetSocketAddress> members, Path dataDir, boolean bootstrap) {
+    int id,
+    List<InetSocketAddress> members,
+    Path dataDir,
+    boolean bootstrap,
+    @Nullable Credentials credentials) {
   /** How many consecutive ports a member uses. */
   public static final int PORTS = 4;
 
@@ -28,6 +35,11 @@ public record MemberConfig(
       throw new IllegalArgumentException(
           "the id is a place in the list of members, from 1 to " + members.size() + ", not " + id);
     }
+  }
+
+  /** A member without TLS. */
+  public MemberConfig(int id, List<InetSocketAddress> members, Path dataDir, boolean bootstrap) {
+    this(id, members, dataDir, bootstrap, null);
   }
 
   /** What a {@link ZooKeeperLog} needs to reach this catalog. */

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLHandshakeException;
 import org.apache.zookeeper.AddWatchMode;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
@@ -13,7 +14,6 @@ import org.apache.zookeeper.WatchedEvent;
 import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.client.FourLetterWordMain;
-import org.apache.zookeeper.client.ZKClientConfig;
 import org.apache.zookeeper.common.X509Exception;
 import org.apache.zookeeper.data.Stat;
 import org.slf4j.Logger;
@@ -50,14 +50,21 @@ final class MemberLink implements AutoCloseable {
 
   private final InetSocketAddress member;
   private final String connectString;
+  private final ClientSettings settings;
   private final Continuity continuity;
   private final Events events;
   private final Thread thread;
   private volatile boolean closed;
 
-  MemberLink(InetSocketAddress member, String chroot, Continuity continuity, Events events) {
+  MemberLink(
+      InetSocketAddress member,
+      String chroot,
+      ClientSettings settings,
+      Continuity continuity,
+      Events events) {
     this.member = member;
     this.connectString = Addresses.format(member) + chroot;
+    this.settings = settings;
     this.continuity = continuity;
     this.events = events;
     this.thread = Threads.daemon("catalog-link-" + connectString, this::run);
@@ -97,8 +104,16 @@ final class MemberLink implements AutoCloseable {
     try {
       String status =
           FourLetterWordMain.send4LetterWord(
-              member.getHostString(), member.getPort(), "srvr", false, PROBE_TIMEOUT_MS);
+              member.getHostString(),
+              member.getPort(),
+              "srvr",
+              settings.tls() != null,
+              PROBE_TIMEOUT_MS,
+              settings.tls());
       return !status.contains("not currently serving");
+    } catch (SSLHandshakeException e) {
+      settings.warnOfHandshake(connectString, e);
+      return false;
     } catch (IOException | X509Exception.SSLContextException e) {
       return false;
     }
@@ -132,11 +147,6 @@ final class MemberLink implements AutoCloseable {
   }
 
   private ZooKeeper connect(CountDownLatch broken) throws IOException {
-    ZKClientConfig config = new ZKClientConfig();
-    // SASL starts with a reverse DNS lookup, which can take seconds, even when it is not set up.
-    if (System.getProperty("java.security.auth.login.config") == null) {
-      config.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
-    }
     Watcher onStateChange =
         event -> {
           switch (event.getState()) {
@@ -144,7 +154,7 @@ final class MemberLink implements AutoCloseable {
             default -> {}
           }
         };
-    return new ZooKeeper(connectString, SESSION_TIMEOUT_MS, onStateChange, config);
+    return new ZooKeeper(connectString, SESSION_TIMEOUT_MS, onStateChange, settings.forSession());
   }
 
   /** Watches first and looks second, so that no entry falls between the two. */

@@ -1,6 +1,7 @@
 package io.leeway.catalog;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.zookeeper.server.ServerCnxnFactory;
@@ -66,14 +67,18 @@ final class PeerSettings {
     peer.setInitLimit(CATCH_UP_TICKS);
     peer.setMinSessionTimeout(MIN_SESSION_MS);
     peer.setMaxSessionTimeout(MAX_SESSION_MS);
+    peer.setSslQuorum(config.credentials() != null);
     peer.initialize();
   }
 
   /** Opens the ports, and starts to take part in elections. */
   static void start(QuorumPeer peer, MemberConfig config) throws IOException {
-    peer.setCnxnFactory(
-        ServerCnxnFactory.createFactory(
-            config.clientAddress(config.id()), MAX_CONNECTIONS_PER_HOST));
+    InetSocketAddress address = config.clientAddress(config.id());
+    if (config.credentials() == null) {
+      peer.setCnxnFactory(ServerCnxnFactory.createFactory(address, MAX_CONNECTIONS_PER_HOST));
+    } else {
+      peer.setSecureCnxnFactory(MemberTls.clientPort(address, MAX_CONNECTIONS_PER_HOST));
+    }
     peer.start();
   }
 }

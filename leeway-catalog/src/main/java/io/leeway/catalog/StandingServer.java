@@ -7,6 +7,10 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.Optional;
+import javax.net.ServerSocketFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLServerSocket;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,13 +36,19 @@ final class StandingServer implements AutoCloseable {
   private final ServerSocket socket;
 
   /** Takes the port. Those who ask are kept waiting until {@link #serve}. */
-  StandingServer(int id, InetSocketAddress address) throws IOException {
+  StandingServer(int id, InetSocketAddress address, @Nullable SSLContext tls) throws IOException {
     this.id = id;
-    this.socket = new ServerSocket(address.getPort(), 0, address.getAddress());
+    ServerSocketFactory factory =
+        tls == null ? ServerSocketFactory.getDefault() : tls.getServerSocketFactory();
+    this.socket = factory.createServerSocket(address.getPort(), 0, address.getAddress());
+    if (socket instanceof SSLServerSocket secure) {
+      secure.setNeedClientAuth(true);
+    }
   }
 
-  static Optional<Standing> ask(int id, InetSocketAddress address) {
-    try (Socket socket = new Socket()) {
+  static Optional<Standing> ask(int id, InetSocketAddress address, @Nullable SSLContext tls) {
+    try (Socket socket = tls == null ? new Socket() : tls.getSocketFactory().createSocket()) {
+      socket.setTcpNoDelay(true);
       socket.connect(address, TIMEOUT_MS);
       socket.setSoTimeout(TIMEOUT_MS);
       DataInputStream in = new DataInputStream(socket.getInputStream());
@@ -64,6 +74,9 @@ final class StandingServer implements AutoCloseable {
   private void answerAll(Source source) {
     while (!socket.isClosed()) {
       try (Socket asker = socket.accept()) {
+        // A handshake reads, and a caller that says nothing must not hold the port for ever.
+        asker.setSoTimeout(TIMEOUT_MS);
+        asker.setTcpNoDelay(true);
         Standing standing = source.standing();
         ByteBuffer reply = ByteBuffer.allocate(REPLY_BYTES).putInt(MAGIC).putInt(id);
         reply.putLong(standing.historyZxid()).putLong(standing.promisedEpoch());

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.leeway.catalog.Snapshots.Snapshot;
 import io.leeway.core.catalog.CatalogLog;
+import io.leeway.security.Credentials;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -65,9 +66,12 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
    *
    * @param connectString the members as {@code host:port,host:port}, optionally followed by the
    *     path of an existing node under which to keep everything
+   * @param credentials a coordinator's, for TLS, or null for none
    * @param listenerThread runs the listener's calls, one at a time and in order
    */
-  public ZooKeeperLog(String connectString, Executor listenerThread) {
+  public ZooKeeperLog(
+      String connectString, @Nullable Credentials credentials, Executor listenerThread) {
+    ClientSettings settings = new ClientSettings(credentials);
     ConnectStringParser parsed = new ConnectStringParser(connectString);
     if (parsed.getServerAddresses().isEmpty()) {
       throw new IllegalArgumentException("give the catalog's members as host:port,host:port,...");
@@ -76,8 +80,13 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
     this.listenerThread = listenerThread;
     this.links =
         parsed.getServerAddresses().stream()
-            .map(member -> new MemberLink(member, chroot, continuity, new LinkEvents()))
+            .map(member -> new MemberLink(member, chroot, settings, continuity, new LinkEvents()))
             .toList();
+  }
+
+  /** Prepares a log whose members are reached without TLS. */
+  public ZooKeeperLog(String connectString, Executor listenerThread) {
+    this(connectString, null, listenerThread);
   }
 
   /** Starts to deliver the log from its beginning, as soon as a member can be reached. */

@@ -33,7 +33,7 @@ class CatalogMemberTest {
     List<InetSocketAddress> addresses = Ports.forMembers(3);
     MemberConfig third = config(3, addresses, true);
     AtomicReference<Standing> claim = new AtomicReference<>(new Standing(0, 0));
-    try (StandingServer server = new StandingServer(3, third.standingAddress(3));
+    try (StandingServer server = new StandingServer(3, third.standingAddress(3), null);
         Client client = new Client(third.connectString())) {
       server.serve(() -> Objects.requireNonNull(claim.get()));
       start(2, addresses, true);
@@ -46,7 +46,8 @@ class CatalogMemberTest {
 
       claim.set(new Standing(1, 20));
       assertThat(client.read()).contains("founded");
-      assertThat(StandingServer.ask(1, third.standingAddress(1)).orElseThrow().promisedEpoch())
+      assertThat(
+              StandingServer.ask(1, third.standingAddress(1), null).orElseThrow().promisedEpoch())
           .isGreaterThan(20);
     }
   }

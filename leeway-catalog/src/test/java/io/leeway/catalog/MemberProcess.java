@@ -101,7 +101,7 @@ final class MemberProcess {
 
   /** Whether it has started, voting or not. */
   boolean answersRollCall() {
-    return StandingServer.ask(config.id(), config.standingAddress(config.id())).isPresent();
+    return StandingServer.ask(config.id(), config.standingAddress(config.id()), null).isPresent();
   }
 
   boolean isServing() {

@@ -5,6 +5,8 @@ import io.leeway.daemon.Daemon;
 import io.leeway.daemon.config.ConfigFile;
 import io.leeway.daemon.config.DaemonConfig;
 import io.leeway.daemon.input.Input;
+import io.leeway.security.Credentials;
+import io.leeway.security.Role;
 import io.leeway.server.RelayHost;
 import io.leeway.server.TrafficMeter;
 import io.leeway.server.net.EventLoops;
@@ -13,6 +15,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -50,6 +53,7 @@ final class AgentCommand implements Callable<Integer> {
       RelayHost.start(
           relay.get(),
           config.relay().orElseThrow().listen(),
+          relayCredentials(config),
           new EventLoops("relay", 1),
           TrafficMeter.inMemory());
     }
@@ -57,6 +61,18 @@ final class AgentCommand implements Callable<Integer> {
     Runtime.getRuntime().addShutdownHook(new Thread(daemon::close, "stop"));
     Thread.sleep(Long.MAX_VALUE);
     return Exit.OK.code();
+  }
+
+  private static @Nullable Credentials relayCredentials(DaemonConfig config) throws IOException {
+    DaemonConfig.Relay relay = config.relay().orElseThrow();
+    if (relay.credentials().isPresent()) {
+      return Credentials.open(relay.credentials().get(), Role.RELAY);
+    }
+    if (!config.source().insecureNetwork() && !relay.listen().getAddress().isLoopbackAddress()) {
+      throw new IllegalArgumentException(
+          "[relay] listens beyond loopback: give it credentials (see 'leeway init'), or set allow_insecure_network = true");
+    }
+    return null;
   }
 
   private static RelayConfig relayConfig(DaemonConfig.Relay relay, DaemonConfig config) {

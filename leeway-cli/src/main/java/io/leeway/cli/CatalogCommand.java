@@ -2,12 +2,15 @@ package io.leeway.cli;
 
 import io.leeway.catalog.CatalogMember;
 import io.leeway.catalog.MemberConfig;
+import io.leeway.security.Credentials;
+import io.leeway.security.Role;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -49,10 +52,13 @@ final class CatalogCommand implements Callable<Integer> {
       description = "Found a new catalog if every member's folder is empty.")
   boolean bootstrap;
 
+  @Mixin SecurityOptions security;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
+    Credentials credentials = security.credentials(Role.CATALOG, members);
     try (CatalogMember member =
-        CatalogMember.start(new MemberConfig(id, members, dataDir, bootstrap))) {
+        CatalogMember.start(new MemberConfig(id, members, dataDir, bootstrap, credentials))) {
       member.awaitStop();
     }
     return Exit.OK.code();

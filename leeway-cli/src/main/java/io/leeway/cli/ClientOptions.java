@@ -2,11 +2,16 @@ package io.leeway.cli;
 
 import io.leeway.client.Json;
 import io.leeway.client.LeewayClient;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -36,16 +41,46 @@ final class ClientOptions {
       description = "How long to keep trying a request. Default: ${DEFAULT-VALUE}.")
   Duration timeout;
 
+  @Option(
+      names = "--ca",
+      paramLabel = "FILE",
+      defaultValue = "${env:LEEWAY_CA}",
+      description =
+          "The cluster's ca.pem, if it has security. Default: LEEWAY_CA from the environment.")
+  @Nullable Path authority;
+
+  // The token itself is no option, since every user of a machine can read a command line.
+  @Option(
+      names = "--token-file",
+      paramLabel = "FILE",
+      description = "A file that holds the API token. Default: the token in LEEWAY_TOKEN, if any.")
+  @Nullable Path tokenFile;
+
   @Option(names = "--json", description = "Print JSON, spelled as in the HTTP API.")
   boolean json;
 
   LeewayClient client() {
+    String scheme = authority == null ? "http://" : "https://";
     List<URI> addresses =
         servers.stream()
             .map(String::strip)
-            .map(server -> URI.create(server.contains("://") ? server : "http://" + server))
+            .map(server -> URI.create(server.contains("://") ? server : scheme + server))
             .toList();
-    return LeewayClient.builder(addresses).timeout(timeout).build();
+    LeewayClient.Builder client = LeewayClient.builder(addresses).timeout(timeout);
+    try {
+      if (authority != null) {
+        client.authority(authority);
+      }
+      return client.token(token()).build();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private String token() throws IOException {
+    return tokenFile == null
+        ? System.getenv().getOrDefault("LEEWAY_TOKEN", "")
+        : Files.readString(tokenFile);
   }
 
   /** Prints a result: the value itself for a program, or the text for a person. */

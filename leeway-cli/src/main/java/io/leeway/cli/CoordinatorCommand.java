@@ -1,13 +1,18 @@
 package io.leeway.cli;
 
 import io.leeway.core.allocation.Allocator;
+import io.leeway.security.Credentials;
+import io.leeway.security.Role;
 import io.leeway.server.CoordinatorHost;
 import io.leeway.server.CoordinatorOptions;
 import io.leeway.server.CoordinatorOptions.BuiltInRelay;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -81,13 +86,24 @@ final class CoordinatorCommand implements Callable<Integer> {
       description = "The zone of that relay. Default: ${DEFAULT-VALUE}.")
   String relayZone;
 
+  @Option(
+      names = "--relay-credentials",
+      paramLabel = "DIR",
+      description = "The folder that 'leeway keys zone' made for that zone.")
+  @Nullable Path relayCredentials;
+
+  @Mixin SecurityOptions security;
   @Mixin TrafficOption traffic;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    BuiltInRelay relay = relayListen == null ? null : new BuiltInRelay(relayZone, relayListen);
+    Credentials credentials =
+        security.credentials(
+            Role.COORDINATOR,
+            Stream.of(listen, http, relayListen).filter(Objects::nonNull).toList());
     CoordinatorOptions options =
-        new CoordinatorOptions(id, listen, advertise, http, catalog, clockError, allocator, relay);
+        new CoordinatorOptions(
+            id, listen, advertise, http, catalog, clockError, allocator, relay(), credentials);
     try (CoordinatorHost host = CoordinatorHost.start(options, traffic.open())) {
       LoggerFactory.getLogger(CoordinatorCommand.class)
           .info("{}: clients on {}, relays on {}", id, host.httpAddress(), host.address());
@@ -95,5 +111,14 @@ final class CoordinatorCommand implements Callable<Integer> {
       Thread.sleep(Long.MAX_VALUE);
     }
     return Exit.OK.code();
+  }
+
+  private @Nullable BuiltInRelay relay() throws IOException {
+    if (relayListen == null) {
+      return null;
+    }
+    Credentials credentials =
+        relayCredentials == null ? null : Credentials.open(relayCredentials, Role.RELAY);
+    return new BuiltInRelay(relayZone, relayListen, credentials);
   }
 }

@@ -12,6 +12,7 @@ public enum Exit {
   CONFLICT(4, "The change conflicts with what is registered. Nothing was changed."),
   UNAVAILABLE(5, "No coordinator could serve the request. A change may or may not have been made."),
   NOT_BOUNDED(6, "The answer is widened or unavailable."),
+  DENIED(7, "The token is missing or unknown, or its role does not allow this."),
   BUG(70, "A bug in Leeway. Please report it, with the stack trace.");
 
   private final int code;

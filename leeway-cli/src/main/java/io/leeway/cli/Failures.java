@@ -85,6 +85,9 @@ final class Failures {
   private static CommandFailure interpretRefusal(LeewayException.Kind kind, String message) {
     return switch (kind) {
       case BAD_REQUEST -> new CommandFailure(Exit.BAD_INPUT, message);
+      case DENIED ->
+          new CommandFailure(
+              Exit.DENIED, message + "\nGive a token with --token-file, or in LEEWAY_TOKEN.");
       case NOT_FOUND -> new CommandFailure(Exit.NOT_FOUND, message);
       case CONFLICT -> new CommandFailure(Exit.CONFLICT, message);
       case UNAVAILABLE ->

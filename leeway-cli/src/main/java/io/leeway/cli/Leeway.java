@@ -26,6 +26,8 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       UpCommand.class,
       AgentCommand.class,
+      InitCommand.class,
+      KeysCommand.class,
       CatalogCommand.class,
       CoordinatorCommand.class,
       RelayCommand.class,

@@ -3,6 +3,8 @@ package io.leeway.cli;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.core.relay.RelayConfig;
+import io.leeway.security.Credentials;
+import io.leeway.security.Role;
 import io.leeway.server.RelayHost;
 import io.leeway.server.net.Addresses;
 import io.leeway.server.net.EventLoops;
@@ -59,6 +61,7 @@ final class RelayCommand implements Callable<Integer> {
               + " the time is taken from the coordinator, to within a round trip.")
   @Nullable Duration clockError;
 
+  @Mixin SecurityOptions security;
   @Mixin TrafficOption traffic;
 
   @Override
@@ -71,8 +74,9 @@ final class RelayCommand implements Callable<Integer> {
             clockError == null
                 ? OptionalLong.empty()
                 : OptionalLong.of(MICROSECONDS.convert(clockError)));
+    Credentials credentials = security.credentials(Role.RELAY, List.of(listen));
     try (EventLoops loops = new EventLoops("relay", 1);
-        RelayHost relay = RelayHost.start(config, listen, loops, traffic.open())) {
+        RelayHost relay = RelayHost.start(config, listen, credentials, loops, traffic.open())) {
       LoggerFactory.getLogger(RelayCommand.class)
           .info("Zone {}: agents on udp://{}", zone, Addresses.format(relay.address()));
       // A relay has nothing to save, so it simply runs until the process is ended.

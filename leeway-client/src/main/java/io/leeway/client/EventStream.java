@@ -2,7 +2,6 @@ package io.leeway.client;
 
 import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodySubscriber;
@@ -63,17 +62,20 @@ final class EventStream {
     this.heardUs = openedUs;
   }
 
-  void open(HttpClient http) {
+  void open(Transport transport) {
     // No resume point is sent. It is one timestamp for the whole stream, and would hold back the
     // current answer of a query that lags the others; LatestAnswers drops what is really old.
     HttpRequest request =
-        HttpRequest.newBuilder(coordinator.resolve("/v1/watch"))
+        transport
+            .newRequest()
+            .uri(coordinator.resolve("/v1/watch"))
             .header("Content-Type", "application/json")
             .header("Accept", "text/event-stream")
             .POST(
                 HttpRequest.BodyPublishers.ofString(Json.write(Map.of("queries", selection.ids()))))
             .build();
-    CompletableFuture<HttpResponse<String>> sent = http.sendAsync(request, this::readBody);
+    CompletableFuture<HttpResponse<String>> sent =
+        transport.http().sendAsync(request, this::readBody);
     exchange = sent;
     sent.whenCompleteAsync(
         (response, failure) ->

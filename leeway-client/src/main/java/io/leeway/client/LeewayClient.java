@@ -3,9 +3,11 @@ package io.leeway.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.leeway.client.LatestAnswers.Held;
+import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
@@ -15,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +56,7 @@ public final class LeewayClient implements AutoCloseable {
   private LeewayClient(Coordinators coordinators, Transport transport, Duration timeout) {
     this.coordinators = coordinators;
     this.transport = transport;
-    this.requests = new Requests(transport.http(), coordinators, clock, timeout);
+    this.requests = new Requests(transport, coordinators, clock, timeout);
   }
 
   /**
@@ -205,6 +208,7 @@ public final class LeewayClient implements AutoCloseable {
   public static final class Builder {
     private final List<URI> coordinators;
     private Duration timeout = Duration.ofSeconds(10);
+    private Supplier<String> token = () -> "";
     private @Nullable HttpClient http;
     private @Nullable ScheduledExecutorService scheduler;
 
@@ -221,7 +225,25 @@ public final class LeewayClient implements AutoCloseable {
       return this;
     }
 
-    /** For a proxy or a trust store. By default all the clients of a process share one. */
+    /** The API token, which a cluster with security demands. */
+    public Builder token(String secret) {
+      return token(() -> secret);
+    }
+
+    /** A token that may be replaced while the client runs. It is asked for with each request. */
+    public Builder token(Supplier<String> current) {
+      this.token = current;
+      return this;
+    }
+
+    /** Trusts the cluster's {@code ca.pem} alone. It takes the place of {@link #httpClient}. */
+    public Builder authority(Path file) throws IOException {
+      return httpClient(Transport.httpWith(Trust.inAuthority(file)));
+    }
+
+    /**
+     * For a proxy, or to share a {@link Trust}. By default all the clients of a process share one.
+     */
     public Builder httpClient(HttpClient http) {
       this.http = http;
       return this;
@@ -239,7 +261,8 @@ public final class LeewayClient implements AutoCloseable {
       Transport transport =
           new Transport(
               Objects.requireNonNullElseGet(http, Transport::sharedHttp),
-              Objects.requireNonNullElseGet(scheduler, Transport::sharedScheduler));
+              Objects.requireNonNullElseGet(scheduler, Transport::sharedScheduler),
+              token);
       return new LeewayClient(new Coordinators(coordinators), transport, timeout);
     }
   }

@@ -10,6 +10,8 @@ public final class LeewayException extends RuntimeException {
   public enum Kind {
     /** The request itself is wrong. Nothing was changed. */
     BAD_REQUEST,
+    /** The token is missing or unknown, or its role does not allow this. Nothing was changed. */
+    DENIED,
     NOT_FOUND,
     /** The change conflicts with what is registered. Nothing was changed. */
     CONFLICT,

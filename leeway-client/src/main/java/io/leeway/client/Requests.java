@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import io.leeway.client.LeewayException.Kind;
 import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
@@ -40,20 +39,20 @@ final class Requests {
     record Detail(String code, String message, int column) {}
   }
 
-  private final HttpClient http;
+  private final Transport transport;
   private final Coordinators coordinators;
   private final LocalClock clock;
   private final long timeoutUs;
 
-  Requests(HttpClient http, Coordinators coordinators, LocalClock clock, Duration timeout) {
-    this.http = http;
+  Requests(Transport transport, Coordinators coordinators, LocalClock clock, Duration timeout) {
+    this.transport = transport;
     this.coordinators = coordinators;
     this.clock = clock;
     this.timeoutUs = MICROSECONDS.convert(timeout);
   }
 
   <T> Reply<T> get(String path, Class<T> type) {
-    return send(HttpRequest.newBuilder().GET(), path, type);
+    return send(transport.newRequest().GET(), path, type);
   }
 
   <T> T put(String path, Object body, Class<T> type) {
@@ -68,8 +67,8 @@ final class Requests {
     return send(write().DELETE(), path, type).body();
   }
 
-  private static HttpRequest.Builder write() {
-    return HttpRequest.newBuilder().header("Idempotency-Key", UUID.randomUUID().toString());
+  private HttpRequest.Builder write() {
+    return transport.newRequest().header("Idempotency-Key", UUID.randomUUID().toString());
   }
 
   private <T> Reply<T> send(HttpRequest.Builder request, String path, Class<T> type) {
@@ -110,7 +109,8 @@ final class Requests {
       throws IOException, ExecutionException, TimeoutException, InterruptedException {
     long sentUs = clock.nowUs();
     // The request's own timeout would stop counting at the headers, and miss a stalled body.
-    Future<HttpResponse<byte[]>> exchange = http.sendAsync(request, BodyHandlers.ofByteArray());
+    Future<HttpResponse<byte[]>> exchange =
+        transport.http().sendAsync(request, BodyHandlers.ofByteArray());
     HttpResponse<byte[]> response;
     try {
       response = exchange.get(limitUs, MICROSECONDS);
@@ -149,6 +149,7 @@ final class Requests {
     }
     Kind kind =
         switch (httpStatus) {
+          case 401, 403 -> Kind.DENIED;
           case 404 -> Kind.NOT_FOUND;
           case 409 -> Kind.CONFLICT;
           default -> httpStatus / 100 == 4 ? Kind.BAD_REQUEST : Kind.UNAVAILABLE;

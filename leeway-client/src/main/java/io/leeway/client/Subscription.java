@@ -1,7 +1,6 @@
 package io.leeway.client;
 
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +31,7 @@ final class Subscription implements EventStream.Owner {
 
   private final Coordinators coordinators;
   private final LocalClock clock;
-  private final HttpClient http;
+  private final Transport transport;
   private final Executor executor;
   private final Display display;
 
@@ -51,12 +50,12 @@ final class Subscription implements EventStream.Owner {
   Subscription(
       Coordinators coordinators,
       LocalClock clock,
-      HttpClient http,
+      Transport transport,
       Executor executor,
       Display display) {
     this.coordinators = coordinators;
     this.clock = clock;
-    this.http = http;
+    this.transport = transport;
     this.executor = executor;
     this.display = display;
   }
@@ -80,7 +79,7 @@ final class Subscription implements EventStream.Owner {
         return Math.min(dueUs, nextAttemptUs);
       }
       candidate = new EventStream(nextCoordinator(), wanted, clock, executor, this);
-      candidate.open(http);
+      candidate.open(transport);
     }
     return candidate == null ? dueUs : Math.min(dueUs, candidate.heardUs() + openingLimitUs());
   }

@@ -2,17 +2,38 @@ package io.leeway.client;
 
 import java.net.ConnectException;
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
 import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
 
 /**
  * The threads behind clients: one that reads every socket, and a few that run timers and listeners.
  * All the clients of a process share them unless told otherwise, so a client costs no thread.
  */
-record Transport(HttpClient http, ScheduledExecutorService scheduler) {
+record Transport(HttpClient http, ScheduledExecutorService scheduler, Supplier<String> token) {
   private static final int MAX_THREADS = 8;
+
+  /** A request that bears the token, if there is one. */
+  HttpRequest.Builder newRequest() {
+    String secret = token.get().strip();
+    HttpRequest.Builder request = HttpRequest.newBuilder();
+    return secret.isEmpty() ? request : request.header("Authorization", "Bearer " + secret);
+  }
+
+  static HttpClient httpWith(SSLContext tls) {
+    return newHttp().sslContext(tls).build();
+  }
+
+  // HTTP/1.1 gives each stream its own connection. The socket thread only hands buffers on, so a
+  // pool between it and the scheduler would add nothing but a hop.
+  private static HttpClient.Builder newHttp() {
+    return HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).executor(Runnable::run);
+  }
 
   static HttpClient sharedHttp() {
     return Shared.HTTP;
@@ -30,6 +51,10 @@ record Transport(HttpClient http, ScheduledExecutorService scheduler) {
     if (failure instanceof ConnectException) {
       return "cannot connect";
     }
+    if (failure instanceof SSLException) {
+      return "TLS failed, so check the authority's certificate and the host name: "
+          + failure.getMessage();
+    }
     Throwable cause = failure.getCause();
     return cause != null
         ? describe(cause)
@@ -38,13 +63,7 @@ record Transport(HttpClient http, ScheduledExecutorService scheduler) {
 
   /** Made on first use. The threads are daemons, and so never keep a program running. */
   private static final class Shared {
-    // HTTP/1.1 gives each stream its own connection. The socket thread only hands buffers on, so a
-    // pool between it and the scheduler would add nothing but a hop.
-    static final HttpClient HTTP =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .executor(Runnable::run)
-            .build();
+    static final HttpClient HTTP = newHttp().build();
 
     static final ScheduledExecutorService SCHEDULER =
         Executors.newScheduledThreadPool(

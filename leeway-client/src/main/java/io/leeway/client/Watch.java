@@ -43,7 +43,7 @@ public final class Watch implements AutoCloseable {
     this.executor = new SerialExecutor(scheduler);
     this.display = new Display(listener, () -> wanted, latest, clock);
     this.subscription =
-        new Subscription(coordinators, clock, transport.http(), this::runThenPoll, display);
+        new Subscription(coordinators, clock, transport, this::runThenPoll, display);
   }
 
   /** Starts watching a query, which need not exist yet. The others go on without a gap. */

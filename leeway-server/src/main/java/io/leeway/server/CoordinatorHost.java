@@ -31,10 +31,12 @@ public final class CoordinatorHost implements AutoCloseable {
   private final Deque<Runnable> closers = new ArrayDeque<>();
 
   private final HttpApi api;
+  private final String httpScheme;
   private final CoordinatorConfig config;
   private final @Nullable RelayHost relay;
 
   private CoordinatorHost(CoordinatorOptions options, TrafficMeter meter) throws IOException {
+    httpScheme = options.credentials() == null ? "http" : "https";
     try {
       // The built-in relay gets the second loop, so that neither waits for the other.
       EventLoops loops = new EventLoops("coordinator", options.relay() == null ? 1 : 2);
@@ -62,7 +64,7 @@ public final class CoordinatorHost implements AutoCloseable {
 
   /** Where clients reach it. */
   public URI httpAddress() {
-    return URI.create("http://" + config.httpAddress());
+    return URI.create(httpScheme + "://" + config.httpAddress());
   }
 
   /** Where agents reach its built-in relay, which it must have. */
@@ -85,13 +87,16 @@ public final class CoordinatorHost implements AutoCloseable {
   private CoordinatorConfig startCoordinator(
       CoordinatorOptions options, EventLoops loops, TrafficMeter meter) throws IOException {
     Driver driver = loops.newDriver();
-    ZooKeeperLog log = new ZooKeeperLog(options.catalog(), driver);
+    ZooKeeperLog log = new ZooKeeperLog(options.catalog(), options.credentials(), driver);
     closers.push(log::close);
-    TcpLinks links = new TcpLinks(loops, driver, meter.atCoordinator());
+    TcpLinks links = new TcpLinks(loops, driver, meter.atCoordinator(), options.credentials());
     closers.push(() -> driver.stop(links::close));
 
     CoordinatorConfig identity =
-        identify(options, links.listen(options.listen()), api.listen(options.http()));
+        identify(
+            options,
+            links.listen(options.listen()),
+            api.listen(options.http(), options.credentials()));
     SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
     Coordinator coordinator =
         driver.call(
@@ -113,7 +118,8 @@ public final class CoordinatorHost implements AutoCloseable {
     RelayConfig relayConfig =
         new RelayConfig(
             options.zone(), own.id(), List.of(own.address()), OptionalLong.of(own.clockErrorUs()));
-    RelayHost started = RelayHost.startBuiltIn(relayConfig, options.listen(), loops, meter);
+    RelayHost started =
+        RelayHost.startBuiltIn(relayConfig, options.listen(), options.credentials(), loops, meter);
     closers.push(started::close);
     return started;
   }

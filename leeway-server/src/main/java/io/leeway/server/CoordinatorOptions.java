@@ -1,6 +1,7 @@
 package io.leeway.server;
 
 import io.leeway.core.allocation.Allocator;
+import io.leeway.security.Credentials;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param catalog the catalog's members, as {@code host:port,host:port,...}
  * @param clockError how far this host's clock is trusted to be from true time
  * @param relay null for none
+ * @param credentials null to run without security
  */
 public record CoordinatorOptions(
     String id,
@@ -23,12 +25,18 @@ public record CoordinatorOptions(
     String catalog,
     Duration clockError,
     Allocator allocator,
-    @Nullable BuiltInRelay relay) {
+    @Nullable BuiltInRelay relay,
+    @Nullable Credentials credentials) {
 
   /** A relay inside the coordinator's process, for an installation too small to need others. */
-  public record BuiltInRelay(String zone, InetSocketAddress listen) {}
+  public record BuiltInRelay(
+      String zone, InetSocketAddress listen, @Nullable Credentials credentials) {}
 
   public CoordinatorOptions {
+    if (relay != null && (relay.credentials() == null) != (credentials == null)) {
+      throw new IllegalArgumentException(
+          "give both --credentials and --relay-credentials, or neither");
+    }
     if (advertise == null && listen.getAddress().isAnyLocalAddress()) {
       throw new IllegalArgumentException(
           "others cannot connect to %s: say where they should with --advertise HOST:PORT"

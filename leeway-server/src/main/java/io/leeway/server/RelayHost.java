@@ -2,7 +2,9 @@ package io.leeway.server;
 
 import io.leeway.core.relay.Relay;
 import io.leeway.core.relay.RelayConfig;
+import io.leeway.protocol.seal.KeyRing;
 import io.leeway.protocol.time.Clock;
+import io.leeway.security.Credentials;
 import io.leeway.server.net.Addresses;
 import io.leeway.server.net.Driver;
 import io.leeway.server.net.EventLoops;
@@ -13,6 +15,8 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A running relay, with a UDP port and a link of its own, on loops that others may share. */
 public final class RelayHost implements AutoCloseable {
@@ -30,30 +34,50 @@ public final class RelayHost implements AutoCloseable {
    * Starts a relay, and returns without waiting for a coordinator.
    *
    * @param listen where agents send; port 0 takes any free one
+   * @param credentials those of its zone, or null to run without security
    */
   public static RelayHost start(
-      RelayConfig config, InetSocketAddress listen, EventLoops loops, TrafficMeter meter)
+      RelayConfig config,
+      InetSocketAddress listen,
+      @Nullable Credentials credentials,
+      EventLoops loops,
+      TrafficMeter meter)
       throws IOException {
-    return start(config, listen, loops, meter.atRelay(), meter.atRelay());
+    return start(config, listen, credentials, loops, meter.atRelay(), meter.atRelay());
   }
 
   /** Starts a coordinator's own relay. What agents send to it has reached a coordinator. */
   static RelayHost startBuiltIn(
-      RelayConfig config, InetSocketAddress listen, EventLoops loops, TrafficMeter meter)
+      RelayConfig config,
+      InetSocketAddress listen,
+      @Nullable Credentials credentials,
+      EventLoops loops,
+      TrafficMeter meter)
       throws IOException {
-    return start(config, listen, loops, meter.atCoordinator(), meter.atRelay());
+    return start(config, listen, credentials, loops, meter.atCoordinator(), meter.atRelay());
   }
 
   private static RelayHost start(
-      RelayConfig config, InetSocketAddress listen, EventLoops loops, Tally datagrams, Tally frames)
+      RelayConfig config,
+      InetSocketAddress listen,
+      @Nullable Credentials credentials,
+      EventLoops loops,
+      Tally datagrams,
+      Tally frames)
       throws IOException {
     config.coordinators().forEach(Addresses::parse);
+    if (credentials != null && !credentials.identity().zone().equals(config.zone())) {
+      throw new IllegalArgumentException(
+          "%s is for %s, not of zone %s"
+              .formatted(credentials.folder(), credentials.identity(), config.zone()));
+    }
+    Supplier<KeyRing> zoneKeys = credentials == null ? null : credentials.watchZoneKeys();
     Driver driver = loops.newDriver();
     RelayHost host =
         new RelayHost(
             driver,
-            new UdpPort(listen, loops, driver, datagrams),
-            new TcpLinks(loops, driver, frames));
+            new UdpPort(listen, zoneKeys, loops, driver, datagrams),
+            new TcpLinks(loops, driver, frames, credentials));
     return driver.call(() -> host.run(config));
   }
 

@@ -55,12 +55,13 @@ final class Cluster implements AutoCloseable {
         catalogConfig.connectString(),
         Duration.ofMillis(1),
         Allocator.POOLED,
-        relay);
+        relay,
+        null);
   }
 
   RelayHost relay(String zone, CoordinatorHost first) throws IOException {
     RelayConfig config = new RelayConfig(zone, "r", List.of(first.address()), OptionalLong.empty());
-    return own(RelayHost.start(config, ANY_PORT, own(new EventLoops("relay", 1)), meter));
+    return own(RelayHost.start(config, ANY_PORT, null, own(new EventLoops("relay", 1)), meter));
   }
 
   Agent agent(String id, InetSocketAddress relay, double load) throws IOException {

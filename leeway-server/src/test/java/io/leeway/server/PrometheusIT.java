@@ -43,7 +43,8 @@ class PrometheusIT {
         isInstalled("prometheus") && isInstalled("promtool"),
         "needs prometheus and promtool on the PATH; on Debian: apt-get install prometheus");
     try (Cluster cluster = new Cluster(dir.resolve("catalog"))) {
-      CoordinatorHost host = cluster.coordinator("c1", new BuiltInRelay("ams", Cluster.ANY_PORT));
+      CoordinatorHost host =
+          cluster.coordinator("c1", new BuiltInRelay("ams", Cluster.ANY_PORT, null));
       String scraper = Addresses.format(Cluster.freePorts(1));
       Process prometheus = startPrometheus(scraper, host.httpAddress());
       try {

@@ -26,7 +26,8 @@ class SlowClientTest {
   @Test
   void aClientThatStopsReadingSkipsToTheNewestAndDelaysNobody() throws Exception {
     try (Cluster cluster = new Cluster(dir)) {
-      CoordinatorHost host = cluster.coordinator("c1", new BuiltInRelay("ams", Cluster.ANY_PORT));
+      CoordinatorHost host =
+          cluster.coordinator("c1", new BuiltInRelay("ams", Cluster.ANY_PORT, null));
       LeewayClient client = cluster.client(host);
       client.putMetric(Cluster.LOAD);
       cluster.agent("s1", host.relayAddress(), 10);

@@ -2,6 +2,8 @@ package io.leeway.bench.fleet;
 
 import io.leeway.agent.AgentLoop;
 import io.leeway.agent.SourceConfig;
+import io.leeway.protocol.seal.KeyRing;
+import io.leeway.protocol.seal.SourceKeys;
 import io.leeway.workload.Fault;
 import io.leeway.workload.Server;
 import io.leeway.workload.Shard;
@@ -16,7 +18,9 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A shard of a workload's servers, each with a real agent that sends its own datagrams. The agents
@@ -27,7 +31,8 @@ public final class SimulatedFleet implements AutoCloseable {
   private static final long HISTORY_US = 3_000_000;
 
   /** How to run the agents. */
-  public record Options(RelayLayout relays, Shard shard, int threads, Duration clockError) {}
+  public record Options(
+      RelayLayout relays, Shard shard, int threads, Duration clockError, Secrets secrets) {}
 
   /** Told the time, after the start, just before and just after each handover. */
   public interface Witness {
@@ -107,11 +112,12 @@ public final class SimulatedFleet implements AutoCloseable {
     }
   }
 
-  private void addServers(Options options) {
+  private void addServers(Options options) throws IOException {
     List<Fault> faults = workload.faults();
     List<BitSet> struck = faults.stream().map(f -> workload.fleet().select(f.sources())).toList();
     for (int zone = 0; zone < options.relays().zones().size(); zone++) {
       List<RelayLayout.Seat> relays = options.relays().seatsOfZone(zone);
+      Supplier<KeyRing> zoneKeys = options.secrets().ofZone(options.relays().zones().get(zone));
       for (int source : options.relays().zones().get(zone).sources()) {
         if (!options.shard().holds(source, workload.fleet().size())) {
           continue;
@@ -127,14 +133,18 @@ public final class SimulatedFleet implements AutoCloseable {
             new SimulatedServer(
                 source,
                 server.phaseUs(),
-                config(server, relays, options.clockError()),
+                config(server, relays, zoneKeys, options.clockError()),
                 new Troubles(own, timeline),
                 loops.get(inPhaseOrder.size() % loops.size())));
       }
     }
   }
 
-  private SourceConfig config(Server server, List<RelayLayout.Seat> relays, Duration clockError) {
+  private SourceConfig config(
+      Server server,
+      List<RelayLayout.Seat> relays,
+      @Nullable Supplier<KeyRing> zoneKeys,
+      Duration clockError) {
     // Two slots a step keep every value apart, in far less memory than the default.
     int slots = (int) Math.max(4, 2 * HISTORY_US / workload.outline().stepUs());
     SourceConfig.Builder config =
@@ -142,6 +152,9 @@ public final class SimulatedFleet implements AutoCloseable {
     server.labels().forEach(config::label);
     relays.forEach(relay -> config.relay(relay.address()));
     workload.outline().metrics().forEach(metric -> config.gauges(metric.name()));
+    if (zoneKeys != null) {
+      config.keys(new SourceKeys(zoneKeys, server.id()));
+    }
     return config.build();
   }
 }

@@ -4,6 +4,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** Builds a {@code leeway} command line, spelling each value as the command reads it. */
@@ -18,6 +19,11 @@ public final class Arguments {
   public Arguments with(String option, Object value) {
     everyLife.add(option + "=" + spell(value));
     return this;
+  }
+
+  /** Adds the option if there is a value for it. */
+  public Arguments with(String option, Optional<?> value) {
+    return value.isPresent() ? with(option, (Object) value.get()) : this;
   }
 
   /** Adds a flag that is left out when the process is restarted. */

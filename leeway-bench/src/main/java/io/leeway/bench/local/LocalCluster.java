@@ -1,10 +1,12 @@
 package io.leeway.bench.local;
 
 import io.leeway.bench.fleet.RelayLayout;
+import io.leeway.bench.fleet.Secrets;
 import io.leeway.bench.fleet.Timeline;
 import io.leeway.client.ClusterStatus;
 import io.leeway.client.LeewayClient;
 import io.leeway.client.LeewayException;
+import io.leeway.security.authority.KeyFolder;
 import io.leeway.workload.Workload;
 import io.leeway.workload.Zone;
 import java.io.IOException;
@@ -53,6 +55,7 @@ public final class LocalCluster {
   final List<Child> relayHosts = new ArrayList<>();
 
   private final Shape shape;
+  private final Secrets secrets;
   private final Sizing sizing;
   private final Launcher launcher;
   private final Path data;
@@ -63,9 +66,11 @@ public final class LocalCluster {
   private final List<Path> trafficFiles = new ArrayList<>();
 
   /** Chooses the ports, and starts nothing yet. */
-  public LocalCluster(Shape shape, Workload workload, Sizing sizing, Launcher launcher, Path data)
+  public LocalCluster(
+      Shape shape, Secrets secrets, Workload workload, Sizing sizing, Launcher launcher, Path data)
       throws IOException {
     this.shape = shape;
+    this.secrets = secrets;
     this.sizing = sizing;
     this.launcher = launcher;
     this.data = Files.createDirectories(data);
@@ -84,6 +89,9 @@ public final class LocalCluster {
 
   /** Starts every process, and returns when each coordinator is healthy. */
   public void start(Path workloadFolder) throws IOException, InterruptedException {
+    secrets.issue(
+        httpAddresses.stream().map(InetSocketAddress::getHostString).distinct().toList(),
+        relays.zones());
     for (int member = 0; member < shape.catalogMembers(); member++) {
       catalog.add(startCatalogMember(member));
     }
@@ -101,7 +109,9 @@ public final class LocalCluster {
 
   public List<URI> urls() {
     return httpAddresses.stream()
-        .map(address -> URI.create("http://" + address.getHostString() + ":" + address.getPort()))
+        .map(
+            address ->
+                URI.create(secrets.scheme() + address.getHostString() + ":" + address.getPort()))
         .toList();
   }
 
@@ -115,6 +125,10 @@ public final class LocalCluster {
 
   public List<Child> coordinators() {
     return List.copyOf(coordinators);
+  }
+
+  public Secrets secrets() {
+    return secrets;
   }
 
   public RelayLayout relays() {
@@ -137,6 +151,7 @@ public final class LocalCluster {
             .with("--id", member + 1)
             .with("--members", catalogAddresses)
             .with("--data", diskOf(name))
+            .with("--credentials", secrets.folder().map(KeyFolder::catalog))
             .atFirst("--bootstrap");
     return launcher.start(Duty.CATALOG, name, CATALOG_HEAP_MEGABYTES, arguments);
   }
@@ -149,6 +164,7 @@ public final class LocalCluster {
             .with("--listen", coordinatorAddresses.get(index))
             .with("--http", httpAddresses.get(index))
             .with("--catalog", catalogAddresses)
+            .with("--credentials", secrets.folder().map(KeyFolder::coordinator))
             .with("--clock-error", shape.clockError())
             .with("--traffic-file", newTrafficFile(name));
     shape.allocator().ifPresent(allocator -> arguments.with("--allocator", allocator));
@@ -163,6 +179,7 @@ public final class LocalCluster {
             .with("--zone-size", shape.zoneSize())
             .with("--relays", relays.hosts())
             .with("--index", host)
+            .with("--keys", secrets.folder().map(KeyFolder::root))
             .with("--threads", sizing.threadsPerRelayProcess())
             .with("--coordinators", coordinatorAddresses)
             .with("--clock-error", shape.clockError())
@@ -181,7 +198,7 @@ public final class LocalCluster {
       throws IOException, InterruptedException {
     String problem = "it was not asked";
     try (LeewayClient client =
-        LeewayClient.builder(List.of(coordinator)).timeout(Duration.ofSeconds(1)).build()) {
+        secrets.client(List.of(coordinator)).timeout(Duration.ofSeconds(1)).build()) {
       while (Timeline.nowUs() < deadlineUs) {
         launcher.check();
         try {

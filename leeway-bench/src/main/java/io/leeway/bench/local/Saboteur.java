@@ -120,7 +120,7 @@ public final class Saboteur implements AutoCloseable {
 
   private List<Victim> coordinatorsByLoad() {
     List<ClusterStatus.Zone> zones;
-    try (LeewayClient client = LeewayClient.builder(cluster.standingUrls()).build()) {
+    try (LeewayClient client = cluster.secrets().client(cluster.standingUrls()).build()) {
       zones = client.status().zones();
     }
     return cluster.coordinators.stream()

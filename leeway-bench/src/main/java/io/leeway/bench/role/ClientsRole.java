@@ -1,5 +1,6 @@
 package io.leeway.bench.role;
 
+import io.leeway.bench.fleet.Secrets;
 import io.leeway.bench.fleet.Timeline;
 import io.leeway.client.LeewayClient;
 import io.leeway.workload.Workload;
@@ -31,6 +32,7 @@ public record ClientsRole(
     Workload workload,
     Timeline timeline,
     List<URI> coordinators,
+    Secrets secrets,
     @Nullable InetSocketAddress timeListen,
     Parts parts) {
 
@@ -86,20 +88,13 @@ public record ClientsRole(
   /** Real clients do not queue behind each other, so these share several socket threads. */
   private List<LeewayClient> clients() {
     int threads = Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_SOCKET_THREAD);
-    List<HttpClient> transports =
-        Stream.generate(
-                () ->
-                    HttpClient.newBuilder()
-                        .version(HttpClient.Version.HTTP_1_1)
-                        .executor(Runnable::run)
-                        .build())
-            .limit(threads)
-            .toList();
+    List<HttpClient> transports = Stream.generate(secrets::newHttpClient).limit(threads).toList();
     return IntStream.range(0, Workload.CLIENTS)
         .mapToObj(
             client ->
-                LeewayClient.builder(preferencesOf(client))
-                    .httpClient(transports.get(client * threads / Workload.CLIENTS))
+                secrets
+                    .client(
+                        preferencesOf(client), transports.get(client * threads / Workload.CLIENTS))
                     .timeout(PATIENCE)
                     .build())
         .toList();

@@ -1,6 +1,7 @@
 package io.leeway.bench.role;
 
 import io.leeway.bench.fleet.RelayLayout;
+import io.leeway.bench.fleet.Secrets;
 import io.leeway.core.relay.RelayConfig;
 import io.leeway.server.RelayHost;
 import io.leeway.server.TrafficMeter;
@@ -16,6 +17,7 @@ public record RelaysRole(
     List<String> coordinators,
     Duration clockError,
     int threads,
+    Secrets secrets,
     TrafficMeter meter) {
 
   /** Blocks until the process is ended. */
@@ -25,7 +27,7 @@ public record RelaysRole(
       for (RelayLayout.Seat seat : seats) {
         RelayConfig config =
             new RelayConfig(seat.zone().name(), seat.id(), coordinators, clockErrorUs);
-        RelayHost.start(config, seat.address(), loops, meter);
+        RelayHost.start(config, seat.address(), secrets.ofRelay(seat.zone()), loops, meter);
       }
       Thread.sleep(Long.MAX_VALUE);
     }

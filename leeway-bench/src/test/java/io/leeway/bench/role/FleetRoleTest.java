@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leeway.bench.fleet.RelayLayout;
+import io.leeway.bench.fleet.Secrets;
 import io.leeway.bench.fleet.SimulatedFleet;
 import io.leeway.bench.fleet.Timeline;
 import io.leeway.bench.local.Folders;
@@ -67,7 +68,10 @@ class FleetRoleTest {
       InetSocketAddress reference = (InetSocketAddress) teller.getLocalSocketAddress();
       List<Background<?>> shards =
           List.of(new Shard(0, 2), new Shard(1, 2)).stream()
-              .map(shard -> new SimulatedFleet.Options(relays, shard, 1, Duration.ofMillis(1)))
+              .map(
+                  shard ->
+                      new SimulatedFleet.Options(
+                          relays, shard, 1, Duration.ofMillis(1), Secrets.NONE))
               .map(options -> new FleetRole(workload, timeline, options, reference, parts))
               .<Background<?>>map(role -> Background.run("shard", role::run))
               .toList();

@@ -84,6 +84,11 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Give this to every child's JVM, for instance to profile it. May be repeated.")
   List<String> javaOptions = new ArrayList<>();
 
+  @Option(
+      names = "--no-security",
+      description = "Run without sealed datagrams, TLS and tokens, to see what they cost.")
+  boolean noSecurity;
+
   @Mixin FleetOptions fleet;
   @Mixin OutcomeOptions output;
 
@@ -104,7 +109,9 @@ public final class BenchCommand implements Callable<Integer> {
     PrintWriter progress = spec.commandLine().getErr();
     try (TemporaryFolder temporary = new TemporaryFolder()) {
       Path recordFolder = Objects.requireNonNullElse(record, temporary.path());
-      Bench bench = new Bench(workloadFolder(recordFolder), recordFolder, shape, progress::println);
+      Bench bench =
+          new Bench(
+              workloadFolder(recordFolder), recordFolder, shape, !noSecurity, progress::println);
       return output.print(
           bench.run(new Launcher.Program(spec.root().userObject().getClass(), javaOptions)));
     }

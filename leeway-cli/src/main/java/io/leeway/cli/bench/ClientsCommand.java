@@ -16,6 +16,7 @@ import picocli.CommandLine.Option;
 @Command(name = "clients", description = "Put and watch the workload's queries, as 400 clients.")
 final class ClientsCommand implements Callable<Integer> {
   @Mixin RoleOptions role;
+  @Mixin KeysOption keys;
 
   @Option(
       names = "--server",
@@ -35,7 +36,13 @@ final class ClientsCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Workload workload = role.workload.read();
-    new ClientsRole(workload, role.timeline(workload), coordinators, timeListen, role.parts())
+    new ClientsRole(
+            workload,
+            role.timeline(workload),
+            coordinators,
+            keys.secrets(List.of()),
+            timeListen,
+            role.parts())
         .run();
     return Exit.OK.code();
   }

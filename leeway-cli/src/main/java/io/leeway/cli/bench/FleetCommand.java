@@ -17,6 +17,7 @@ final class FleetCommand implements Callable<Integer> {
   @Mixin RoleOptions role;
   @Mixin ShardOption shard;
   @Mixin LayoutOptions layout;
+  @Mixin KeysOption keys;
 
   @Option(
       names = "--time-from",
@@ -29,7 +30,11 @@ final class FleetCommand implements Callable<Integer> {
     Workload workload = role.workload.read();
     SimulatedFleet.Options options =
         new SimulatedFleet.Options(
-            layout.relays(workload), shard.get(), layout.threads, layout.fleet.clockError);
+            layout.relays(workload),
+            shard.get(),
+            layout.threads,
+            layout.fleet.clockError,
+            keys.secrets(layout.hosts));
     new FleetRole(workload, role.timeline(workload), options, timeReference, role.parts()).run();
     return Exit.OK.code();
   }

@@ -15,6 +15,7 @@ import picocli.CommandLine.Option;
 final class RelaysCommand implements Callable<Integer> {
   @Mixin WorkloadOption workload;
   @Mixin LayoutOptions layout;
+  @Mixin KeysOption keys;
 
   @Option(
       names = "--index",
@@ -48,6 +49,7 @@ final class RelaysCommand implements Callable<Integer> {
             coordinators,
             layout.fleet.clockError,
             layout.threads,
+            keys.secrets(layout.hosts),
             TrafficMeter.inFile(trafficFile))
         .run();
     return Exit.OK.code();

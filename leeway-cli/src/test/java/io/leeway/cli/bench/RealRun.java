@@ -31,7 +31,7 @@ record RealRun(Workload workload, RecordFolder record, Verdict verdict) {
     LocalCluster.Shape shape =
         new LocalCluster.Shape(
             catalogMembers, 3, 256, OptionalInt.empty(), Optional.empty(), Duration.ofMillis(1), 1);
-    Bench bench = new Bench(workloadFolder, folder, shape, progress -> {});
+    Bench bench = new Bench(workloadFolder, folder, shape, true, progress -> {});
     Verdict verdict = bench.run(new Launcher.Program(Leeway.class, List.of())).verdict();
     return new RealRun(workload, new RecordFolder(folder), verdict);
   }

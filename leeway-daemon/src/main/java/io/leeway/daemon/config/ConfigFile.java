@@ -10,6 +10,8 @@ import io.leeway.daemon.input.PrometheusInput;
 import io.leeway.daemon.input.Sampling;
 import io.leeway.daemon.input.Series;
 import io.leeway.daemon.input.StatsdInput;
+import io.leeway.protocol.seal.KeyRing;
+import io.leeway.protocol.seal.SecretFile;
 import io.leeway.protocol.text.Notation;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -19,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.tomlj.Toml;
 import org.tomlj.TomlParseError;
@@ -65,6 +68,8 @@ public final class ConfigFile {
     root.allowOnly(
         "id",
         "relays",
+        "key_file",
+        "allow_insecure_network",
         "labels",
         "clock_error",
         "retire_on_stop",
@@ -92,6 +97,10 @@ public final class ConfigFile {
     SourceConfig.Builder source =
         SourceConfig.builder(root.optional("id", identity()).orElseGet(ConfigFile::hostName));
     root.list("relays", this::address).forEach(source::relay);
+    root.optional("key_file", this::keys).ifPresent(source::keys);
+    if (root.flag("allow_insecure_network")) {
+      source.allowInsecureNetwork();
+    }
     root.map("labels", identity()).forEach(source::label);
     root.optional("clock_error", Notation::duration).ifPresent(source::clockError);
     inputs.forEach(input -> input.metrics().forEach(source::gauges));
@@ -150,7 +159,7 @@ public final class ConfigFile {
   }
 
   private DaemonConfig.Relay relay(Section section) {
-    section.allowOnly("zone", "listen", "coordinators");
+    section.allowOnly("zone", "listen", "coordinators", "credentials");
     // Only checked here: a relay looks its coordinators up each time it dials.
     if (section.list("coordinators", Notation::address).isEmpty()) {
       throw section.missing("coordinators");
@@ -158,7 +167,16 @@ public final class ConfigFile {
     return new DaemonConfig.Relay(
         section.required("zone", identity()),
         section.required("listen", this::address),
-        section.list("coordinators", identity()));
+        section.list("coordinators", identity()),
+        section.optional("credentials", folder::resolve));
+  }
+
+  private Supplier<KeyRing> keys(String file) {
+    try {
+      return SecretFile.watch(folder.resolve(file), KeyRing::parse);
+    } catch (IOException e) {
+      throw new IllegalArgumentException(e.getMessage(), e);
+    }
   }
 
   private InetSocketAddress address(String text) {

@@ -4,6 +4,7 @@ import io.leeway.agent.SourceConfig;
 import io.leeway.daemon.input.Input;
 import io.leeway.daemon.input.Sampling;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 
@@ -21,5 +22,9 @@ public record DaemonConfig(
     Optional<Relay> relay) {
 
   /** The same as the options of {@code leeway relay}. */
-  public record Relay(String zone, InetSocketAddress listen, List<String> coordinators) {}
+  public record Relay(
+      String zone,
+      InetSocketAddress listen,
+      List<String> coordinators,
+      Optional<Path> credentials) {}
 }

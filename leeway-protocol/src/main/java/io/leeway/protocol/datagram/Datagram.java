@@ -5,7 +5,7 @@ import io.leeway.protocol.wire.Vocabulary;
 /** A message between an agent and a relay. Any of them may be lost, repeated or reordered. */
 public sealed interface Datagram extends Vocabulary.Message
     permits Hello, Report, Alarm, Ask, Order, StandingBy {
-  /** Leaves room in a 1,500-byte packet for IPv6, UDP and an authentication tag. */
+  /** Leaves room in a 1,500-byte packet for IPv6 and UDP (48 bytes) and the seal (41). */
   int MAX_BYTES = 1_400;
 
   /** As many as fit one report. */

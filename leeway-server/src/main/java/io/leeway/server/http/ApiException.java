@@ -8,6 +8,8 @@ final class ApiException extends RuntimeException {
   enum Code {
     BAD_REQUEST(400),
     BAD_QUERY(400),
+    UNAUTHENTICATED(401),
+    FORBIDDEN(403),
     NOT_FOUND(404),
     METHOD_NOT_ALLOWED(405),
     CONFLICT(409),

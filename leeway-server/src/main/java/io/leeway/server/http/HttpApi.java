@@ -3,6 +3,7 @@ package io.leeway.server.http;
 import io.leeway.core.answer.Audience;
 import io.leeway.core.coordinator.Coordinator;
 import io.leeway.protocol.time.Clock;
+import io.leeway.security.Credentials;
 import io.leeway.server.TrafficMeter;
 import io.leeway.server.http.Routes.Reply;
 import io.leeway.server.net.Addresses;
@@ -64,6 +65,7 @@ public final class HttpApi implements AutoCloseable {
   private final Meters meters;
   private final Feed feed;
   private volatile @Nullable Routes routes;
+  private @Nullable Gate gate;
 
   /**
    * Starts the API's threads.
@@ -76,7 +78,8 @@ public final class HttpApi implements AutoCloseable {
   }
 
   /** Binds a port and returns its number. Requests are turned away until {@link #serve}. */
-  public int listen(InetSocketAddress address) throws IOException {
+  public int listen(InetSocketAddress address, @Nullable Credentials credentials)
+      throws IOException {
     HttpServerOptions options =
         new HttpServerOptions()
             .setAcceptBacklog(ACCEPT_BACKLOG)
@@ -85,6 +88,12 @@ public final class HttpApi implements AutoCloseable {
             .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
             .setHandle100ContinueAutomatically(true)
             .setHttp2ClearTextEnabled(false);
+    if (credentials != null) {
+      Gate.requireTls(options, credentials);
+      Gate guarded = new Gate(credentials.watchTokens());
+      context.runOnContext(ignored -> vertx.setPeriodic(Gate.SWEEP_MS, timer -> guarded.sweep()));
+      gate = guarded;
+    }
     HttpServer server =
         vertx
             .createHttpServer(options)
@@ -115,7 +124,7 @@ public final class HttpApi implements AutoCloseable {
    */
   public void serve(Coordinator coordinator, Executor coordinatorThread, TrafficMeter traffic) {
     Gateway gateway = new Gateway(coordinator, coordinatorThread, loop, clock);
-    Routes table = new Routes(vertx, clock);
+    Routes table = new Routes(vertx, gate, clock);
     new WatchEndpoints(gateway, streams, clock).addTo(table);
     new CatalogEndpoints(gateway).addTo(table);
     new AnswerEndpoints(gateway, freshReads, history, clock).addTo(table);

@@ -45,13 +45,15 @@ final class Routes {
   }
 
   private final Vertx vertx;
+  private final @Nullable Gate gate;
   private final Router router;
   private final ApiClock clock;
   private final List<String> endpoints = new ArrayList<>();
   private int offLoopWaiting;
 
-  Routes(Vertx vertx, ApiClock clock) {
+  Routes(Vertx vertx, @Nullable Gate gate, ApiClock clock) {
     this.vertx = vertx;
+    this.gate = gate;
     this.clock = clock;
     router = Router.router(vertx);
     refuseWith(Code.BAD_REQUEST, "the request is malformed; check the escapes in its URL");
@@ -74,7 +76,8 @@ final class Routes {
         .route(method, path)
         .handler(
             context ->
-                Future.succeededFuture(new Call(context))
+                Future.succeededFuture(context)
+                    .map(asked -> admit(method, path, asked))
                     .compose(call -> endpoint.apply(call).mapEmpty())
                     .onFailure(failure -> refuse(context, failure)));
   }
@@ -95,6 +98,13 @@ final class Routes {
 
   void handle(HttpServerRequest request) {
     router.handle(request);
+  }
+
+  private Call admit(HttpMethod method, String path, RoutingContext context) {
+    if (gate != null) {
+      gate.admit(method, path, context.request());
+    }
+    return new Call(context);
   }
 
   private void refuseWith(Code code, String message) {

@@ -20,13 +20,16 @@ public final class EventLoops implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(EventLoops.class);
   private static final int EXIT_BUG = 70;
   private static final int RESOLVER_THREADS = 4;
-  private static final int MAX_LOOKUPS_WAITING = 4_096;
-  private static final long RESOLVER_IDLE_S = 30;
+  private static final int HANDSHAKE_THREADS =
+      Math.min(4, Runtime.getRuntime().availableProcessors());
+  private static final int MAX_TASKS_WAITING = 4_096;
+  private static final long HELPER_IDLE_S = 30;
   private static final long SHUTDOWN_S = 2;
   private static final double FAILED_DIAL_LINES_PER_SECOND = 1 / 30.0;
 
   private final IoEventLoopGroup group;
   private final ThreadPoolExecutor resolver;
+  private final ThreadPoolExecutor handshakes;
   private final Consumer<Throwable> onBug;
   private final MalformedInput malformedInput = new MalformedInput();
   private final TokenBucket failedDialLines =
@@ -42,15 +45,8 @@ public final class EventLoops implements AutoCloseable {
     group =
         new MultiThreadIoEventLoopGroup(
             threads, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
-    resolver =
-        new ThreadPoolExecutor(
-            RESOLVER_THREADS,
-            RESOLVER_THREADS,
-            RESOLVER_IDLE_S,
-            SECONDS,
-            new ArrayBlockingQueue<>(MAX_LOOKUPS_WAITING),
-            new DefaultThreadFactory(name + "-resolver", true));
-    resolver.allowCoreThreadTimeOut(true);
+    resolver = pool(name + "-resolver", RESOLVER_THREADS);
+    handshakes = pool(name + "-handshakes", HANDSHAKE_THREADS);
   }
 
   /** A driver for one more machine, on the next loop in turn. */
@@ -78,10 +74,29 @@ public final class EventLoops implements AutoCloseable {
     return resolver;
   }
 
+  /** Where certificates are checked, since hundreds at once would hold up a loop. */
+  Executor handshakes() {
+    return handshakes;
+  }
+
   @Override
   public void close() {
     resolver.shutdownNow();
+    handshakes.shutdownNow();
     group.shutdownGracefully(0, SHUTDOWN_S, SECONDS).awaitUninterruptibly();
+  }
+
+  private static ThreadPoolExecutor pool(String name, int threads) {
+    ThreadPoolExecutor pool =
+        new ThreadPoolExecutor(
+            threads,
+            threads,
+            HELPER_IDLE_S,
+            SECONDS,
+            new ArrayBlockingQueue<>(MAX_TASKS_WAITING),
+            new DefaultThreadFactory(name, true));
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
   }
 
   /**

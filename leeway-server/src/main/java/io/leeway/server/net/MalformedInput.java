@@ -5,7 +5,10 @@ import io.leeway.protocol.time.TokenBucket;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Counts what could not be understood, and logs too little of it for a flood to fill a disk. */
+/**
+ * Counts what was malformed, forged or replayed, and logs too little of it for a flood to fill a
+ * disk.
+ */
 public final class MalformedInput {
   private static final Logger LOG = LoggerFactory.getLogger(MalformedInput.class);
   private static final int LINES_AT_ONCE = 5;
@@ -25,8 +28,7 @@ public final class MalformedInput {
     count++;
     if (lines.tryTake(Clock.SYSTEM.monotonicUs())) {
       LOG.warn(
-          "Refused a message from {} ({} refused so far): {}. Check that it runs this version of"
-              + " Leeway, and is meant to use this port.",
+          "Refused a message from {} ({} refused so far): {}. Check that it is meant to use this port, runs this version of Leeway, and has the current keys.",
           sender,
           count,
           String.valueOf(problem.getMessage()).replaceAll("\\p{Cntrl}", "?"));

@@ -34,6 +34,7 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
   private final List<byte[]> awaitingConnection = new ArrayList<>();
   private String peer;
   private @Nullable SocketChannel channel;
+  private @Nullable Entitlement entitlement;
   private long unsentBytes;
   private boolean connected;
   private boolean knownToListener;
@@ -104,7 +105,11 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
     if (!closed && !broken) {
-      links.driver().deliver(() -> receive(bytes));
+      if (entitlement == null) {
+        entitlement = Entitlement.of(context.channel(), links.loops().malformedInput());
+      }
+      Entitlement sender = entitlement;
+      links.driver().deliver(() -> receive(bytes, sender));
     }
   }
 
@@ -153,9 +158,9 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
     }
   }
 
-  private void receive(ByteBuf bytes) {
+  private void receive(ByteBuf bytes, Entitlement sender) {
     try {
-      Frame frame = Frame.WIRE.decode(bytes.nioBuffer());
+      Frame frame = sender.vet(Frame.WIRE.decode(bytes.nioBuffer()));
       links.tally().received(TcpLinks.LENGTH_BYTES + bytes.readableBytes(), frame.reports());
       knownToListener = true;
       links.listener().onFrame(this, frame);

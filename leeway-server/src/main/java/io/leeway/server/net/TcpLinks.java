@@ -2,6 +2,7 @@ package io.leeway.server.net;
 
 import io.leeway.core.link.Frame;
 import io.leeway.core.link.Link;
+import io.leeway.security.Credentials;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -36,6 +37,7 @@ public final class TcpLinks implements Link.Dialer {
   private final EventLoops loops;
   private final Driver driver;
   private final Tally tally;
+  private final @Nullable LinkTls tls;
   private final ChannelGroup channels;
 
   // The rest belongs to the loop.
@@ -45,7 +47,13 @@ public final class TcpLinks implements Link.Dialer {
   private byte[] lastEncoding = new byte[0];
   private boolean closed;
 
+  /** Links without TLS. */
   public TcpLinks(EventLoops loops, Driver driver, Tally tally) {
+    this(loops, driver, tally, null);
+  }
+
+  public TcpLinks(EventLoops loops, Driver driver, Tally tally, @Nullable Credentials credentials) {
+    this.tls = credentials == null ? null : new LinkTls(credentials, loops.handshakes());
     this.loops = loops;
     this.driver = driver;
     this.tally = tally;
@@ -159,6 +167,9 @@ public final class TcpLinks implements Link.Dialer {
       protected void initChannel(SocketChannel channel) {
         channels.add(channel);
         channel.config().setTcpNoDelay(true).setKeepAlive(true);
+        if (tls != null) {
+          channel.pipeline().addLast(tls.handlerFor(channel));
+        }
         channel
             .pipeline()
             .addLast(

@@ -1,9 +1,13 @@
 package io.leeway.server.net;
 
+import io.leeway.core.roster.Zone;
 import io.leeway.protocol.datagram.Alarm;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.seal.Courier;
+import io.leeway.protocol.seal.KeyRing;
+import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.MalformedMessageException;
 import io.netty.channel.nio.NioIoOps;
 import io.netty.channel.nio.NioSelectableChannelIoHandle;
@@ -16,11 +20,13 @@ import java.nio.channels.DatagramChannel;
 import java.nio.channels.SelectionKey;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A relay's UDP socket, and the one place where its datagrams are encoded and decoded.
+ * A relay's UDP socket, and the one place where its datagrams are sealed and opened.
  *
  * <p>It is a plain JDK channel on the loop's selector, because a Netty channel cannot be read on
  * demand: see {@link #drain}.
@@ -35,6 +41,10 @@ public final class UdpPort implements DatagramPort {
   /** About what the socket's buffer holds. Without a limit, a flood would starve the timers. */
   private static final int DATAGRAMS_PER_DRAIN = 10_000;
 
+  /** Enough for a full zone and as many again that are asking to join. */
+  private static final int MAX_SOURCES = 2 * Zone.MAX_SOURCES;
+
+  private final Courier courier;
   private final DatagramChannel channel;
   private final InetSocketAddress address;
   private final Driver driver;
@@ -43,11 +53,24 @@ public final class UdpPort implements DatagramPort {
   private final ByteBuffer received = ByteBuffer.allocateDirect(2 * Datagram.MAX_BYTES);
   private BiConsumer<InetSocketAddress, Datagram> receiver = (from, datagram) -> {};
 
-  /** Binds the port. Datagrams wait in the socket until {@link #start}. */
-  public UdpPort(InetSocketAddress listen, EventLoops loops, Driver driver, Tally tally)
+  /**
+   * Binds the port. Datagrams wait in the socket until {@link #start}.
+   *
+   * @param zoneKeys null to seal nothing
+   */
+  public UdpPort(
+      InetSocketAddress listen,
+      @Nullable Supplier<KeyRing> zoneKeys,
+      EventLoops loops,
+      Driver driver,
+      Tally tally)
       throws IOException {
     this.driver = driver;
     this.tally = tally;
+    courier =
+        zoneKeys == null
+            ? Courier.plain(this::transmit)
+            : Courier.atRelay(zoneKeys, MAX_SOURCES, Clock.SYSTEM, this::transmit);
     malformedInput = loops.malformedInput();
     channel = DatagramChannel.open();
     try {
@@ -98,13 +121,7 @@ public final class UdpPort implements DatagramPort {
 
   @Override
   public void send(InetSocketAddress to, Datagram datagram) {
-    byte[] bytes = Datagram.WIRE.encode(datagram);
-    tally.sent(bytes.length);
-    try {
-      channel.send(ByteBuffer.wrap(bytes), to);
-    } catch (IOException e) {
-      LOG.debug("A datagram to {} was not sent: {}", to, e.getMessage());
-    }
+    courier.send(to, datagram);
   }
 
   public void close() {
@@ -115,12 +132,23 @@ public final class UdpPort implements DatagramPort {
     }
   }
 
+  private void transmit(InetSocketAddress to, byte[] packet) {
+    tally.sent(packet.length);
+    try {
+      channel.send(ByteBuffer.wrap(packet), to);
+    } catch (IOException e) {
+      LOG.debug("A datagram to {} was not sent: {}", to, e.getMessage());
+    }
+  }
+
   private void receive(InetSocketAddress from, ByteBuffer bytes) {
     try {
-      Datagram datagram = Datagram.WIRE.decode(bytes);
+      Datagram datagram = courier.receive(from, bytes);
       boolean carriesValue = datagram instanceof Report || datagram instanceof Alarm;
       tally.received(bytes.limit(), carriesValue ? 1 : 0);
-      receiver.accept(from, datagram);
+      if (datagram != null) {
+        receiver.accept(from, datagram);
+      }
     } catch (MalformedMessageException e) {
       malformedInput.note(from, e);
     }

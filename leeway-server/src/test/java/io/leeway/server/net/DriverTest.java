@@ -75,7 +75,8 @@ class DriverTest {
 
   @Test
   void countsAMalformedDatagramAndCarriesOn() throws IOException, InterruptedException {
-    UdpPort port = new UdpPort(new InetSocketAddress("127.0.0.1", 0), loops, driver, new Counts());
+    UdpPort port =
+        new UdpPort(new InetSocketAddress("127.0.0.1", 0), null, loops, driver, new Counts());
     driver.execute(() -> port.start((from, datagram) -> seen.add(datagram)));
     try (DatagramSocket socket = new DatagramSocket()) {
       socket.send(new DatagramPacket(new byte[] {1, 2, 3}, 3, port.address()));
@@ -86,7 +87,7 @@ class DriverTest {
     }
 
     assertThat(seen).isEmpty();
-    assertThatThrownBy(() -> new UdpPort(port.address(), loops, driver, new Counts()))
+    assertThatThrownBy(() -> new UdpPort(port.address(), null, loops, driver, new Counts()))
         .isInstanceOf(BindException.class)
         .hasMessageContaining("agents on " + Addresses.format(port.address()));
     driver.stop(port::close);

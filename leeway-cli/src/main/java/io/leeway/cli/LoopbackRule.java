@@ -1,0 +1,34 @@
+package io.leeway.cli;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Keeps a process that has no security off the network, unless its operator says otherwise. */
+@Command
+public final class LoopbackRule {
+  @Option(
+      names = "--allow-insecure-network",
+      description =
+          "Listen beyond loopback without security. Anyone who can reach this process can then"
+              + " forge answers.")
+  boolean waived;
+
+  /**
+   * Throws if any address can be reached from another machine.
+   *
+   * @param remedy the option that turns security on
+   */
+  public void check(List<InetSocketAddress> listening, String remedy) {
+    for (InetSocketAddress address : listening) {
+      InetAddress host = address.getAddress();
+      if (!waived && (host == null || !host.isLoopbackAddress())) {
+        throw new IllegalArgumentException(
+            "%s is not a loopback address, and security is off. Give %s (see 'leeway init'), or --allow-insecure-network"
+                .formatted(address.getHostString(), remedy));
+      }
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package io.leeway.protocol.seal;
+
+import static io.leeway.protocol.wire.WireReader.require;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.leeway.protocol.datagram.Names;
+import io.leeway.protocol.wire.MalformedMessageException;
+import io.leeway.protocol.wire.WireWriter;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.util.Arrays;
+
+/**
+ * A sealed datagram, or a challenge. Big-endian:
+ *
+ * <pre>
+ * | 0x80 + end (1) | sender's nonce (8) | receiver's nonce (8) | number (8) | body | tag (16) |
+ * </pre>
+ *
+ * The tag is the first half of the HMAC-SHA-256 of all that is before it. The body is an encoded
+ * datagram, which begins with two bytes and then its source's id. A challenge has the number 0, and
+ * a body of just that beginning, so it is never longer than the packet that it answers.
+ *
+ * @param number counts the sender's packets in this session, from 1
+ */
+record Packet(long senderNonce, long receiverNonce, long number, ByteBuffer body) {
+  private static final int HEADER_BYTES = 1 + 3 * Long.BYTES;
+  private static final int TAG_BYTES = 16;
+
+  /** No version of a plain datagram has this bit. */
+  private static final int SEALED = 0x80;
+
+  private static final int BYTES_BEFORE_ID = 2;
+
+  static Packet challenge(long senderNonce, long receiverNonce, String source) {
+    byte[] body = new WireWriter().octet(0).octet(0).text(source).toBytes();
+    return new Packet(senderNonce, receiverNonce, 0, ByteBuffer.wrap(body));
+  }
+
+  boolean isChallenge() {
+    return number == 0;
+  }
+
+  byte[] seal(End sender, KeyRing keys) {
+    ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + body.remaining() + TAG_BYTES);
+    out.put(mark(sender)).putLong(senderNonce).putLong(receiverNonce).putLong(number);
+    out.put(body.duplicate());
+    return out.put(tag(keys.keys().get(0), out.slice(0, out.position()))).array();
+  }
+
+  /**
+   * The id that sealed or plain bytes claim, which is all that is read before the tag is checked.
+   */
+  static String claimedSource(ByteBuffer bytes) {
+    int lengthAt = (isSealed(bytes) ? HEADER_BYTES : 0) + BYTES_BEFORE_ID;
+    require(lengthAt < bytes.limit(), "it is too short");
+    int length = bytes.get(lengthAt);
+    require(
+        length > 0 && length <= Names.MAX_LENGTH && lengthAt + length < bytes.limit(),
+        "it names no source");
+    byte[] id = new byte[length];
+    bytes.get(lengthAt + 1, id);
+    return new String(id, UTF_8);
+  }
+
+  static boolean isSealed(ByteBuffer bytes) {
+    return bytes.limit() > 0 && (bytes.get(0) & SEALED) != 0;
+  }
+
+  /** Throws unless the other end sealed these bytes with one of the keys. */
+  static Packet open(ByteBuffer bytes, End receiver, KeyRing keys) {
+    int tagAt = bytes.limit() - TAG_BYTES;
+    require(isSealed(bytes) && tagAt > HEADER_BYTES, "it is not sealed, so its sender has no key");
+    End sender = receiver == End.RELAY ? End.SOURCE : End.RELAY;
+    require(bytes.get(0) == mark(sender), "it was not sealed for this end");
+    byte[] claimed = new byte[TAG_BYTES];
+    bytes.get(tagAt, claimed);
+    for (KeyRing.Key key : keys.keys()) {
+      if (MessageDigest.isEqual(claimed, tag(key, bytes.slice(0, tagAt)))) {
+        ByteBuffer fields = bytes.slice(1, tagAt - 1);
+        return new Packet(fields.getLong(), fields.getLong(), fields.getLong(), fields.slice());
+      }
+    }
+    throw new MalformedMessageException("it is forged, or sealed with the wrong key");
+  }
+
+  private static byte mark(End sender) {
+    return (byte) (SEALED | sender.ordinal());
+  }
+
+  private static byte[] tag(KeyRing.Key key, ByteBuffer covered) {
+    return Arrays.copyOf(Hmac.of(key.secret(), covered), TAG_BYTES);
+  }
+}

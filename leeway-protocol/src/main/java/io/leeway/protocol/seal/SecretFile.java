@@ -1,0 +1,108 @@
+package io.leeway.protocol.seal;
+
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.lang.ref.WeakReference;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is made from a file, and made again within a second or two of a change. That is done on a
+ * thread of its own, so {@link #get} never waits for a disk. A change that cannot be understood, as
+ * when a file is half written, leaves the last good value in use.
+ */
+public final class SecretFile<T> implements Supplier<T> {
+  private static final System.Logger LOG = System.getLogger(SecretFile.class.getName());
+  private static final long REREAD_MS = 1_000;
+
+  private static final ScheduledExecutorService READER =
+      Executors.newSingleThreadScheduledExecutor(
+          task -> {
+            Thread thread = new Thread(task, "leeway-secret-files");
+            thread.setDaemon(true);
+            return thread;
+          });
+
+  private final Path path;
+  private final Function<String, T> parse;
+  private volatile T value;
+  private String text;
+  private @Nullable String lastProblem;
+
+  private SecretFile(Path path, Function<String, T> parse) throws IOException {
+    this.path = path;
+    this.parse = parse;
+    this.text = read(path);
+    this.value = understand(path, text, parse);
+  }
+
+  /**
+   * Reads the file now, and again for as long as the result is in use.
+   *
+   * @param parse throws {@link IllegalArgumentException}, with a message that gives nothing away
+   */
+  public static <T> SecretFile<T> watch(Path path, Function<String, T> parse) throws IOException {
+    SecretFile<T> file = new SecretFile<>(path, parse);
+    rereadLater(new WeakReference<>(file));
+    return file;
+  }
+
+  @Override
+  public T get() {
+    return value;
+  }
+
+  private static void rereadLater(WeakReference<SecretFile<?>> reference) {
+    Runnable task =
+        () -> {
+          SecretFile<?> file = reference.get();
+          if (file != null) {
+            rereadLater(reference);
+            file.reread();
+          }
+        };
+    READER.schedule(task, REREAD_MS, TimeUnit.MILLISECONDS);
+  }
+
+  synchronized void reread() {
+    try {
+      String latest = read(path);
+      if (!latest.equals(text)) {
+        value = understand(path, latest, parse);
+        text = latest;
+        LOG.log(Level.INFO, "Took up a change to {0}", path);
+      }
+      lastProblem = null;
+    } catch (IOException e) {
+      if (!Objects.equals(e.getMessage(), lastProblem)) {
+        lastProblem = e.getMessage();
+        LOG.log(Level.WARNING, "Going on with what was read before: {0}", lastProblem);
+      }
+    }
+  }
+
+  private static String read(Path path) throws IOException {
+    try {
+      return Files.readString(path);
+    } catch (IOException e) {
+      throw new IOException(
+          "cannot read " + path + ": check that it exists, and that this user may read it", e);
+    }
+  }
+
+  private static <T> T understand(Path path, String text, Function<String, T> parse)
+      throws IOException {
+    try {
+      return parse.apply(text);
+    } catch (IllegalArgumentException e) {
+      throw new IOException("cannot use " + path + ": " + e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package io.leeway.security;
+
+import io.leeway.protocol.seal.KeyRing;
+import io.leeway.protocol.seal.SecretFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.Set;
+import java.util.function.Supplier;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
+import javax.net.ssl.X509ExtendedKeyManager;
+import javax.net.ssl.X509ExtendedTrustManager;
+import javax.net.ssl.X509TrustManager;
+
+/**
+ * The folder that a catalog member, a coordinator or a relay is given. Each file is read again when
+ * it changes, and applies from the next handshake, datagram or request. Any thread may call.
+ */
+public final class Credentials {
+  /** The holder's private key and certificate. */
+  public static final String IDENTITY_FILE = "identity.pem";
+
+  /** The authority's certificate, or two during a rotation. */
+  public static final String AUTHORITY_FILE = "ca.pem";
+
+  /** Only a relay has it. */
+  public static final String ZONE_KEY_FILE = "zone.key";
+
+  /** Only a coordinator has it. */
+  public static final String TOKENS_FILE = "tokens";
+
+  public static final String PROTOCOL = "TLSv1.3";
+
+  /** A resumed session shows no certificate, so it must not outlast a rotation. */
+  private static final int SESSION_TIMEOUT_S = 60;
+
+  private final Path folder;
+  private final Supplier<CertifiedKey> own;
+  private final Supplier<X509TrustManager> authority;
+
+  private Credentials(Path folder) throws IOException {
+    this.folder = folder.toAbsolutePath();
+    this.own = SecretFile.watch(folder.resolve(IDENTITY_FILE), CertifiedKey::parse);
+    this.authority = SecretFile.watch(folder.resolve(AUTHORITY_FILE), RoleTrust::validatorOf);
+  }
+
+  /** Reads a folder, which must have been made for this role. */
+  public static Credentials open(Path folder, Role role) throws IOException {
+    Credentials credentials = new Credentials(folder);
+    if (credentials.identity().role() != role) {
+      throw new IOException(
+          "%s holds the credentials of %s: give the folder that was made for a %s"
+              .formatted(folder, credentials.identity(), role));
+    }
+    return credentials;
+  }
+
+  public Path folder() {
+    return folder;
+  }
+
+  public Identity identity() {
+    return Identity.of(own.get().certificate());
+  }
+
+  public X509ExtendedKeyManager keyManager() {
+    return new OwnKey(own);
+  }
+
+  public X509ExtendedTrustManager trustIn(Role... peers) {
+    return new RoleTrust(authority, Set.of(peers));
+  }
+
+  /** For the JDK's sockets. One that listens must still be told to demand a certificate. */
+  public SSLContext contextFor(Role... peers) {
+    try {
+      SSLContext context = SSLContext.getInstance(PROTOCOL);
+      context.init(new KeyManager[] {keyManager()}, new TrustManager[] {trustIn(peers)}, null);
+      context.getServerSessionContext().setSessionTimeout(SESSION_TIMEOUT_S);
+      context.getClientSessionContext().setSessionTimeout(SESSION_TIMEOUT_S);
+      return context;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("every JDK has " + PROTOCOL, e);
+    }
+  }
+
+  public Supplier<KeyRing> watchZoneKeys() throws IOException {
+    return SecretFile.watch(folder.resolve(ZONE_KEY_FILE), KeyRing::parse);
+  }
+
+  public Supplier<Tokens> watchTokens() throws IOException {
+    return SecretFile.watch(folder.resolve(TOKENS_FILE), Tokens::parse);
+  }
+}

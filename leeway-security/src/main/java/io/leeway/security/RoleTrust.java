@@ -1,0 +1,102 @@
+package io.leeway.security;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.Set;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509ExtendedTrustManager;
+import javax.net.ssl.X509TrustManager;
+
+/**
+ * Trusts a certificate that the cluster's authority issued for one of certain roles. The role takes
+ * the place of a host name, which would say less and would tie a certificate to a machine.
+ */
+final class RoleTrust extends X509ExtendedTrustManager {
+  /** TLS 1.3 has no key exchange to name, and this is the JDK's word for that. */
+  private static final String ANY_EXCHANGE = "UNKNOWN";
+
+  private final Supplier<X509TrustManager> authority;
+  private final Set<Role> roles;
+
+  RoleTrust(Supplier<X509TrustManager> authority, Set<Role> roles) {
+    this.authority = authority;
+    this.roles = roles;
+  }
+
+  /** The JDK's own validation of a chain, against the certificates in this text. */
+  static X509TrustManager validatorOf(String pem) {
+    try {
+      KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+      store.load(null, null);
+      for (X509Certificate certificate : Pem.certificates(pem)) {
+        store.setCertificateEntry("authority-" + store.size(), certificate);
+      }
+      TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
+      factory.init(store);
+      return (X509TrustManager) factory.getTrustManagers()[0];
+    } catch (GeneralSecurityException | IOException e) {
+      throw new IllegalArgumentException("its certificates cannot be trusted: " + e, e);
+    }
+  }
+
+  @Override
+  public void checkClientTrusted(X509Certificate[] chain, String type) throws CertificateException {
+    authority.get().checkClientTrusted(chain, ANY_EXCHANGE);
+    checkRole(chain[0]);
+  }
+
+  @Override
+  public void checkServerTrusted(X509Certificate[] chain, String type) throws CertificateException {
+    authority.get().checkServerTrusted(chain, ANY_EXCHANGE);
+    checkRole(chain[0]);
+  }
+
+  @Override
+  public void checkClientTrusted(X509Certificate[] chain, String type, Socket socket)
+      throws CertificateException {
+    checkClientTrusted(chain, type);
+  }
+
+  @Override
+  public void checkServerTrusted(X509Certificate[] chain, String type, Socket socket)
+      throws CertificateException {
+    checkServerTrusted(chain, type);
+  }
+
+  @Override
+  public void checkClientTrusted(X509Certificate[] chain, String type, SSLEngine engine)
+      throws CertificateException {
+    checkClientTrusted(chain, type);
+  }
+
+  @Override
+  public void checkServerTrusted(X509Certificate[] chain, String type, SSLEngine engine)
+      throws CertificateException {
+    checkServerTrusted(chain, type);
+  }
+
+  /** Naming none spares the peer a hint that it has no use for, and that a rotation would date. */
+  @Override
+  public X509Certificate[] getAcceptedIssuers() {
+    return new X509Certificate[0];
+  }
+
+  private void checkRole(X509Certificate certificate) throws CertificateException {
+    Identity identity;
+    try {
+      identity = Identity.of(certificate);
+    } catch (IllegalArgumentException e) {
+      throw new CertificateException(e.getMessage(), e);
+    }
+    if (!roles.contains(identity.role())) {
+      throw new CertificateException(
+          "the certificate is that of " + identity + ", not of " + roles);
+    }
+  }
+}

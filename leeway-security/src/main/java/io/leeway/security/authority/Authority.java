@@ -1,0 +1,146 @@
+package io.leeway.security.authority;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.util.stream.Collectors.joining;
+
+import io.leeway.protocol.seal.KeyRing;
+import io.leeway.security.Access;
+import io.leeway.security.CertifiedKey;
+import io.leeway.security.Credentials;
+import io.leeway.security.Identity;
+import io.leeway.security.Pem;
+import io.leeway.security.Tokens;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Fills a {@link KeyFolder} and keeps it consistent. Use one at a time on a folder. */
+public final class Authority {
+  private final KeyFolder folder;
+
+  /** The one that issues comes first. */
+  private List<CertifiedKey> generations;
+
+  private Authority(KeyFolder folder, List<CertifiedKey> generations) {
+    this.folder = folder;
+    this.generations = generations;
+  }
+
+  /** Makes all that a catalog and coordinators on these hosts, and an administrator, need. */
+  public static Authority found(KeyFolder folder, List<String> hosts) throws IOException {
+    if (Files.exists(folder.authorityKey())) {
+      throw new IOException(
+          folder.root() + " has a cluster's keys already: use 'leeway keys', or another folder");
+    }
+    Authority authority = new Authority(folder, List.of(Certificates.newAuthority(1)));
+    authority.issueServers(hosts);
+    String secret = Tokens.newSecret();
+    Tokens tokens = Tokens.NONE.with(new Tokens.Holder("admin", Access.ADMIN), secret);
+    write(folder.tokens(), tokens.text());
+    write(folder.adminToken(), secret + "\n");
+    authority.save();
+    return authority;
+  }
+
+  public static Authority open(KeyFolder folder) throws IOException {
+    if (!Files.exists(folder.authorityKey())) {
+      throw new IOException(folder.root() + " is not a folder that 'leeway init' made");
+    }
+    return new Authority(folder, CertifiedKey.parseAll(Files.readString(folder.authorityKey())));
+  }
+
+  /**
+   * Issues the catalog's certificate and the coordinators', for the names by which they are called.
+   */
+  public List<Path> issueServers(List<String> hosts) throws IOException {
+    return List.of(
+        issue(folder.catalog(), Identity.catalog(hosts)),
+        issue(folder.coordinator(), Identity.coordinator(hosts)));
+  }
+
+  /** Issues the certificate of a zone's relays, and the zone's key if it has none yet. */
+  public Path issueRelay(String zone, List<Identity.Pin> pins) throws IOException {
+    if (!Files.exists(folder.zoneKey(zone))) {
+      write(folder.zoneKey(zone), KeyRing.random().text());
+    }
+    return issue(folder.relay(zone), Identity.relay(zone, pins));
+  }
+
+  public Path issueSource(String zone, String source) throws IOException {
+    Path file = folder.sourceKey(zone, source);
+    write(file, zoneKeys(zone).forSource(source).text());
+    return file;
+  }
+
+  /** Returns the token, which is kept nowhere. */
+  public String issueToken(Tokens.Holder holder) throws IOException {
+    String secret = Tokens.newSecret();
+    write(folder.tokens(), tokens().with(holder, secret).text());
+    return secret;
+  }
+
+  public void revokeToken(String name) throws IOException {
+    write(folder.tokens(), tokens().without(name).text());
+  }
+
+  public Tokens tokens() throws IOException {
+    return Tokens.parse(Files.readString(folder.tokens()));
+  }
+
+  /** Takes a step for a zone's key, and so for the key of each of its sources. */
+  public void rotateZone(String zone, Rotation step) throws IOException {
+    List<KeyRing.Key> keys =
+        step.apply(zoneKeys(zone).keys(), KeyRing.Key::generation, KeyRing.Key::random);
+    write(folder.zoneKey(zone), new KeyRing(keys).text());
+    for (String source : folder.sources(zone)) {
+      issueSource(zone, source);
+    }
+  }
+
+  /** Takes a step for the authority's own key, and so for every certificate. */
+  public void rotateCertificates(Rotation step) throws IOException {
+    generations = step.apply(generations, Certificates::generationOf, Certificates::newAuthority);
+    save();
+    List<Path> holders = new ArrayList<>(List.of(folder.catalog(), folder.coordinator()));
+    folder.zones().forEach(zone -> holders.add(folder.relay(zone)));
+    for (Path holder : holders) {
+      if (step == Rotation.SWITCH) {
+        String old = Files.readString(holder.resolve(Credentials.IDENTITY_FILE));
+        issue(holder, Identity.of(CertifiedKey.parse(old).certificate()));
+      } else {
+        write(holder.resolve(Credentials.AUTHORITY_FILE), trusted());
+      }
+    }
+  }
+
+  private KeyRing zoneKeys(String zone) throws IOException {
+    if (!Files.exists(folder.zoneKey(zone))) {
+      throw new IOException("there is no zone " + zone + " yet: make it with 'leeway keys zone'");
+    }
+    return KeyRing.parse(Files.readString(folder.zoneKey(zone)));
+  }
+
+  private Path issue(Path holder, Identity identity) throws IOException {
+    CertifiedKey issued = Certificates.issue(identity, generations.get(0));
+    write(holder.resolve(Credentials.AUTHORITY_FILE), trusted());
+    write(holder.resolve(Credentials.IDENTITY_FILE), issued.pem());
+    return holder;
+  }
+
+  private void save() throws IOException {
+    write(folder.authorityKey(), generations.stream().map(CertifiedKey::pem).collect(joining()));
+    write(folder.authorityCertificate(), trusted());
+  }
+
+  private String trusted() {
+    return generations.stream().map(key -> Pem.of(key.certificate())).collect(joining());
+  }
+
+  /** A temporary file is readable by its owner alone, and a reader sees all of it or none. */
+  private static void write(Path file, String text) throws IOException {
+    Path parent = Files.createDirectories(file.toAbsolutePath().getParent());
+    Files.move(Files.writeString(Files.createTempFile(parent, ".", ""), text), file, ATOMIC_MOVE);
+  }
+}

@@ -1,0 +1,80 @@
+package io.leeway.server.net;
+
+import static io.leeway.protocol.wire.WireReader.require;
+
+import io.leeway.core.link.Applications;
+import io.leeway.core.link.Frame;
+import io.leeway.core.link.PeerHello;
+import io.leeway.core.link.RelayHello;
+import io.leeway.core.roster.Member;
+import io.leeway.protocol.wire.MalformedMessageException;
+import io.leeway.security.Identity;
+import io.leeway.security.Role;
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslHandler;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.List;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the other end of a link may say, going by its certificate. A coordinator judges every later
+ * frame by the hello that opened the link, so it is the hello that must be true.
+ */
+final class Entitlement {
+  /** Null on a link without TLS, where anyone may say anything. */
+  private final @Nullable Identity sender;
+
+  private final MalformedInput refusals;
+
+  private Entitlement(@Nullable Identity sender, MalformedInput refusals) {
+    this.sender = sender;
+    this.refusals = refusals;
+  }
+
+  /** Call it once something has been read, and so after any handshake. */
+  static Entitlement of(Channel channel, MalformedInput refusals) {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    if (tls == null) {
+      return new Entitlement(null, refusals);
+    }
+    try {
+      X509Certificate shown = (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
+      return new Entitlement(Identity.of(shown), refusals);
+    } catch (SSLPeerUnverifiedException e) {
+      throw new IllegalStateException("a link was read before its peer had shown a certificate", e);
+    }
+  }
+
+  /** Returns as much of the frame as may be believed, or throws if the link must end. */
+  Frame vet(Frame frame) {
+    if (sender == null) {
+      return frame;
+    }
+    if (frame instanceof PeerHello) {
+      require(sender.role() == Role.COORDINATOR, sender + " claims to be a coordinator");
+    } else if (frame instanceof RelayHello hello) {
+      require(
+          sender.role() == Role.RELAY && sender.zone().equals(hello.zone()),
+          sender + " claims to be a relay of zone " + hello.zone());
+    } else if (frame instanceof Applications applications) {
+      return new Applications(vouchedFor(applications.joining(), sender), applications.leaving());
+    }
+    return frame;
+  }
+
+  /** The link stays, or one server with a false label could cut off its whole zone. */
+  private List<Member> vouchedFor(List<Member> joining, Identity relay) {
+    List<Member> vouched = new ArrayList<>();
+    for (Member member : joining) {
+      if (relay.mayVouchFor(member.labels())) {
+        vouched.add(member);
+      } else {
+        String problem = "%s has labels other than %s".formatted(member.id(), relay.pins());
+        refusals.note(relay, new MalformedMessageException(problem));
+      }
+    }
+    return vouched;
+  }
+}
