@@ -1,5 +1,7 @@
 package io.leeway.cli;
 
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
 import io.leeway.simulation.trial.Campaign;
 import io.leeway.simulation.trial.Findings;
 import io.leeway.simulation.trial.Findings.Failure;
@@ -11,6 +13,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -57,6 +60,8 @@ final class SimulateCommand implements Callable<Integer> {
     if (trace && seeds > 1) {
       throw new CommandFailure(Exit.BAD_INPUT, "--trace follows one seed: leave out --seeds");
     }
+    // The simulated processes would warn of every fault that is done to them.
+    ((Logger) LoggerFactory.getLogger("io.leeway.core")).setLevel(Level.OFF);
     PrintWriter out = spec.commandLine().getOut();
     Findings findings =
         trace
