@@ -34,6 +34,7 @@ The first run failed 258 of 4,000 seeds, on code that had replayed the calm `kes
 | A coordinator that slept and was then stepped back kept two accounts of the time, both wrong, and served expired answers. | `Lease` | 1 in 1,500 |
 | One slow round trip left an agent's readings blurred for up to 80 s. | `Recovery` | 1 in 4,000 |
 | A coordinator that had set aside an instant's first digest took a later one on its own, and so used a reading that the relay had meanwhile passed on for another instant. **A wrong interval.** | `Containment` | 1 in 40,000 |
+| A late report for an instant just before a beat renewed a lease that had run out, and the beat was then bounded. | `Lease` | 1 in 40,000 |
 | A coordinator whose clock stayed stepped agreed with everyone during its probation, and answered by the wrong clock for a moment when that ended. | `ScenariosTest` | none can |
 
 The last is outside the random mix, whose steps of a coordinator's clock are undone within 12 s. Three of the bugs need a
@@ -46,7 +47,7 @@ The fix for the two accounts has a price: a coordinator whose clock is stepped a
 
 - **That a failing seed could be kept as a regression test.** A seed tells another story as soon as anything draws one
   more random number or sends one more message. So the bugs are scripts in `RegressionsTest`, and each was seen to fail
-  with its fix undone. The lone digest has `OwnPartTest`. The stale lease has no script, and is left to the seeds.
+  with its fix undone. The two rarest have `OwnPartTest` and `LapseTest`. The stale lease has no script, and is left to the seeds.
 - **The simulation had two bugs of its own.** A sleeping host's monotonic clock could wake slightly behind where it
   stopped. And `TruePeaks` allowed one beat of the present lease, though just after the lease is shortened the previous
   beat was a long one; it now allows a beat of the longest lease that the trial has had.

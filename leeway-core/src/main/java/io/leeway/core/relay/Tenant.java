@@ -119,15 +119,21 @@ final class Tenant {
    */
   boolean renew(Report report, TimeFix now, Rhythm rhythm) {
     long beatUs = rhythm.beatAtOrBefore(report.instantUs());
+    noteLapse(beatUs, now, rhythm);
+    // A late report for an earlier beat renews the lease too, and must not hide a lapse from this.
+    noteLapse(rhythm.beatAtOrBefore(now.time().earliestUs()), now, rhythm);
+    renewedAtUs = now.monotonicUs();
+    leaving = report.leaving();
+    await(now.monotonicUs(), rhythm);
+    return beatUs > lapsedBeatUs;
+  }
+
+  private void noteLapse(long beatUs, TimeFix now, Rhythm rhythm) {
     // Silence from before the previous beat has been answered for already, at that beat.
     long silentSinceUs = Math.max(renewedAtUs, now.monotonicAfter(beatUs) - rhythm.beatUs());
     if (now.monotonicUs() - silentSinceUs > rhythm.leaseUs()) {
       lapsedBeatUs = Math.max(lapsedBeatUs, beatUs);
     }
-    renewedAtUs = now.monotonicUs();
-    leaving = report.leaving();
-    await(now.monotonicUs(), rhythm);
-    return beatUs > lapsedBeatUs;
   }
 
   /** The relay's host may have slept since then, so the renewal may be older than it seems. */

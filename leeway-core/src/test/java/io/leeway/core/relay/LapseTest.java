@@ -1,0 +1,44 @@
+package io.leeway.core.relay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.time.Bracket;
+import io.leeway.protocol.time.Rhythm;
+import io.leeway.protocol.time.TimeFix;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Beats are at 1,800 ms, 3,600 ms and so on, and the lease is 2,000 ms. */
+class LapseTest {
+  private final Tenant tenant = new Tenant("s", 0);
+
+  @Test
+  void aReportWithinTheLeaseCounts() {
+    counts(1_800, 1_820);
+
+    assertThat(counts(3_600, 3_810)).isTrue();
+  }
+
+  @Test
+  void aReportAfterTheLeaseDoesNotButTheNextBeatsDoes() {
+    counts(1_800, 1_820);
+
+    assertThat(counts(3_600, 3_950)).isFalse();
+    assertThat(counts(5_400, 5_420)).isTrue();
+  }
+
+  @Test
+  void aLateReportForAnEarlierInstantDoesNotMendTheLease() {
+    counts(1_800, 1_820);
+    counts(3_550, 3_950);
+
+    assertThat(counts(3_600, 3_951)).isFalse();
+  }
+
+  private boolean counts(long instantMs, long arrivesMs) {
+    long nowUs = arrivesMs * 1_000;
+    Report report = new Report("s", 1, 0, instantMs * 1_000, 0, false, false, List.of());
+    return tenant.renew(report, new TimeFix(nowUs, new Bracket(nowUs, nowUs)), Rhythm.DEFAULT);
+  }
+}
