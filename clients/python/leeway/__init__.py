@@ -2,33 +2,41 @@
 
 from ._client import Client
 from ._model import (
+    Alert,
     Answer,
     BadRequest,
     Conflict,
     Deleted,
     Denied,
+    Estimate,
+    Group,
     Interval,
     LeewayError,
     NotFound,
     Notice,
     Query,
+    Ranked,
     Status,
     Unavailable,
 )
 from ._watch import Watch
 
 __all__ = [
+    "Alert",
     "Answer",
     "BadRequest",
     "Client",
     "Conflict",
     "Deleted",
     "Denied",
+    "Estimate",
+    "Group",
     "Interval",
     "LeewayError",
     "NotFound",
     "Notice",
     "Query",
+    "Ranked",
     "Status",
     "Unavailable",
     "Watch",

@@ -2,11 +2,12 @@
 
 from __future__ import annotations
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import Any, Literal, NamedTuple
 
 Json = dict[str, Any]
 Status = Literal["bounded", "widened", "unavailable"]
+Alert = Literal["firing", "clear", "unknown"]
 
 
 class Interval(NamedTuple):
@@ -30,18 +31,30 @@ class Query:
 
 
 @dataclass(frozen=True)
-class Answer:
-    """What is known of a query's value at one instant.
+class Ranked:
+    """A leading member of a topk or a bottomk. Its rank is certain if the two ranks are equal."""
 
-    The true value at `timestamp_us` lies in `interval`, which an unavailable answer lacks. When
-    members are missing, `missing_sources` names up to ten and `reported` covers the rest.
+    source: str
+    interval: Interval
+    best_rank: int
+    worst_rank: int
+
+    @staticmethod
+    def from_json(body: Json) -> Ranked:
+        interval = Interval(body["lo"], body["hi"])
+        return Ranked(body["source"], interval, body["best_rank"], body["worst_rank"])
+
+
+@dataclass(frozen=True, kw_only=True)
+class Estimate:
+    """What is known of one value: a whole answer's, or that of one group in it.
+
+    The true value lies in `interval`, which an unavailable one lacks. When members are missing,
+    `missing_sources` names up to ten and `reported` covers the rest. An `alert` that is firing or
+    clear is certain, whatever the status.
     """
 
-    query: str
-    revision: int
     status: Status
-    timestamp_us: int
-    expires_us: int
     interval: Interval | None = None
     allowed_width: float | None = None
     members: int = 0
@@ -50,11 +63,35 @@ class Answer:
     missing_sources: tuple[str, ...] = ()
     reported: Interval | None = None
     peak: float | None = None
+    ranking: tuple[Ranked, ...] = ()
+    alert: Alert | None = None
 
     @property
     def bounded(self) -> Interval | None:
-        """The interval, but only if the answer is bounded: what a controller should act on."""
+        """The interval, but only if it is bounded: what a controller should act on."""
         return self.interval if self.status == "bounded" else None
+
+
+@dataclass(frozen=True, kw_only=True)
+class Group(Estimate):
+    """The members that share these values of the labels in a query's `by`."""
+
+    labels: dict[str, str]
+
+
+@dataclass(frozen=True, kw_only=True)
+class Answer(Estimate):
+    """What is known of a query at `timestamp_us`.
+
+    A query with `by` has `groups` and no interval of its own. It is bounded only if all of them
+    are, and as an alert it is firing if any of them is.
+    """
+
+    query: str
+    revision: int
+    timestamp_us: int
+    expires_us: int
+    groups: tuple[Group, ...] = ()
 
     def expired(self) -> Answer:
         return replace(
@@ -65,25 +102,38 @@ class Answer:
             allowed_width=None,
             reported=None,
             peak=None,
+            ranking=(),
+            alert=self.alert and "unknown",
+            groups=(),
         )
 
     @staticmethod
     def from_json(body: Json) -> Answer:
+        groups = body.get("groups", ())
         return Answer(
             query=body["query"],
             revision=body["revision"],
-            status=body["status"],
             timestamp_us=body.get("timestamp_us", 0),
             expires_us=body.get("expires_us", 0),
-            interval=_interval_in(body),
-            allowed_width=body.get("allowed_width"),
-            members=body.get("members", 0),
-            missing=body.get("missing", 0),
-            reason=body.get("reason"),
-            missing_sources=tuple(body.get("missing_sources", ())),
-            reported=_interval_in(body.get("reported", {})),
-            peak=body.get("peak"),
+            groups=tuple(Group(labels=each["labels"], **_estimate_in(each)) for each in groups),
+            **_estimate_in(body),
         )
+
+
+def _estimate_in(body: Json) -> Json:
+    return {
+        "status": body["status"],
+        "interval": _interval_in(body),
+        "allowed_width": body.get("allowed_width"),
+        "members": body.get("members", 0),
+        "missing": body.get("missing", 0),
+        "reason": body.get("reason"),
+        "missing_sources": tuple(body.get("missing_sources", ())),
+        "reported": _interval_in(body.get("reported", {})),
+        "peak": body.get("peak"),
+        "ranking": tuple(map(Ranked.from_json, body.get("ranking", ()))),
+        "alert": body.get("alert"),
+    }
 
 
 def _interval_in(body: Json) -> Interval | None:
@@ -92,7 +142,11 @@ def _interval_in(body: Json) -> Interval | None:
 
 @dataclass(frozen=True)
 class Notice:
-    """A spike: at some instant of the span a max was at least `lo`, or a min at most `hi`."""
+    """A spike: at some instant of the span a max was at least `lo`, or a min at most `hi`.
+
+    `labels` are the group's, for a query with `by`. An alert is told only of spikes that make it
+    fire, and then `alert` says so.
+    """
 
     query: str
     source: str
@@ -100,11 +154,16 @@ class Notice:
     until_us: int
     lo: float | None
     hi: float | None
+    labels: dict[str, str] = field(default_factory=dict, hash=False)
+    alert: Alert | None = None
 
     @staticmethod
     def from_json(body: Json) -> Notice:
         span = body["from_us"], body["until_us"]
-        return Notice(body["query"], body["source"], *span, body.get("lo"), body.get("hi"))
+        value = body.get("lo"), body.get("hi")
+        return Notice(
+            body["query"], body["source"], *span, *value, body.get("labels", {}), body.get("alert")
+        )
 
 
 @dataclass(frozen=True)

@@ -1,12 +1,12 @@
 import unittest
 
 from examples.overflow_controller import should_overflow
-from leeway import Answer, Interval, Status
+from leeway import Answer, Status
 
 
 def decisions(status: Status, lo: float, hi: float) -> list[bool]:
     """What the controller decides at a capacity of 100, with overflow off and with it on."""
-    answer = Answer("egress", 1, status, 0, 0, Interval(lo, hi))
+    answer = Answer.from_json({"query": "e", "revision": 1, "status": status, "lo": lo, "hi": hi})
     return [should_overflow(answer, 100, overflowing) for overflowing in (False, True)]
 
 

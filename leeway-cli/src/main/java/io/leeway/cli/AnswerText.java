@@ -1,14 +1,22 @@
 package io.leeway.cli;
 
 import io.leeway.client.Answer;
+import io.leeway.client.Estimate;
+import io.leeway.client.Group;
 import io.leeway.client.Notice;
+import io.leeway.client.Ranked;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Answers as a person reads them. What is printed is as true as what was received. */
 final class AnswerText {
@@ -20,7 +28,7 @@ final class AnswerText {
 
   private AnswerText() {}
 
-  static String interval(Answer answer) {
+  static String interval(Estimate answer) {
     Double lo = answer.lo();
     Double hi = answer.hi();
     return lo == null || hi == null ? "-" : interval(lo, hi);
@@ -53,12 +61,12 @@ final class AnswerText {
   }
 
   /** Why the answer is not bounded, and who is missing; empty if there is nothing to say. */
-  static String caveat(Answer answer) {
+  static String caveat(Estimate answer) {
     String reason = Objects.requireNonNullElse(answer.reason(), "");
     return answer.missing() == 0 ? reason : reason + " (missing " + missing(answer) + ")";
   }
 
-  static String missing(Answer answer) {
+  static String missing(Estimate answer) {
     String count = answer.missing() + " of " + answer.members();
     if (answer.missingSources().isEmpty()) {
       return count;
@@ -69,8 +77,71 @@ final class AnswerText {
 
   static String spike(Notice notice) {
     Double atLeast = notice.lo();
-    return atLeast != null
-        ? "at least " + number(atLeast) + " on " + notice.source()
-        : "at most " + number(Objects.requireNonNull(notice.hi())) + " on " + notice.source();
+    String value =
+        atLeast != null
+            ? "at least " + number(atLeast)
+            : "at most " + number(Objects.requireNonNull(notice.hi()));
+    return words(labels(notice.labels()), value, "on", notice.source());
+  }
+
+  /** An alert's state, the interval and any caveat, on one line. */
+  static String headline(Answer answer) {
+    return Stream.of(alert(answer), value(answer), caveat(answer))
+        .filter(part -> !part.isEmpty())
+        .collect(Collectors.joining("  "));
+  }
+
+  /** A table of its groups, and one of its rankings, if it has any. */
+  static List<Table> tables(Answer answer) {
+    Table groups = new Table("GROUP", "STATUS", "VALUE", "MEMBERS", "");
+    Table ranking = new Table("RANK", "SOURCE", "VALUE", "");
+    addRanking(ranking, answer, "");
+    boolean ranked = !answer.ranking().isEmpty();
+    for (Group group : answer.groups()) {
+      String labels = labels(group.labels());
+      String remark = words(alert(group), caveat(group));
+      groups.row(labels, group.status(), interval(group), group.members(), remark);
+      addRanking(ranking, group, labels);
+      ranked |= !group.ranking().isEmpty();
+    }
+    List<Table> tables = new ArrayList<>();
+    if (!answer.groups().isEmpty()) {
+      tables.add(groups);
+    }
+    if (ranked) {
+      tables.add(ranking);
+    }
+    return tables;
+  }
+
+  private static void addRanking(Table table, Estimate estimate, String labels) {
+    for (Ranked ranked : estimate.ranking()) {
+      boolean certain = ranked.bestRank() == ranked.worstRank();
+      String rank = ranked.bestRank() + (certain ? "" : " to " + ranked.worstRank());
+      table.row(rank, ranked.source(), interval(ranked.lo(), ranked.hi()), labels);
+    }
+  }
+
+  /** Its interval or, if it has groups, how many are bounded. */
+  static String value(Answer answer) {
+    if (answer.groups().isEmpty()) {
+      return interval(answer);
+    }
+    long bounded = answer.groups().stream().filter(group -> group.bounded().isPresent()).count();
+    return bounded + " of " + answer.groups().size() + " groups bounded";
+  }
+
+  private static String alert(Estimate estimate) {
+    return Objects.toString(estimate.alert(), "");
+  }
+
+  private static String labels(Map<String, String> labels) {
+    return labels.entrySet().stream()
+        .map(label -> label.getKey() + "=\"" + label.getValue() + "\"")
+        .collect(Collectors.joining(", "));
+  }
+
+  private static String words(String... parts) {
+    return String.join(" ", parts).strip();
   }
 }

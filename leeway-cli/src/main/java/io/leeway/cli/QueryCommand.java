@@ -7,6 +7,8 @@ import io.leeway.client.LeewayException;
 import io.leeway.client.Query;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,7 +31,13 @@ final class QueryCommand {
         "  within 1%% or 5   whichever is looser",
         "%nExamples:",
         "  leeway query add eu-egress 'sum(egress_mbps{region=\"eu-west\"}) within 1%%'",
-        "  leeway query add worst 'max(error_rate{pool=~\"p1|p2\"}) within 0.5'"
+        "  leeway query add worst 'max(error_rate{pool=~\"p1|p2\"}) within 0.5'",
+        "  leeway query add p99 'quantile(0.99, egress_mbps) by (region) within 5%%'",
+        "  leeway query add busiest 'topk(10, connections) within 2%%'",
+        "  leeway query add sick 'count(error_rate > 5) within 0'",
+        "  leeway query add eu-share 'sum(egress_mbps{region=\"eu-west\"}) / sum(egress_mbps) within 2%%'",
+        "  leeway query add page 'avg(error_rate) by (site) > 2 for 10s'",
+        "%ndocs/queries.md describes the whole language."
       })
   void add(
       @Parameters(paramLabel = "ID", description = "A name of your choice.") String id,
@@ -81,7 +89,7 @@ final class QueryCommand {
     LeewayClient client = options.client();
     Answer answer = fresh ? client.freshAnswer(id) : client.answer(id);
     options.print(answer, () -> describe(answer));
-    return (answer.bounded().isPresent() ? Exit.OK : Exit.NOT_BOUNDED).code();
+    return (answer.status() == Answer.Status.BOUNDED ? Exit.OK : Exit.NOT_BOUNDED).code();
   }
 
   @Command(description = "Delete queries.")
@@ -113,10 +121,13 @@ final class QueryCommand {
         new Table()
             .row("query", answer.query())
             .row("status", answer.status())
-            .row("value", AnswerText.interval(answer))
+            .row("value", AnswerText.value(answer))
             .row("at", AnswerText.instant(answer.timestampUs()))
             .row("revision", String.valueOf(answer.revision()))
             .row("members", String.valueOf(answer.members()));
+    if (answer.alert() != null) {
+      table.row("alert", answer.alert());
+    }
     if (answer.reason() != null) {
       table.row("reason", answer.reason());
     }
@@ -130,6 +141,8 @@ final class QueryCommand {
     if (answer.peak() != null) {
       table.row("peak", AnswerText.number(answer.peak()));
     }
-    return table.toString();
+    return Stream.concat(Stream.of(table), AnswerText.tables(answer).stream())
+        .map(Table::toString)
+        .collect(Collectors.joining(System.lineSeparator().repeat(2)));
   }
 }

@@ -33,6 +33,9 @@ final class WatchCommand implements Callable<Integer> {
   /** A registered query has an answer by then, so a query with none deserves a word. */
   private static final Duration PATIENCE = Duration.ofSeconds(3);
 
+  /** Groups and rankings start under the ids. */
+  private static final int DETAIL_INDENT = 14;
+
   @Parameters(paramLabel = "ID", description = "The queries to watch. Default: all of them.")
   List<String> ids = List.of();
 
@@ -92,7 +95,12 @@ final class WatchCommand implements Callable<Integer> {
             case WIDENED -> "yellow";
             case UNAVAILABLE -> "red";
           };
-      String detail = AnswerText.interval(answer) + "  " + AnswerText.caveat(answer);
+      StringBuilder detail = new StringBuilder(AnswerText.headline(answer));
+      for (Table table : AnswerText.tables(answer)) {
+        detail
+            .append(System.lineSeparator())
+            .append(table.toString().indent(DETAIL_INDENT).stripTrailing());
+      }
       print(
           "answer",
           answer,
@@ -101,7 +109,7 @@ final class WatchCommand implements Callable<Integer> {
               answer.query(),
               style,
               answer.status(),
-              detail));
+              detail.toString()));
       if (++printed == count) {
         done.countDown();
       }
@@ -116,7 +124,7 @@ final class WatchCommand implements Callable<Integer> {
               AnswerText.timeOfDay(notice.untilUs()),
               notice.query(),
               "magenta",
-              "spike",
+              notice.alert() == null ? "spike" : notice.alert(),
               AnswerText.spike(notice)));
     }
 

@@ -4,12 +4,12 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What is known of a query's value at one instant. Unless the answer is unavailable, the true value
- * at {@code timestampUs} lies between {@code lo} and {@code hi}.
+ * at {@code timestampUs} lies between {@code lo} and {@code hi}. A query with {@code by} has these
+ * for each of its groups instead.
  *
  * @param revision the revision of the query whose bound the status refers to
  * @param expiresUs when the answer stops being current, by the coordinators' clocks
@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * @param missingSources the ids of up to ten missing members
  * @param reported the interval over the members that did report, if some are missing
  * @param peak for max and min, the most extreme value seen since the previous answer
+ * @param ranking for topk and bottomk, the leading members in order
+ * @param alert for an alert, whether it is firing: with groups, whether any is
+ * @param groups for a query with {@code by}; the answer is bounded only if all of them are
  */
 public record Answer(
     String query,
@@ -35,7 +38,11 @@ public record Answer(
     @Nullable String reason,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> missingSources,
     @Nullable Interval reported,
-    @Nullable Double peak) {
+    @Nullable Double peak,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Ranked> ranking,
+    @Nullable Alert alert,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Group> groups)
+    implements Estimate {
 
   /** The reason given for an answer that expired before a newer one came. */
   public static final String EXPIRED = "expired";
@@ -58,13 +65,18 @@ public record Answer(
 
   public Answer {
     missingSources = missingSources == null ? List.of() : List.copyOf(missingSources);
+    ranking = ranking == null ? List.of() : List.copyOf(ranking);
+    groups = groups == null ? List.of() : List.copyOf(groups);
   }
 
-  /** The interval, but only if the answer is bounded: what a controller should act on. */
-  public Optional<Interval> bounded() {
-    return status == Status.BOUNDED && lo != null && hi != null
-        ? Optional.of(new Interval(lo, hi))
-        : Optional.empty();
+  /** How much it leaves open. A later answer for the same instant may settle some of it. */
+  int doubts() {
+    int doubts = missing + (alert == Alert.UNKNOWN ? 1 : 0);
+    for (Group group : groups) {
+      doubts +=
+          (group.status() == Status.BOUNDED ? 0 : 1) + (group.alert() == Alert.UNKNOWN ? 1 : 0);
+    }
+    return doubts;
   }
 
   Answer expiredAt(long instantUs) {
@@ -82,6 +94,9 @@ public record Answer(
         EXPIRED,
         missingSources,
         null,
-        null);
+        null,
+        List.of(),
+        alert == null ? null : Alert.UNKNOWN,
+        List.of());
   }
 }

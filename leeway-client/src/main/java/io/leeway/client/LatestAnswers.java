@@ -15,7 +15,8 @@ final class LatestAnswers {
   private static final Comparator<Answer> AGE =
       Comparator.comparingLong(Answer::timestampUs)
           .thenComparingLong(Answer::revision)
-          .thenComparing(Answer::status);
+          .thenComparing(Answer::status)
+          .thenComparing(Answer::doubts, Comparator.reverseOrder());
 
   /** An answer, and the local time up to which it has certainly not expired. */
   record Held(Answer answer, long goodUntilUs) {

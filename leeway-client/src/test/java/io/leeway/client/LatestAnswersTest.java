@@ -63,7 +63,10 @@ class LatestAnswersTest {
             null,
             List.of(),
             null,
-            null),
+            null,
+            List.of(),
+            null,
+            List.of()),
         expiresUs);
   }
 }

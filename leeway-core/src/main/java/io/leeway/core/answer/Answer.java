@@ -1,52 +1,95 @@
 package io.leeway.core.answer;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.core.catalog.StandingQuery;
 import io.leeway.core.metric.Range;
+import io.leeway.core.query.Query;
+import java.util.Comparator;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What is known of a query's value at one instant.
+ * What is known of a query at one instant.
  *
  * @param expiresUs from when it must not be shown as current
- * @param range null if and only if it is unavailable
- * @param allowedWidth what the bound allows a range like this one
- * @param reason null if and only if it is bounded
- * @param missingSources some of the missing members' ids
- * @param reported the aggregate over the members that are not missing, if some are and some are not
- * @param peak for a max, the highest value known to have been held since the last beat; for a min,
- *     the lowest
+ * @param estimate of its value or, if it has groups, of how they stand together
+ * @param groups every group that has members at the instant, in the order of their labels' values
  */
 public record Answer(
     String query,
     long revision,
     long timestampUs,
     long expiresUs,
-    Status status,
-    @Nullable Range range,
-    double allowedWidth,
-    int members,
-    int missing,
-    @Nullable Reason reason,
-    List<String> missingSources,
-    @Nullable Range reported,
-    @Nullable Double peak) {
+    Estimate estimate,
+    List<Group> groups) {
+
+  /** The members that share these values of the labels in a query's {@code by}. */
+  public record Group(SortedMap<String, String> labels, Estimate estimate) {}
 
   public static Answer unavailable(
       StandingQuery query, long timestampUs, long expiresUs, Reason reason) {
+    Estimate none = Estimate.unavailable(reason);
+    Estimate estimate = query.query().alert() == null ? none : none.withAlert(AlertState.UNKNOWN);
+    return new Answer(query.id(), query.revision(), timestampUs, expiresUs, estimate, List.of());
+  }
+
+  /** A query without {@code by} must have one group, which becomes its whole answer. */
+  public static Answer of(
+      StandingQuery query, long timestampUs, long expiresUs, List<Group> groups) {
+    List<Estimate> estimates = groups.stream().map(Group::estimate).toList();
+    boolean grouped = query.query().expression().isGrouped();
     return new Answer(
         query.id(),
         query.revision(),
         timestampUs,
         expiresUs,
-        Status.UNAVAILABLE,
-        null,
-        0,
-        0,
-        0,
-        reason,
-        List.of(),
-        null,
-        null);
+        grouped ? sumUp(query.query(), estimates) : estimates.get(0),
+        grouped ? groups : List.of());
+  }
+
+  public Status status() {
+    return estimate.status();
+  }
+
+  public @Nullable Range range() {
+    return estimate.range();
+  }
+
+  public @Nullable Reason reason() {
+    return estimate.reason();
+  }
+
+  public int members() {
+    return estimate.members();
+  }
+
+  public int missing() {
+    return estimate.missing();
+  }
+
+  public List<String> missingSources() {
+    return estimate.missingSources();
+  }
+
+  public @Nullable Range reported() {
+    return estimate.reported();
+  }
+
+  /** How much it leaves open. Of two that are otherwise alike, the one with less is the better. */
+  public int doubts() {
+    return estimate.doubts() + groups.stream().mapToInt(group -> group.estimate().doubts()).sum();
+  }
+
+  /** An alert with groups is firing if any of them is, and clear if all are. */
+  private static Estimate sumUp(Query query, List<Estimate> groups) {
+    Estimate all = Estimate.ofGroups(groups);
+    if (query.alert() == null) {
+      return all;
+    }
+    Stream<AlertState> states = groups.stream().map(group -> requireNonNull(group.alert()));
+    return all.withAlert(states.max(Comparator.naturalOrder()).orElse(AlertState.UNKNOWN));
   }
 }

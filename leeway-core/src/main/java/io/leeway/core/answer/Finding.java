@@ -1,13 +1,18 @@
 package io.leeway.core.answer;
 
-import io.leeway.core.catalog.StandingQuery;
 import io.leeway.core.metric.Interval;
 import io.leeway.core.metric.Metric;
 import io.leeway.core.metric.Range;
 import io.leeway.core.query.Aggregate;
+import io.leeway.core.query.Bound;
 import io.leeway.core.query.Query;
-import io.leeway.core.reduction.Gist;
+import io.leeway.core.reduction.Gist.Leader;
+import io.leeway.core.reduction.Gist.Leaders;
+import io.leeway.core.reduction.Gist.Peaked;
 import io.leeway.core.reduction.Reduction;
+import io.leeway.core.reduction.Top;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,51 +21,95 @@ import org.jspecify.annotations.Nullable;
  * @param members how many sources the roster says it has
  */
 public record Finding(long instantUs, long expiresUs, Metric metric, int members, Summary summary) {
-
   public int missing() {
     return members - summary.reporting();
   }
 
-  /**
-   * Labels a query's answer by its evidence alone. What was ordered, planned or hoped plays no part
-   * here, which is why no fault in allocation can make an answer wrong.
-   */
-  public Answer answer(StandingQuery standing) {
-    Query query = standing.query();
-    if (members == 0 && query.aggregate() != Aggregate.SUM) {
-      return Answer.unavailable(standing, instantUs, expiresUs, Reason.NO_MEMBERS);
+  /** Whether every member has either reported or is known not to be coming. */
+  public boolean isSettled() {
+    return summary.absence().count() == missing();
+  }
+
+  /** The value of a query that has this one term. */
+  public Estimate estimate(Query query) {
+    Aggregate aggregate = query.aggregate();
+    if (members == 0 && !aggregate.isZeroWhenEmpty()) {
+      return Estimate.unavailable(Reason.NO_MEMBERS);
+    } else if (isBlank()) {
+      return unavailable(reason());
     }
-    boolean anyReported = summary.reporting() > 0;
-    Range range = rangeOf(query, withMissing(query.term().reduction()), members);
-    double allowedWidth = query.bound().allowedWidth(range);
-    boolean bounded = missing() == 0 && range.width() <= allowedWidth;
-    Status status = bounded ? Status.BOUNDED : anyReported ? Status.WIDENED : Status.UNAVAILABLE;
-    return new Answer(
-        standing.id(),
-        standing.revision(),
-        instantUs,
-        expiresUs,
-        status,
-        status == Status.UNAVAILABLE ? null : range,
-        allowedWidth,
+    Reduction reduction = query.expression().terms().get(0).reduction();
+    Range range = aggregate.rangeOf(withMissing(reduction), metric, members);
+    Range reported =
+        missing() > 0 ? aggregate.rangeOf(summary.value(), metric, summary.reporting()) : null;
+    return label(query.bound(), range, reported, peak(aggregate), ranking(reduction));
+  }
+
+  /** The ratio of this sum to another. It speaks of the members of whichever has more missing. */
+  public Estimate estimateOver(Finding denominator, Bound bound) {
+    Finding weaker = missing() > denominator.missing() ? this : denominator;
+    if (denominator.members == 0) {
+      return Estimate.unavailable(Reason.NO_MEMBERS);
+    } else if (isBlank() || denominator.isBlank()) {
+      return weaker.unavailable(weaker.reason());
+    }
+    Range range = total().dividedBy(denominator.total());
+    if (range == null) {
+      return weaker.unavailable(weaker.missing() > 0 ? weaker.reason() : Reason.DIVISION_BY_ZERO);
+    }
+    return weaker.label(bound, range, null, null, List.of());
+  }
+
+  /**
+   * Labels a value by its evidence alone. What was ordered, planned or hoped plays no part here,
+   * which is why no fault in allocation can make an answer wrong.
+   */
+  private Estimate label(
+      Bound bound,
+      Range value,
+      @Nullable Range reported,
+      @Nullable Double peak,
+      List<Ranked> ranking) {
+    boolean bounded = missing() == 0 && fits(value, bound);
+    for (Ranked ranked : ranking) {
+      bounded &= fits(ranked.range(), bound);
+    }
+    return new Estimate(
+        bounded ? Status.BOUNDED : Status.WIDENED,
+        value,
+        bound.allowedWidth(value),
         members,
         missing(),
         bounded ? null : reason(),
         summary.absence().names(),
-        anyReported && missing() > 0 ? rangeOf(query, summary.value(), summary.reporting()) : null,
-        anyReported ? peak(query.aggregate()) : null);
+        reported,
+        peak,
+        ranking,
+        null);
+  }
+
+  private static boolean fits(Range range, Bound bound) {
+    double allowedWidth = bound.allowedWidth(range);
+    return range.width() <= allowedWidth;
+  }
+
+  private Estimate unavailable(Reason reason) {
+    return Estimate.withoutRange(
+        Status.UNAVAILABLE, members, missing(), reason, summary.absence().names());
+  }
+
+  /** Whether there are members, and nothing is known of any. */
+  private boolean isBlank() {
+    return members > 0 && summary.reporting() == 0;
   }
 
   /** A member of which there is no evidence may have had any value in the metric's range. */
   private Interval withMissing(Reduction reduction) {
-    return summary.reporting() == 0
-        ? metric.anyValue().times(reduction == Reduction.SUM ? members : 1)
-        : reduction.withMissing(summary.gist(), missing(), metric);
+    return reduction.withMissing(summary.gist(), missing(), metric);
   }
 
-  private Range rangeOf(Query query, Interval value, int count) {
-    Range range = metric.range(value);
-    return query.aggregate() == Aggregate.AVG ? range.dividedBy(count) : range;
+  private Range total() {
+    return metric.range(withMissing(Reduction.SUM));
   }
 
   private Reason reason() {
@@ -71,10 +120,26 @@ public record Finding(long instantUs, long expiresUs, Metric metric, int members
   }
 
   private @Nullable Double peak(Aggregate aggregate) {
-    if (!(summary.gist() instanceof Gist.Peaked peaked)) {
+    if (!(summary.gist() instanceof Peaked peaked)) {
       return null;
     }
     Range peak = metric.range(new Interval(peaked.peak(), peaked.peak()));
     return aggregate == Aggregate.MAX ? peak.lo() : peak.hi();
+  }
+
+  private List<Ranked> ranking(Reduction reduction) {
+    if (!(reduction instanceof Top top && summary.gist() instanceof Leaders leaders)) {
+      return List.of();
+    }
+    List<Ranked> ranking = new ArrayList<>();
+    for (Leader leader : leaders.named()) {
+      ranking.add(
+          new Ranked(
+              leader.source(),
+              metric.range(leader.value()),
+              top.bestRank(leader, leaders),
+              top.worstRank(leader, leaders, summary.reporting(), missing())));
+    }
+    return ranking;
   }
 }

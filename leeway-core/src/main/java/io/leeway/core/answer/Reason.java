@@ -4,6 +4,8 @@ package io.leeway.core.answer;
 public enum Reason {
   /** Every member reported, but not sharply enough: clocks are too uncertain, or a probe failed. */
   TOO_WIDE,
+  /** A ratio's denominator is zero, or too near it to tell. */
+  DIVISION_BY_ZERO,
 
   /** A member is alive, but its value is unset, too old, NaN or outside the metric's range. */
   VALUE_UNKNOWN,
@@ -19,6 +21,8 @@ public enum Reason {
 
   /** The selector matches no source. */
   NO_MEMBERS,
+  /** The roster has grown to make more groups than a query may have. */
+  TOO_MANY_GROUPS,
 
   /** The coordinator could not confirm that it knows the latest queries and roster. */
   CATALOG_UNCONFIRMED,

@@ -15,16 +15,19 @@ import io.leeway.core.catalog.LogEntry.Request;
 import io.leeway.core.catalog.Outcome.Kind;
 import io.leeway.core.catalog.Rosters.Occasion;
 import io.leeway.core.metric.Metric;
+import io.leeway.core.query.Expression;
 import io.leeway.core.query.Query;
+import io.leeway.core.query.Term;
+import io.leeway.core.roster.Grouping;
 import io.leeway.core.roster.Roster;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The state that the log adds up to. Read it only on its coordinator's thread. */
 public final class Catalog {
@@ -72,6 +75,22 @@ public final class Catalog {
 
   public Settings settings() {
     return settings;
+  }
+
+  /** Why an expression could not be registered as things stand, or null if it could. */
+  public @Nullable String problemWith(Expression expression) {
+    Roster roster = rosters.latest();
+    for (Term term : expression.terms()) {
+      if (roster.metricIndex(term.metric()) < 0) {
+        return "no metric is named %s; declare it with `leeway metric add`, or use one of %s"
+            .formatted(term.metric(), roster.metrics().stream().map(Metric::name).toList());
+      }
+    }
+    if (expression.isGrouped() && new Grouping(expression).in(roster).isEmpty()) {
+      return "by (%s) makes more than %d groups; select fewer members, or use topk"
+          .formatted(String.join(", ", expression.by()), Grouping.MAX_GROUPS);
+    }
+    return null;
   }
 
   Outcome apply(Request request, long stampUs) {
@@ -124,12 +143,9 @@ public final class Catalog {
   }
 
   private Outcome put(String id, Query query, long stampUs) {
-    if (rosters.latest().metricIndex(query.metric()) < 0) {
-      List<String> declared = rosters.latest().metrics().stream().map(Metric::name).toList();
-      return Outcome.failed(
-          Kind.INVALID,
-          "no metric is named %s; declare it with `leeway metric add`, or use one of %s"
-              .formatted(query.metric(), declared));
+    String problem = problemWith(query.expression());
+    if (problem != null) {
+      return Outcome.failed(Kind.INVALID, problem);
     }
     StandingQuery old = queries.get(id);
     if (old != null && old.query().equals(query)) {
@@ -138,8 +154,7 @@ public final class Catalog {
     if (old == null && queries.size() >= MAX_QUERIES) {
       return Outcome.failed(Kind.INVALID, "there are " + MAX_QUERIES + " queries; delete some");
     }
-    boolean sameTerm = old != null && old.query().term().equals(query.term());
-    long sinceUs = old != null && sameTerm ? old.sinceUs() : stampUs;
+    long sinceUs = old != null && old.query().asksTheSameAs(query) ? old.sinceUs() : stampUs;
     queries.put(id, new StandingQuery(id, query, revision, sinceUs));
     return Outcome.done(revision);
   }

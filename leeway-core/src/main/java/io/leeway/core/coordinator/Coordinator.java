@@ -40,7 +40,7 @@ import io.leeway.core.round.Bulletin;
 import io.leeway.core.round.Lookout;
 import io.leeway.core.round.Rounds;
 import io.leeway.core.round.Surroundings;
-import io.leeway.core.terms.LiveTerm;
+import io.leeway.core.terms.LiveQuery;
 import io.leeway.core.terms.TermBook;
 import io.leeway.core.zone.Registrar;
 import io.leeway.core.zone.Switchboard;
@@ -184,9 +184,9 @@ public final class Coordinator implements Machine, Link.Listener {
    */
   public OptionalLong refresh(String queryId) {
     TimeFix now = wallClock.read();
-    LiveTerm term = book.ofQuery(queryId);
+    LiveQuery query = book.query(queryId);
     Roster roster = rounds.rosterInFocus(now);
-    if (term == null || !fitness.isFit() || !mayPoll(term.scope(roster).members(), roster, now)) {
+    if (query == null || !fitness.isFit() || !mayPoll(query, roster, now)) {
       return OptionalLong.empty();
     }
     Refresh refresh = new Refresh(rounds.freshInstantUs(now), queryId);
@@ -221,8 +221,8 @@ public final class Coordinator implements Machine, Link.Listener {
   /** Empty if there is no such query. */
   public Optional<FilterSurvey> surveyFilters(String queryId) {
     Roster roster = rounds.rosterInFocus(wallClock.read());
-    return Optional.ofNullable(book.ofQuery(queryId))
-        .map(term -> FilterSurvey.of(config.id(), term, roster, switchboard.mirrors()));
+    return Optional.ofNullable(book.query(queryId))
+        .map(query -> FilterSurvey.of(config.id(), query, roster, switchboard.mirrors()));
   }
 
   @Override
@@ -288,7 +288,9 @@ public final class Coordinator implements Machine, Link.Listener {
     }
   }
 
-  private boolean mayPoll(int sources, Roster roster, TimeFix now) {
+  private boolean mayPoll(LiveQuery query, Roster roster, TimeFix now) {
+    int members = query.terms().stream().mapToInt(term -> term.scope(roster).members()).sum();
+    int sources = Math.min(members, roster.sources());
     int fleet = roster.sources() + FRESH_SPARE_SOURCES;
     if (fleet != freshBudgetSources) {
       freshBudgetSources = fleet;
@@ -315,7 +317,7 @@ public final class Coordinator implements Machine, Link.Listener {
   private void syncQuery(String id) {
     StandingQuery query = catalog().queries().get(id);
     if (query != null) {
-      rounds.onTermChanged(book.put(query), clock.monotonicUs());
+      rounds.onQueryChanged(book.put(query), clock.monotonicUs());
     } else if (book.remove(id)) {
       bulletin.delete(id);
     }

@@ -5,18 +5,20 @@ import io.leeway.core.link.Group;
 import io.leeway.core.link.Plan.Pool;
 import io.leeway.core.link.Sample;
 import io.leeway.core.metric.Metric;
+import io.leeway.core.query.Term;
 import io.leeway.core.reduction.Reduction;
 import io.leeway.core.roster.Roster;
 import io.leeway.core.roster.Scope;
 import io.leeway.core.roster.Scope.Slice;
-import io.leeway.core.terms.LiveTerm;
+import io.leeway.core.terms.LiveQuery;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
 /**
  * How wide a query's filters and pools are beside the noise of what they hold, in the zones that
- * one coordinator owns. It is for operators: no answer depends on it.
+ * one coordinator owns. It is for operators: no answer depends on it. Of a ratio it shows the
+ * numerator.
  *
  * <p>Widths are from end to end, and noise is the deviation of a move from one beat to the next.
  * Both are in the metric's unit, and as of each source's last update.
@@ -24,7 +26,8 @@ import java.util.Map;
  * @param members the query's, in all zones
  * @param ownedMembers those in zones whose relay is in session with this coordinator
  * @param sources those of them whose noise is known, thinned out evenly if they are many
- * @param pools none unless the query is a sum and sums are pooled
+ * @param pools none unless the query is a sum, with no group smaller than a zone, and sums are
+ *     pooled
  */
 public record FilterSurvey(
     String coordinator,
@@ -45,9 +48,10 @@ public record FilterSurvey(
   private record Owned(Mirror mirror, Group group) {}
 
   static FilterSurvey of(
-      String coordinator, LiveTerm term, Roster roster, Map<Integer, Mirror> mirrors) {
-    Scope scope = term.scope(roster);
-    int index = roster.metricIndex(term.term().metric());
+      String coordinator, LiveQuery query, Roster roster, Map<Integer, Mirror> mirrors) {
+    Term term = query.standing().query().expression().terms().get(0);
+    Scope scope = Scope.NONE.in(roster, term.selector());
+    int index = roster.metricIndex(term.metric());
     if (index < 0) {
       return new FilterSurvey(coordinator, "", scope.members(), 0, List.of(), List.of());
     }

@@ -47,6 +47,11 @@ public final class Extract implements Readings {
   }
 
   @Override
+  public String id(int member) {
+    return zone.mirror().zone().members().get(sources[member]).id();
+  }
+
+  @Override
   public Interval value(int member) {
     return new Interval(los[member], his[member]);
   }

@@ -1,5 +1,7 @@
 package io.leeway.core.metric;
 
+import org.jspecify.annotations.Nullable;
+
 /** A closed interval in a metric's own unit. Its arithmetic rounds outwards. */
 public record Range(double lo, double hi) {
   public double width() {
@@ -15,7 +17,20 @@ public record Range(double lo, double hi) {
     return new Range(quotientAtMost(lo, count), 0 - quotientAtMost(-hi, count));
   }
 
-  private static double quotientAtMost(double dividend, int divisor) {
+  /** Null if the divisor may be zero. */
+  public @Nullable Range dividedBy(Range divisor) {
+    if (divisor.hi < 0) {
+      return new Range(0 - hi, 0 - lo).dividedBy(new Range(-divisor.hi, -divisor.lo));
+    } else if (divisor.lo <= 0) {
+      return null;
+    }
+    return new Range(
+        quotientAtMost(lo, lo < 0 ? divisor.lo : divisor.hi),
+        0 - quotientAtMost(-hi, hi < 0 ? divisor.hi : divisor.lo));
+  }
+
+  /** The divisor must be positive. */
+  private static double quotientAtMost(double dividend, double divisor) {
     double quotient = dividend / divisor;
     return Math.fma(quotient, divisor, -dividend) > 0 ? Math.nextDown(quotient) : quotient;
   }

@@ -27,7 +27,7 @@ public record Bound(double absolute, double relative) {
     if (relative > 0) {
       parts.add(plain(BigDecimal.valueOf(relative).movePointRight(2)) + "%");
     }
-    if (absolute > 0) {
+    if (absolute > 0 || relative == 0) {
       parts.add(plain(BigDecimal.valueOf(absolute)));
     }
     return parts.toString();

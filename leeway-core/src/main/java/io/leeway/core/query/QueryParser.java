@@ -1,35 +1,37 @@
 package io.leeway.core.query;
 
-import com.google.re2j.PatternSyntaxException;
-import io.leeway.core.query.Matcher.Operator;
-import io.leeway.core.reduction.Quantile;
-import io.leeway.core.reduction.Reduction;
+import io.leeway.core.metric.Threshold;
+import io.leeway.core.reduction.Top;
 import java.math.BigDecimal;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a query by recursive descent.
+ * Reads a query by recursive descent. Only an alert may leave out its bound.
  *
  * <pre>
- * query    = aggregate "(" [number ","] metric [selector] ")" bound ["every" number ("ms" | "s")]
- * selector = "{" [matcher {"," matcher} [","]] "}"
- * matcher  = label ("=" | "!=" | "=~" | "!~") string
- * bound    = ("within" | "width") amount ["or" amount]
- * amount   = number ["%"]
+ * query  = expression [threshold ["for" time]] [bound] ["every" time]
+ * bound  = ("within" | "width") amount ["or" amount]
+ * amount = number ["%"]
+ * time   = number ("ms" | "s" | "m" | "h")
  * </pre>
  */
 final class QueryParser {
   private static final int LONGEST_QUERY = 16_384;
-  private static final long SHORTEST_EVERY_MS = 200;
-  private static final long LONGEST_EVERY_MS = 3_600_000;
+  private static final long SHORTEST_TIME_MS = 200;
+  private static final long LONGEST_TIME_MS = 3_600_000;
 
-  /** Longer symbols come before their prefixes. */
-  private static final List<Operator> OPERATORS =
-      List.of(Operator.MATCHES, Operator.EQUALS, Operator.DIFFERS, Operator.MISMATCHES);
+  private static final Map<String, Long> MILLIS_IN =
+      Map.of("ms", 1L, "s", 1_000L, "m", 60_000L, "h", 3_600_000L);
+
+  /**
+   * An alert with no bound gets this share of its value or of its threshold. It can be loose, since
+   * a value that is near the threshold is probed whatever the bound.
+   */
+  private static final BigDecimal ALERT_SHARE = new BigDecimal("0.05");
 
   private final Cursor cursor;
+  private final ExpressionParser expressions;
 
   QueryParser(String text) {
     if (text.length() > LONGEST_QUERY) {
@@ -37,104 +39,63 @@ final class QueryParser {
           LONGEST_QUERY, "a query can have at most " + LONGEST_QUERY + " characters");
     }
     this.cursor = new Cursor(text);
+    this.expressions = new ExpressionParser(cursor);
   }
 
   Query query() {
-    Aggregate aggregate = aggregate();
-    Term term = term(aggregate);
-    Bound bound = bound();
-    long everyUs = cursor.takeWord("every") ? everyUs() : Query.EVERY_BEAT;
+    Expression expression = expressions.expression();
+    Alert alert = alert(expression);
+    Bound bound = bound(expression, alert);
+    long everyUs = cursor.takeWord("every") ? timeUs() : Query.EVERY_BEAT;
     if (!cursor.atEnd()) {
       throw cursor.expected("the end of the query");
     }
-    return new Query(aggregate, term, bound, everyUs);
-  }
-
-  private Aggregate aggregate() {
-    for (Aggregate aggregate : Aggregate.values()) {
-      if (cursor.takeWord(aggregate.toString())) {
-        return aggregate;
-      }
-    }
-    throw cursor.expected("one of " + Arrays.toString(Aggregate.values()));
-  }
-
-  private Term term(Aggregate aggregate) {
-    cursor.expectSymbol("(");
-    Reduction reduction =
-        switch (aggregate) {
-          case SUM, AVG -> Reduction.SUM;
-          case MIN -> Reduction.MIN;
-          case MAX -> Reduction.MAX;
-          case QUANTILE -> quantile();
-        };
-    String metric = cursor.identifier("a metric's name");
-    Selector selector = selector();
-    cursor.expectSymbol(")");
-    return new Term(reduction, metric, selector);
-  }
-
-  private Quantile quantile() {
-    int column = cursor.column();
-    BigDecimal q = cursor.number("a quantile from 0 to 1, such as 0.99");
-    if (q.signum() < 0 || q.compareTo(BigDecimal.ONE) > 0) {
-      throw new QuerySyntaxException(column, "a quantile is from 0 to 1: write 0.99 for the 99th");
-    }
-    cursor.expectSymbol(",");
-    return new Quantile(q);
+    return new Query(expression, alert, bound, everyUs);
   }
 
   Selector loneSelector() {
-    Selector selector = selector();
+    Selector selector = expressions.selector();
     if (!cursor.atEnd()) {
       throw cursor.expected("the end of the selector");
     }
     return selector;
   }
 
-  private Selector selector() {
-    List<Matcher> matchers = new ArrayList<>();
-    if (cursor.takeSymbol("{")) {
-      while (!cursor.takeSymbol("}")) {
-        matchers.add(matcher());
-        if (cursor.takeSymbol("}")) {
-          break;
-        }
-        if (!cursor.takeSymbol(",")) {
-          throw cursor.expected("\",\" or \"}\"");
-        }
-      }
+  private @Nullable Alert alert(Expression expression) {
+    int column = cursor.column();
+    Threshold threshold = expressions.threshold();
+    if (threshold == null) {
+      return null;
     }
-    return new Selector(matchers);
+    if (expression.terms().get(0).reduction() instanceof Top) {
+      throw new QuerySyntaxException(
+          column, "a ranking cannot be an alert: use max, min or count instead");
+    }
+    return new Alert(threshold, cursor.takeWord("for") ? timeUs() : 0);
   }
 
-  private Matcher matcher() {
-    String label = cursor.identifier("a label's name");
-    for (Operator operator : OPERATORS) {
-      if (cursor.takeSymbol(operator.symbol())) {
-        int column = cursor.column();
-        try {
-          return new Matcher(label, operator, cursor.string("a value in quotes"));
-        } catch (PatternSyntaxException e) {
-          throw new QuerySyntaxException(column, "a bad regular expression: " + e.getDescription());
-        }
-      }
-    }
-    throw cursor.expected("=, !=, =~ or !~");
-  }
-
-  private Bound bound() {
+  private Bound bound(Expression expression, @Nullable Alert alert) {
     boolean endToEnd = cursor.takeWord("width");
-    if (!endToEnd && !cursor.takeWord("within")) {
+    if (endToEnd || cursor.takeWord("within")) {
+      Bound bound = amounts(expression.aggregate() == Aggregate.COUNT);
+      return endToEnd ? new Bound(bound.absolute() / 2, bound.relative() / 2) : bound;
+    }
+    if (alert == null) {
       throw cursor.expected("a bound, such as \"within 1%\", \"within 0.5\" or \"width 1\"");
     }
+    BigDecimal level = BigDecimal.valueOf(alert.threshold().level()).abs();
+    return new Bound(level.multiply(ALERT_SHARE).doubleValue(), ALERT_SHARE.doubleValue());
+  }
+
+  private Bound amounts(boolean canBeExact) {
     double absolute = 0;
     double relative = 0;
     do {
       int column = cursor.column();
       BigDecimal amount = cursor.number("a number");
-      if (amount.signum() <= 0) {
-        throw new QuerySyntaxException(column, "a bound must be more than zero");
+      if (amount.signum() < (canBeExact ? 0 : 1)) {
+        throw new QuerySyntaxException(
+            column, "a bound must be more than zero, or zero for an exact count");
       }
       if (cursor.takeSymbol("%")) {
         relative = Math.max(relative, amount.movePointLeft(2).doubleValue());
@@ -142,20 +103,21 @@ final class QueryParser {
         absolute = Math.max(absolute, amount.doubleValue());
       }
     } while (cursor.takeWord("or"));
-    return endToEnd ? new Bound(absolute / 2, relative / 2) : new Bound(absolute, relative);
+    return new Bound(absolute, relative);
   }
 
-  private long everyUs() {
+  private long timeUs() {
     int column = cursor.column();
-    BigDecimal amount = cursor.number("a time, such as 450ms");
-    boolean inMillis = cursor.takeWord("ms");
-    if (!inMillis && !cursor.takeWord("s")) {
-      throw cursor.expected("\"ms\" or \"s\"");
+    BigDecimal amount = cursor.number("a time, such as 450ms or 10s");
+    for (Map.Entry<String, Long> unit : MILLIS_IN.entrySet()) {
+      if (cursor.takeWord(unit.getKey())) {
+        double millis = amount.multiply(BigDecimal.valueOf(unit.getValue())).doubleValue();
+        if (millis < SHORTEST_TIME_MS || millis > LONGEST_TIME_MS) {
+          throw new QuerySyntaxException(column, "a time must be between 200ms and an hour");
+        }
+        return (long) millis * 1_000;
+      }
     }
-    double millis = (inMillis ? amount : amount.movePointRight(3)).doubleValue();
-    if (millis < SHORTEST_EVERY_MS || millis > LONGEST_EVERY_MS) {
-      throw new QuerySyntaxException(column, "\"every\" must be between 200ms and an hour");
-    }
-    return (long) millis * 1_000;
+    throw cursor.expected("a unit: ms, s, m or h");
   }
 }

@@ -5,6 +5,9 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 
 /** A reduction of one metric over some sources: the work that queries with any bound can share. */
 public record Term(Reduction reduction, String metric, Selector selector) {
@@ -18,8 +21,19 @@ public record Term(Reduction reduction, String metric, Selector selector) {
     }
   }
 
+  Term ofGroup(Map<String, String> labels) {
+    List<Matcher> matchers = new ArrayList<>(selector.matchers());
+    labels.forEach(
+        (name, value) -> matchers.add(new Matcher(name, Matcher.Operator.EQUALS, value)));
+    return new Term(reduction, metric, new Selector(matchers));
+  }
+
+  String series() {
+    return metric + selector;
+  }
+
   @Override
   public String toString() {
-    return reduction.spell(metric + selector);
+    return reduction.spell(series());
   }
 }

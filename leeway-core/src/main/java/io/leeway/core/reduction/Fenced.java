@@ -4,7 +4,7 @@ import io.leeway.core.metric.Interval;
 import io.leeway.core.metric.Metric;
 
 /** A reduction to which most members matter only by the side of it that they are on. */
-public sealed interface Fenced extends Selective permits Quantile {
+public sealed interface Fenced extends Selective permits Quantile, Count, Top {
   /**
    * What filters must respect for results to be sharp enough without probes.
    *

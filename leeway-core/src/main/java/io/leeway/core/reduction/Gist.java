@@ -4,6 +4,7 @@ import io.leeway.core.metric.Interval;
 import io.leeway.protocol.wire.Vocabulary;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.util.List;
 
 /** What a reduction keeps of some members: its result for them, and what a merge needs besides. */
 public sealed interface Gist extends Vocabulary.Message {
@@ -11,7 +12,8 @@ public sealed interface Gist extends Vocabulary.Message {
       new Vocabulary<Gist>(1)
           .with(1, Total.class, in -> new Total(Interval.read(in)))
           .with(2, Peaked.class, in -> new Peaked(Interval.read(in), in.signed()))
-          .with(3, Spread.class, Spread::read);
+          .with(3, Spread.class, Spread::read)
+          .with(4, Leaders.class, Leaders::read);
 
   /** The result over these members alone. */
   Interval value();
@@ -50,6 +52,28 @@ public sealed interface Gist extends Vocabulary.Message {
       Spread spread = new Spread(Interval.read(in), Runs.read(in), Runs.read(in));
       WireReader.require(spread.lows.size() == spread.highs.size(), "an interval has one end");
       return spread;
+    }
+  }
+
+  /** A member, by name. */
+  record Leader(String source, Interval value) {}
+
+  /**
+   * Of a topk or a bottomk.
+   *
+   * @param named the furthest first
+   * @param rest the furthest that any other may be, with signs turned so that further is greater
+   */
+  record Leaders(Interval value, List<Leader> named, long rest) implements Gist {
+    @Override
+    public void write(WireWriter out) {
+      value.write(out);
+      out.list(named, (leader, o) -> leader.value().write(o.text(leader.source()))).signed(rest);
+    }
+
+    private static Leaders read(WireReader in) {
+      return new Leaders(
+          Interval.read(in), in.list(i -> new Leader(i.text(), Interval.read(i))), in.signed());
     }
   }
 }

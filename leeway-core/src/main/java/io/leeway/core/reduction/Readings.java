@@ -6,6 +6,8 @@ import io.leeway.core.metric.Interval;
 public interface Readings {
   int size();
 
+  String id(int member);
+
   /** Where a member's value was. */
   Interval value(int member);
 

@@ -64,6 +64,6 @@ public final class Bulletin {
     } else if (answer.status() != last.status()) {
       return answer.status().compareTo(last.status()) < 0;
     }
-    return answer.revision() > last.revision() || answer.missing() < last.missing();
+    return answer.revision() > last.revision() || answer.doubts() < last.doubts();
   }
 }

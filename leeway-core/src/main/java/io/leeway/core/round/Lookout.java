@@ -7,12 +7,15 @@ import io.leeway.core.catalog.Rosters;
 import io.leeway.core.catalog.StandingQuery;
 import io.leeway.core.link.Spike;
 import io.leeway.core.metric.Range;
+import io.leeway.core.query.Aggregate;
+import io.leeway.core.query.Alert;
 import io.leeway.core.reduction.Extreme;
 import io.leeway.core.reduction.Reduction;
 import io.leeway.core.roster.Positions;
 import io.leeway.core.roster.Roster;
 import io.leeway.core.roster.Scope.Slice;
 import io.leeway.core.roster.Zone;
+import io.leeway.core.terms.LiveGroup;
 import io.leeway.core.terms.LiveTerm;
 import io.leeway.core.terms.TermBook;
 import java.util.ArrayList;
@@ -52,7 +55,7 @@ public final class Lookout {
       Roster roster = rosters.at(spike.when().earliestUs());
       Zone home = rosters.zoneOf(spike.source());
       Roster later = rosters.at(spike.when().latestUs());
-      if (roster == null || later == null || home == null) {
+      if (roster == null || later == null || home == null || !counts(spike, roster)) {
         continue;
       }
       // The source must have been a member throughout the span that the notice names.
@@ -68,6 +71,12 @@ public final class Lookout {
     return noticed;
   }
 
+  /** The metric must have been declared, and the value in its range, when the spike happened. */
+  private static boolean counts(Spike spike, Roster roster) {
+    int metric = roster.metricIndex(spike.metric());
+    return metric >= 0 && roster.metrics().get(metric).admits(spike.value(), spike.value());
+  }
+
   private boolean tell(Spike spike, int zone, int position, long nowUs) {
     boolean any = false;
     for (Watcher watcher : byZone.getOrDefault(zone, List.of())) {
@@ -75,23 +84,34 @@ public final class Lookout {
       if (watcher.members().contains(position) && isNews(term, spike, nowUs)) {
         any = true;
         told.put(term, new Told(spike.value(), nowUs));
-        boolean atLeast = term.reduction() == Reduction.MAX;
-        for (StandingQuery query : term.queries()) {
-          if (query.sinceUs() <= spike.when().earliestUs()) {
-            audience.onNotice(
-                new Notice(query.id(), spike.source(), spike.when(), atLeast, spike.value()));
-          }
-        }
+        term.groups().forEach(group -> tell(spike, group));
       }
     }
     return any;
   }
 
+  /** An alert is told only of a spike that makes it fire. */
+  private void tell(Spike spike, LiveGroup group) {
+    StandingQuery standing = group.query().standing();
+    Aggregate aggregate = standing.query().aggregate();
+    Alert alert = standing.query().alert();
+    boolean firing = alert != null && alert.isProvedBy(spike.value(), aggregate);
+    if (standing.sinceUs() <= spike.when().earliestUs() && (alert == null || firing)) {
+      audience.onNotice(
+          new Notice(
+              standing.id(),
+              group.labels(),
+              spike.source(),
+              spike.when(),
+              aggregate == Aggregate.MAX,
+              spike.value(),
+              firing));
+    }
+  }
+
   private boolean isNews(LiveTerm term, Spike spike, long nowUs) {
     Finding latest = term.experience().latest();
-    if (latest == null
-        || !latest.metric().name().equals(spike.metric())
-        || !latest.metric().admits(spike.value(), spike.value())) {
+    if (latest == null || !latest.metric().name().equals(spike.metric())) {
       return false;
     }
     Range known = latest.metric().range(latest.summary().value());
@@ -111,7 +131,7 @@ public final class Lookout {
     indexedRoster = roster;
     indexedVersion = book.version();
     indexedAtUs = nowUs;
-    told.keySet().removeIf(term -> term.queries().isEmpty());
+    told.keySet().removeIf(term -> term.groups().isEmpty());
     byZone.clear();
     for (LiveTerm term : book.terms()) {
       if (term.reduction() instanceof Extreme) {

@@ -3,7 +3,6 @@ package io.leeway.core.round;
 import io.leeway.core.answer.Answer;
 import io.leeway.core.answer.Finding;
 import io.leeway.core.answer.Reason;
-import io.leeway.core.answer.Status;
 import io.leeway.core.answer.Summary;
 import io.leeway.core.catalog.StandingQuery;
 import io.leeway.core.evidence.Mirror;
@@ -16,7 +15,8 @@ import io.leeway.core.metric.Metric;
 import io.leeway.core.roster.Roster;
 import io.leeway.core.roster.Scope;
 import io.leeway.core.roster.Scope.Slice;
-import io.leeway.core.terms.Experience;
+import io.leeway.core.terms.LiveGroup;
+import io.leeway.core.terms.LiveQuery;
 import io.leeway.core.terms.LiveTerm;
 import io.leeway.core.terms.TermBook;
 import io.leeway.protocol.time.Rhythm;
@@ -29,6 +29,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -49,8 +50,8 @@ final class Round {
   /** Between beats, the queries that this instant is for. */
   private final Set<String> wanted = new LinkedHashSet<>();
 
-  private final Set<LiveTerm> changed = new LinkedHashSet<>();
-  private final Set<LiveTerm> tooWide = new LinkedHashSet<>();
+  private final Set<LiveQuery> changed = new LinkedHashSet<>();
+  private final Set<LiveQuery> tooWide = new LinkedHashSet<>();
   private final Set<LiveTerm> measured = new HashSet<>();
   private long expiresUs;
   private Roster roster;
@@ -70,6 +71,7 @@ final class Round {
     this.book = book;
     this.bulletin = bulletin;
     this.roster = roster;
+    book.admit(roster);
     this.own = new OwnPart(instantUs, roster);
     this.narrowing = new Narrowing(roster, own, around.poolsSums());
   }
@@ -99,11 +101,11 @@ final class Round {
   }
 
   /** Asks for a query to be answered at this instant between beats. */
-  void want(String query, long nowUs) {
-    LiveTerm term = book.ofQuery(query);
-    if (!beat && term != null && wanted.add(query) && begun) {
-      poll(List.of(term), nowUs);
-      onTermChanged(term, nowUs);
+  void want(String id, long nowUs) {
+    LiveQuery query = book.query(id);
+    if (!beat && query != null && wanted.add(id) && begun) {
+      poll(query.terms(), nowUs);
+      onQueryChanged(query, nowUs);
     }
   }
 
@@ -134,15 +136,15 @@ final class Round {
     for (Entry entry : partial.entries()) {
       LiveTerm term = book.withKey(entry.term());
       if (term != null) {
-        changed.add(term);
+        term.groups().forEach(group -> changed.add(group.query()));
       }
     }
   }
 
-  void onTermChanged(LiveTerm term, long nowUs) {
-    if (!verdictGiven && isDue(term)) {
-      own.add(term, nowUs);
-      changed.add(term);
+  void onQueryChanged(LiveQuery query, long nowUs) {
+    if (!verdictGiven && (beat || isDue(query))) {
+      query.terms().forEach(term -> own.add(term, nowUs));
+      changed.add(query);
     }
   }
 
@@ -166,12 +168,11 @@ final class Round {
     }
     if (beat && !verdictGiven && now.time().earliestUs() >= instantUs + Rhythm.VERDICT_US) {
       verdictGiven = true;
-      changed.addAll(book.terms());
+      changed.addAll(book.queries());
     }
     boolean mayAnswer = around.trustsClock() && now.time().latestUs() < expiresUs;
-    if (mayAnswer && (confirmed || verdictGiven)) {
-      changed.forEach(term -> conclude(term, nowUs));
-      changed.clear();
+    if (mayAnswer && (confirmed || verdictGiven) && !changed.isEmpty()) {
+      conclude(nowUs);
       narrowing.flush(instantUs, around::sendToRelay);
     }
     long nextUs = Math.min(own.dueAtUs(), narrowAgainAtUs);
@@ -182,7 +183,7 @@ final class Round {
 
   private void begin(long nowUs) {
     begun = true;
-    changed.addAll(dueTerms());
+    changed.addAll(dueQueries());
     // If the clock is wrong the instant may not have come, and a confirmation would prove nothing.
     if (around.trustsClock()) {
       around.whenCurrent(this::onConfirmed);
@@ -206,16 +207,17 @@ final class Round {
     expiresUs = instantUs + around.catalog().settings().rhythm().shelfLifeUs();
     if (latest.version() != roster.version()) {
       roster = latest;
+      book.admit(roster);
       own = own.movedTo(latest);
       narrowing = new Narrowing(roster, own, around.poolsSums());
       recount(null);
     }
-    changed.addAll(dueTerms());
+    changed.addAll(dueQueries());
   }
 
   private void recount(@Nullable String newcomer) {
     if (tally.choose(roster.version(), around.catalog().placement()::owns, newcomer)) {
-      changed.addAll(dueTerms());
+      changed.addAll(dueQueries());
     }
   }
 
@@ -233,34 +235,42 @@ final class Round {
     polls.forEach((mirror, sources) -> around.sendToRelay(mirror, new Poll(instantUs, sources)));
   }
 
-  private void conclude(LiveTerm term, long nowUs) {
-    int metric = roster.metricIndex(term.term().metric());
-    List<StandingQuery> queries = term.queries().stream().filter(this::isDue).toList();
-    tooWide.remove(term);
-    if (!confirmed) {
-      for (StandingQuery query : queries) {
-        bulletin.offer(Answer.unavailable(query, instantUs, expiresUs, Reason.CATALOG_UNCONFIRMED));
+  private void conclude(long nowUs) {
+    book.admit(roster);
+    Drafts drafts =
+        new Drafts(instantUs, expiresUs, around.catalog().settings().rhythm(), this::find);
+    for (LiveQuery query : changed) {
+      tooWide.remove(query);
+      if (isDue(query) && book.query(query.standing().id()) == query) {
+        answer(query, drafts);
       }
-    } else if (metric >= 0 && !queries.isEmpty()) {
-      Finding finding = find(term, roster.metrics().get(metric));
-      boolean settled = finding.summary().absence().count() == finding.missing();
-      boolean hopeless =
-          verdictGiven || (settled && (finding.missing() > 0 || finding.members() == 0));
-      boolean allBounded = true;
-      for (StandingQuery query : queries) {
-        Answer answer = finding.answer(query);
-        allBounded &= answer.status() == Status.BOUNDED;
-        if (hopeless || answer.status() == Status.BOUNDED) {
-          bulletin.offer(answer);
-        }
+    }
+    changed.clear();
+    // All are remembered first, since what a ratio allows one sum depends on the other.
+    drafts.findings().forEach(this::remember);
+    drafts.findings().forEach((term, finding) -> narrow(term, finding, drafts, nowUs));
+  }
+
+  private void answer(LiveQuery query, Drafts drafts) {
+    StandingQuery standing = query.standing();
+    Optional<List<LiveGroup>> groups = query.groupsIn(roster);
+    if (!confirmed || groups.isEmpty()) {
+      Reason reason = confirmed ? Reason.TOO_MANY_GROUPS : Reason.CATALOG_UNCONFIRMED;
+      bulletin.offer(Answer.unavailable(standing, instantUs, expiresUs, reason));
+    } else if (standing.query().expression().terms().stream()
+        .allMatch(term -> roster.metricIndex(term.metric()) >= 0)) {
+      Drafts.Draft draft = drafts.of(standing, groups.get());
+      if (verdictGiven || draft.ripe()) {
+        bulletin.offer(draft.answer());
       }
-      if (settled) {
-        learnAndNarrow(term, finding, allBounded, nowUs);
+      if (draft.narrowable()) {
+        tooWide.add(query);
       }
     }
   }
 
-  private Finding find(LiveTerm term, Metric metric) {
+  private Finding find(LiveTerm term) {
+    Metric metric = roster.metrics().get(roster.metricIndex(term.term().metric()));
     Scope scope = term.scope(roster);
     Summary summary = tally.merge(term);
     if (verdictGiven && summary.reporting() < scope.members()) {
@@ -269,38 +279,43 @@ final class Round {
     return new Finding(instantUs, expiresUs, metric, scope.members(), summary);
   }
 
-  private void learnAndNarrow(LiveTerm term, Finding finding, boolean allBounded, long nowUs) {
-    Experience experience = term.experience();
-    if (beat) {
-      experience.remember(finding);
-      experience.onOthersDemand(tally.demandOfOthers(around.self(), term));
+  private void remember(LiveTerm term, Finding finding) {
+    if (beat && finding.isSettled()) {
+      term.experience().remember(finding);
+      term.experience().onOthersDemand(tally.demandOfOthers(around.self(), term));
     }
+  }
+
+  private void narrow(LiveTerm term, Finding finding, Drafts drafts, long nowUs) {
     if (finding.missing() > 0 || finding.members() == 0) {
       return;
     }
     Interval value = finding.summary().value();
     double allowed = term.allowance(value, finding.metric(), finding.members()).ticks();
-    experience.expectNear(value, allowed);
+    term.experience().expectNear(value, allowed);
     if (beat && measured.add(term)) {
-      experience.onFirstWidth(allBounded);
+      term.experience().onFirstWidth(!drafts.isTooWide(term));
     }
-    if (!allBounded) {
-      tooWide.add(term);
-      narrowAgainAtUs = Math.min(narrowAgainAtUs, narrowing.narrow(term, value, allowed, nowUs));
+    if (drafts.isTooWide(term) || drafts.isUndecided(term)) {
+      double aim = drafts.isUndecided(term) ? 0 : allowed;
+      narrowAgainAtUs = Math.min(narrowAgainAtUs, narrowing.narrow(term, value, aim, nowUs));
     }
+  }
+
+  private Collection<LiveQuery> dueQueries() {
+    return beat
+        ? book.queries()
+        : wanted.stream().map(book::query).filter(Objects::nonNull).toList();
   }
 
   private Collection<LiveTerm> dueTerms() {
     return beat
         ? book.terms()
-        : wanted.stream().map(book::ofQuery).filter(Objects::nonNull).distinct().toList();
+        : dueQueries().stream().flatMap(query -> query.terms().stream()).distinct().toList();
   }
 
-  private boolean isDue(LiveTerm term) {
-    return beat || term.queries().stream().anyMatch(this::isDue);
-  }
-
-  private boolean isDue(StandingQuery query) {
-    return query.sinceUs() <= instantUs && (beat || wanted.contains(query.id()));
+  private boolean isDue(LiveQuery query) {
+    StandingQuery standing = query.standing();
+    return standing.sinceUs() <= instantUs && (beat || wanted.contains(standing.id()));
   }
 }

@@ -7,7 +7,7 @@ import io.leeway.core.link.Digest;
 import io.leeway.core.link.Partial;
 import io.leeway.core.link.Refresh;
 import io.leeway.core.roster.Roster;
-import io.leeway.core.terms.LiveTerm;
+import io.leeway.core.terms.LiveQuery;
 import io.leeway.core.terms.TermBook;
 import io.leeway.protocol.time.Rhythm;
 import io.leeway.protocol.time.TimeFix;
@@ -75,8 +75,8 @@ public final class Rounds {
     }
   }
 
-  public void onTermChanged(LiveTerm term, long nowUs) {
-    rounds.values().forEach(round -> round.onTermChanged(term, nowUs));
+  public void onQueryChanged(LiveQuery query, long nowUs) {
+    rounds.values().forEach(round -> round.onQueryChanged(query, nowUs));
   }
 
   /** For a coordinator on a new link, to which amendments alone would mean nothing. */

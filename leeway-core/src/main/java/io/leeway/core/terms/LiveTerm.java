@@ -1,19 +1,15 @@
 package io.leeway.core.terms;
 
-import io.leeway.core.catalog.StandingQuery;
 import io.leeway.core.metric.Interval;
 import io.leeway.core.metric.Metric;
-import io.leeway.core.metric.Range;
-import io.leeway.core.query.Aggregate;
-import io.leeway.core.query.Query;
 import io.leeway.core.query.Term;
 import io.leeway.core.reduction.Allowance;
 import io.leeway.core.reduction.Reduction;
 import io.leeway.core.roster.Roster;
 import io.leeway.core.roster.Scope;
 import java.util.Collection;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A term that at least one standing query needs. */
@@ -21,7 +17,7 @@ public final class LiveTerm {
   private final Term term;
   private final long key;
   private final Membership membership;
-  private final SortedMap<String, StandingQuery> queries = new TreeMap<>();
+  private final Set<LiveGroup> groups = new LinkedHashSet<>();
   private final Experience experience = new Experience();
 
   LiveTerm(Term term, Membership membership) {
@@ -46,9 +42,9 @@ public final class LiveTerm {
     return membership.in(roster);
   }
 
-  /** Empty once the last of them has gone. */
-  public Collection<StandingQuery> queries() {
-    return queries.values();
+  /** The values that it goes into. Empty once the last of them has gone. */
+  public Collection<LiveGroup> groups() {
+    return groups;
   }
 
   public Experience experience() {
@@ -57,26 +53,20 @@ public final class LiveTerm {
 
   /** What the strictest query allows if the term's value is in this interval. */
   public Allowance allowance(Interval value, Metric metric, int members) {
-    Range total = metric.range(value);
     Allowance strictest = new Allowance(Double.POSITIVE_INFINITY, false);
-    for (StandingQuery standing : queries.values()) {
-      Query query = standing.query();
-      int divisor = query.aggregate() == Aggregate.AVG ? Math.max(1, members) : 1;
-      Range range = total.dividedBy(divisor);
-      double ticks = query.bound().allowedWidth(range) * divisor / metric.tick();
-      if (ticks < strictest.ticks()) {
-        strictest = new Allowance(ticks, query.bound().isRelativeAt(range));
-      }
+    for (LiveGroup group : groups) {
+      Allowance allowance = group.allowance(this, value, metric, members);
+      strictest = allowance.ticks() < strictest.ticks() ? allowance : strictest;
     }
     return strictest;
   }
 
-  void put(StandingQuery query) {
-    queries.put(query.id(), query);
+  void join(LiveGroup group) {
+    groups.add(group);
   }
 
-  void remove(String id) {
-    queries.remove(id);
+  void leave(LiveGroup group) {
+    groups.remove(group);
   }
 
   Membership membership() {

@@ -4,6 +4,7 @@ import io.leeway.core.catalog.StandingQuery;
 import io.leeway.core.query.Query;
 import io.leeway.core.query.Selector;
 import io.leeway.core.query.Term;
+import io.leeway.core.roster.Roster;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -13,13 +14,20 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The standing queries, grouped by term so that identical expressions share their work. */
+/** The standing queries, broken into terms so that identical expressions share their work. */
 public final class TermBook {
+  /** Those of the few beats that are worked on at once, and one that came to light late. */
+  private static final int ROSTERS_KEPT = 4;
+
   private final Map<Term, LiveTerm> terms = new LinkedHashMap<>();
   private final Map<Long, LiveTerm> byKey = new HashMap<>();
-  private final Map<String, LiveTerm> byQuery = new LinkedHashMap<>();
+  private final Map<String, LiveQuery> queries = new LinkedHashMap<>();
   private final Map<Selector, Membership> memberships = new HashMap<>();
   private final SortedMap<String, StandingQuery> frequent = new TreeMap<>();
+
+  /** By version, with the least recently admitted first. */
+  private final Map<Long, Roster> rosters = new LinkedHashMap<>(ROSTERS_KEPT, 1, true);
+
   private long version;
 
   public Collection<LiveTerm> terms() {
@@ -30,12 +38,16 @@ public final class TermBook {
     return byKey.get(key);
   }
 
-  public @Nullable LiveTerm ofQuery(String id) {
-    return byQuery.get(id);
+  public Collection<LiveQuery> queries() {
+    return queries.values();
+  }
+
+  public @Nullable LiveQuery query(String id) {
+    return queries.get(id);
   }
 
   public Set<String> queryIds() {
-    return byQuery.keySet();
+    return queries.keySet();
   }
 
   /** The queries that ask for answers at a pace of their own. */
@@ -48,45 +60,72 @@ public final class TermBook {
     return version;
   }
 
-  public LiveTerm put(StandingQuery query) {
-    LiveTerm term = terms.computeIfAbsent(query.query().term(), this::open);
-    if (byQuery.get(query.id()) != term) {
-      remove(query.id());
+  /** Makes sure that there is a term for each group that has members in this roster. */
+  public void admit(Roster roster) {
+    if (rosters.put(roster.version(), roster) == null) {
+      if (rosters.size() > ROSTERS_KEPT) {
+        rosters.remove(rosters.keySet().iterator().next());
+      }
+      queries.values().forEach(query -> query.regroup(rosters.values()));
     }
-    term.put(query);
-    byQuery.put(query.id(), term);
-    frequent.remove(query.id());
-    if (query.query().everyUs() != Query.EVERY_BEAT) {
-      frequent.put(query.id(), query);
+  }
+
+  public LiveQuery put(StandingQuery standing) {
+    LiveQuery query = queries.get(standing.id());
+    if (query != null && query.standing().query().asksTheSameAs(standing.query())) {
+      query.revise(standing);
+    } else {
+      LiveQuery old = query;
+      query = new LiveQuery(standing, this);
+      query.regroup(rosters.values());
+      queries.put(standing.id(), query);
+      // Only now, so that a term that both need keeps its experience.
+      if (old != null) {
+        old.close();
+      }
+    }
+    frequent.remove(standing.id());
+    if (standing.query().everyUs() != Query.EVERY_BEAT) {
+      frequent.put(standing.id(), standing);
     }
     version++;
-    return term;
+    return query;
   }
 
   /** Returns whether there was such a query. */
   public boolean remove(String id) {
-    LiveTerm term = byQuery.remove(id);
-    if (term == null) {
+    LiveQuery query = queries.remove(id);
+    if (query == null) {
       return false;
     }
-    term.remove(id);
+    query.close();
     frequent.remove(id);
-    if (term.queries().isEmpty()) {
+    version++;
+    return true;
+  }
+
+  LiveTerm open(Term term) {
+    return terms.computeIfAbsent(term, this::create);
+  }
+
+  void release(LiveTerm term, LiveGroup user) {
+    term.leave(user);
+    if (term.groups().isEmpty()) {
       terms.remove(term.term());
       byKey.remove(term.key());
       if (term.membership().release()) {
         memberships.remove(term.term().selector());
       }
+      version++;
     }
-    version++;
-    return true;
   }
 
-  private LiveTerm open(Term term) {
+  private LiveTerm create(Term term) {
     Membership membership = memberships.computeIfAbsent(term.selector(), Membership::new);
     membership.retain();
     LiveTerm live = new LiveTerm(term, membership);
     byKey.put(live.key(), live);
+    version++;
     return live;
   }
 }

@@ -1,10 +1,17 @@
 package io.leeway.server.http;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonInclude.Include;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.leeway.core.answer.AlertState;
 import io.leeway.core.answer.Answer;
+import io.leeway.core.answer.Estimate;
+import io.leeway.core.answer.Ranked;
 import io.leeway.core.answer.Reason;
 import io.leeway.core.answer.Status;
 import io.leeway.core.metric.Range;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** An answer as clients see it, whether they ask for it or watch. */
@@ -14,32 +21,66 @@ record AnswerJson(
     Status status,
     long timestampUs,
     long expiresUs,
-    @Nullable Double lo,
-    @Nullable Double hi,
-    @Nullable Double allowedWidth,
-    int members,
-    int missing,
-    @Nullable Reason reason,
-    @Nullable List<String> missingSources,
-    @Nullable Range reported,
-    @Nullable Double peak) {
+    @JsonUnwrapped EstimateJson estimate,
+    @JsonInclude(Include.NON_EMPTY) List<GroupJson> groups) {
+
+  record GroupJson(
+      Map<String, String> labels, Status status, @JsonUnwrapped EstimateJson estimate) {}
+
+  record RankedJson(String source, double lo, double hi, int bestRank, int worstRank) {
+    static RankedJson of(Ranked ranked) {
+      Range range = ranked.range();
+      return new RankedJson(
+          ranked.source(), range.lo(), range.hi(), ranked.bestRank(), ranked.worstRank());
+    }
+  }
+
+  /** All of an estimate but its status, which is put first for whoever reads the JSON. */
+  record EstimateJson(
+      @Nullable AlertState alert,
+      @Nullable Double lo,
+      @Nullable Double hi,
+      @Nullable Double allowedWidth,
+      int members,
+      int missing,
+      @Nullable Reason reason,
+      @JsonInclude(Include.NON_EMPTY) List<String> missingSources,
+      @Nullable Range reported,
+      @Nullable Double peak,
+      @JsonInclude(Include.NON_EMPTY) List<RankedJson> ranking) {
+
+    static EstimateJson of(Estimate estimate) {
+      Range range = estimate.range();
+      return new EstimateJson(
+          estimate.alert(),
+          range == null ? null : range.lo(),
+          range == null ? null : range.hi(),
+          range == null ? null : estimate.allowedWidth(),
+          estimate.members(),
+          estimate.missing(),
+          estimate.reason(),
+          estimate.missingSources(),
+          estimate.reported(),
+          estimate.peak(),
+          estimate.ranking().stream().map(RankedJson::of).toList());
+    }
+  }
 
   static AnswerJson of(Answer answer) {
-    Range range = answer.range();
     return new AnswerJson(
         answer.query(),
         answer.revision(),
         answer.status(),
         answer.timestampUs(),
         answer.expiresUs(),
-        range == null ? null : range.lo(),
-        range == null ? null : range.hi(),
-        range == null ? null : answer.allowedWidth(),
-        answer.members(),
-        answer.missing(),
-        answer.reason(),
-        answer.missingSources().isEmpty() ? null : answer.missingSources(),
-        answer.reported(),
-        answer.peak());
+        EstimateJson.of(answer.estimate()),
+        answer.groups().stream()
+            .map(
+                group ->
+                    new GroupJson(
+                        group.labels(),
+                        group.estimate().status(),
+                        EstimateJson.of(group.estimate())))
+            .toList());
   }
 }

@@ -2,9 +2,11 @@ package io.leeway.server.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.leeway.core.answer.AlertState;
 import io.leeway.core.answer.Answer;
 import io.leeway.core.answer.Notice;
 import java.nio.ByteBuffer;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,11 +24,13 @@ record Event(byte[] bytes, long timestampUs, long expiresUs) {
 
   record NoticeJson(
       String query,
+      @Nullable Map<String, String> labels,
       String source,
       long fromUs,
       long untilUs,
       @Nullable Double lo,
-      @Nullable Double hi) {}
+      @Nullable Double hi,
+      @Nullable AlertState alert) {}
 
   static Event answer(Answer answer) {
     return new Event(
@@ -38,11 +42,13 @@ record Event(byte[] bytes, long timestampUs, long expiresUs) {
         "notice",
         new NoticeJson(
             notice.query(),
+            notice.labels().isEmpty() ? null : notice.labels(),
             notice.source(),
             notice.when().earliestUs(),
             notice.when().latestUs(),
             notice.atLeast() ? notice.value() : null,
-            notice.atLeast() ? null : notice.value()));
+            notice.atLeast() ? null : notice.value(),
+            notice.firing() ? AlertState.FIRING : null));
   }
 
   static Event deleted(String query) {

@@ -82,7 +82,7 @@ public final class History implements Audience {
   }
 
   synchronized boolean isDeleted(Map<String, String> labels) {
-    Track track = tracks.get(labels);
+    Track track = tracks.get(Series.wholeOf(labels));
     return track == null || track.deleted;
   }
 

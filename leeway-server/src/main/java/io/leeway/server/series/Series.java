@@ -1,10 +1,15 @@
 package io.leeway.server.series;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.core.answer.Answer;
+import io.leeway.core.answer.Estimate;
 import io.leeway.core.metric.Range;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +24,7 @@ public enum Series {
 
   static final String NAME_LABEL = "__name__";
   private static final String QUERY_LABEL = "query";
+  private static final String NO_VALUE = "(none)";
 
   /** A point, and the labels of its track. */
   record Sample(Map<String, String> track, Point point) {}
@@ -43,18 +49,40 @@ public enum Series {
     return Map.of(QUERY_LABEL, query);
   }
 
+  /** The track of the query that a group's track belongs to. */
+  static Map<String, String> wholeOf(Map<String, String> track) {
+    return trackOf(requireNonNull(track.get(QUERY_LABEL)));
+  }
+
   static List<Sample> samplesOf(Answer answer) {
-    Range range = answer.range();
-    Point point =
-        new Point(
-            answer.timestampUs(),
-            answer.expiresUs(),
-            answer.revision(),
-            answer.status(),
-            range == null ? null : range.lo(),
-            range == null ? null : range.hi(),
-            answer.reason());
-    return List.of(new Sample(trackOf(answer.query()), point));
+    List<Sample> samples = new ArrayList<>();
+    samples.add(new Sample(trackOf(answer.query()), pointOf(answer, answer.estimate())));
+    for (Answer.Group group : answer.groups()) {
+      Map<String, String> track = new TreeMap<>(trackOf(answer.query()));
+      // To Prometheus an empty label is no label, which would make this the whole query's track.
+      group
+          .labels()
+          .forEach((name, value) -> track.put(exported(name), value.isEmpty() ? NO_VALUE : value));
+      samples.add(new Sample(track, pointOf(answer, group.estimate())));
+    }
+    return samples;
+  }
+
+  /** As Prometheus itself renames a label that would clash with one of its own. */
+  private static String exported(String label) {
+    return label.equals(QUERY_LABEL) || label.startsWith("__") ? "exported_" + label : label;
+  }
+
+  private static Point pointOf(Answer answer, Estimate estimate) {
+    Range range = estimate.range();
+    return new Point(
+        answer.timestampUs(),
+        answer.expiresUs(),
+        answer.revision(),
+        estimate.status(),
+        range == null ? null : range.lo(),
+        range == null ? null : range.hi(),
+        estimate.reason());
   }
 
   /** This series' value at an instant, from the latest point until then. Null if it has none. */

@@ -523,12 +523,14 @@ components:
       description: >-
         If bounded, the true value at the timestamp is from lo to hi, and that is no wider than was
         asked. If widened, the true value is still from lo to hi. If unavailable, there are none.
+        An answer with groups has no lo and hi of its own. It is bounded if every group is,
+        unavailable if every group is, and otherwise widened.
 
     Reason:
       type: string
       description: Why an answer is not bounded.
-      enum: [too_wide, value_unknown, source_silent, duplicate_source, zone_silent, no_members,
-             catalog_unconfirmed, no_current_answer]
+      enum: [too_wide, division_by_zero, value_unknown, source_silent, duplicate_source, zone_silent,
+             no_members, too_many_groups, catalog_unconfirmed, no_current_answer]
 
     Answer:
       type: object
@@ -546,16 +548,63 @@ components:
         missing: {type: integer, description: The members of which there is no evidence.}
         reason: {$ref: "#/components/schemas/Reason"}
         missing_sources: {type: array, maxItems: 10, items: {type: string}}
-        reported:
-          type: object
-          description: The aggregate over the members that are not missing, if some are.
-          required: [lo, hi]
-          properties:
-            lo: {type: number}
-            hi: {type: number}
+        reported: {$ref: "#/components/schemas/Reported"}
         peak:
           type: number
           description: For a max, the highest value known since the last beat; for a min, the lowest.
+        ranking: {$ref: "#/components/schemas/Ranking"}
+        alert: {$ref: "#/components/schemas/Alert"}
+        groups: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Group"}}
+
+    Group:
+      type: object
+      description: Of a query with "by". Its other fields mean what they do in an answer.
+      required: [labels, status, members, missing]
+      properties:
+        labels: {type: object, additionalProperties: {type: string}}
+        status: {$ref: "#/components/schemas/Status"}
+        lo: {type: number}
+        hi: {type: number}
+        allowed_width: {type: number}
+        members: {type: integer}
+        missing: {type: integer}
+        reason: {$ref: "#/components/schemas/Reason"}
+        missing_sources: {type: array, maxItems: 10, items: {type: string}}
+        reported: {$ref: "#/components/schemas/Reported"}
+        peak: {type: number}
+        ranking: {$ref: "#/components/schemas/Ranking"}
+        alert: {$ref: "#/components/schemas/Alert"}
+
+    Reported:
+      type: object
+      description: The aggregate over the members that are not missing, if some are.
+      required: [lo, hi]
+      properties:
+        lo: {type: number}
+        hi: {type: number}
+
+    Ranking:
+      type: array
+      description: >-
+        The leading members of a topk or a bottomk, in order. Each one's value is from its lo to its
+        hi, and its rank from best_rank to worst_rank.
+      maxItems: 100
+      items:
+        type: object
+        required: [source, lo, hi, best_rank, worst_rank]
+        properties:
+          source: {type: string}
+          lo: {type: number}
+          hi: {type: number}
+          best_rank: {type: integer}
+          worst_rank: {type: integer}
+
+    Alert:
+      type: string
+      enum: [firing, clear, unknown]
+      description: >-
+        Only for an alert. Firing and clear are certain, whatever the status. With groups, it is
+        firing if any group is, and clear if all are.
 
     Point:
       type: object
@@ -575,6 +624,8 @@ components:
       required: [query, source, from_us, until_us]
       properties:
         query: {type: string}
+        labels: {type: object, additionalProperties: {type: string}, description: Of the group.}
+        alert: {type: string, enum: [firing], description: The spike made an alert fire.}
         source: {type: string}
         from_us: {type: integer, format: int64}
         until_us: {type: integer, format: int64}

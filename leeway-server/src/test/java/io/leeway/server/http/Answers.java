@@ -1,6 +1,7 @@
 package io.leeway.server.http;
 
 import io.leeway.core.answer.Answer;
+import io.leeway.core.answer.Estimate;
 import io.leeway.core.answer.Status;
 import io.leeway.core.metric.Range;
 import java.util.List;
@@ -16,14 +17,18 @@ final class Answers {
         7,
         timestampUs,
         timestampUs + SHELF_LIFE_US,
-        Status.BOUNDED,
-        new Range(1, 2.5),
-        2,
-        3,
-        0,
-        null,
-        List.of(),
-        null,
-        null);
+        new Estimate(
+            Status.BOUNDED,
+            new Range(1, 2.5),
+            2,
+            3,
+            0,
+            null,
+            List.of(),
+            null,
+            null,
+            List.of(),
+            null),
+        List.of());
   }
 }

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -109,7 +110,7 @@ class StreamsTest {
   void keepsOnlyTheLatestNoticesForASlowClient() {
     Client slow = new Client(0).stall();
     for (int i = 1; i <= 1_000; i++) {
-      streams.onNotice(new Notice("a", "s", new Bracket(1, 2), true, i));
+      streams.onNotice(new Notice("a", new TreeMap<>(), "s", new Bracket(1, 2), true, i, false));
     }
     slow.catchUp();
 

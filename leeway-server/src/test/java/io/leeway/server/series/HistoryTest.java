@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leeway.core.answer.Answer;
+import io.leeway.core.answer.Estimate;
 import io.leeway.core.answer.Reason;
 import io.leeway.core.answer.Status;
 import io.leeway.core.metric.Range;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -113,20 +116,40 @@ class HistoryTest {
         .toList();
   }
 
+  @Test
+  void aGroupHasATrackOfItsOwnWhichEndsWithItsQuery() {
+    History history = new History(0);
+    Estimate estimate = answer("q", 1, Status.BOUNDED).estimate();
+    Answer.Group group =
+        new Answer.Group(new TreeMap<>(Map.of("site", "ams", "query", "")), estimate);
+    Map<String, String> track = Map.of("query", "q", "site", "ams", "exported_query", "(none)");
+
+    history.onAnswers(List.of(new Answer("q", 1, SECOND, 4 * SECOND, estimate, List.of(group))));
+
+    assertThat(history.between(track, 0, SECOND, 9)).extracting(Point::hi).containsExactly(2.0);
+    assertThat(history.isDeleted(track)).isFalse();
+    history.onDeleted("q");
+    assertThat(history.isDeleted(track)).isTrue();
+  }
+
   private static Answer answer(String query, long second, Status status) {
     return new Answer(
         query,
         1,
         second * SECOND,
         (second + 3) * SECOND,
-        status,
-        new Range(second, second + 1),
-        1,
-        1,
-        0,
-        status == Status.BOUNDED ? null : Reason.TOO_WIDE,
-        List.of(),
-        null,
-        null);
+        new Estimate(
+            status,
+            new Range(second, second + 1),
+            1,
+            1,
+            0,
+            status == Status.BOUNDED ? null : Reason.TOO_WIDE,
+            List.of(),
+            null,
+            null,
+            List.of(),
+            null),
+        List.of());
   }
 }

@@ -5,18 +5,23 @@ import io.leeway.core.answer.Status;
 import io.leeway.core.query.Query;
 import io.leeway.simulation.truth.Ledger;
 import io.leeway.simulation.truth.Moment;
+import io.leeway.simulation.truth.TrueValue;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * An answer as it leaves a coordinator, beside the facts.
+ * An answer as it leaves a coordinator, beside the facts. Each group of a query with "by" is a
+ * claim of its own, as if it were a whole answer.
  *
  * @param revision the one that the answer names
+ * @param labels the group's, if it is one
  * @param moments how things stood at its timestamp; none for an answer that has no range
  */
-record Claim(Answer answer, Ledger.Revision revision, List<Moment> moments) {
+record Claim(
+    Answer answer, Ledger.Revision revision, Map<String, String> labels, List<Moment> moments) {
   Query query() {
-    return revision.standing().query();
+    return TrueValue.ofGroup(revision.standing().query(), labels);
   }
 
   boolean isBounded() {
@@ -25,7 +30,7 @@ record Claim(Answer answer, Ledger.Revision revision, List<Moment> moments) {
 
   /** The accounts that have as many members as the answer says. */
   Stream<Moment> matching() {
-    return moments.stream().filter(moment -> moment.members().size() == answer.members());
+    return moments.stream().filter(moment -> moment.hasMembers(answer.members()));
   }
 
   @Override

@@ -44,7 +44,9 @@ final class Containment implements Invariant {
     }
     List<Double> smallest = known.subList(0, reporting);
     List<Double> largest = known.subList(known.size() - reporting, known.size());
-    return TrueValue.of(rest.query(), smallest).orElseThrow().doubleValue() <= reported.hi()
-        && TrueValue.of(rest.query(), largest).orElseThrow().doubleValue() >= reported.lo();
+    // Not in order for a count of what is below a threshold.
+    double one = TrueValue.of(rest.query(), smallest).orElseThrow().doubleValue();
+    double other = TrueValue.of(rest.query(), largest).orElseThrow().doubleValue();
+    return Math.min(one, other) <= reported.hi() && Math.max(one, other) >= reported.lo();
   }
 }

@@ -21,8 +21,10 @@ final class Lease implements Invariant {
   /** A stretch in which a client would have shown a query as bounded without a break. */
   private record Streak(long revision, long fromUs, long expiresUs) {}
 
+  private record Shown(String query, Map<String, String> group) {}
+
   private final Truth truth;
-  private final Map<String, Streak> streaks = new HashMap<>();
+  private final Map<Shown, Streak> streaks = new HashMap<>();
 
   Lease(Truth truth) {
     this.truth = truth;
@@ -31,8 +33,9 @@ final class Lease implements Invariant {
   @Override
   public void check(Claim claim) {
     Answer answer = claim.answer();
+    Shown shown = new Shown(answer.query(), claim.labels());
     if (!claim.isBounded()) {
-      streaks.remove(answer.query());
+      streaks.remove(shown);
       return;
     }
     long timestampUs = answer.timestampUs();
@@ -45,16 +48,16 @@ final class Lease implements Invariant {
         "it expires too late",
         claim);
     require(truth.nowUs() <= answer.expiresUs(), "it was given out after it expired", claim);
-    checkNoLapseIsHidden(claim, extendStreak(answer));
+    checkNoLapseIsHidden(claim, extendStreak(shown, answer));
   }
 
-  private Streak extendStreak(Answer answer) {
-    Streak old = streaks.get(answer.query());
+  private Streak extendStreak(Shown shown, Answer answer) {
+    Streak old = streaks.get(shown);
     boolean unbroken =
         old != null && old.revision() == answer.revision() && truth.nowUs() <= old.expiresUs();
     long fromUs = old != null && unbroken ? old.fromUs() : truth.nowUs();
     Streak streak = new Streak(answer.revision(), fromUs, answer.expiresUs());
-    streaks.put(answer.query(), streak);
+    streaks.put(shown, streak);
     return streak;
   }
 

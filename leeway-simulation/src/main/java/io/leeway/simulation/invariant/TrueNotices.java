@@ -2,12 +2,16 @@ package io.leeway.simulation.invariant;
 
 import io.leeway.core.answer.Notice;
 import io.leeway.core.query.Aggregate;
+import io.leeway.core.query.Alert;
 import io.leeway.core.query.Query;
 import io.leeway.core.roster.Roster;
 import io.leeway.protocol.time.Bracket;
 import io.leeway.simulation.truth.Ledger;
 import io.leeway.simulation.truth.TrueValue;
 import io.leeway.simulation.truth.Truth;
+import java.math.BigDecimal;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A notice's source was a member of its query, and went as far as it says, when it says. */
 final class TrueNotices {
@@ -30,11 +34,24 @@ final class TrueNotices {
     throw new Violation(this, "no member did what this says: " + notice);
   }
 
+  /** An alert hears only of a spike that makes it fire by itself. */
+  private static boolean suits(Notice notice, @Nullable Alert alert) {
+    return alert == null
+        ? !notice.firing()
+        : notice.firing()
+            && alert.forUs() == 0
+            && alert.threshold().isUpward() == notice.atLeast()
+            && TrueValue.passes(new BigDecimal(notice.value()), alert.threshold());
+  }
+
   private boolean isTrue(Notice notice, Query query, Roster roster) {
-    int metric = roster.metricIndex(query.metric());
+    int metric = roster.metricIndex(query.expression().terms().get(0).metric());
     return metric >= 0
         && query.aggregate() == (notice.atLeast() ? Aggregate.MAX : Aggregate.MIN)
-        && TrueValue.members(query, roster).contains(notice.source())
+        && notice.labels().keySet().equals(Set.copyOf(query.expression().by()))
+        && suits(notice, query.alert())
+        && TrueValue.members(TrueValue.ofGroup(query, notice.labels()), roster)
+            .contains(notice.source())
         && truth.reached(
             notice.source(),
             roster.metrics().get(metric),

@@ -20,12 +20,16 @@ final class Width implements Invariant {
         "range and status disagree",
         claim);
     if (claim.isBounded()) {
-      Range range = requireNonNull(answer.range());
-      Bound bound = claim.query().bound();
-      boolean spansZero = range.lo() <= 0 && range.hi() >= 0;
-      double magnitude = spansZero ? 0 : Math.min(Math.abs(range.lo()), Math.abs(range.hi()));
-      double allowed = 2 * Math.max(bound.absolute(), bound.relative() * magnitude);
-      require(range.hi() - range.lo() <= allowed, "it is wider than " + allowed, claim);
+      checkWidth(requireNonNull(answer.range()), claim);
+      answer.estimate().ranking().forEach(ranked -> checkWidth(ranked.range(), claim));
     }
+  }
+
+  private void checkWidth(Range range, Claim claim) {
+    Bound bound = claim.query().bound();
+    boolean spansZero = range.lo() <= 0 && range.hi() >= 0;
+    double magnitude = spansZero ? 0 : Math.min(Math.abs(range.lo()), Math.abs(range.hi()));
+    double allowed = 2 * Math.max(bound.absolute(), bound.relative() * magnitude);
+    require(range.hi() - range.lo() <= allowed, "it is wider than " + allowed, claim);
   }
 }

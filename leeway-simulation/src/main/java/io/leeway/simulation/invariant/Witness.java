@@ -2,21 +2,34 @@ package io.leeway.simulation.invariant;
 
 import io.leeway.core.answer.Answer;
 import io.leeway.core.answer.Audience;
+import io.leeway.core.answer.Estimate;
 import io.leeway.core.answer.Notice;
+import io.leeway.core.answer.Reason;
+import io.leeway.core.query.Query;
 import io.leeway.simulation.truth.Ledger;
 import io.leeway.simulation.truth.Moment;
+import io.leeway.simulation.truth.TrueValue;
 import io.leeway.simulation.truth.Truth;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
 
 /** Listens to one life of one coordinator, and holds all that it says to every promise. */
 public final class Witness implements Audience {
   private final Truth truth;
   private final List<Invariant> invariants;
   private final TrueNotices notices;
+  private final TrueGroups groups;
+
+  /** By query, the groups of its last answer. */
+  private final Map<String, List<SortedMap<String, String>>> shown = new HashMap<>();
 
   public Witness(Truth truth) {
     this.truth = truth;
     this.notices = new TrueNotices(truth);
+    this.groups = new TrueGroups(truth);
     this.invariants =
         List.of(
             new Order(truth),
@@ -25,14 +38,28 @@ public final class Witness implements Audience {
             new Containment(),
             new Width(),
             new Lease(truth),
-            new TruePeaks(truth));
+            new TruePeaks(truth),
+            new TrueRanking(),
+            new TrueAlerts(truth));
   }
 
   @Override
   public void onAnswers(List<Answer> answers) {
     for (Answer answer : answers) {
-      Claim claim = claimOf(answer);
-      invariants.forEach(invariant -> invariant.check(claim));
+      Ledger.Revision revision =
+          truth
+              .ledger()
+              .revisionOf(answer)
+              .orElseThrow(
+                  () -> new Violation(new CurrentRevision(), "no such revision: " + answer));
+      Query query = revision.standing().query();
+      if (query.expression().isGrouped()) {
+        groups.check(answer, query);
+      }
+      if (answer.groups().isEmpty()) {
+        check(answer, revision, Map.of());
+      }
+      checkGroups(answer, revision);
     }
   }
 
@@ -48,16 +75,32 @@ public final class Witness implements Audience {
     }
   }
 
-  private Claim claimOf(Answer answer) {
-    Ledger.Revision revision =
-        truth
-            .ledger()
-            .revisionOf(answer)
-            .orElseThrow(() -> new Violation(new CurrentRevision(), "no such revision: " + answer));
+  /** A group that was shown and no longer is has become unavailable. */
+  private void checkGroups(Answer answer, Ledger.Revision revision) {
+    Map<SortedMap<String, String>, Estimate> estimates = new LinkedHashMap<>();
+    Estimate gone = Answer.unavailable(revision.standing(), 0, 0, Reason.NO_MEMBERS).estimate();
+    shown.getOrDefault(answer.query(), List.of()).forEach(labels -> estimates.put(labels, gone));
+    answer.groups().forEach(group -> estimates.put(group.labels(), group.estimate()));
+    shown.put(answer.query(), answer.groups().stream().map(Answer.Group::labels).toList());
+    estimates.forEach(
+        (labels, estimate) ->
+            check(
+                new Answer(
+                    answer.query(),
+                    answer.revision(),
+                    answer.timestampUs(),
+                    answer.expiresUs(),
+                    estimate,
+                    List.of()),
+                revision,
+                labels));
+  }
+
+  private void check(Answer answer, Ledger.Revision revision, Map<String, String> labels) {
+    Query query = TrueValue.ofGroup(revision.standing().query(), labels);
     List<Moment> moments =
-        answer.range() == null
-            ? List.of()
-            : truth.moments(revision.standing().query(), answer.timestampUs());
-    return new Claim(answer, revision, moments);
+        answer.range() == null ? List.of() : truth.moments(query, answer.timestampUs());
+    Claim claim = new Claim(answer, revision, labels, moments);
+    invariants.forEach(invariant -> invariant.check(claim));
   }
 }

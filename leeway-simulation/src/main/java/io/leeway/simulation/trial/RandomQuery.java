@@ -11,6 +11,26 @@ import java.util.List;
 final class RandomQuery {
   private static final List<String> QUANTILES = List.of("0", "0.2", "0.5", "0.9", "0.99", "1");
 
+  private static final List<String> AGGREGATES =
+      List.of(
+          "sum",
+          "sum",
+          "sum",
+          "sum",
+          "avg",
+          "avg",
+          "min",
+          "max",
+          "max",
+          "quantile",
+          "count",
+          "topk",
+          "bottomk");
+  private static final List<String> GROUPINGS = List.of("site", "pool", "pool, site", "id");
+  private static final List<String> DURATIONS =
+      List.of("", "", " for 1s", " for 3600ms", " for 6s");
+  private static final Metric COUNTS = new Metric("count", "", 0, 8, 0.05);
+
   private final Fleet fleet;
   private final Chance chance;
 
@@ -19,22 +39,59 @@ final class RandomQuery {
     this.chance = chance;
   }
 
-  /** An expression over one metric, as yet without a bound. */
-  record Question(String expression, Metric metric) {}
+  /**
+   * A query, as yet without a bound.
+   *
+   * @param scale the range and the resolution of its value
+   */
+  record Question(String expression, Metric scale) {}
 
   Question question() {
     Metric metric = chance.pick(fleet.metrics());
     String series = metric.name() + selector();
-    String aggregate = chance.pick(List.of("sum", "sum", "avg", "min", "max", "quantile"));
-    String arguments =
-        aggregate.equals("quantile") ? chance.pick(QUANTILES) + ", " + series : series;
-    return new Question(aggregate + "(" + arguments + ")", metric);
+    String by = chance.of(0.2) ? " by (" + chance.pick(GROUPINGS) + ")" : "";
+    String aggregate = chance.pick(AGGREGATES);
+    String call = aggregate + "(" + series + ")" + by;
+    return switch (aggregate) {
+      case "topk", "bottomk" ->
+          new Question(aggregate + "(" + chance.count(1, 4) + ", " + series + ")" + by, metric);
+      case "quantile" ->
+          maybeAlert("quantile(" + chance.pick(QUANTILES) + ", " + series + ")" + by, metric);
+      case "count" -> maybeAlert("count(" + series + threshold(metric) + ")" + by, COUNTS);
+      case "sum" -> chance.of(0.25) ? ratio(call, by, metric) : maybeAlert(call, metric);
+      default -> maybeAlert(call, metric);
+    };
   }
 
   /** Each call gives the question another bound. */
   Query bound(Question question) {
     String every = chance.of(0.1) ? " every " + chance.pick(List.of("450ms", "600ms", "1s")) : "";
-    return Query.parse(question.expression() + " " + tolerance(question.metric()) + every);
+    return Query.parse(question.expression() + " " + tolerance(question.scale()) + every);
+  }
+
+  /** Only a metric that stays away from zero makes a denominator. */
+  private Question ratio(String numerator, String by, Metric top) {
+    Metric bottom = chance.pick(fleet.metrics());
+    if (bottom.min() <= 0) {
+      return new Question(numerator, top);
+    }
+    double greatest = fleet.servers().size() * top.max() / bottom.min();
+    double step = (top.resolution() + greatest * bottom.tick()) / bottom.min();
+    double typical = Math.max(4 * top.max() / bottom.max(), 20 * step);
+    Metric scale =
+        new Metric("ratio", "", Math.signum(Math.min(0, top.min())) * typical, typical, step);
+    return maybeAlert(numerator + " / sum(" + bottom.name() + selector() + ")" + by, scale);
+  }
+
+  private Question maybeAlert(String expression, Metric scale) {
+    String alert = chance.of(0.25) ? threshold(scale) + chance.pick(DURATIONS) : "";
+    return new Question(expression + alert, scale);
+  }
+
+  /** Signals keep to the half of their range that is nearer zero, and so does this. */
+  private String threshold(Metric metric) {
+    double level = chance.uniform(metric.min(), metric.max()) / 2;
+    return " " + chance.pick(List.of(">", ">", ">=", "<", "<=")) + " " + decimal(level);
   }
 
   private String selector() {

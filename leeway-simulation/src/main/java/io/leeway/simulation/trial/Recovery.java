@@ -1,10 +1,15 @@
 package io.leeway.simulation.trial;
 
+import io.leeway.core.answer.AlertState;
 import io.leeway.core.answer.Answer;
+import io.leeway.core.answer.Estimate;
 import io.leeway.core.answer.Reason;
 import io.leeway.core.answer.Status;
 import io.leeway.core.catalog.StandingQuery;
 import io.leeway.core.coordinator.Coordinator;
+import io.leeway.core.query.Alert;
+import io.leeway.core.query.Query;
+import io.leeway.core.query.Term;
 import io.leeway.core.roster.Member;
 import io.leeway.core.roster.Roster;
 import io.leeway.core.roster.Zone;
@@ -12,6 +17,8 @@ import io.leeway.protocol.time.Rhythm;
 import io.leeway.simulation.invariant.Violation;
 import io.leeway.simulation.truth.TrueValue;
 import io.leeway.simulation.world.CoordinatorHost;
+import java.math.BigDecimal;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -89,9 +96,36 @@ final class Recovery {
     if (answer.timestampUs() < beatUs || answer.revision() != query.revision()) {
       return false;
     }
+    return answer.groups().isEmpty()
+        ? isGood(answer.estimate(), query.query(), answer.timestampUs())
+        : answer.groups().stream()
+            .allMatch(
+                group ->
+                    isGood(
+                        group.estimate(),
+                        TrueValue.ofGroup(query.query(), group.labels()),
+                        answer.timestampUs()));
+  }
+
+  /** An alert that need not wait must be decided too. A ratio's members are its denominator's. */
+  private boolean isGood(Estimate estimate, Query query, long instantUs) {
+    if (estimate.status() == Status.BOUNDED) {
+      Alert alert = query.alert();
+      return alert == null
+          || alert.forUs() > 0
+          || estimate.alert() != AlertState.UNKNOWN
+          || isOnThreshold(query, alert, instantUs);
+    }
+    List<Term> terms = query.expression().terms();
     Roster roster = stage.catalog().rosters().latest();
-    return answer.status() == Status.BOUNDED
-        || (answer.reason() == Reason.NO_MEMBERS
-            && TrueValue.members(query.query(), roster).isEmpty());
+    return estimate.reason() == Reason.NO_MEMBERS
+        && TrueValue.members(terms.get(terms.size() - 1), roster).findAny().isEmpty();
+  }
+
+  /** Intervals are rounded outwards, so none can tell which side such a value is on. */
+  private boolean isOnThreshold(Query query, Alert alert, long instantUs) {
+    BigDecimal level = new BigDecimal(alert.threshold().level());
+    return stage.truth().moments(query, instantUs).stream()
+        .allMatch(moment -> moment.isCertainly(value -> value.compareTo(level) == 0));
   }
 }

@@ -12,6 +12,7 @@ import io.leeway.protocol.time.Rhythm;
 import io.leeway.simulation.world.Timeline;
 import io.leeway.simulation.world.World;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -90,11 +91,14 @@ public final class Ledger implements CatalogReplica.Observer {
         .findAny();
   }
 
-  /** The timetable with the longest lease that has been in force since an instant. */
+  /** Each timetable that has been in force since an instant. */
+  public Collection<Rhythm> rhythmsSince(long instantUs) {
+    return rhythms.tailMap(requireNonNull(rhythms.floorKey(instantUs))).values();
+  }
+
+  /** Of those, the one with the longest lease. */
   public Rhythm slowestRhythmSince(long instantUs) {
-    return Collections.max(
-        rhythms.tailMap(requireNonNull(rhythms.floorKey(instantUs))).values(),
-        Comparator.comparingLong(Rhythm::leaseUs));
+    return Collections.max(rhythmsSince(instantUs), Comparator.comparingLong(Rhythm::leaseUs));
   }
 
   @Override

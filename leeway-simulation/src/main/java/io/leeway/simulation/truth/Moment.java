@@ -5,58 +5,105 @@ import io.leeway.core.metric.Range;
 import io.leeway.core.query.Query;
 import java.math.BigDecimal;
 import java.util.Collection;
-import java.util.Optional;
+import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A query's members and their values at one instant.
  *
+ * @param query one without groups
  * @param values by source id; NaN where a value is unknown
+ * @param denominator for a ratio, whose numerator is the rest of this
  */
-public record Moment(Query query, Metric metric, SortedMap<String, Double> values) {
+public record Moment(
+    Query query, Metric metric, SortedMap<String, Double> values, @Nullable Moment denominator) {
+
   public Set<String> members() {
-    return values.keySet();
+    return sums().flatMap(sum -> sum.values.keySet().stream()).collect(Collectors.toSet());
   }
 
+  /** An answer for a ratio counts the members of one of its sums. */
+  public boolean hasMembers(int count) {
+    return sums().anyMatch(sum -> sum.values.size() == count);
+  }
+
+  /** For a ratio, in whichever sum has more. */
   public long unknown() {
-    return values.values().stream().filter(value -> value.isNaN()).count();
+    return sums()
+        .mapToLong(sum -> sum.values.values().stream().filter(value -> value.isNaN()).count())
+        .max()
+        .orElseThrow();
   }
 
   /** Whether the range holds the query's value, wherever in the metric's range the unknown lie. */
   public boolean isWithin(Range range) {
-    return holds(range, metric.min()) && holds(range, metric.max());
+    return isCertainly(
+        value ->
+            new BigDecimal(range.lo()).compareTo(value) <= 0
+                && value.compareTo(new BigDecimal(range.hi())) <= 0);
+  }
+
+  /** Whether the query has a value, and both the least and the greatest that it can be pass. */
+  public boolean isCertainly(Predicate<BigDecimal> test) {
+    List<BigDecimal> extremes = extremes();
+    return !extremes.isEmpty() && extremes.stream().allMatch(test);
+  }
+
+  /** The members' values, with this one for each that is unknown. */
+  public List<Double> valuesWith(double forUnknown) {
+    return values.values().stream().map(value -> value.isNaN() ? forUnknown : value).toList();
   }
 
   public Moment without(Collection<String> sources) {
     SortedMap<String, Double> rest = new TreeMap<>(values);
     rest.keySet().removeAll(sources);
-    return new Moment(query, metric, rest);
+    return new Moment(query, metric, rest, denominator);
   }
 
   Moment with(String source, double value) {
     SortedMap<String, Double> more = new TreeMap<>(values);
     more.put(source, value);
-    return new Moment(query, metric, more);
+    return new Moment(query, metric, more, denominator);
   }
 
-  private boolean holds(Range range, double forUnknown) {
-    return valueWith(forUnknown)
-        .filter(value -> new BigDecimal(range.lo()).compareTo(value) <= 0)
-        .filter(value -> value.compareTo(new BigDecimal(range.hi())) <= 0)
-        .isPresent();
+  Moment over(Moment other) {
+    return new Moment(query, metric, values, other);
   }
 
-  private Optional<BigDecimal> valueWith(double forUnknown) {
-    return TrueValue.of(
-        query, values.values().stream().map(value -> value.isNaN() ? forUnknown : value).toList());
+  /** Every aggregate is at its extremes when the unknown are. None if it may have no value. */
+  private List<BigDecimal> extremes() {
+    List<BigDecimal> own =
+        Stream.of(metric.min(), metric.max())
+            .flatMap(forUnknown -> TrueValue.of(query, valuesWith(forUnknown)).stream())
+            .toList();
+    if (denominator == null) {
+      return own;
+    }
+    List<BigDecimal> divisors = denominator.extremes();
+    if (divisors.get(0).signum() * divisors.get(1).signum() <= 0) {
+      return List.of();
+    }
+    return own.stream()
+        .flatMap(sum -> divisors.stream().map(by -> TrueValue.quotient(sum, by).orElseThrow()))
+        .toList();
+  }
+
+  private Stream<Moment> sums() {
+    return denominator == null ? Stream.of(this) : Stream.of(this, denominator);
   }
 
   @Override
   public String toString() {
     return "%s = %s from %s"
         .formatted(
-            query, valueWith(metric.min()).map(BigDecimal::doubleValue).orElse(null), values);
+            query,
+            extremes().stream().map(BigDecimal::doubleValue).distinct().toList(),
+            sums().map(Moment::values).toList());
   }
 }

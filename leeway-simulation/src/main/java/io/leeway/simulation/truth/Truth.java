@@ -2,6 +2,8 @@ package io.leeway.simulation.truth;
 
 import io.leeway.core.metric.Metric;
 import io.leeway.core.query.Query;
+import io.leeway.core.query.Term;
+import io.leeway.core.roster.Member;
 import io.leeway.core.roster.Roster;
 import io.leeway.protocol.time.Bracket;
 import io.leeway.simulation.world.Timeline;
@@ -31,10 +33,14 @@ public record Truth(Timeline timeline, Values values, Ledger ledger, Hearing hea
   public List<Moment> moments(Query query, long instantUs) {
     List<Moment> moments = new ArrayList<>();
     for (Roster roster : ledger.rostersAt(instantUs)) {
-      int index = roster.metricIndex(query.metric());
-      if (index >= 0) {
-        Metric metric = roster.metrics().get(index);
-        moments.addAll(moments(query, metric, TrueValue.members(query, roster), instantUs));
+      List<Term> terms = query.expression().terms();
+      List<Moment> first = moments(query, terms.get(0), roster, instantUs);
+      if (query.expression().isRatio()) {
+        for (Moment denominator : moments(query, terms.get(1), roster, instantUs)) {
+          first.forEach(numerator -> moments.add(numerator.over(denominator)));
+        }
+      } else {
+        moments.addAll(first);
       }
     }
     return moments;
@@ -46,9 +52,14 @@ public record Truth(Timeline timeline, Values values, Ledger ledger, Hearing hea
         .anyMatch(value -> isKnown(value, metric) && test.test(value));
   }
 
-  private List<Moment> moments(Query query, Metric metric, List<String> members, long instantUs) {
-    List<Moment> moments = List.of(new Moment(query, metric, new TreeMap<>()));
-    for (String member : members) {
+  private List<Moment> moments(Query query, Term term, Roster roster, long instantUs) {
+    int index = roster.metricIndex(term.metric());
+    if (index < 0) {
+      return List.of();
+    }
+    Metric metric = roster.metrics().get(index);
+    List<Moment> moments = List.of(new Moment(query, metric, new TreeMap<>(), null));
+    for (String member : TrueValue.members(term, roster).map(Member::id).toList()) {
       List<Double> held =
           values.held(member, metric.name(), instantUs, instantUs).stream()
               .map(value -> isKnown(value, metric) ? value : Double.NaN)

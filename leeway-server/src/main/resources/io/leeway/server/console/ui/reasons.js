@@ -6,6 +6,11 @@ const REASONS = {
     meaning: "Every server reported, but not precisely enough to meet the bound.",
     advice: "If it lasts, loosen the bound, or check that the servers' clocks are disciplined.",
   },
+  division_by_zero: {
+    title: "Division by zero",
+    meaning: "The ratio's denominator is zero, or too near it to tell.",
+    advice: "Nothing, if that is expected. Otherwise check the denominator's selector.",
+  },
   value_unknown: {
     title: "Value unknown",
     meaning: "An agent is alive, but its value is unset, too old or outside the metric's range.",
@@ -30,6 +35,11 @@ const REASONS = {
     title: "No members",
     meaning: "The selector matches no server.",
     advice: "Check its labels against the sources on the Cluster page.",
+  },
+  too_many_groups: {
+    title: "Too many groups",
+    meaning: "The fleet has grown to make more than 1,000 groups.",
+    advice: "Select fewer servers, or group by fewer labels.",
   },
   catalog_unconfirmed: {
     title: "Catalog unconfirmed",

@@ -1,0 +1,88 @@
+package io.leeway.core.reduction;
+
+import io.leeway.core.metric.Interval;
+import io.leeway.core.metric.Metric;
+import io.leeway.core.metric.Range;
+import io.leeway.core.metric.Threshold;
+import io.leeway.core.reduction.Gist.Total;
+import io.leeway.protocol.datagram.Reach;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Counts the members whose values pass a threshold. Its result is in members, and not in ticks. */
+public record Count(Threshold threshold) implements Fenced {
+  @Override
+  public Gist reduce(List<Readings> zones, Metric metric, Interval focus) {
+    long divide = divide(metric);
+    long surely = 0;
+    long possibly = 0;
+    for (Readings zone : zones) {
+      for (int member = 0; member < zone.size(); member++) {
+        Interval vote = vote(zone.value(member), divide);
+        surely += vote.lo();
+        possibly += vote.hi();
+      }
+    }
+    return new Total(new Interval(surely, possibly));
+  }
+
+  @Override
+  public Gist merge(Gist a, Gist b) {
+    return new Total(a.value().plus(b.value()));
+  }
+
+  @Override
+  public Interval withMissing(Gist gist, int missing, Metric metric) {
+    return gist.value().plus(vote(metric.anyValue(), divide(metric)).times(missing));
+  }
+
+  @Override
+  public Predicate<Interval> blurring(Interval result, double allowed, Metric metric) {
+    long divide = divide(metric);
+    return member -> vote(member, divide).width() > 0;
+  }
+
+  /**
+   * Filters end at floats, so the fence must too, or one would be rounded across it. A member that
+   * crosses hides nothing until it has been told of its new side.
+   */
+  @Override
+  public Fence fence(Interval lately, Allowance allowance, Metric metric) {
+    long divide = divide(metric);
+    Range gap = metric.range(new Interval(divide, divide));
+    Range next = metric.range(new Interval(divide + 1, divide + 1));
+    double bottom = floatAtMost(gap.lo());
+    double top = -floatAtMost(-next.hi());
+    return new Fence(bottom / metric.tick(), top / metric.tick(), 0, Reach.NONE);
+  }
+
+  @Override
+  public String spell(String series) {
+    return "count(" + series + " " + threshold + ")";
+  }
+
+  /** What a member adds to the count: 0, 1, or either. */
+  private Interval vote(Interval value, long divide) {
+    int surelyOver = value.lo() > divide ? 1 : 0;
+    int possiblyOver = value.hi() > divide ? 1 : 0;
+    return threshold.isUpward()
+        ? new Interval(surelyOver, possiblyOver)
+        : new Interval(1 - possiblyOver, 1 - surelyOver);
+  }
+
+  /** The last tick that is on the lower side of the threshold. */
+  private long divide(Metric metric) {
+    double level = threshold.level();
+    if (!metric.admits(level, level)) {
+      return level < metric.min() ? metric.anyValue().lo() - 1 : metric.anyValue().hi();
+    }
+    Interval around = metric.ticks(level, level);
+    boolean levelIsLower = threshold.passes(level) != threshold.isUpward();
+    return levelIsLower ? around.lo() : around.hi() - 1;
+  }
+
+  private static float floatAtMost(double value) {
+    float nearest = (float) value;
+    return nearest > value ? Math.nextDown(nearest) : nearest;
+  }
+}

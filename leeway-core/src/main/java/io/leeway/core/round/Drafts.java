@@ -1,0 +1,109 @@
+package io.leeway.core.round;
+
+import io.leeway.core.answer.AlertState;
+import io.leeway.core.answer.Answer;
+import io.leeway.core.answer.Estimate;
+import io.leeway.core.answer.Finding;
+import io.leeway.core.answer.Reason;
+import io.leeway.core.answer.Status;
+import io.leeway.core.catalog.StandingQuery;
+import io.leeway.core.query.Alert;
+import io.leeway.core.query.Query;
+import io.leeway.core.terms.LiveGroup;
+import io.leeway.core.terms.LiveTerm;
+import io.leeway.protocol.time.Rhythm;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+
+/** Drafts answers from one state of an instant's evidence, and notes which terms let them down. */
+final class Drafts {
+  /**
+   * An answer that is true, but may be worth holding back.
+   *
+   * @param ripe whether every group is as good as was asked, or as good as it will get
+   * @param narrowable whether probes could better some group
+   */
+  record Draft(Answer answer, boolean ripe, boolean narrowable) {}
+
+  private final long instantUs;
+  private final long expiresUs;
+  private final Rhythm rhythm;
+  private final Function<LiveTerm, Finding> finder;
+  private final Map<LiveTerm, Finding> findings = new LinkedHashMap<>();
+  private final Set<LiveTerm> tooWide = new HashSet<>();
+  private final Set<LiveTerm> undecided = new HashSet<>();
+
+  Drafts(long instantUs, long expiresUs, Rhythm rhythm, Function<LiveTerm, Finding> finder) {
+    this.instantUs = instantUs;
+    this.expiresUs = expiresUs;
+    this.rhythm = rhythm;
+    this.finder = finder;
+  }
+
+  Draft of(StandingQuery standing, List<LiveGroup> groups) {
+    Query query = standing.query();
+    List<Answer.Group> estimates = new ArrayList<>();
+    boolean ripe = true;
+    boolean narrowable = false;
+    for (LiveGroup group : groups) {
+      List<Finding> found =
+          group.terms().stream().map(term -> findings.computeIfAbsent(term, finder)).toList();
+      Estimate estimate = estimate(query, group, found);
+      estimates.add(new Answer.Group(group.labels(), estimate));
+      if (found.stream().anyMatch(finding -> finding.missing() > 0)) {
+        ripe &= found.stream().allMatch(Finding::isSettled);
+      } else if (estimate.reason() != Reason.NO_MEMBERS) {
+        narrowable |= blame(query, group, estimate);
+      }
+    }
+    Answer answer = Answer.of(standing, instantUs, expiresUs, estimates);
+    return new Draft(answer, ripe && !narrowable, narrowable);
+  }
+
+  /** Of every term that a draft has used. */
+  Map<LiveTerm, Finding> findings() {
+    return findings;
+  }
+
+  /** Whether a value that the term goes into had all its members, and still missed its bound. */
+  boolean isTooWide(LiveTerm term) {
+    return tooWide.contains(term);
+  }
+
+  /** Whether such a value could be on either side of an alert's threshold. */
+  boolean isUndecided(LiveTerm term) {
+    return undecided.contains(term);
+  }
+
+  private Estimate estimate(Query query, LiveGroup group, List<Finding> found) {
+    Estimate estimate =
+        query.expression().isRatio()
+            ? found.get(0).estimateOver(found.get(1), query.bound())
+            : found.get(0).estimate(query);
+    Alert alert = query.alert();
+    return alert == null
+        ? estimate
+        : estimate.withAlert(
+            group.alertHistory().observe(alert, estimate.range(), instantUs, rhythm));
+  }
+
+  /** Returns whether the estimate falls short. */
+  private boolean blame(Query query, LiveGroup group, Estimate estimate) {
+    Alert alert = query.alert();
+    boolean isWide = estimate.status() != Status.BOUNDED;
+    boolean isOpen =
+        alert != null && AlertState.of(alert.threshold(), estimate.range()) == AlertState.UNKNOWN;
+    if (isWide) {
+      tooWide.addAll(group.terms());
+    }
+    if (isOpen) {
+      undecided.addAll(group.terms());
+    }
+    return isWide || isOpen;
+  }
+}

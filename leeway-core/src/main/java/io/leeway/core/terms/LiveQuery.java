@@ -1,0 +1,108 @@
+package io.leeway.core.terms;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.core.catalog.StandingQuery;
+import io.leeway.core.query.Expression;
+import io.leeway.core.roster.Grouping;
+import io.leeway.core.roster.Roster;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+
+/** A standing query, and its groups in the rosters that are in use. */
+public final class LiveQuery {
+  /** Without {@code by} there is always one group, even if it has no members. */
+  private static final SortedMap<String, String> EVERYONE = Collections.emptySortedMap();
+
+  private final TermBook book;
+  private final Grouping grouping;
+  private final Map<SortedMap<String, String>, LiveGroup> groups = new LinkedHashMap<>();
+
+  /** By the roster's version. Empty where there are too many. */
+  private final Map<Long, Optional<List<LiveGroup>>> byRoster = new HashMap<>();
+
+  private StandingQuery standing;
+
+  LiveQuery(StandingQuery standing, TermBook book) {
+    this.standing = standing;
+    this.book = book;
+    this.grouping = new Grouping(expression());
+    if (!expression().isGrouped()) {
+      group(EVERYONE);
+    }
+  }
+
+  public StandingQuery standing() {
+    return standing;
+  }
+
+  /** In a roster that the book has admitted, in order; nothing if there are too many. */
+  public Optional<List<LiveGroup>> groupsIn(Roster roster) {
+    return expression().isGrouped()
+        ? requireNonNull(byRoster.get(roster.version()), "the roster was not admitted")
+        : Optional.of(List.copyOf(groups.values()));
+  }
+
+  /** Of all its groups. */
+  public List<LiveTerm> terms() {
+    return groups.values().stream().flatMap(group -> group.terms().stream()).toList();
+  }
+
+  /** The revision must ask the same. */
+  void revise(StandingQuery revision) {
+    standing = revision;
+  }
+
+  /** Keeps the groups that have members in any of these rosters, and no others. */
+  void regroup(Collection<Roster> rosters) {
+    if (!expression().isGrouped()) {
+      return;
+    }
+    byRoster.keySet().retainAll(rosters.stream().map(Roster::version).toList());
+    Set<LiveGroup> vanished = new LinkedHashSet<>(groups.values());
+    for (Roster roster : rosters) {
+      byRoster
+          .computeIfAbsent(roster.version(), version -> expand(roster))
+          .ifPresent(present -> present.forEach(vanished::remove));
+    }
+    vanished.forEach(this::drop);
+  }
+
+  void close() {
+    List.copyOf(groups.values()).forEach(this::drop);
+  }
+
+  private Optional<List<LiveGroup>> expand(Roster roster) {
+    return grouping.in(roster).map(all -> all.stream().map(this::group).toList());
+  }
+
+  private LiveGroup group(SortedMap<String, String> labels) {
+    LiveGroup group = groups.get(labels);
+    if (group == null) {
+      List<LiveTerm> terms = expression().ofGroup(labels).terms().stream().map(book::open).toList();
+      group = new LiveGroup(this, labels, terms);
+      groups.put(labels, group);
+      for (LiveTerm term : terms) {
+        term.join(group);
+      }
+    }
+    return group;
+  }
+
+  private void drop(LiveGroup group) {
+    groups.remove(group.labels());
+    group.terms().stream().distinct().forEach(term -> book.release(term, group));
+  }
+
+  private Expression expression() {
+    return standing.query().expression();
+  }
+}

@@ -1,0 +1,58 @@
+package io.leeway.simulation.invariant;
+
+import io.leeway.core.answer.AlertState;
+import io.leeway.core.query.Alert;
+import io.leeway.core.query.Query;
+import io.leeway.protocol.time.Rhythm;
+import io.leeway.simulation.truth.TrueValue;
+import io.leeway.simulation.truth.Truth;
+import java.math.BigDecimal;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+
+/**
+ * An alert is firing only if its condition held at every instant of its window, and clear only if
+ * it failed at one. That is judged by what was so, and not by what any coordinator saw.
+ */
+final class TrueAlerts implements Invariant {
+  private final Truth truth;
+
+  TrueAlerts(Truth truth) {
+    this.truth = truth;
+  }
+
+  @Override
+  public void check(Claim claim) {
+    Alert alert = claim.query().alert();
+    AlertState state = claim.answer().estimate().alert();
+    require((alert == null) == (state == null), "only an alert has a state, and each has", claim);
+    if (alert == null || state == AlertState.UNKNOWN) {
+      return;
+    }
+    require(claim.answer().range() != null, "it is unavailable, yet decided", claim);
+    long timestampUs = claim.answer().timestampUs();
+    boolean firing = state == AlertState.FIRING;
+    LongPredicate bearsOut = instantUs -> isCertain(claim.query(), alert, instantUs, firing);
+    require(
+        truth.ledger().rhythmsSince(timestampUs).stream()
+            .map(rhythm -> window(alert, timestampUs, rhythm))
+            .anyMatch(window -> firing ? window.allMatch(bearsOut) : window.anyMatch(bearsOut)),
+        "it is wrongly " + state,
+        claim);
+  }
+
+  private boolean isCertain(Query query, Alert alert, long instantUs, boolean holds) {
+    Predicate<BigDecimal> agrees = value -> TrueValue.passes(value, alert.threshold()) == holds;
+    return truth.moments(query, instantUs).stream().anyMatch(moment -> moment.isCertainly(agrees));
+  }
+
+  /** The instant, and then beat after beat until the whole duration has been covered. */
+  private static LongStream window(Alert alert, long timestampUs, Rhythm rhythm) {
+    LongStream.Builder instants = LongStream.builder().add(timestampUs);
+    for (long atUs = timestampUs; timestampUs - atUs < alert.forUs(); instants.add(atUs)) {
+      atUs = rhythm.beatAtOrBefore(atUs - 1);
+    }
+    return instants.build();
+  }
+}
