@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import io.leeway.protocol.time.Clock;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -14,19 +15,25 @@ class GaugeTest {
   private final AtomicInteger wakeUps = new AtomicInteger();
 
   @Test
-  void settingAllocatesNothing() {
-    Gauge gauge = new Gauge(new History(Clock.SYSTEM, 1_024), wakeUps::incrementAndGet);
+  void settingAllocatesNothingEvenWhenItWakesTheAgent() throws IOException {
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    int sets = 1_000_000;
-    gauge.set(0);
+    int sets = 200_000;
+    try (FakeRelay relay = new FakeRelay();
+        Agent agent =
+            Agent.start(SourceConfig.builder("s1").relay(relay.address()).gauges("g").build())) {
+      Gauge gauge = agent.gauge("g");
+      gauge.tripOutside(0, 1);
+      gauge.set(2);
 
-    long beforeBytes = threads.getCurrentThreadAllocatedBytes();
-    for (int i = 0; i < sets; i++) {
-      gauge.set(i);
+      long beforeBytes = threads.getCurrentThreadAllocatedBytes();
+      for (int i = 0; i < sets; i++) {
+        gauge.takeTripped();
+        gauge.set(i);
+      }
+      long bytes = threads.getCurrentThreadAllocatedBytes() - beforeBytes;
+
+      assertThat(bytes).as("allowing for what compiling allocates").isLessThan(sets / 20);
     }
-    long bytes = threads.getCurrentThreadAllocatedBytes() - beforeBytes;
-
-    assertThat(bytes).as("all but what the compiler itself allocates").isLessThan(sets / 100);
   }
 
   @Test

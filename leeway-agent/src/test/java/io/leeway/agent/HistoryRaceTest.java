@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Timeout;
  * Writers race each other and the reader round a tiny ring. Each write's value is its own time, so
  * a slot that was torn or overwritten while it was read shows for what it is.
  */
-@Timeout(60)
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class HistoryRaceTest {
   private static final int SLOTS = 4;
   private static final long TICK_US = 250_000;

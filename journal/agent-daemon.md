@@ -1,0 +1,50 @@
+# The daemon: never frozen, and small
+
+## A dead input
+
+A value that stands after its input has died makes a bounded answer wrong, and nothing downstream can tell. Timeouts do
+not cover it: a read from a dead disk, or a server that drips its headers, ignores them. So the guarantee does not rest
+on the collector at all. Each value has a maximum age in the agent, and a collector that stops setting it need do nothing
+more. A thread for each input then keeps a hung one from delaying the rest.
+
+Two inputs cannot show their own death. A dead nginx has as quiet a log as an idle one, so the log is read only together
+with `stub_status`. StatsD has only silence, so it has a setting for how much to put up with.
+
+## Counter resets
+
+These were compared by argument, and only the last was built.
+
+| on a reset | trouble |
+| --- | --- |
+| assume that it restarted from zero, as Prometheus does | loses what was counted between the last sample and the reset: a silent dip |
+| be unknown until a whole window has passed | one restart widens every answer for up to 10 minutes |
+| **leave that step out of the window, time and all** | for a while the rate is over a little less than the window |
+
+## Sampling away from beats
+
+A timer of 1 s against a beat of 1.8 s has nine phases, and an agent that starts in an unlucky one changes its values
+within its doubt about the time at every fifth beat. So samples divide the beat evenly, and one falls 100 ms before it.
+The agent's own idea of the beat is used, and not the wall clock, which may be wrong. A slow read could still end on the
+beat, so setting the value waits out those few milliseconds.
+
+## Memory and CPU
+
+The limits are 100 MB and 1% of a core; [docs/agent.md](../docs/agent.md#what-it-costs) has the conditions. With all four
+inputs, the JVM's defaults on a 32-core machine gave 283 MB and 1.12%, and used 4.2 s of CPU in the first 90 s. The serial
+collector, a 4 MB young generation, the first compiler only and two malloc arenas gave 70 MB, 0.99% and 2.1 s. The
+options were not measured one by one.
+
+We expected the access log and the Prometheus page to cost most. By thread, they took 0.10% and 0.12%, and receiving 100
+StatsD datagrams a second took 0.58%. Draining that socket on a timer would save most of its wake-ups, but a burst could
+then overflow the socket and be missed without a sign. We kept the wake-ups.
+
+## What the first tests of the agent and the protocol found
+
+- A NaN set within 3 ms of a spike hid the spike, because both went into one slot's minimum and maximum. An infinite
+  value was announced as a spike, and moved the trip point out of reach until the next report. A slot now keeps its known
+  values apart from whether all were known.
+- A relative reach of zero came off the wire as an absolute one. They mean the same, and are now the same.
+- The property that a `Timekeeper` always holds the true time failed when a host asked the time, slept, and noticed the
+  sleep, all at one reading of its monotonic clock: the late answer was taken for one asked after waking. The fault was
+  the model's, since no host can suspend and resume in under a microsecond of its own running time. Its sleeps now take
+  2 microseconds, and with nothing else changed it passed 30,000 histories.
