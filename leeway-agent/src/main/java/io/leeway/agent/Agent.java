@@ -43,13 +43,7 @@ public final class Agent implements AutoCloseable {
     if (config.keys() != null || config.insecureNetwork()) {
       return new InetSocketAddress(0);
     }
-    for (InetSocketAddress relay : config.relays()) {
-      if (!relay.getAddress().isLoopbackAddress()) {
-        throw new IllegalArgumentException(
-            "the relay %s is not on loopback, and this source has no key: give it the file that 'leeway keys source' made, or allow an insecure network"
-                .formatted(relay.getHostString()));
-      }
-    }
+    config.checkSecurity();
     return new InetSocketAddress(config.relays().get(0).getAddress(), 0);
   }
 

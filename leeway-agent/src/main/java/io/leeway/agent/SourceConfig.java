@@ -60,6 +60,20 @@ public record SourceConfig(
     }
   }
 
+  /** Refuses to report beyond this machine without a key, unless told to in so many words. */
+  public void checkSecurity() {
+    if (keys != null || insecureNetwork) {
+      return;
+    }
+    for (InetSocketAddress relay : relays) {
+      if (relay.isUnresolved() || !relay.getAddress().isLoopbackAddress()) {
+        throw new IllegalArgumentException(
+            "the relay %s is not on loopback, and this source has no key: give it the file that 'leeway keys source' made, or allow an insecure network"
+                .formatted(relay.getHostString()));
+      }
+    }
+  }
+
   public static Builder builder(String id) {
     return new Builder(id);
   }

@@ -30,6 +30,16 @@ class SourceConfigTest {
   }
 
   @Test
+  void aDistantRelayNeedsAKeyOrConsent() {
+    SourceConfig.Builder builder = SourceConfig.builder("s1").relay(Scene.RELAY);
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(builder.build()::checkSecurity)
+        .withMessageContaining("no key");
+    builder.allowInsecureNetwork().build().checkSecurity();
+  }
+
+  @Test
   void mistakesAreNamed() {
     assertThatIllegalArgumentException()
         .isThrownBy(SourceConfig.builder("s1")::build)

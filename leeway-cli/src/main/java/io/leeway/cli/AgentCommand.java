@@ -43,6 +43,7 @@ final class AgentCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     DaemonConfig config = ConfigFile.read(file);
+    config.source().checkSecurity();
     Optional<RelayConfig> relay = config.relay().map(own -> relayConfig(own, config));
     if (check) {
       describe(config);

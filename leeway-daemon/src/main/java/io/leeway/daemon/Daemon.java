@@ -34,7 +34,7 @@ public final class Daemon implements AutoCloseable {
         input.open();
       }
       return new Daemon(config, Agent.start(config.source())).collect();
-    } catch (IOException e) {
+    } catch (IOException | RuntimeException e) {
       config.inputs().forEach(Input::close);
       throw e;
     }

@@ -53,6 +53,7 @@ class ConfigFileTest {
           window='5 s';[host]                         | line 3: window: '5 s' is not a duration
           window='10ms';[host]                        | give a window between the interval and 10m
           retire_on_stop='yes';[host]                 | give true or false
+          key_file='no-such.key';[host]               | line 3: key_file:
           [host                                       | line 3:
           [labels];site='a'                           | there is nothing to report
           [labels];'a-b'='c';[host]                   | the label name "a-b" may hold only
