@@ -9,7 +9,7 @@ const SPARKLINE = { width: 84, height: 30 };
 /** A widened interval can reach a million times further than the plot does. */
 const OVERSHOOT_PX = 4;
 
-/** `shown` has the `stretches` and `spikes` from `fromUs` to `untilUs`. */
+/** `shown` has the `stretches` and `spikes` from `fromUs` to `untilUs`, and maybe a `threshold`. */
 export function bandChart(frame, shown, pointedAt) {
   const x = time(shown.fromUs, shown.untilUs, 0, frame.width);
   const y = linear(...extent(shown), frame.height, 0);
@@ -19,6 +19,7 @@ export function bandChart(frame, shown, pointedAt) {
     x,
     y,
     marks(shown, x, y, frame.height),
+    shown.threshold !== undefined && threshold(y(shown.threshold), frame.width),
     pointedAt && svg("line.cursor", { x1: cursorX, x2: cursorX, y2: frame.height }),
   );
 }
@@ -31,36 +32,42 @@ export function sparkline(shown) {
 }
 
 /** Widened answers would flatten the bounded ones, so they set the scale only if alone. */
-function extent({ stretches, spikes }) {
+function extent({ stretches, spikes, threshold: level = [] }) {
   const endsOf = (status) =>
     stretches
       .filter((stretch) => stretch.status === status)
       .flatMap((stretch) => stretch.answers.flatMap(({ lo, hi }) => [lo, hi]))
       .filter(Number.isFinite);
   const bounded = endsOf("bounded");
-  return padded([...(bounded.length > 0 ? bounded : endsOf("widened")), ...spikes.map(levelOf)]);
+  return padded(
+    [...(bounded.length > 0 ? bounded : endsOf("widened")), ...spikes.map(levelOf)].concat(level),
+  );
 }
 
 function marks({ stretches, spikes }, x, y, heightPx) {
   const nearY = (value) => Math.min(Math.max(y(value), -OVERSHOOT_PX), heightPx + OVERSHOOT_PX);
-  const shade = ({ status, fromUs, untilUs }) =>
-    svg(`rect.stretch.${status}`, {
-      x: x(fromUs),
-      width: Math.max(1, x(untilUs) - x(fromUs)),
-      height: heightPx,
-    });
-  const hasRange = ({ answers }) => answers.length > 0 && answers.every((one) => "lo" in one);
+  const shade = (stretch) =>
+    svg(`rect.stretch.${stretch.status}`, { ...across(stretch, x), height: heightPx });
+  // A query with groups has a status, but no interval of its own.
+  const strip = (stretch) =>
+    svg(`rect.strip.${stretch.status}`, { ...across(stretch, x), y: heightPx / 2 - 1, height: 2 });
+  const answered = stretches.filter(({ status }) => status === "bounded" || status === "widened");
+  const hasRange = ({ answers }) => answers.every((one) => "lo" in one);
   return [
     svg("g", stretches.filter(({ status }) => status !== "bounded").map(shade)),
     svg(
       "g",
-      stretches.filter(hasRange).map((stretch) => band(stretch, x, nearY)),
+      answered.map((stretch) => (hasRange(stretch) ? band(stretch, x, nearY) : strip(stretch))),
     ),
     svg(
       "g",
       spikes.map((notice) => spike(notice, x, y)),
     ),
   ];
+}
+
+function across({ fromUs, untilUs }, x) {
+  return { x: x(fromUs), width: Math.max(1, x(untilUs) - x(fromUs)) };
 }
 
 /** The last answer is held to the stretch's end, or a stretch of one answer could not be seen. */
@@ -72,6 +79,14 @@ function band({ status, answers, untilUs }, x, y) {
     svg("polygon", { points: points([...edge("hi"), ...edge("lo").reverse()]) }),
     svg("polyline", { points: points(edge("hi")) }),
     svg("polyline", { points: points(edge("lo")) }),
+  );
+}
+
+function threshold(y, widthPx) {
+  return svg(
+    "g.threshold",
+    svg("line", { x2: widthPx, y1: y, y2: y }),
+    svg("text", { x: 4, y: y - 5 }, "threshold"),
   );
 }
 

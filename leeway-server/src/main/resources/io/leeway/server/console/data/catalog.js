@@ -2,6 +2,7 @@
 
 import { call, describe, get, queryPath } from "./api.js";
 import { elapsedMs, moment } from "./clock.js";
+import { measuredMetric } from "./language.js";
 
 /** The list can be a megabyte, so it is read often only while it is known to be out of date. */
 const REFRESH_MS = 30_000;
@@ -24,12 +25,9 @@ export class Catalog {
     return this.#byId.get(id);
   }
 
-  /** The unit of a query's value. A count and a ratio have none. */
   unitOf({ query }) {
-    const bare = query.replace(/"(\\.|[^"\\])*"/g, "");
-    const words = bare.replace(/\{.*?\}|by \(.*?\)/g, "").match(/\w+/g);
-    const metric = this.metrics.find(({ name }) => words.slice(1).includes(name));
-    return words[0] === "count" || bare.includes("/") ? "" : (metric?.unit ?? "");
+    const measured = measuredMetric(query);
+    return this.metrics.find(({ name }) => name === measured)?.unit ?? "";
   }
 
   /** Reads the list again if it is time to. `count` is how many the coordinator last said. */

@@ -4,7 +4,7 @@ const MAX_ANSWERS = 5000;
 const MAX_SPIKES = 200;
 
 export class Timeline {
-  /** Oldest first, and one for each timestamp. Those from the history have fewer fields. */
+  /** Oldest first, and one for each timestamp. Groups and rankings are too large to keep. */
   answers = [];
   spikes = [];
 
@@ -17,7 +17,7 @@ export class Timeline {
       return;
     }
     this.latest = answer;
-    this.#merge(this.answers, [answer]);
+    this.#merge(this.answers, [{ ...answer, groups: undefined, ranking: undefined }]);
   }
 
   addHistory(points) {

@@ -52,8 +52,8 @@ export class Watch {
   }
 
   /** The answer that may be shown for the next `forMs`, or null. */
-  current(id, forMs) {
-    return this.state === "live" ? this.timeline(id).current(nowUs() + forMs * 1000) : null;
+  current(timeline, forMs) {
+    return this.state === "live" ? timeline.current(nowUs() + forMs * 1000) : null;
   }
 
   /** Says which queries are on the screen. It must be called often, as it also mends the stream. */

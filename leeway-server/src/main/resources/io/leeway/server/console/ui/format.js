@@ -67,6 +67,16 @@ function outwards({ lo, hi, allowed_width: allowed = 0 }) {
   };
 }
 
+/** Such as "region=eu, site=ams", for anything that may have labels. */
+export function labelsText({ labels = {} }) {
+  return Object.entries(labels)
+    .map((pair) => pair.join("="))
+    .join(", ");
+}
+
+/** Puts site2 before site10. */
+export const compareNames = new Intl.Collator("en", { numeric: true }).compare;
+
 export function timeOfDay(timeUs) {
   return new Date(timeUs / 1000).toTimeString().slice(0, 8);
 }

@@ -2,7 +2,7 @@
 
 import { html } from "./dom.js";
 
-/** `tone` is an answer's status, or "quiet". The text always says what the colour does. */
+/** `tone` is an answer's status, an alert's state, or "quiet". The text always says what the colour does. */
 export function badge(tone, text = tone) {
   return html(`span.badge.${tone}`, text);
 }

@@ -1,24 +1,31 @@
-// How one answer is put into words, in the list and in the detail alike.
+// How one answer, or one group of it, is put into words, in the list and in the detail alike.
 
 import { html } from "../ui/dom.js";
-import { middleAndMargin, span } from "../ui/format.js";
+import { counted, middleAndMargin, span } from "../ui/format.js";
 import { badge } from "../ui/parts.js";
 
 export const DRAW_EVERY_MS = 200;
 
 /** The answer that will still be current when the page is next drawn, or null. */
-export function currentAnswer(watch, query) {
-  return watch.current(query.id, DRAW_EVERY_MS);
+export function currentAnswer(watch, timeline) {
+  const answer = watch.current(timeline, DRAW_EVERY_MS);
+  const fires = (notice) => notice.alert && notice.from_us > answer.timestamp_us;
+  return answer?.alert && timeline.spikes.some(fires) ? { ...answer, alert: "firing" } : answer;
 }
 
 export function statusOf(answer) {
-  return answer ? badge(answer.status) : badge("quiet", "no current answer");
+  if (!answer) {
+    return html("span.badges", badge("quiet", "no current answer"));
+  }
+  return html("span.badges", answer.alert && badge(answer.alert), badge(answer.status));
 }
 
 /** The middle of a widened interval is not an estimate of anything, so only its ends are given. */
 export function valueOf(answer, unit) {
   const unitText = unit && html("small", unit === "%" ? unit : ` ${unit}`);
-  if (answer?.lo === undefined) {
+  if (answer?.groups) {
+    return html("span.value", counted(answer.groups.length, "group"));
+  } else if (answer?.lo === undefined) {
     return html("span.value", "–");
   } else if (answer.status !== "bounded" || answer.lo === answer.hi) {
     return html("span.value", span(answer), unitText);

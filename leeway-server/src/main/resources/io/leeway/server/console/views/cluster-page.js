@@ -3,7 +3,7 @@
 import { call } from "../data/api.js";
 import { Poll } from "../data/poll.js";
 import { byId, html, show } from "../ui/dom.js";
-import { fixed } from "../ui/format.js";
+import { compareNames, fixed, labelsText } from "../ui/format.js";
 import { badge, empty, legend, table } from "../ui/parts.js";
 import { linkTo } from "../ui/route.js";
 import { confirm } from "./confirmation.js";
@@ -11,7 +11,6 @@ import { consoleLink } from "./header.js";
 
 const SOURCES_EVERY_MS = 2000;
 const SOURCES_SHOWN = 100;
-const NATURAL = new Intl.Collator("en", { numeric: true });
 
 export class ClusterPage {
   #data;
@@ -86,11 +85,10 @@ function sources(list, zone) {
       ? empty("No sources", "None is enrolled in this zone.")
       : empty("None", "Every source reported at the last beat.");
   }
-  const labelsOf = ({ labels }) => Object.entries(labels).map((pair) => pair.join("="));
   const row = (source) => [
     html("strong", source.id),
     source.silent ? badge("widened", "silent") : badge("bounded", "reporting"),
-    html("span.note", zone ? "" : `${source.zone}: `, labelsOf(source).join(", ")),
+    html("span.note", zone ? "" : `${source.zone}: `, labelsText(source)),
     source.silent && html("button", { type: "button", onclick: () => retire(source.id) }, "Retire"),
   ];
   return html("div.scrolling", table(["Id", "State", "Labels", "#"], list.map(row)));
@@ -110,7 +108,7 @@ function retire(id) {
 function zones(status, chosen) {
   const silentShare = (zone) => zone.silent / Math.max(1, zone.sources);
   const ordered = status.zones.toSorted(
-    (a, b) => silentShare(b) - silentShare(a) || NATURAL.compare(a.name, b.name),
+    (a, b) => silentShare(b) - silentShare(a) || compareNames(a.name, b.name),
   );
   const tile = (zone) =>
     html(

@@ -55,9 +55,9 @@ function ofStretch({ status, reason, fromUs, untilUs, answers }) {
 }
 
 /** The end of the rounded span that leaves "at least" or "at most" true. */
-function ofSpike({ source, from_us: fromUs, lo, hi }, unit) {
+function ofSpike({ source, from_us: fromUs, lo, hi, alert }, unit) {
   const ends = span({ lo: lo ?? hi, hi: lo ?? hi }).split(" to ");
   const claim = lo === undefined ? `at most ${ends.at(-1)}` : `at least ${ends[0]}`;
-  const note = `Announced by ${source} without waiting for the beat.`;
+  const note = `Announced by ${source} without waiting for the beat.${alert ? " It fired the alert." : ""}`;
   return { kind: "spike", fromUs, title: `Spike to ${withUnit(claim, unit)}`, note };
 }

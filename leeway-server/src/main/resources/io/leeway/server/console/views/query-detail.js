@@ -1,77 +1,47 @@
 // One query: its answer, its band over time, what has happened to it, and its filters.
 
-import { bandChart, recent } from "../charts/band.js";
-import { Frame } from "../charts/frame.js";
-import { nowUs } from "../data/clock.js";
+import { ChosenGroup } from "../data/chosen-group.js";
+import { isGrouped, thresholdOf } from "../data/language.js";
 import { byId, html, show } from "../ui/dom.js";
-import { brief, counted, fixed, span, timeOfDay, withUnit } from "../ui/format.js";
-import { choice, expression, legend } from "../ui/parts.js";
+import { brief, counted, fixed, labelsText, span, timeOfDay, withUnit } from "../ui/format.js";
+import { expression } from "../ui/parts.js";
 import { explain } from "../ui/reasons.js";
 import { linkTo } from "../ui/route.js";
 import { currentAnswer, statusOf, valueOf } from "./answer.js";
+import { BandPanel } from "./band-panel.js";
+import { groupsTable, rankingTable } from "./breakdown.js";
 import { confirm } from "./confirmation.js";
 import { Filters } from "./filters.js";
 import { incidents, whoIsMissing } from "./incidents.js";
 
-const WINDOWS = [
-  [120e6, "2 min"],
-  [300e6, "5 min"],
-  [900e6, "15 min"],
-];
-const KEYS = {
-  bounded: "Bounded",
-  widened: "Widened",
-  unavailable: "Unavailable",
-  gap: "No answer",
-  spike: "Spike",
-};
-
 export class QueryDetail {
   #data;
   #editor;
+  #band = new BandPanel();
   #filters = new Filters();
-  #windowUs = WINDOWS[0][0];
-  #pointerX = null;
+  #group = new ChosenGroup();
 
   constructor(data, editor) {
     this.#data = data;
     this.#editor = editor;
-    const band = byId("band");
-    band.addEventListener("pointerleave", () => (this.#pointerX = null));
-    band.addEventListener("pointermove", (event) => {
-      this.#pointerX = event.clientX - band.getBoundingClientRect().left;
-    });
   }
 
+  /** Of a query with groups, all but the table of groups and the filters is about one of them. */
   draw(query) {
     const { catalog, watch } = this.#data;
     const unit = catalog.unitOf(query);
-    const answer = currentAnswer(watch, query);
-    const shown = recent(watch.timeline(query.id), this.#windowUs, nowUs());
-    const frame = new Frame(byId("band"));
-    const pointedAt = this.#pointedAt(frame, shown);
+    const whole = watch.timeline(query.id);
+    const timeline = isGrouped(query.query) ? this.#group.follow(query.id, whole) : whole;
+    const answer = currentAnswer(watch, timeline);
+    const groups = currentAnswer(watch, whole)?.groups;
+    const choose = (group) => this.#group.choose(query.id, group);
     show(byId("detail-head"), this.#title(query), headline(query, answer, unit));
-    show(
-      byId("band"),
-      watch.timeline(query.id).answers.length > 0 && bandChart(frame, shown, pointedAt),
-    );
-    show(
-      byId("band-foot"),
-      pointedAt ? readout(pointedAt, unit) : legend(KEYS),
-      choice(WINDOWS, this.#windowUs, (windowUs) => (this.#windowUs = windowUs)),
-    );
+    const shown = this.#band.draw(timeline, unit, thresholdOf(query.query));
     show(byId("detail-more"), answer?.reason && explanation(answer, unit));
+    show(byId("ranking"), answer?.ranking && rankingTable(answer.ranking, unit));
+    show(byId("groups"), groups && groupsTable(groups, unit, this.#group.name, choose));
     show(byId("events"), incidents(shown, unit));
     this.#filters.draw(query);
-  }
-
-  #pointedAt(frame, { fromUs, untilUs, stretches }) {
-    if (this.#pointerX === null) {
-      return null;
-    }
-    const timeUs = fromUs + (frame.plotX(this.#pointerX) / frame.width) * (untilUs - fromUs);
-    const stretch = stretches.find((one) => one.fromUs <= timeUs && timeUs < one.untilUs);
-    return stretch?.answers.findLast((answer) => answer.timestamp_us <= timeUs);
   }
 
   #title(query) {
@@ -98,23 +68,15 @@ export class QueryDetail {
 function headline(query, answer, unit) {
   const fact = (name, text) => html("div", html("dt", name), html("dd", text));
   const known = answer && [
+    answer.labels && fact("Group", labelsText(answer)),
     "allowed_width" in answer && fact("Allowed", `± ${brief(answer.allowed_width / 2)}`),
     "peak" in answer && fact("Peak", brief(answer.peak, 4)),
-    fact("Servers", `${fixed(answer.members - answer.missing)} of ${fixed(answer.members)}`),
+    answer.members > 0 &&
+      fact("Servers", `${fixed(answer.members - answer.missing)} of ${fixed(answer.members)}`),
     fact("As of", timeOfDay(answer.timestamp_us)),
     answer.revision < query.revision && fact("Answers", "the previous version"),
   ];
   return html("div.headline", valueOf(answer, unit), statusOf(answer), html("dl", known));
-}
-
-function readout(answer, unit) {
-  return html(
-    "p.readout",
-    html("strong", timeOfDay(answer.timestamp_us)),
-    statusOf(answer),
-    "lo" in answer && html("span", withUnit(span(answer), unit)),
-    answer.reason && html("span", explain(answer.reason).title),
-  );
 }
 
 function explanation(answer, unit) {

@@ -1,6 +1,7 @@
 // The dialog that adds a query or changes one.
 
 import { describe } from "../data/api.js";
+import { boundPosition } from "../data/language.js";
 import { byId, html, show } from "../ui/dom.js";
 import { expression } from "../ui/parts.js";
 import { linkTo } from "../ui/route.js";
@@ -37,11 +38,8 @@ export class QueryEditor {
   /** The bound is selected, so that typing replaces it. */
   openExisting(query) {
     this.#open(`Change ${query.id}`, query);
-    const bound = /(?<=\bwithin )[^"]*?(?=$| every| for)/.exec(query.query);
     this.#fields.query.focus();
-    if (bound) {
-      this.#fields.query.setSelectionRange(bound.index, bound.index + bound[0].length);
-    }
+    this.#fields.query.setSelectionRange(...boundPosition(query.query));
   }
 
   draw() {

@@ -71,7 +71,8 @@ export class QueryList {
 
   #row(query, isChosen) {
     const { catalog, watch } = this.#data;
-    const answer = currentAnswer(watch, query);
+    const timeline = watch.timeline(query.id);
+    const answer = currentAnswer(watch, timeline);
     return html(
       "a.query",
       { href: linkTo("queries", query.id), "aria-current": isChosen && "true" },
@@ -79,7 +80,7 @@ export class QueryList {
       valueOf(answer, catalog.unitOf(query)),
       html("code", { title: query.query }, query.query),
       statusOf(answer),
-      sparkline(recent(watch.timeline(query.id), SPARKLINE_US, nowUs())),
+      sparkline(recent(timeline, SPARKLINE_US, nowUs())),
     );
   }
 }

@@ -1,0 +1,30 @@
+// The little that the console reads from a query's canonical text. The coordinator does the parsing.
+
+/** The same length, with nothing inside selectors that could be mistaken for the query's own words. */
+function withoutSelectors(text) {
+  const blank = (found) => " ".repeat(found.length);
+  return text.replace(/"(\\.|[^"\\])*"/g, blank).replace(/\{.*?\}/g, blank);
+}
+
+/** The metric whose unit the value has. A count and a ratio have none. */
+export function measuredMetric(text) {
+  const bare = withoutSelectors(text);
+  const hasUnit = !bare.startsWith("count(") && !bare.includes("/");
+  return hasUnit ? /\((?:[^,()]+, )?(\w+)/.exec(bare)?.[1] : undefined;
+}
+
+export function isGrouped(text) {
+  return withoutSelectors(text).includes(") by (");
+}
+
+/** The level at which an alert fires. Undefined for any other query. */
+export function thresholdOf(text) {
+  const found = /\) [<>]=? (\S+)/.exec(withoutSelectors(text));
+  return found ? Number(found[1]) : undefined;
+}
+
+/** Where the amounts after "within" begin and end. */
+export function boundPosition(text) {
+  const found = /(?<= within )[\d.].*?(?= every |$)/.exec(withoutSelectors(text));
+  return found ? [found.index, found.index + found[0].length] : [text.length, text.length];
+}
