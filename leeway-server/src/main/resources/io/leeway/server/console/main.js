@@ -8,7 +8,7 @@ import { byId } from "./ui/dom.js";
 import { currentRoute } from "./ui/route.js";
 import { DRAW_EVERY_MS } from "./views/answer.js";
 import { ClusterPage } from "./views/cluster-page.js";
-import { drawHeader } from "./views/header.js";
+import { drawBug, drawHeader } from "./views/header.js";
 import { QueriesPage } from "./views/queries-page.js";
 import { SignIn } from "./views/sign-in.js";
 import { drawSummary } from "./views/summary.js";
@@ -28,7 +28,20 @@ const pages = {
   cluster: new ClusterPage(data),
 };
 
+/** A drawing that failed half way would leave old answers standing, so the page is hidden instead. */
 function draw() {
+  const main = document.querySelector("main");
+  try {
+    main.hidden = false;
+    drawAll();
+  } catch (bug) {
+    main.hidden = true;
+    drawBug(bug);
+    throw bug;
+  }
+}
+
+function drawAll() {
   const { page, subject } = currentRoute();
   for (const name of Object.keys(pages)) {
     byId(`${name}-page`).hidden = name !== page;

@@ -19,6 +19,10 @@ export function drawHeader({ cluster, watch }, page) {
   show(byId("banner"), lost ? lostBanner(cluster.lastStatus) : unfitBanner(cluster.status));
 }
 
+export function drawBug(bug) {
+  show(byId("banner"), html("p.banner.unavailable", html("strong", "The console has a bug."), ` Please report it: ${bug}`));
+}
+
 /** A link to the same page of another coordinator's console. */
 export function consoleLink({ id, http }) {
   return html("a", { href: `${location.protocol}//${http}/${location.hash}` }, id);
