@@ -1,9 +1,9 @@
 // Real processes for the console to look at: a catalog, a coordinator with its relay, and agents.
 
-import { spawn } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import { randomInt } from "node:crypto";
 import { createSocket } from "node:dgram";
-import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -27,28 +27,25 @@ export class Cluster {
     return `http://${this.#address("http")}`;
   }
 
+  /** Starts a cluster with TLS and no sources. Resolves to its URL and its administrator's token. */
+  async startSecured() {
+    this.#firstPort = await freePorts(PORT.count);
+    const keys = join(this.#folder, "keys");
+    execFileSync(LEEWAY, ["init", keys]);
+    this.#runCatalog(`--credentials=${keys}/catalog`);
+    this.#runCoordinator(`--credentials=${keys}/coordinator`);
+    const status = ["status", `--server=${this.#address("http")}`];
+    const token = readFileSync(join(keys, "admin.token"), "utf8").trim();
+    const env = { ...process.env, LEEWAY_CA: join(keys, "ca.pem"), LEEWAY_TOKEN: token };
+    await until(async () => execFileSync(LEEWAY, status, { env, stdio: "pipe" }));
+    return { url: `https://${this.#address("http")}`, token };
+  }
+
   /** Starts an agent for each entry of `loads`, and resolves when its value has been counted. */
   async start(loads) {
     this.#firstPort = await freePorts(PORT.count);
-    const catalog = this.#address("catalog");
-    const data = join(this.#folder, "catalog");
-    this.#run(
-      "catalog",
-      "catalog",
-      "--id=1",
-      `--members=${catalog}`,
-      `--data=${data}`,
-      "--bootstrap",
-    );
-    this.#run(
-      "c1",
-      "coordinator",
-      "--id=c1",
-      `--catalog=${catalog}`,
-      `--listen=${this.#address("links")}`,
-      `--http=${this.#address("http")}`,
-      `--relay-listen=${this.#address("relay")}`,
-    );
+    this.#runCatalog();
+    this.#runCoordinator(`--relay-listen=${this.#address("relay")}`);
     await until(() =>
       this.put("metrics/load", { unit: "jobs", min: 0, max: 1000, resolution: 0.1 }),
     );
@@ -83,6 +80,24 @@ export class Cluster {
     this.#processes.forEach((child) => child.kill("SIGKILL"));
     this.#statsd.close();
     rmSync(this.#folder, { recursive: true, maxRetries: 5 });
+  }
+
+  #runCatalog(...options) {
+    const members = `--members=${this.#address("catalog")}`;
+    const data = `--data=${join(this.#folder, "catalog")}`;
+    this.#run("catalog", "catalog", "--id=1", members, data, "--bootstrap", ...options);
+  }
+
+  #runCoordinator(...options) {
+    this.#run(
+      "c1",
+      "coordinator",
+      "--id=c1",
+      `--catalog=${this.#address("catalog")}`,
+      `--listen=${this.#address("links")}`,
+      `--http=${this.#address("http")}`,
+      ...options,
+    );
   }
 
   #runAgent(id) {

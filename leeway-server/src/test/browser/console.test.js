@@ -18,6 +18,9 @@ let browser;
 let page;
 let complaints;
 
+/** The one place to which the page may send requests. */
+let origin;
+
 before(async () => {
   await cluster.start({ s1: 10, s2: 20, s3: 30 });
   await proxy.start(cluster.url);
@@ -31,16 +34,17 @@ after(async () => {
 });
 
 beforeEach(async () => {
-  Object.assign(proxy, { token: null, dropsAnswers: false });
+  proxy.dropsAnswers = false;
+  origin = proxy.url;
   complaints = [];
-  page = await browser.newPage({ viewport: { width: 1440, height: 900 } });
+  page = await browser.newPage({ viewport: { width: 1440, height: 900 }, ignoreHTTPSErrors: true });
   page.setDefaultTimeout(PATIENCE_MS);
   page.on("pageerror", (error) => complaints.push(error.stack));
   page.on(
     "console",
     (line) => /Policy|Trusted|attribute/.test(line.text()) && complaints.push(line.text()),
   );
-  page.on("request", (sent) => sent.url().startsWith(proxy.url) || complaints.push(sent.url()));
+  page.on("request", (sent) => sent.url().startsWith(origin) || complaints.push(sent.url()));
 });
 
 afterEach(async ({ name }) => {
@@ -49,7 +53,7 @@ afterEach(async ({ name }) => {
   assert.deepEqual(complaints, []);
 });
 
-const visit = (route) => page.goto(`${proxy.url}/#/${route}`);
+const visit = (route) => page.goto(`${origin}/#/${route}`);
 const press = (name) => page.getByRole("button", { name, exact: true }).last().click();
 const see = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
 
@@ -173,16 +177,66 @@ test("traffic gives reports beside messages, and the sources' floor", async () =
   await see("#traffic-table tr", /^Streaming30100%/);
 });
 
-test("a refusal asks for a token, and again if it is wrong", async () => {
-  proxy.token = "right";
-  await visit("queries/total");
+test("a secured coordinator is signed in to with a token, and a wrong one is refused", async (t) => {
+  const secured = new Cluster();
+  t.after(() => secured.stop());
+  const { url, token } = await secured.startSecured();
+  origin = url;
+  await visit("queries");
   await page.getByLabel("API token").fill("wrong");
   await press("Sign in");
   await see("#sign-in", "That token was refused");
   await page.screenshot({ path: `${SCREENSHOTS}sign-in.png` });
-  await page.getByLabel("API token").fill("right");
+  await page.getByLabel("API token").fill(token);
   await press("Sign in");
-  await see(".headline", "bounded");
+  await see("#connection", "Live from c1");
+  await see("#no-queries", "No queries yet");
+});
+
+test("a query with groups lists them, and draws the one that is chosen", async () => {
+  await cluster.put("queries/each", { query: "sum by (id) (load) within 1" });
+  await visit("queries/each");
+  await see(".query[aria-current]", "3 groups");
+  await see(".headline", /bounded.*id=s1/);
+  const history = page.waitForResponse(/history\?label=id%3Ds3/);
+  await press("id=s3");
+
+  await see(".headline", /^(30|29)\b.*id=s3/);
+  const { lo, hi } = (await (await history).json()).answers.at(-1);
+  assert.ok(lo <= 30 && 30 <= hi, `${lo} to ${hi}`);
+});
+
+test("a ranking names its servers, and an alert shows its state and threshold", async () => {
+  await cluster.put("queries/busiest", { query: "topk(2, load) within 1" });
+  await cluster.put("queries/overload", { query: "sum(load) > 50" });
+  await visit("queries/busiest");
+  await see("#ranking tbody", /^1s3.*2s2/);
+
+  await page.locator(".query", { hasText: /^overload.*firing/ }).click();
+  await see(".headline", "firing");
+  await see("#band .threshold text");
+});
+
+test("what is written of an interval holds all of it", async () => {
+  await visit("queries");
+  const written = await page.evaluate(async () => {
+    const { span, middleAndMargin } = await import("/console/ui/format.js");
+    return [
+      span({ lo: 0.12349, hi: 0.56701 }),
+      span({ lo: -1234.5, hi: -0.5 }),
+      span({ lo: 7, hi: 7 }),
+      middleAndMargin({ lo: 0.71151, hi: 0.81049, allowed_width: 0.1 }),
+      middleAndMargin({ lo: 1000.4, hi: 1400.6, allowed_width: 500 }),
+    ];
+  });
+
+  assert.deepEqual(written, [
+    "0.123 to 0.568",
+    "-1,235 to 0",
+    "7",
+    { middle: "0.7610", margin: "0.0495" },
+    { middle: "1,201", margin: "201" },
+  ]);
 });
 
 test("of 5,000 queries only those in view are drawn and watched", async () => {

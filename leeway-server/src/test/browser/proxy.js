@@ -5,9 +5,6 @@ import { createServer, request } from "node:http";
 import { buffer } from "node:stream/consumers";
 
 export class Proxy {
-  /** If set, the API is refused to requests without it. */
-  token = null;
-
   /** While this is true, streams carry only heartbeats. */
   dropsAnswers = false;
 
@@ -35,10 +32,6 @@ export class Proxy {
   async #pass(target, asked, response) {
     const { method, url, headers } = asked;
     const body = await buffer(asked);
-    if (this.token && url.startsWith("/v1/") && headers.authorization !== `Bearer ${this.token}`) {
-      response.writeHead(401).end();
-      return;
-    }
     const isWatch = url === "/v1/watch";
     this.watched = isWatch ? JSON.parse(body).queries : this.watched;
     const onward = request(target + url, { method, headers }).end(body);

@@ -7,16 +7,11 @@ const FEW_DOTS = 40;
 
 /** Each dot has `noise`, `width` and `title`. */
 export function scatterChart(frame, dots) {
-  const x = logarithmic(
-    dots.map((dot) => dot.noise),
-    0,
-    frame.width,
-  );
-  const y = logarithmic(
-    dots.map((dot) => dot.width),
-    frame.height,
-    0,
-  );
+  const noises = dots.map((dot) => dot.noise).sort((a, b) => a - b);
+  const widths = dots.map((dot) => dot.width);
+  const x = logarithmic(noises, 0, frame.width);
+  // Reaching to the median noise keeps the diagonal in view.
+  const y = logarithmic([...widths, noises[noises.length >> 1]], frame.height, 0);
   const [least, most] = x.ends;
   const r = dots.length <= FEW_DOTS ? 5 : 2.5;
   const circle = ({ noise, width, title }) =>

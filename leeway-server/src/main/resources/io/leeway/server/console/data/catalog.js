@@ -1,5 +1,6 @@
 // The console's copy of the registered queries and metrics.
 
+import { compareNames } from "../ui/format.js";
 import { call, describe, get, queryPath } from "./api.js";
 import { elapsedMs, moment } from "./clock.js";
 import { measuredMetric } from "./language.js";
@@ -81,7 +82,7 @@ export class Catalog {
   }
 
   #replace(queries) {
-    this.queries = queries.sort((a, b) => (a.id < b.id ? -1 : 1));
+    this.queries = queries.sort((a, b) => compareNames(a.id, b.id));
     this.#byId = new Map(queries.map((query) => [query.id, query]));
   }
 }

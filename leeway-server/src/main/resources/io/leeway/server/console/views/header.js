@@ -20,7 +20,14 @@ export function drawHeader({ cluster, watch }, page) {
 }
 
 export function drawBug(bug) {
-  show(byId("banner"), html("p.banner.unavailable", html("strong", "The console has a bug."), ` Please report it: ${bug}`));
+  show(
+    byId("banner"),
+    html(
+      "p.banner.unavailable",
+      html("strong", "The console has a bug."),
+      ` Please report it: ${bug}`,
+    ),
+  );
 }
 
 /** A link to the same page of another coordinator's console. */

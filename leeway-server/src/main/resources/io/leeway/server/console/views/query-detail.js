@@ -70,7 +70,7 @@ function headline(query, answer, unit) {
   const known = answer && [
     answer.labels && fact("Group", labelsText(answer)),
     "allowed_width" in answer && fact("Allowed", `± ${brief(answer.allowed_width / 2)}`),
-    "peak" in answer && fact("Peak", brief(answer.peak, 4)),
+    "peak" in answer && fact("Known peak", brief(answer.peak, 4)),
     answer.members > 0 &&
       fact("Servers", `${fixed(answer.members - answer.missing)} of ${fixed(answer.members)}`),
     fact("As of", timeOfDay(answer.timestamp_us)),
