@@ -232,6 +232,7 @@ class ApiTest {
           PUT    | /v1/queries/a%0Ab            | {"query":"sum(load) within 1%"}     | 400 | printable text
           PUT    | /v1/metrics/m                | {"min":1,"max":0,"resolution":1}    | 400 | below its max
           PUT    | /v1/settings                 | {"lease_ms":2000}                   | 400 | retire_after_ms
+          GET    | /v1/queries/total/history?label=a |                                | 400 | NAME=VALUE
           GET    | /v1/watch?querry=total       |                                     | 400 | no parameter
           GET    | /v1/watch?after_us=soon      |                                     | 400 | whole number
           POST   | /v1/watch                    | {"queries":"total"}                 | 400 | list of strings

@@ -11,9 +11,13 @@ import io.leeway.core.roster.Roster;
 import io.leeway.core.roster.Scope;
 import io.leeway.core.roster.Scope.Slice;
 import io.leeway.core.terms.LiveQuery;
+import io.leeway.core.terms.LiveTerm;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * How wide a query's filters and pools are beside the noise of what they hold, in the zones that
@@ -26,8 +30,7 @@ import java.util.Map;
  * @param members the query's, in all zones
  * @param ownedMembers those in zones whose relay is in session with this coordinator
  * @param sources those of them whose noise is known, thinned out evenly if they are many
- * @param pools none unless the query is a sum, with no group smaller than a zone, and sums are
- *     pooled
+ * @param pools one for each group in each zone, up to a limit, if it is a sum and sums are pooled
  */
 public record FilterSurvey(
     String coordinator,
@@ -37,7 +40,7 @@ public record FilterSurvey(
     List<SourceFilter> sources,
     List<ZonePool> pools) {
 
-  private static final int MAX_SOURCES = 400;
+  private static final int MAX_LISTED = 400;
 
   /** A source has one filter for each metric, which all its queries share. */
   public record SourceFilter(String source, double noise, double width) {}
@@ -69,8 +72,8 @@ public record FilterSurvey(
         metric.unit(),
         scope.members(),
         owned,
-        filters(zones, 1 + (owned - 1) / MAX_SOURCES, metric.tick()),
-        term.reduction() == Reduction.SUM ? pools(zones, metric.tick()) : List.of());
+        filters(zones, 1 + (owned - 1) / MAX_LISTED, metric.tick()),
+        pools(zones, summed(query, term.metric(), roster), metric.tick()));
   }
 
   private static List<SourceFilter> filters(List<Owned> zones, int stride, double tick) {
@@ -89,11 +92,29 @@ public record FilterSurvey(
     return filters;
   }
 
-  private static List<ZonePool> pools(List<Owned> zones, double tick) {
+  /** The sets of sources over which the query's groups add up a metric, by zone number. */
+  private static Map<Integer, Set<Group>> summed(LiveQuery query, String metric, Roster roster) {
+    Map<Integer, Set<Group>> byZone = new HashMap<>();
+    for (LiveTerm term : query.terms()) {
+      if (term.reduction() == Reduction.SUM && term.term().metric().equals(metric)) {
+        for (Slice slice : term.scope(roster).slices()) {
+          byZone
+              .computeIfAbsent(slice.zone().number(), number -> new HashSet<>())
+              .add(new Group(roster.metricIndex(metric), slice.positions()));
+        }
+      }
+    }
+    return byZone;
+  }
+
+  private static List<ZonePool> pools(
+      List<Owned> zones, Map<Integer, Set<Group>> summed, double tick) {
     List<ZonePool> pools = new ArrayList<>();
     for (Owned zone : zones) {
+      Set<Group> wanted = summed.getOrDefault(zone.mirror().zone().number(), Set.of());
       zone.mirror().latestPlan().pools().stream()
-          .filter(pool -> pool.group().equals(zone.group()))
+          .filter(pool -> wanted.contains(pool.group()))
+          .limit(MAX_LISTED - pools.size())
           .forEach(pool -> pools.add(measure(pool, zone.mirror(), tick)));
     }
     return pools;

@@ -10,7 +10,9 @@ import io.leeway.server.series.History;
 import io.leeway.server.series.Point;
 import io.leeway.server.series.Series;
 import io.vertx.core.Future;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 
@@ -42,14 +44,25 @@ final class AnswerEndpoints {
 
   private Future<Reply> history(Call call, Routes routes) {
     String id = call.id("query id");
-    long fromUs = call.allowing("from_us", "until_us", "limit").whole("from_us", 0);
+    long fromUs = call.allowing("from_us", "until_us", "limit", "label").whole("from_us", 0);
     long untilUs = call.whole("until_us", Long.MAX_VALUE);
     int limit = (int) Math.min(call.whole("limit", DEFAULT_POINTS), MAX_POINTS);
+    Map<String, String> track = Series.trackOf(id, labels(call));
     Callable<Reply> lookUp =
-        () ->
-            Reply.json(
-                new HistoryJson(id, history.between(Series.trackOf(id), fromUs, untilUs, limit)));
+        () -> Reply.json(new HistoryJson(id, history.between(track, fromUs, untilUs, limit)));
     return gateway.requireQuery(id).compose(exists -> routes.offLoop(lookUp));
+  }
+
+  private static Map<String, String> labels(Call call) {
+    Map<String, String> labels = new HashMap<>();
+    for (String label : call.parameters("label")) {
+      String[] nameAndValue = label.split("=", 2);
+      if (nameAndValue.length < 2) {
+        throw ApiException.badRequest("give each label of the group as label=NAME=VALUE");
+      }
+      labels.put(nameAndValue[0], nameAndValue[1]);
+    }
+    return labels;
   }
 
   private Future<Reply> answer(Call call) {

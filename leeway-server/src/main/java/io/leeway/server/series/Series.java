@@ -49,6 +49,14 @@ public enum Series {
     return Map.of(QUERY_LABEL, query);
   }
 
+  /** The track of one of a query's groups, or with no labels that of the whole query. */
+  public static Map<String, String> trackOf(String query, Map<String, String> labels) {
+    Map<String, String> track = new TreeMap<>(trackOf(query));
+    // To Prometheus an empty label is no label, which would make this the whole query's track.
+    labels.forEach((name, value) -> track.put(exported(name), value.isEmpty() ? NO_VALUE : value));
+    return track;
+  }
+
   /** The track of the query that a group's track belongs to. */
   static Map<String, String> wholeOf(Map<String, String> track) {
     return trackOf(requireNonNull(track.get(QUERY_LABEL)));
@@ -58,11 +66,7 @@ public enum Series {
     List<Sample> samples = new ArrayList<>();
     samples.add(new Sample(trackOf(answer.query()), pointOf(answer, answer.estimate())));
     for (Answer.Group group : answer.groups()) {
-      Map<String, String> track = new TreeMap<>(trackOf(answer.query()));
-      // To Prometheus an empty label is no label, which would make this the whole query's track.
-      group
-          .labels()
-          .forEach((name, value) -> track.put(exported(name), value.isEmpty() ? NO_VALUE : value));
+      Map<String, String> track = trackOf(answer.query(), group.labels());
       samples.add(new Sample(track, pointOf(answer, group.estimate())));
     }
     return samples;

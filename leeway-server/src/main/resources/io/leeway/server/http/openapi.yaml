@@ -96,6 +96,10 @@ paths:
       parameters:
         - {name: from_us, in: query, schema: {type: integer, format: int64}}
         - {name: until_us, in: query, schema: {type: integer, format: int64}}
+        - name: label
+          in: query
+          description: For the history of one group, each of its labels as NAME=VALUE.
+          schema: {type: array, items: {type: string}}
         - name: limit
           in: query
           description: If there are more, the latest are given.
@@ -715,6 +719,7 @@ components:
         pools:
           type: array
           description: If the query is a pooled sum, its width is spent on these, not on filters.
+          maxItems: 400
           items:
             type: object
             required: [zone, members, noise, width]
