@@ -84,11 +84,6 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
             .toList();
   }
 
-  /** Prepares a log whose members are reached without TLS. */
-  public ZooKeeperLog(String connectString, Executor listenerThread) {
-    this(connectString, null, listenerThread);
-  }
-
   /** Starts to deliver the log from its beginning, as soon as a member can be reached. */
   public void start(Listener listener) {
     LogReader started =

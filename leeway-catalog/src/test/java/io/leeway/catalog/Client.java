@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.core.catalog.CatalogLog;
+import io.leeway.security.Credentials;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -12,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Uses a log as a coordinator does. Its state is the list of all entries, which are lines. */
 final class Client implements CatalogLog.Listener, AutoCloseable {
@@ -28,7 +30,11 @@ final class Client implements CatalogLog.Listener, AutoCloseable {
   private long currentToken;
 
   Client(String connectString) {
-    log = new ZooKeeperLog(connectString, thread);
+    this(connectString, null);
+  }
+
+  Client(String connectString, @Nullable Credentials credentials) {
+    log = new ZooKeeperLog(connectString, credentials, thread);
     log.start(this);
   }
 

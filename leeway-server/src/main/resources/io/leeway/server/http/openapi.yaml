@@ -7,6 +7,8 @@ info:
     any request; on a 503, try another. Times are Unix microseconds. Later versions may add fields
     to replies, and kinds of event to streams.
 
+security: [token: []]
+
 paths:
   /v1/queries:
     get:
@@ -340,6 +342,7 @@ paths:
   /:
     get:
       operationId: getConsole
+      security: []
       summary: The web console.
       responses:
         "200": {description: Its page., content: {text/html: {schema: {type: string}}}}
@@ -347,6 +350,7 @@ paths:
     parameters: [$ref: "#/components/parameters/File"]
     get:
       operationId: getConsoleFile
+      security: []
       responses:
         "200": {$ref: "#/components/responses/ConsoleFile"}
         default: {$ref: "#/components/responses/Refusal"}
@@ -356,6 +360,7 @@ paths:
       - $ref: "#/components/parameters/File"
     get:
       operationId: getConsoleFileInFolder
+      security: []
       responses:
         "200": {$ref: "#/components/responses/ConsoleFile"}
         default: {$ref: "#/components/responses/Refusal"}
@@ -369,6 +374,7 @@ paths:
   /healthz:
     get:
       operationId: getLiveness
+      security: []
       summary: Replies for as long as the coordinator's thread runs.
       responses:
         "200": {$ref: "#/components/responses/Fine"}
@@ -377,6 +383,7 @@ paths:
   /readyz:
     get:
       operationId: getReadiness
+      security: []
       summary: 200 if the coordinator is fit to serve clients, or else 503 with the reason.
       responses:
         "200": {$ref: "#/components/responses/Fine"}
@@ -425,6 +432,14 @@ paths:
     get: {operationId: promMetadata, responses: {default: {$ref: "#/components/responses/Prometheus"}}}
 
 components:
+  securitySchemes:
+    token:
+      type: http
+      scheme: bearer
+      description: >-
+        From `leeway keys token`; not asked for by a cluster without security. The role read allows
+        all that changes nothing, write also changes of queries, and admin everything.
+
   parameters:
     Id:
       name: id
@@ -508,8 +523,8 @@ components:
             code:
               type: string
               description: Only uncertain and internal leave open whether a write was made.
-              enum: [bad_request, bad_query, not_found, method_not_allowed, conflict, too_large,
-                     internal, unavailable, uncertain]
+              enum: [bad_request, bad_query, unauthenticated, forbidden, not_found,
+                     method_not_allowed, conflict, too_large, internal, unavailable, uncertain]
             message: {type: string, description: What to do about it.}
             column: {type: integer, description: "Where a bad query goes wrong, counting from 1."}
 
