@@ -36,6 +36,7 @@ class FakeCoordinator(ThreadingHTTPServer):
         self.reply: tuple[int, Json] = 200, {}
         self.events: list[tuple[str, Json]] = []  # Every stream gets them all, from the first.
         self.keys: list[str | None] = []  # The idempotency key of each request.
+        self.authorization: str | None = None  # Of the last request.
         self.healthy = True
         self.paused = False
         self.lag_us = 0  # How stale its heartbeats are, after a stream's first.
@@ -53,6 +54,7 @@ class _Handler(BaseHTTPRequestHandler):
 
     def do_GET(self) -> None:
         self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        self.server.authorization = self.headers.get("Authorization")
         self.server.keys.append(self.headers.get("Idempotency-Key"))
         if self.server.paused:
             self.server.stopped.wait()

@@ -5,7 +5,7 @@ import threading
 import time
 import unittest
 
-from leeway import Answer, BadRequest, Client, Deleted, Notice, Query, Unavailable, Watch
+from leeway import Answer, BadRequest, Client, Deleted, Denied, Notice, Query, Unavailable, Watch
 
 from .fake_coordinator import FakeCoordinator, answer
 
@@ -24,6 +24,16 @@ class WithTwoCoordinators(unittest.TestCase):
 
 
 class RequestsTest(WithTwoCoordinators):
+    def test_a_token_is_sent_and_its_refusal_is_not_retried(self) -> None:
+        self.first.reply = 403, {"error": {"code": "forbidden", "message": "read only"}}
+        client = Client([self.first.address, self.second.address], token="secret\n")
+
+        with self.assertRaises(Denied):
+            client.delete_query("q")
+
+        self.assertEqual(self.first.authorization, "Bearer secret")
+        self.assertEqual(self.second.keys, [])
+
     def test_a_write_moves_past_a_paused_coordinator_under_the_same_key(self) -> None:
         self.first.paused = True
         self.second.reply = REGISTERED

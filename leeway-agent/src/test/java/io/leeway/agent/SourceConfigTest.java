@@ -7,9 +7,20 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.Names;
+import java.net.InetSocketAddress;
 import org.junit.jupiter.api.Test;
 
 class SourceConfigTest {
+  @Test
+  void anAgentWithNoKeyRefusesARelayBeyondLoopback() {
+    SourceConfig.Builder remote =
+        SourceConfig.builder("s1").relay(new InetSocketAddress("192.0.2.1", 7420));
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Agent.start(remote.build()))
+        .withMessageContaining("no key");
+  }
+
   @Test
   void theLargestHelloThatIsAcceptedFitsADatagram() {
     SourceConfig.Builder builder = SourceConfig.builder("s1").relay(Scene.RELAY);

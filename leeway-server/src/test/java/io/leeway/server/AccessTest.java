@@ -1,6 +1,5 @@
 package io.leeway.server;
 
-import org.junit.jupiter.api.parallel.ResourceLock;
 import static io.leeway.server.Cluster.await;
 import static io.leeway.server.SecureCluster.ZONE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -41,6 +40,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.ResourceLock;
 
 /** Who is let in to a coordinator that has security, and to do what. */
 @SuppressWarnings("NullAway.Init")
@@ -141,7 +141,7 @@ class AccessTest {
 
     assertThat(await(() -> cluster.admin.answer("all"), answer -> answer.members() > 0).members())
         .isOne();
-    assertThat(cluster.admin.status().sources()).isOne();
+    assertThat(await(() -> cluster.admin.status().sources(), sources -> sources > 0)).isOne();
   }
 
   private static String issue(String name, Access access) throws Exception {

@@ -1,8 +1,5 @@
 package io.leeway.server;
 
-import java.util.Arrays;
-import java.util.Set;
-import org.junit.jupiter.api.parallel.ResourceLock;
 import static io.leeway.server.Cluster.LOAD;
 import static io.leeway.server.Cluster.await;
 import static io.leeway.server.SecureCluster.ZONE;
@@ -29,20 +26,23 @@ import java.nio.channels.DatagramChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import org.slf4j.LoggerFactory;
 
 /** A zone's answers while its keys are replaced, and while it is attacked. */
 @ResourceLock(SecureCluster.LOCK)
 class SealedFleetTest {
-private static final String DEAD = "s0";
-private static final String RESTARTED = "s1";
-private static final int PACKET_NUMBER_AT = 17;
+  private static final String DEAD = "s0";
+  private static final String RESTARTED = "s1";
+  private static final int PACKET_NUMBER_AT = 17;
   private static final int SOURCES = 100;
   private static final double EACH = 5;
   private static final long BEAT_MS = 1_800;
@@ -85,7 +85,7 @@ private static final int PACKET_NUMBER_AT = 17;
     ListAppender<ILoggingEvent> log = new ListAppender<>();
     try (SecureCluster cluster = new SecureCluster(dir);
         DatagramChannel forger = DatagramChannel.open().bind(Cluster.ANY_PORT);
-DatagramChannel replayer = DatagramChannel.open().bind(Cluster.ANY_PORT)) {
+        DatagramChannel replayer = DatagramChannel.open().bind(Cluster.ANY_PORT)) {
       Wiretap tap = cluster.own(new Wiretap(cluster.relay.address()));
       List<Source> fleet = startFleet(cluster, tap.address());
       awaitBeats(watchOnceBounded(cluster, "all", "sum(load) within 1", SOURCES), 1);
@@ -102,8 +102,12 @@ DatagramChannel replayer = DatagramChannel.open().bind(Cluster.ANY_PORT)) {
 
       log.start();
       ((Logger) LoggerFactory.getLogger(MalformedInput.class)).addAppender(log);
-      long toRestarted = tap.captured().stream().filter(old -> old.from().equals(cluster.relay.address())).filter(old -> sourceOf(old.bytes()).equals(RESTARTED)).count();
-long sent = flood(tap, forger, replayer, cluster.relay.address());
+      long toRestarted =
+          tap.captured().stream()
+              .filter(old -> old.from().equals(cluster.relay.address()))
+              .filter(old -> sourceOf(old.bytes()).equals(RESTARTED))
+              .count();
+      long sent = flood(tap, forger, replayer, cluster.relay.address());
 
       assertThat(ofLiving).hasSizeGreaterThan(2);
       assertThat(ofLiving).allSatisfy(answer -> assertBoundedAround(answer, living));
@@ -112,8 +116,10 @@ long sent = flood(tap, forger, replayer, cluster.relay.address());
           () -> cluster.relayLoops.malformedInput().count() + cluster.agents.refused(),
           refused -> refused >= sent);
       assertThat(repliesTo(forger)).isEmpty();
-// An agent that has restarted cannot tell a recording from a relay that is taking over.
-assertThat(repliesTo(replayer)).hasSizeLessThan((int) toRestarted).allMatch(reply -> isChallenge(reply) && sourceOf(reply).equals(RESTARTED));
+      // An agent that has restarted cannot tell a recording from a relay that is taking over.
+      assertThat(repliesTo(replayer))
+          .hasSizeLessThan((int) toRestarted)
+          .allMatch(reply -> isChallenge(reply) && sourceOf(reply).equals(RESTARTED));
       assertThat(log.list).hasSizeBetween(1, 10);
     } finally {
       log.stop();
@@ -121,7 +127,8 @@ assertThat(repliesTo(replayer)).hasSizeLessThan((int) toRestarted).allMatch(repl
   }
 
   /** Returns how many datagrams must be refused, which leaves out some that may be ignored. */
-  private static long flood(Wiretap tap, DatagramChannel forger, DatagramChannel replayer, InetSocketAddress relay)
+  private static long flood(
+      Wiretap tap, DatagramChannel forger, DatagramChannel replayer, InetSocketAddress relay)
       throws IOException, InterruptedException {
     List<Captured> recording = tap.captured();
     Random random = new Random(1);
@@ -135,7 +142,8 @@ assertThat(repliesTo(replayer)).hasSizeLessThan((int) toRestarted).allMatch(repl
         forger.send(forgery(i % 2 == 0 ? "s" + i : "x" + random.nextLong(), relay), relay);
         replayer.send(ByteBuffer.wrap(old.bytes()), old.to());
         tap.send(old.bytes(), old.to());
-        boolean toLastRun = old.from().equals(relay) && Set.of(DEAD, RESTARTED).contains(sourceOf(old.bytes()));
+        boolean toLastRun =
+            old.from().equals(relay) && Set.of(DEAD, RESTARTED).contains(sourceOf(old.bytes()));
         refusable += toLastRun || isChallenge(old.bytes()) ? 2 : 4;
       }
       Thread.sleep(BEAT_MS / ROUNDS_PER_BEAT);

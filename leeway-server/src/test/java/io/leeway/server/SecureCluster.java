@@ -32,8 +32,8 @@ import java.util.OptionalLong;
 final class SecureCluster implements AutoCloseable {
   static final String ZONE = "ams";
 
-/** The catalog members in one process share their credentials, so these clusters take turns. */
-static final String LOCK = "secure catalog";
+  /** The catalog members in one process share their credentials, so these clusters take turns. */
+  static final String LOCK = "secure catalog";
 
   private static final Duration PATIENCE = Duration.ofSeconds(40);
 
