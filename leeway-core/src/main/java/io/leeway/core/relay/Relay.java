@@ -228,7 +228,8 @@ public final class Relay implements Machine, Link.Listener {
     }
     TimeFix now = time.now();
     if (takingOver && now != null) {
-      long beatUs = next.rhythm().beatAtOrBefore(now.time().earliestUs());
+      // For the next beat, at which they report anyway: this only calls them over.
+      long beatUs = next.rhythm().beatAfter(now.time().earliestUs());
       tenants.roster().forEach(tenant -> rollCalls.ask(tenant, beatUs, true));
     }
   }

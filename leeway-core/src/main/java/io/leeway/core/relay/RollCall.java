@@ -88,6 +88,17 @@ final class RollCall {
     digestAtUs = outstanding.isEmpty() ? nowUs : digestAtUs;
   }
 
+  /**
+   * Digests what was heard and asks for nothing, since any report would now be too late to count.
+   */
+  void retell(Session current, BitSet sources, long nowUs) {
+    expect(current, sources, nowUs);
+    outstanding.clear();
+    askedOnce = true;
+    askAtUs = NEVER;
+    digestAtUs = nowUs;
+  }
+
   boolean hasHeard(Tenant tenant) {
     return heard.containsKey(tenant);
   }

@@ -81,8 +81,18 @@ final class RollCalls implements RollCall.Asker {
     }
     WireReader.require(poll.sources().length() <= session.roster().size(), "an unknown source");
     openBeat(now.time().earliestUs(), now);
-    if (calls.size() < LIMIT) {
-      call(poll.instantUs(), now).poll(session, poll.sources(), now.monotonicUs(), this);
+    if (calls.size() >= LIMIT) {
+      return;
+    }
+    RollCall call = call(poll.instantUs(), now);
+    boolean leasesRanOut =
+        rhythm.isBeat(poll.instantUs())
+            && now.monotonicUs() - call.atUs()
+                > rhythm.leaseUs() - rhythm.beatUs() + Rhythm.SPREAD_US;
+    if (leasesRanOut) {
+      call.retell(session, poll.sources(), now.monotonicUs());
+    } else {
+      call.poll(session, poll.sources(), now.monotonicUs(), this);
     }
   }
 
