@@ -26,6 +26,9 @@ public final class Planner {
   /** The share of a zone's sources that may be sent an order at each beat, in the long run. */
   private static final double ORDERS_PER_BEAT = 0.15;
 
+  /** Pools are most of the work of planning, and their noise changes slowly. */
+  private static final int POOL_PLAN_BEATS = 3;
+
   private static final int SPARE_ORDERS = 10;
 
   private final TermBook book;
@@ -35,6 +38,7 @@ public final class Planner {
   private boolean replanned;
   private long plannedVersion;
   private boolean sessionsChanged;
+  private long plansSinceChange;
 
   public Planner(Allocator allocator, TermBook book) {
     this.book = book;
@@ -69,6 +73,8 @@ public final class Planner {
   }
 
   private void plan(Roster roster, Collection<Post> posts, Rhythm rhythm, long nowUs) {
+    boolean changed = sessionsChanged || book.version() != plannedVersion;
+    plansSinceChange = changed ? 0 : plansSinceChange + 1;
     plannedVersion = book.version();
     sessionsChanged = false;
     Map<Integer, ZoneDraft> zones = new LinkedHashMap<>();
@@ -90,13 +96,17 @@ public final class Planner {
         Band.allocate(term, roster, zones);
       }
     }
-    sums.allocate(sumTerms, roster, zones);
+    if (!sums.isPooled()
+        || plansSinceChange < POOL_PLAN_BEATS
+        || plansSinceChange % POOL_PLAN_BEATS == 0) {
+      sums.allocate(sumTerms, roster, zones);
+    }
     Map<Mirror, TokenBucket> budgets = new HashMap<>();
     for (ZoneDraft zone : zones.values()) {
       TokenBucket budget = orderBudgets.get(zone.mirror());
       budget = budget != null ? budget : orderBudget(zone.mirror().zone(), rhythm, nowUs);
       budgets.put(zone.mirror(), budget);
-      zone.send(budget, nowUs);
+      zone.sendOrders(budget, nowUs);
     }
     orderBudgets = budgets;
   }

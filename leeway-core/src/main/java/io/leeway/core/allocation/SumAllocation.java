@@ -32,6 +32,10 @@ final class SumAllocation {
         };
   }
 
+  boolean isPooled() {
+    return pooled;
+  }
+
   void allocate(List<LiveTerm> sums, Roster roster, Map<Integer, ZoneDraft> zones) {
     List<Budget> budgets = new ArrayList<>();
     for (LiveTerm term : sums) {
@@ -43,6 +47,9 @@ final class SumAllocation {
     List<Unit> units = zones.values().stream().flatMap(zone -> zone.units().stream()).toList();
     policy.share(budgets, units);
     units.forEach(this::grant);
+    if (pooled) {
+      zones.values().forEach(ZoneDraft::sendPools);
+    }
   }
 
   private @Nullable Budget budget(LiveTerm term, Roster roster, Map<Integer, ZoneDraft> zones) {

@@ -69,9 +69,12 @@ final class ZoneDraft {
     pools.add(new Pool(unit.group, unit.reach(1)));
   }
 
-  /** Sends the pools, and the orders that the budget allows, the urgent ones first. */
-  void send(TokenBucket orderBudget, long nowUs) {
+  void sendPools() {
     post.send(mirror.record(pools));
+  }
+
+  /** Sends the orders that the budget allows, the urgent ones first. */
+  void sendOrders(TokenBucket orderBudget, long nowUs) {
     List<Integer> useful = new ArrayList<>();
     List<Integer> chosen = new ArrayList<>();
     for (int source = 0; source < limits.length; source++) {

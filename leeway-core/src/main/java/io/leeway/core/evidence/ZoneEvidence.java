@@ -51,6 +51,13 @@ public final class ZoneEvidence {
     return mirror;
   }
 
+  /** Whether a digest would change who counts as present or missing, and not only sharpen them. */
+  public boolean changesAttendance(Digest digest) {
+    return !present.equals(digest.present())
+        || !twins.equals(digest.twins())
+        || complete != digest.complete();
+  }
+
   /** Takes in a digest that the mirror has just applied. */
   public void add(Digest digest) {
     BitSet vouched = digest.present();

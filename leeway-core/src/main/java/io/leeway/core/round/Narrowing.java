@@ -77,6 +77,7 @@ final class Narrowing {
     } else if (nowUs < last.nextAtUs()) {
       return last.nextAtUs();
     }
+    own.onProbed(term, nowUs);
     // Each pass aims lower, and the last asks for everything that could help.
     double aim = allowed * AIM * (MAX_PASSES - 1 - last.passes()) / (MAX_PASSES - 1);
     if (term.reduction() instanceof Selective selective) {

@@ -14,7 +14,6 @@ import io.leeway.core.metric.Interval;
 import io.leeway.core.reduction.Gist;
 import io.leeway.core.reduction.Readings;
 import io.leeway.core.roster.Roster;
-import io.leeway.core.roster.Scope;
 import io.leeway.core.roster.Scope.Slice;
 import io.leeway.core.terms.LiveTerm;
 import java.util.ArrayList;
@@ -45,6 +44,8 @@ final class OwnPart {
   private final Map<Long, Entry> entries = new LinkedHashMap<>();
   private final BitSet awaitedZones = new BitSet();
   private final BitSet changedZones = new BitSet();
+  private final BitSet sharpenedZones = new BitSet();
+  private final Set<LiveTerm> probedTerms = new HashSet<>();
   private final Set<LiveTerm> addedTerms = new HashSet<>();
   private final Map<LiveTerm, Interval> focuses = new HashMap<>();
   private List<Covered> covered = List.of();
@@ -94,14 +95,25 @@ final class OwnPart {
       // instants.
       return;
     }
+    (digest.first() || known.changesAttendance(digest) ? changedZones : sharpenedZones).set(zone);
     known.add(digest);
-    changedZones.set(zone);
     awaitedZones.clear(zone);
     changeAt(nowUs);
   }
 
   void add(LiveTerm term, long nowUs) {
     if (!evidence.isEmpty() && !entries.containsKey(term.key())) {
+      addedTerms.add(term);
+      changeAt(nowUs);
+    }
+  }
+
+  /**
+   * Only a term that is too wide is summarised again when a probe is answered. For the others the
+   * blunter evidence is just as true, and there are a hundred times as many.
+   */
+  void onProbed(LiveTerm term, long nowUs) {
+    if (probedTerms.add(term) && touches(term, sharpenedZones)) {
       addedTerms.add(term);
       changeAt(nowUs);
     }
@@ -128,7 +140,7 @@ final class OwnPart {
     List<Entry> changed = new ArrayList<>();
     for (LiveTerm term : terms) {
       int metric = roster.metricIndex(term.term().metric());
-      if (metric >= 0 && (addedTerms.contains(term) || touchesChange(term.scope(roster)))) {
+      if (metric >= 0 && isStale(term)) {
         Entry entry =
             new Entry(term.key(), summarise(term, metric), (float) term.experience().ownDemand());
         if (!entry.summary().equals(summaryOf(term))) {
@@ -167,9 +179,18 @@ final class OwnPart {
     dueAtUs = allIn ? nowUs : Math.max(nowUs, quietUntilUs);
   }
 
-  private boolean touchesChange(Scope scope) {
-    for (Slice slice : scope.slices()) {
-      if (changedZones.get(slice.zone().number())) {
+  private boolean isStale(LiveTerm term) {
+    return addedTerms.contains(term)
+        || touches(term, changedZones)
+        || (probedTerms.contains(term) && touches(term, sharpenedZones));
+  }
+
+  private boolean touches(LiveTerm term, BitSet zones) {
+    if (zones.isEmpty()) {
+      return false;
+    }
+    for (Slice slice : term.scope(roster).slices()) {
+      if (zones.get(slice.zone().number())) {
         return true;
       }
     }
