@@ -32,11 +32,13 @@ beat, so setting the value waits out those few milliseconds.
 The limits are 100 MB and 1% of a core; [docs/agent.md](../docs/agent.md#what-it-costs) has the conditions. With all four
 inputs, the JVM's defaults on a 32-core machine gave 283 MB and 1.12%, and used 4.2 s of CPU in the first 90 s. The serial
 collector, a 4 MB young generation, the first compiler only and two malloc arenas gave 70 MB, 0.99% and 2.1 s. The
-options were not measured one by one.
+options were not measured one by one. A second run, with keys and on a busier machine, gave 241 MB and 1.68% against
+72 MB and 1.87%: the options save memory and start-up time, but no steady CPU that we can show.
 
 We expected the access log and the Prometheus page to cost most. By thread, they took 0.10% and 0.12%, and receiving 100
 StatsD datagrams a second took 0.58%. Draining that socket on a timer would save most of its wake-ups, but a burst could
-then overflow the socket and be missed without a sign. We kept the wake-ups.
+then overflow the socket and be missed without a sign. We kept the wake-ups, and with that much StatsD the
+daemon does not keep under 1%.
 
 ## What the first tests of the agent and the protocol found
 
