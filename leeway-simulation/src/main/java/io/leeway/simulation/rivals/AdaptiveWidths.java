@@ -20,17 +20,12 @@ final class AdaptiveWidths {
   private final double[] reaches;
   private final int[] escapes;
 
-  AdaptiveWidths(Budgets budgets, Tuning tuning, float[] firstValues) {
+  AdaptiveWidths(Budgets budgets, Tuning tuning) {
     this.budgets = budgets;
     this.tuning = tuning;
-    this.escapes = new int[firstValues.length];
-    double[] weights = new double[firstValues.length];
-    Arrays.fill(weights, 1);
-    this.equalParts = budgets.split(weights);
-    if (tuning.start() == Tuning.Start.BY_SIZE) {
-      Arrays.setAll(weights, source -> Math.abs(firstValues[source]));
-    }
-    this.reaches = budgets.split(weights);
+    this.equalParts = budgets.equalParts();
+    this.reaches = equalParts.clone();
+    this.escapes = new int[reaches.length];
   }
 
   double reach(int source) {

@@ -90,14 +90,12 @@ record Budgets(int[][] members, double[] limits, int[][] budgetsOf, double[] cap
     }
   }
 
-  /** Each source's part, by weight, of the budget that is strictest on it. */
-  double[] split(double[] weights) {
+  /** Each source's equal part of the budget that is strictest on it. */
+  double[] equalParts() {
     double[] reaches = caps.clone();
     for (int budget = 0; budget < count(); budget++) {
-      double total = total(budget, weights);
       for (int source : members[budget]) {
-        double part = total > 0 ? weights[source] / total : 1.0 / members[budget].length;
-        reaches[source] = Math.min(reaches[source], limits[budget] * part);
+        reaches[source] = Math.min(reaches[source], limits[budget] / members[budget].length);
       }
     }
     return reaches;

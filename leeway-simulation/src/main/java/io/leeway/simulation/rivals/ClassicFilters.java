@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
-import java.util.stream.IntStream;
 
 /**
  * Filters that report each escape at once, straight to a coordinator. A source that has been silent
@@ -27,12 +26,8 @@ final class ClassicFilters {
   ClassicFilters(Trace trace, List<Budgets> budgets, Tuning tuning) {
     this.trace = trace;
     this.tuning = tuning;
-    float[][] first = trace.values()[0];
-    this.widths =
-        IntStream.range(0, trace.metrics())
-            .mapToObj(metric -> new AdaptiveWidths(budgets.get(metric), tuning, first[metric]))
-            .toList();
-    this.centres = Arrays.stream(first).map(float[]::clone).toArray(float[][]::new);
+    this.widths = budgets.stream().map(ofMetric -> new AdaptiveWidths(ofMetric, tuning)).toList();
+    this.centres = Arrays.stream(trace.values()[0]).map(float[]::clone).toArray(float[][]::new);
     this.sentUs = new long[trace.sources()];
     Arrays.setAll(sentUs, source -> -(source * trace.stepUs() % trace.beatUs()));
   }

@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
  * prices, and the true optimum lies between the two.
  */
 final class Hindsight {
-  private static final int ROUNDS = 80;
+  private static final int ROUNDS = 40;
   private static final double FIRST_STEP = 1;
   private static final double LAST_STEP = 0.1;
 

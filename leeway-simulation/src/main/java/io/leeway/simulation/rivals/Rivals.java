@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +61,7 @@ public final class Rivals {
 
   public static Result run(Workload workload) {
     Rivals rivals = new Rivals(workload);
-    List<Tried> sweep = Tuning.sweep().parallelStream().map(rivals::attempt).toList();
+    List<Tried> sweep = Tuning.sweep().parallelStream().map(tuning -> rivals.attempt(rivals.budgets, tuning)).toList();
     Tuning best =
         sweep.stream().min(Comparator.comparingDouble(Tried::allPercent)).orElseThrow().tuning();
     return new Result(workload.outline().name(), rivals.costs(best), best, sweep);
@@ -68,22 +69,23 @@ public final class Rivals {
 
   private List<Cost> costs(Tuning best) {
     List<Budgets> totalsOnly = budgets.stream().map(Budgets::totalsOnly).toList();
-    List<Cost> costs = new ArrayList<>();
-    costs.add(new Cost("streaming", 100, 100, 0, 0.0));
-    costs.add(sampling("sampling, aligned", Sampling.alignedOutsidePercent(trace, examiner)));
-    costs.add(sampling("sampling, staggered", Sampling.staggeredOutsidePercent(trace, examiner)));
-    costs.add(classic("classic, uniform", Tuning.UNIFORM));
-    costs.add(classic("classic, as published", Tuning.PAPER));
-    costs.add(classic("classic, tuned", best));
-    Tried relieved = new ClassicFilters(trace, totalsOnly, best).run((beliefs, step) -> {});
-    costs.add(classic("classic, tuned, totals only", relieved, null));
+    List<Supplier<Cost>> replays =
+        List.of(
+            () -> new Cost("streaming", 100, 100, 0, 0.0),
+            () -> sampling("sampling, aligned", Sampling.alignedOutsidePercent(trace, examiner)),
+            () -> sampling("sampling, staggered", Sampling.staggeredOutsidePercent(trace, examiner)),
+            () -> classic("classic, uniform", Tuning.UNIFORM),
+            () -> classic("classic, as published", Tuning.PAPER),
+            () -> classic("classic, tuned", best),
+            () -> classic("classic, tuned, totals only", attempt(totalsOnly, best), null));
+    List<Cost> costs = new ArrayList<>(replays.parallelStream().map(Supplier::get).toList());
     costs.addAll(hindsight("hindsight", budgets));
     costs.addAll(hindsight("hindsight, totals only", totalsOnly));
     return costs;
   }
 
-  private Tried attempt(Tuning tuning) {
-    return new ClassicFilters(trace, budgets, tuning).run((beliefs, step) -> {});
+  private Tried attempt(List<Budgets> toFit, Tuning tuning) {
+    return new ClassicFilters(trace, toFit, tuning).run((beliefs, step) -> {});
   }
 
   private Cost sampling(String name, double outsidePercent) {

@@ -43,13 +43,13 @@ public final class RivalsText {
     return String.join(System.lineSeparator(), lines);
   }
 
-  /** A line for each start, growth and period. */
+  /** A line for each growth and period. */
   private static List<String> sweep(Rivals.Result result) {
     Map<String, String> cellsByRow = new LinkedHashMap<>();
     for (Tried tried : result.sweep()) {
       Tuning tuning = tried.tuning();
       String period = tuning.growth() == Tuning.Growth.NONE ? "" : tuning.periodS() + " s";
-      String row = format("%-7s %-6s %4s", tuning.start(), tuning.growth(), period);
+      String row = format("%-6s %4s", tuning.growth(), period);
       String cell =
           format(
               "  %.2f: %5.1f + %.2f%s",

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.leeway.simulation.rivals.Rivals.Tried;
 import io.leeway.simulation.rivals.Tuning.Growth;
-import io.leeway.simulation.rivals.Tuning.Start;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Random;
@@ -37,7 +36,7 @@ class ClassicFiltersTest {
 
     assertThat(run(trace, 4, Tuning.UNIFORM).escapesPercent()).isEqualTo(25);
     // Never to none: a filter that nothing escapes from shrinks until something does.
-    assertThat(run(trace, 4, new Tuning(Start.EQUAL, Growth.GREEDY, 2, 0.1)).escapesPercent())
+    assertThat(run(trace, 4, new Tuning(Growth.GREEDY, 2, 0.1)).escapesPercent())
         .isBetween(1.0, 10.0);
   }
 
@@ -46,7 +45,7 @@ class ClassicFiltersTest {
     // Source 0 escapes most, but no more than its rack mate. Source 2 stands out in its rack.
     int[][] members = {{0, 1}, {2, 3}, {0, 1, 2, 3}};
     Budgets budgets = Budgets.of(members, new double[] {3, 3, 4}, new double[] {9, 9, 9, 9});
-    AdaptiveWidths widths = new AdaptiveWidths(budgets, Tuning.PAPER, new float[4]);
+    AdaptiveWidths widths = new AdaptiveWidths(budgets, Tuning.PAPER);
     IntStream.of(0, 0, 0, 0, 1, 1, 1, 1, 2, 2, 2, 3).forEach(widths::onEscape);
 
     BitSet grown = new BitSet();
@@ -65,7 +64,7 @@ class ClassicFiltersTest {
         Budgets.of(members, new double[] {3, 6, 1, 7}, new double[] {9, 0.5, 9, 9, 9});
 
     for (Tuning tuning : Tuning.sweep()) {
-      AdaptiveWidths widths = new AdaptiveWidths(budgets, tuning, new float[] {0, 1, 2, 3, 4});
+      AdaptiveWidths widths = new AdaptiveWidths(budgets, tuning);
       for (int period = 0; period < 20; period++) {
         random.ints(6, 0, 5).forEach(widths::onEscape);
         widths.adjust(new BitSet());
