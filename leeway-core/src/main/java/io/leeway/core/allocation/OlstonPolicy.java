@@ -16,15 +16,27 @@ import java.util.Map;
  * Adaptive filters (Olston, Jiang and Widom, SIGMOD 2003), the rival to beat. Each period every
  * filter shrinks a little, and the room is given to those whose burden, escapes over width, is
  * furthest above what their queries' other members bear.
+ *
+ * <p>It is tuned to do its best here, where a shrink costs an order and a report, and a filter can
+ * escape only once a beat (journal/rivals.md). Two things differ from the paper, both in its
+ * favour: growth is rationed, and widths follow their budgets.
  */
 final class OlstonPolicy implements WidthPolicy {
-  private static final int PERIOD_BEATS = 5;
-  private static final double SHRINK = 0.05;
-  private static final int TARGET_ROUNDS = 8;
+  private static final int PERIOD_BEATS = 10;
+  private static final double SHRINK = 0.005;
+  private static final int TARGET_ROUNDS = 4;
+
+  /** As a share of its width. Unrationed, the first few in line take all of a large sum's room. */
+  private static final double MOST_GROWTH = 0.5;
 
   private record Key(Mirror mirror, Group group) {}
 
-  private record Past(double slack, int escapes) {}
+  /**
+   * @param parts its slack, in equal parts. Budgets rise and fall from beat to beat, and slack that
+   *     was kept in ticks would be cut by every fall and restored by no rise
+   * @param escapes its count when the period began
+   */
+  private record Past(double parts, int escapes) {}
 
   private Map<Key, Past> pasts = Map.of();
   private int beats;
@@ -36,8 +48,8 @@ final class OlstonPolicy implements WidthPolicy {
     Map<Unit, Integer> counted = new IdentityHashMap<>();
     for (Unit unit : units) {
       int escapes = unit.zone.mirror().escapes(unit.group.sources().get(0), unit.group.metric());
-      Past past = pasts.getOrDefault(key(unit), new Past(UniformPolicy.equalPart(unit), escapes));
-      unit.slack = past.slack() * (periodEnds ? 1 - SHRINK : 1);
+      Past past = pasts.getOrDefault(key(unit), new Past(1, escapes));
+      unit.slack = past.parts() * UniformPolicy.equalPart(unit) * (periodEnds ? 1 - SHRINK : 1);
       burdens.put(unit, (escapes - past.escapes()) / Math.max(1, unit.slack));
       counted.put(unit, periodEnds ? escapes : past.escapes());
     }
@@ -47,7 +59,9 @@ final class OlstonPolicy implements WidthPolicy {
       grow(budgets, burdens);
     }
     pasts = new HashMap<>();
-    counted.forEach((unit, escapes) -> pasts.put(key(unit), new Past(unit.slack, escapes)));
+    counted.forEach(
+        (unit, escapes) ->
+            pasts.put(key(unit), new Past(unit.slack / UniformPolicy.equalPart(unit), escapes)));
   }
 
   /** At the optimum each burden is the sum of its queries' targets, which are kept as prices. */
@@ -67,9 +81,12 @@ final class OlstonPolicy implements WidthPolicy {
     Map<Budget, Double> room = new IdentityHashMap<>();
     budgets.forEach(budget -> room.put(budget, budget.limit - budget.spent()));
     List<Unit> neediestFirst = new ArrayList<>(burdens.keySet());
+    neediestFirst.removeIf(unit -> requireNonNull(burdens.get(unit)) == 0);
     neediestFirst.sort(Comparator.comparingDouble(unit -> -deviation(unit, burdens)));
     for (Unit unit : neediestFirst) {
-      double growth = Math.max(0, unit.budgets.stream().mapToDouble(room::get).min().orElseThrow());
+      double free = unit.budgets.stream().mapToDouble(room::get).min().orElseThrow();
+      double ration = MOST_GROWTH * Math.max(unit.slack, UniformPolicy.equalPart(unit));
+      double growth = Math.max(0, Math.min(free, ration));
       unit.slack += growth;
       unit.budgets.forEach(budget -> room.merge(budget, -growth, Double::sum));
     }
