@@ -23,11 +23,16 @@ import java.util.stream.IntStream;
  */
 final class Hindsight {
   private static final int ROUNDS = 40;
+
+  /** The first rounds only bring prices near, for which a part of each menu is enough. */
+  private static final int ROUGH_ROUNDS = 32;
+
+  private static final int ROUGH_ENTRIES = 32;
   private static final double FIRST_STEP = 1;
   private static final double LAST_STEP = 0.1;
 
   /** Sales at ever lower prices hand out the room that the first one left. */
-  private static final double[] DISCOUNTS = {1, 1, 0.9, 0.8, 0.6, 0.4, 0.2, 0.01};
+  private static final double[] DISCOUNTS = {1, 0.8, 0.4};
 
   /** Both in percent of streaming. */
   record Outcome(double foundPercent, double atLeastPercent) {}
@@ -55,7 +60,11 @@ final class Hindsight {
   Outcome solve() {
     double atLeast = 0;
     for (int round = 0; round < ROUNDS; round++) {
-      atLeast = Math.max(atLeast, lowerBound());
+      if (round < ROUGH_ROUNDS) {
+        sources().parallel().forEach(source -> buyFreely(source, ROUGH_ENTRIES));
+      } else {
+        atLeast = Math.max(atLeast, lowerBound());
+      }
       movePrices(FIRST_STEP * Math.pow(LAST_STEP / FIRST_STEP, round / (ROUNDS - 1.0)));
     }
     return new Outcome(percent(reportsOfWidthsThatFit()), percent(atLeast));
@@ -83,7 +92,7 @@ final class Hindsight {
   }
 
   private double lowerBound() {
-    double bound = sources().parallel().mapToDouble(this::buyFreely).sum();
+    double bound = sources().parallel().mapToDouble(source -> buyFreely(source, Shopper.ALL)).sum();
     for (int metric = 0; metric < prices.length; metric++) {
       for (int budget = 0; budget < prices[metric].length; budget++) {
         bound -= prices[metric][budget] * budgets.get(metric).limits()[budget];
@@ -92,11 +101,11 @@ final class Hindsight {
     return bound;
   }
 
-  private double buyFreely(int source) {
+  private double buyFreely(int source, int entries) {
     for (int metric = 0; metric < prices.length; metric++) {
       shoppers[source].offer(metric, price(source, metric), Double.POSITIVE_INFINITY);
     }
-    return shoppers[source].choose();
+    return shoppers[source].choose(entries);
   }
 
   private void movePrices(double step) {
@@ -121,7 +130,7 @@ final class Hindsight {
           double most = budgets.get(metric).mostReach(source, held[metric][source], room[metric]);
           shopper.offer(metric, discount * price(source, metric), most);
         }
-        shopper.choose();
+        shopper.choose(Shopper.ALL);
         for (int metric = 0; metric < prices.length; metric++) {
           double growth = shopper.reach(metric) - held[metric][source];
           budgets.get(metric).spend(source, growth, room[metric]);

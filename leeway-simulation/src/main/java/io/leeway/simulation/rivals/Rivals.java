@@ -61,7 +61,10 @@ public final class Rivals {
 
   public static Result run(Workload workload) {
     Rivals rivals = new Rivals(workload);
-    List<Tried> sweep = Tuning.sweep().parallelStream().map(tuning -> rivals.attempt(rivals.budgets, tuning)).toList();
+    List<Tried> sweep =
+        Tuning.sweep().parallelStream()
+            .map(tuning -> rivals.attempt(rivals.budgets, tuning))
+            .toList();
     Tuning best =
         sweep.stream().min(Comparator.comparingDouble(Tried::allPercent)).orElseThrow().tuning();
     return new Result(workload.outline().name(), rivals.costs(best), best, sweep);
@@ -73,7 +76,8 @@ public final class Rivals {
         List.of(
             () -> new Cost("streaming", 100, 100, 0, 0.0),
             () -> sampling("sampling, aligned", Sampling.alignedOutsidePercent(trace, examiner)),
-            () -> sampling("sampling, staggered", Sampling.staggeredOutsidePercent(trace, examiner)),
+            () ->
+                sampling("sampling, staggered", Sampling.staggeredOutsidePercent(trace, examiner)),
             () -> classic("classic, uniform", Tuning.UNIFORM),
             () -> classic("classic, as published", Tuning.PAPER),
             () -> classic("classic, tuned", best),

@@ -5,9 +5,11 @@ import java.util.Arrays;
 /**
  * One source, choosing from each metric's menu so that its reports plus the price of its reaches
  * are least. A report costs the same however many of its values escaped, so the menus must be
- * searched together. The search is exact, by branch and bound.
+ * searched together. The search is by branch and bound.
  */
 final class Shopper {
+  static final int ALL = Integer.MAX_VALUE;
+
   private final Menu[] menus;
   private final double[] prices;
   private final double[] mostReaches;
@@ -37,14 +39,18 @@ final class Shopper {
     }
   }
 
-  /** Chooses anew, and returns the reports and the price together. */
-  double choose() {
+  /**
+   * Chooses anew, and returns the reports and the price together.
+   *
+   * @param entries about how many of each menu's to try, evenly spread; {@link #ALL} for the best
+   */
+  double choose(int entries) {
     // The last choice is seldom far off, and so cuts most branches.
     cost = reports();
     for (int metric = 0; metric < menus.length; metric++) {
       cost += prices[metric] * reach(metric);
     }
-    search(0, 0, 0);
+    search(0, 0, 0, entries);
     return cost;
   }
 
@@ -60,22 +66,23 @@ final class Shopper {
     return reports;
   }
 
-  private void search(int metric, int reports, double paid) {
+  private void search(int metric, int reports, double paid, int entries) {
     if (metric == menus.length) {
       cost = reports + paid;
       Arrays.setAll(chosen, i -> trying[i]);
       return;
     }
     double[] reaches = menus[metric].reaches();
-    for (int entry = 0; entry < reaches.length && reaches[entry] <= mostReaches[metric]; entry++) {
+    int stride = 1 + reaches.length / entries;
+    for (int entry = 0; entry < reaches.length; entry += stride) {
       double paidThen = paid + prices[metric] * reaches[entry];
-      if (reports + paidThen >= cost) {
+      if (reaches[entry] > mostReaches[metric] || reports + paidThen >= cost) {
         return;
       }
       int reportsThen = menus[metric].addEscapes(entry, escaped[metric], escaped[metric + 1]);
       if (reportsThen + paidThen < cost) {
         trying[metric] = entry;
-        search(metric + 1, reportsThen, paidThen);
+        search(metric + 1, reportsThen, paidThen, entries);
       }
     }
   }
