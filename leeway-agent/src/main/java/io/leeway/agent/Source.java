@@ -161,9 +161,9 @@ public final class Source implements Machine {
       reportedForUs = NEVER;
     }
     relay = from;
-if (ask.instantUs() != nextBeatUs) {
-askedForUs = ask.instantUs();
-}
+    if (ask.instantUs() != nextBeatUs) {
+      askedForUs = ask.instantUs();
+    }
     if (ask.introduce()) {
       port.send(relay, hello());
     }
