@@ -50,3 +50,5 @@ daemon does not keep under 1%.
   sleep, all at one reading of its monotonic clock: the late answer was taken for one asked after waking. The fault was
   the model's, since no host can suspend and resume in under a microsecond of its own running time. Its sleeps now take
   2 microseconds, and with nothing else changed it passed 30,000 histories.
+- Three writers on two cores starved the reader of a gauge's history, which gave up its time slice at every failed
+  attempt: the race test took 33 s. Trying 500 times before each yield brought the same test to under 2 s.

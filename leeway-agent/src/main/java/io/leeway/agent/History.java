@@ -18,7 +18,12 @@ final class History {
   private static final long HORIZON_US = 3_000_000;
 
   /** A writer holds the lock for nanoseconds unless it is descheduled. */
-  private static final int READ_ATTEMPTS = 10_000;
+  private static final int READ_ATTEMPTS = 500_000;
+
+  /**
+   * On a busy host a yield costs a time slice, so it is only for a writer that seems descheduled.
+   */
+  private static final int ATTEMPTS_PER_YIELD = 500;
 
   private static final int FIRST_US = 0;
   private static final int LAST_US = 1;
@@ -128,14 +133,16 @@ final class History {
   }
 
   private @Nullable Slot newest() {
-    for (int attempt = 0; attempt < READ_ATTEMPTS; attempt++) {
+    for (int attempt = 1; attempt <= READ_ATTEMPTS; attempt++) {
       long before = sequence.get();
       long number = newest;
       Slot slot = number < 0 ? null : copy(number);
       if (before % 2 == 0 && sequence.get() == before) {
         return slot;
       }
-      Thread.yield();
+      if (attempt % ATTEMPTS_PER_YIELD == 0) {
+        Thread.yield();
+      }
     }
     return null;
   }
