@@ -88,7 +88,7 @@ public sealed interface Command extends Vocabulary.Message {
     }
   }
 
-  /** A coordinator takes its share of the zones. */
+  /** Makes a coordinator active if it is not, and takes a step towards an even share of zones. */
   record Activate(String coordinator) implements Command {
     @Override
     public void write(WireWriter out) {

@@ -27,6 +27,12 @@ public final class Placement {
   /** Zones are moved for balance while one coordinator has this much more than another. */
   private static final double TOLERABLE_IMBALANCE = 1.15;
 
+  /**
+   * Only about one zone in this many is moved for balance at a time. A coordinator that has just
+   * started runs uncompiled code, and would miss its first verdict with a full share.
+   */
+  private static final int EVENING_STEPS = 24;
+
   private final SortedMap<String, Seat> seats = new TreeMap<>();
   private final List<String> owners = new ArrayList<>();
 
@@ -100,7 +106,9 @@ public final class Placement {
     return seats.remove(id) == null ? unknown(id) : Outcome.done(revision);
   }
 
-  /** Gives an owner to each zone that has none fit to own it, and evens the loads if asked. */
+  /**
+   * Gives an owner to each zone that has none fit to own it, and evens the loads a little if asked.
+   */
   void place(List<Zone> zones, boolean evenOut) {
     while (owners.size() < zones.size()) {
       owners.add(NOBODY);
@@ -119,9 +127,9 @@ public final class Placement {
       owners.set(zone.number(), owner);
       loads.computeIfPresent(owner, (id, n) -> n + load(zone));
     }
-    boolean moved = evenOut && !loads.isEmpty();
-    while (moved) {
-      moved = moveOneZone(zones, loads);
+    int moves = evenOut && !loads.isEmpty() ? 1 + zones.size() / EVENING_STEPS : 0;
+    while (moves > 0 && moveOneZone(zones, loads)) {
+      moves--;
     }
   }
 
@@ -134,7 +142,7 @@ public final class Placement {
     return !trial.owners.equals(owners);
   }
 
-  /** Each move narrows the gap between two loads, so repeating it ends. */
+  /** Each move narrows the gap between two loads, so no zone is moved back and forth. */
   private boolean moveOneZone(List<Zone> zones, Map<String, Integer> loads) {
     Map.Entry<String, Integer> from =
         Collections.max(loads.entrySet(), Map.Entry.comparingByValue());

@@ -44,7 +44,7 @@ public final class Succession {
   private boolean announced;
   private long knockedAtUs = Long.MIN_VALUE / 2;
   private long knockedAtRevision;
-  private long balancedRosterVersion = -1;
+  private long balancedBeatUs = Long.MIN_VALUE;
 
   public Succession(Announce announcement, CatalogReplica replica, Peers peers, Fitness fitness) {
     this.announcement = announcement;
@@ -111,16 +111,19 @@ public final class Succession {
     }
   }
 
-  /** Zones are placed when they are opened, before anyone knows how large they will grow. */
+  /** One step a beat, taken by the first active coordinator alone. */
   private void maybeRebalance(TimeFix now) {
     Catalog catalog = replica.catalog();
+    long beatUs = catalog.settings().rhythm().beatAtOrBefore(now.time().earliestUs());
+    if (beatUs == balancedBeatUs || !isQuiet(now)) {
+      return;
+    }
+    balancedBeatUs = beatUs;
     Roster roster = catalog.rosters().latest();
-    boolean settled = catalog.rosters().at(now.time().earliestUs()) == roster;
-    if (settled && roster.version() != balancedRosterVersion && isQuiet(now)) {
-      balancedRosterVersion = roster.version();
-      if (catalog.placement().isLopsided(roster.zones())) {
-        propose(new Activate(self), now.monotonicUs());
-      }
+    boolean settled = catalog.rosters().at(beatUs) == roster;
+    boolean first = otherActiveSeats().stream().allMatch(seat -> seat.id().compareTo(self) > 0);
+    if (settled && first && catalog.placement().isLopsided(roster.zones())) {
+      propose(new Activate(self), now.monotonicUs());
     }
   }
 
@@ -133,6 +136,8 @@ public final class Succession {
             .toList();
     if (sound.size() == active.size()) {
       if (active.isEmpty() || isQuiet(now)) {
+        balancedBeatUs =
+            replica.catalog().settings().rhythm().beatAtOrBefore(now.time().earliestUs());
         propose(new Activate(self), nowUs);
       }
     } else if (sound.isEmpty()) {

@@ -108,11 +108,15 @@ class CatalogTest {
   }
 
   @Test
-  void aNewcomerTakesAFairShareAndADrainGivesItBack() {
+  void aNewcomerTakesAFairShareStepByStepAndADrainGivesItBack() {
     join("a");
     IntStream.range(0, 30).forEach(zone -> apply(enrol("z" + zone, 5)));
 
     join("b");
+    assertThat(Collections.frequency(owners(), "b")).isEqualTo(2);
+    while (catalog.placement().isLopsided(catalog.rosters().latest().zones())) {
+      apply(new Activate("a"));
+    }
     assertThat(Collections.frequency(owners(), "b")).isBetween(13, 15);
 
     apply(new Drain("b", true));
