@@ -66,6 +66,11 @@ class Client:
         """Deletes a query if it exists."""
         self._request("DELETE", _path_of(id))
 
+    def explain(self, query: str) -> Json:
+        """Estimates what a query would cost, without registering it. The fields are the API's."""
+        body, _ = self._request("POST", "/v1/explain", {"query": query})
+        return body
+
     def answer(self, id: str, *, fresh: bool = False) -> Answer:
         """The latest answer or, if `fresh`, one for now, at a message from each member."""
         path = _path_of(id) + "/answer" + ("?fresh=true" if fresh else "")

@@ -33,6 +33,8 @@ import picocli.CommandLine.ScopeType;
       RelayCommand.class,
       QueryCommand.class,
       WatchCommand.class,
+      ExplainCommand.class,
+      ApplyCommand.class,
       StatusCommand.class,
       MetricCommand.class,
       SourceCommand.class,

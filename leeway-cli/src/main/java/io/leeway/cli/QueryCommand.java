@@ -3,7 +3,6 @@ package io.leeway.cli;
 import io.leeway.client.Answer;
 import io.leeway.client.Interval;
 import io.leeway.client.LeewayClient;
-import io.leeway.client.LeewayException;
 import io.leeway.client.Query;
 import java.util.List;
 import java.util.Map;
@@ -43,20 +42,12 @@ final class QueryCommand {
       @Parameters(paramLabel = "ID", description = "A name of your choice.") String id,
       @Parameters(paramLabel = "QUERY", description = "The query, in single quotes.") String text,
       @Mixin ClientOptions options) {
-    try {
-      Query query = options.client().putQuery(id, text);
-      options.print(
-          query,
-          () ->
-              "Registered %s at revision %d. Follow it with: leeway watch %s"
-                  .formatted(id, query.revision(), id));
-    } catch (LeewayException e) {
-      if (e.column().isEmpty()) {
-        throw e;
-      }
-      throw new CommandFailure(
-          Exit.BAD_INPUT, e.getMessage() + pointAt(text, e.column().getAsInt()));
-    }
+    Query query = QueryMistakes.pointingInto(text, sent -> options.client().putQuery(id, sent));
+    options.print(
+        query,
+        () ->
+            "Registered %s at revision %d. Follow it with: leeway watch %s"
+                .formatted(id, query.revision(), id));
   }
 
   @Command(description = "List the registered queries, with their text.")
@@ -110,10 +101,6 @@ final class QueryCommand {
       long revision = client.deleteQuery(id);
       options.print(Map.of("id", id, "revision", revision), () -> "Deleted " + id + ".");
     }
-  }
-
-  private static String pointAt(String text, int column) {
-    return "\n\n    " + text.replaceAll("\\s", " ") + "\n    " + " ".repeat(column - 1) + "^";
   }
 
   private static String describe(Answer answer) {

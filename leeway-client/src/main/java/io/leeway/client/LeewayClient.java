@@ -85,6 +85,11 @@ public final class LeewayClient implements AutoCloseable {
     return requests.delete(path("queries", id), Deletion.class).revision();
   }
 
+  /** Estimates what a query would cost, without registering it. */
+  public Explanation explain(String query) {
+    return requests.post("/v1/explain", Map.of("query", query), Explanation.class);
+  }
+
   /** The query's latest answer. This costs the sources nothing. */
   public Answer answer(String id) {
     return read(path("queries", id) + "/answer");

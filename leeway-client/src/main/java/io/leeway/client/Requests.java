@@ -63,6 +63,15 @@ final class Requests {
     return send(request, path, type).body();
   }
 
+  /** For a read that has a body, so it needs no idempotency key. */
+  <T> T post(String path, Object body, Class<T> type) {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder()
+            .header("Content-Type", "application/json")
+            .POST(BodyPublishers.ofString(Json.write(body)));
+    return send(request, path, type).body();
+  }
+
   <T> T delete(String path, Class<T> type) {
     return send(write().DELETE(), path, type).body();
   }

@@ -1,11 +1,13 @@
 package io.leeway.client;
 
+import java.io.IOException;
 import static io.leeway.client.Answer.Status.BOUNDED;
 import static io.leeway.client.Answer.Status.WIDENED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.client.LatestAnswers.Held;
 import java.util.HashMap;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -44,6 +46,23 @@ class LatestAnswersTest {
       assertThat(timestampUs).isGreaterThanOrEqualTo(seenUs.getOrDefault(query, 0L));
       seenUs.put(query, timestampUs);
     }
+  }
+
+  @Test
+  void anAlertThatIsDecidedLaterReplacesTheUnknownOneAndIsUnknownOnceItExpires() throws IOException {
+    LatestAnswers latest = new LatestAnswers(10);
+    latest.admit(alert("unknown"));
+    latest.admit(alert("firing"));
+
+    Held held = latest.admit(alert("unknown"));
+
+    assertThat(held.at(0).answer().alert()).isEqualTo(Alert.FIRING);
+    assertThat(held.at(99).answer().alert()).isEqualTo(Alert.UNKNOWN);
+  }
+
+  private static Held alert(String state) throws IOException {
+    String json = "{\"query\":\"q\",\"status\":\"bounded\",\"alert\":\"" + state + "\"}";
+    return new Held(Json.read(json.getBytes(StandardCharsets.UTF_8), Answer.class), 30);
   }
 
   private static Held held(String query, long timestampUs, long revision, Answer.Status status) {

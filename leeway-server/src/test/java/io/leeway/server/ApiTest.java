@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.leeway.client.Alert;
 import io.leeway.client.Answer;
+import io.leeway.client.Explanation;
+import io.leeway.client.Group;
 import io.leeway.client.LeewayClient;
 import io.leeway.client.Query;
+import io.leeway.client.Ranked;
 import io.leeway.client.Settings;
 import io.leeway.client.SourcePage;
 import io.leeway.core.answer.Reason;
@@ -24,6 +28,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterAll;
@@ -69,6 +74,50 @@ class ApiTest {
   @AfterAll
   void stop() throws Exception {
     cluster.close();
+  }
+
+  @Test
+  void groupsRankingsAndAlertsReachTheClientAsDescribed() throws Exception {
+    client.putQuery("leaders", "topk(2, load{id=~'s.'}) by (site) within 1");
+    client.putQuery("over", "sum(load{id=~'s.'}) by (id) > 25");
+
+    Answer leaders =
+        await(() -> client.answer("leaders"), seen -> seen.status() == Answer.Status.BOUNDED);
+    Answer over =
+        await(() -> client.answer("over"), seen -> seen.status() == Answer.Status.BOUNDED);
+
+    assertThat(leaders.groups()).extracting(Group::labels).containsExactly(Map.of("site", "ams"));
+    assertThat(leaders.groups().get(0).ranking())
+        .extracting(Ranked::source)
+        .containsExactly("s3", "s2");
+    assertThat(over.alert()).isEqualTo(Alert.FIRING);
+    assertThat(over.groups())
+        .extracting(Group::alert)
+        .containsExactly(Alert.CLEAR, Alert.CLEAR, Alert.FIRING);
+    for (String id : List.of("leaders", "over")) {
+      assertThat(http.get("/v1/queries/" + id + "/answer").status()).isEqualTo(200);
+      client.deleteQuery(id);
+    }
+  }
+
+  @Test
+  void eitherCoordinatorExplainsAQueryThatIsNotRegistered() throws Exception {
+    String query = "avg(load{id=~'s.'}) by (site) within 1% every 900ms";
+    for (CoordinatorHost host : List.of(first, second)) {
+      Explanation explained =
+          await(() -> cluster.client(host).explain(query), seen -> seen.measured() == 3);
+
+      assertThat(explained.members()).isEqualTo(3);
+      assertThat(explained.groups()).isEqualTo(1);
+      assertThat(explained.extraSourceMessagesPerS()).isBetween(1.66, 1.67);
+      assertThat(explained.costs())
+          .extracting(Explanation.Cost::bound)
+          .containsExactly("within 1%", "within 2%", "within 5%", "within 10%");
+    }
+    assertThat(http.send("POST", "/v1/explain", "{\"query\": \"" + query + "\"}").status())
+        .isEqualTo(200);
+    assertThatThrownBy(() -> client.explain("sum(lode) within 1"))
+        .hasMessageContaining("no metric is named lode");
   }
 
   @Test

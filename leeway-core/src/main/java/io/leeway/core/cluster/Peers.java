@@ -84,6 +84,13 @@ public final class Peers {
     peers.values().forEach(peer -> peer.send(frame));
   }
 
+  /** Does nothing if there is no longer such a coordinator. */
+  public void send(String id, Frame frame) {
+    if (peers.containsKey(id)) {
+      peer(id).send(frame);
+    }
+  }
+
   public boolean isInTouch(String id, long nowUs) {
     return id.equals(self) || (peers.containsKey(id) && peer(id).isInTouch(nowUs));
   }

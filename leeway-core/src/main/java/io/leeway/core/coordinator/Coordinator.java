@@ -24,8 +24,12 @@ import io.leeway.core.cluster.Succession;
 import io.leeway.core.coordinator.Overview.Colleague;
 import io.leeway.core.coordinator.Overview.ZoneState;
 import io.leeway.core.evidence.Mirror;
+import io.leeway.core.explain.Canvass;
+import io.leeway.core.explain.Inquiries;
+import io.leeway.core.link.Census;
 import io.leeway.core.link.Digest;
 import io.leeway.core.link.Frame;
+import io.leeway.core.link.Inquiry;
 import io.leeway.core.link.Link;
 import io.leeway.core.link.Partial;
 import io.leeway.core.link.PeerHeartbeat;
@@ -33,6 +37,7 @@ import io.leeway.core.link.PeerHello;
 import io.leeway.core.link.Refresh;
 import io.leeway.core.link.Sightings;
 import io.leeway.core.link.Spike;
+import io.leeway.core.query.Query;
 import io.leeway.core.roster.Roster;
 import io.leeway.core.roster.Zone;
 import io.leeway.core.round.Attendance;
@@ -92,6 +97,7 @@ public final class Coordinator implements Machine, Link.Listener {
   private final Rounds rounds;
   private final Lookout lookout;
   private final Planner planner;
+  private final Inquiries inquiries;
   private final Deque<Runnable> whenQuiet = new ArrayDeque<>();
   private TokenBucket freshBudget = new TokenBucket(0, 0, 0);
   private int freshBudgetSources = -1;
@@ -119,6 +125,7 @@ public final class Coordinator implements Machine, Link.Listener {
     this.rounds = new Rounds(wiring, book, bulletin);
     this.lookout = new Lookout(book, audience);
     this.planner = new Planner(config.allocator(), book);
+    this.inquiries = new Inquiries(wiring, peers, random);
   }
 
   public String id() {
@@ -186,13 +193,23 @@ public final class Coordinator implements Machine, Link.Listener {
     TimeFix now = wallClock.read();
     LiveQuery query = book.query(queryId);
     Roster roster = rounds.rosterInFocus(now);
-    if (query == null || !fitness.isFit() || !mayPoll(query, roster, now)) {
+    if (query == null || !fitness.isFit() || !mayPoll(query.membersIn(roster), roster, now)) {
       return OptionalLong.empty();
     }
     Refresh refresh = new Refresh(rounds.freshInstantUs(now), queryId);
     peers.broadcast(refresh);
     rounds.onRefresh(refresh, now);
     return OptionalLong.of(refresh.instantUs());
+  }
+
+  /**
+   * Gathers what it takes to explain a query, and calls back once: with nothing if it is busy. The
+   * probes come out of the budget for fresh answers, and without them older readings are used.
+   */
+  public void canvass(Query query, Consumer<Optional<Canvass>> done) {
+    TimeFix now = wallClock.read();
+    Roster roster = rounds.rosterInFocus(now);
+    inquiries.ask(query, roster, members -> mayPoll(members, roster, now), now, done);
   }
 
   public Overview overview() {
@@ -244,6 +261,10 @@ public final class Coordinator implements Machine, Link.Listener {
       rounds.onRefresh(refresh, now);
     } else if (frame instanceof Sightings sightings) {
       notice(sightings.spikes());
+    } else if (frame instanceof Inquiry inquiry) {
+      inquiries.onInquiry(peer, inquiry, rounds.rosterInFocus(now), now);
+    } else if (frame instanceof Census census) {
+      inquiries.onCensus(peer, census);
     }
   }
 
@@ -264,6 +285,7 @@ public final class Coordinator implements Machine, Link.Listener {
     Roster roster = rounds.rosterInFocus(now);
     nextUs = Math.min(nextUs, switchboard.poll(now, roster));
     nextUs = Math.min(nextUs, planner.poll(now, rhythm(), roster, switchboard.posts()));
+    nextUs = Math.min(nextUs, inquiries.poll(now.monotonicUs()));
     return Math.min(nextUs, replica.poll(now.time().earliestUs()));
   }
 
@@ -288,9 +310,7 @@ public final class Coordinator implements Machine, Link.Listener {
     }
   }
 
-  private boolean mayPoll(LiveQuery query, Roster roster, TimeFix now) {
-    int members = query.terms().stream().mapToInt(term -> term.scope(roster).members()).sum();
-    int sources = Math.min(members, roster.sources());
+  private boolean mayPoll(int sources, Roster roster, TimeFix now) {
     int fleet = roster.sources() + FRESH_SPARE_SOURCES;
     if (fleet != freshBudgetSources) {
       freshBudgetSources = fleet;

@@ -25,7 +25,9 @@ public interface Frame extends Vocabulary.Message {
           .with(21, PeerHeartbeat.class, PeerHeartbeat::read)
           .with(22, Partial.class, Partial::read)
           .with(23, Refresh.class, Refresh::read)
-          .with(24, Sightings.class, Sightings::read);
+          .with(24, Sightings.class, Sightings::read)
+          .with(25, Inquiry.class, Inquiry::read)
+          .with(26, Census.class, Census::read);
 
   /**
    * For how many sources, or groups of them, this carries a value, an interval or a statistic from

@@ -21,6 +21,14 @@ public record Bound(double absolute, double relative) {
     return relative * range.smallestMagnitude() > absolute;
   }
 
+  /** In decimal, so that it reads as a person would have written it. */
+  public Bound times(int factor) {
+    BigDecimal times = BigDecimal.valueOf(factor);
+    return new Bound(
+        BigDecimal.valueOf(absolute).multiply(times).doubleValue(),
+        BigDecimal.valueOf(relative).multiply(times).doubleValue());
+  }
+
   @Override
   public String toString() {
     StringJoiner parts = new StringJoiner(" or ", "within ", "");

@@ -6,20 +6,14 @@ import io.leeway.core.metric.Interval;
 import io.leeway.core.metric.Metric;
 import io.leeway.core.metric.Range;
 import io.leeway.core.query.Aggregate;
-import io.leeway.core.query.Bound;
 import io.leeway.core.query.Query;
+import io.leeway.core.query.RatioWidths;
 import io.leeway.core.reduction.Allowance;
 import java.util.List;
 import java.util.SortedMap;
 
 /** One value that a query keeps: a group of its members, or without {@code by} all of them. */
 public final class LiveGroup {
-  /** Each sum's part of a ratio's width. The rest is for what the first-order rule leaves out. */
-  private static final double RATIO_SHARE = 0.45;
-
-  /** Of a denominator's size. Any wider, and the first-order rule would not hold. */
-  private static final double WIDEST_DENOMINATOR = 0.2;
-
   private final LiveQuery query;
   private final SortedMap<String, String> labels;
   private final List<LiveTerm> terms;
@@ -60,25 +54,16 @@ public final class LiveGroup {
     return new Allowance(ticks, asked.bound().isRelativeAt(range));
   }
 
-  /** To first order, the width of n / d is that of n over d, plus that of d times n over d². */
+  /** The other sum is taken to be what it last was. */
   private Allowance partOfRatio(LiveTerm term, double size, Metric metric) {
     boolean isDenominator = term == terms.get(1);
-    double numerator = isDenominator ? latestSize(terms.get(0)) : size;
-    double denominator = isDenominator ? size : latestSize(terms.get(1));
-    double ratio = numerator / denominator;
-    if (!Double.isFinite(ratio)) {
-      return new Allowance(0, false);
-    }
-    Bound bound = query.standing().query().bound();
-    Range range = new Range(ratio, ratio);
-    boolean relative = bound.isRelativeAt(range);
-    // A relative bound is a share of the interval's nearer end, not of its middle.
-    double width = bound.allowedWidth(range) / (relative ? 1 + bound.relative() : 1);
-    double share = RATIO_SHARE * width;
-    if (isDenominator) {
-      share = ratio == 0 ? WIDEST_DENOMINATOR : Math.min(share / ratio, WIDEST_DENOMINATOR);
-    }
-    return new Allowance(share * denominator / metric.tick(), relative);
+    RatioWidths widths =
+        RatioWidths.of(
+            query.standing().query().bound(),
+            isDenominator ? latestSize(terms.get(0)) : size,
+            isDenominator ? size : latestSize(terms.get(1)));
+    double width = isDenominator ? widths.denominator() : widths.numerator();
+    return new Allowance(width / metric.tick(), widths.relative());
   }
 
   /** NaN if the term has had no value yet. */

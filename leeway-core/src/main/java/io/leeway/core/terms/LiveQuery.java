@@ -56,6 +56,12 @@ public final class LiveQuery {
     return groups.values().stream().flatMap(group -> group.terms().stream()).toList();
   }
 
+  /** One that is in both sums of a ratio counts twice, up to the size of the fleet. */
+  public int membersIn(Roster roster) {
+    int members = terms().stream().mapToInt(term -> term.scope(roster).members()).sum();
+    return Math.min(members, roster.sources());
+  }
+
   /** The revision must ask the same. */
   void revise(StandingQuery revision) {
     standing = revision;

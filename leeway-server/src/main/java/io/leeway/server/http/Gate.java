@@ -96,7 +96,10 @@ final class Gate {
 
   /** An endpoint that is not known to be harmless is for administrators. */
   private static Access neededFor(HttpMethod method, String path) {
-    boolean readsByPost = path.equals("/v1/watch") || path.startsWith("/api/v1/");
+    boolean readsByPost =
+        path.equals("/v1/watch")
+            || path.equals(ExplainEndpoints.PATH)
+            || path.startsWith("/api/v1/");
     if (method.equals(HttpMethod.GET) || (method.equals(HttpMethod.POST) && readsByPost)) {
       return Access.READ;
     }

@@ -89,7 +89,8 @@ final class Gateway {
     return outcome.map(Gateway::requireDone);
   }
 
-  private <T> Future<T> visit(BiConsumer<Coordinator, Consumer<T>> errand) {
+  /** Asks something of the coordinator that it answers later, and exactly once. */
+  <T> Future<T> visit(BiConsumer<Coordinator, Consumer<T>> errand) {
     if (waiting >= MAX_WAITING) {
       return Future.failedFuture(ApiException.unavailable("too many requests are waiting"));
     }

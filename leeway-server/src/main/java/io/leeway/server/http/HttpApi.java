@@ -127,6 +127,7 @@ public final class HttpApi implements AutoCloseable {
     Routes table = new Routes(vertx, gate, clock);
     new WatchEndpoints(gateway, streams, clock).addTo(table);
     new CatalogEndpoints(gateway).addTo(table);
+    new ExplainEndpoints(gateway).addTo(table);
     new AnswerEndpoints(gateway, freshReads, history, clock).addTo(table);
     new ClusterEndpoints(gateway, clock).addTo(table);
     new InsightEndpoints(gateway, traffic).addTo(table);

@@ -68,6 +68,28 @@ paths:
                   revision: {type: integer, format: int64}
         default: {$ref: "#/components/responses/Refusal"}
 
+  /v1/explain:
+    post:
+      operationId: explainQuery
+      summary: Estimate what a query costs, or would cost, if it were the only one. Changes nothing.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [query]
+              additionalProperties: false
+              properties:
+                query: {type: string}
+      responses:
+        "200":
+          description: An estimate, from the members' present values and noise.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Explanation"}
+        default: {$ref: "#/components/responses/Refusal"}
+
   /v1/queries/{id}/answer:
     parameters: [$ref: "#/components/parameters/Id"]
     get:
@@ -624,6 +646,41 @@ components:
       description: >-
         Only for an alert. Firing and clear are certain, whatever the status. With groups, it is
         firing if any group is, and clear if all are.
+
+    Explanation:
+      type: object
+      required: [query, members, measured, unfiltered_reports_per_s, extra_source_messages_per_s,
+                 costs, costliest, clock_share]
+      properties:
+        query: {type: string}
+        members: {type: integer}
+        measured: {type: integer, description: The members from which the costs are scaled up.}
+        groups: {type: integer, description: Only for a query with "by".}
+        unfiltered_reports_per_s: {type: number, description: With every member in every answer.}
+        extra_source_messages_per_s: {type: number, description: What "every" makes sources send.}
+        costs:
+          type: array
+          description: The reports that reach coordinators, at its own bound and then at looser ones.
+          items:
+            type: object
+            required: [bound, reports_per_s]
+            properties:
+              bound: {type: string}
+              reports_per_s: {type: number}
+        costliest:
+          type: array
+          maxItems: 10
+          items:
+            type: object
+            required: [source, reports_per_s, value, noise]
+            properties:
+              source: {type: string}
+              reports_per_s: {type: number}
+              value: {type: number}
+              noise: {type: number, description: Its typical move from beat to beat.}
+        clock_share:
+          type: number
+          description: The part of the allowed width that goes to clock error. Over 1, it cannot be met.
 
     Point:
       type: object

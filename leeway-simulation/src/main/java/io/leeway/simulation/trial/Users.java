@@ -7,6 +7,7 @@ import io.leeway.core.answer.Audience;
 import io.leeway.core.catalog.Command;
 import io.leeway.core.catalog.Outcome;
 import io.leeway.core.catalog.StandingQuery;
+import io.leeway.core.explain.Canvass;
 import io.leeway.core.query.Query;
 import io.leeway.simulation.invariant.Durability;
 import io.leeway.simulation.world.CoordinatorHost;
@@ -52,6 +53,7 @@ final class Users {
     stage.nowAndThen(chance, chance.spreadUs(300_000, 20_000_000), this::readFresh);
     stage.nowAndThen(chance, 500_000, this::readLatest);
     stage.nowAndThen(chance, 1_000_000, () -> list(anyCoordinator()));
+    stage.nowAndThen(chance, 10_000_000, this::explain);
   }
 
   boolean isIdle() {
@@ -109,6 +111,18 @@ final class Users {
     CoordinatorHost host = anyCoordinator();
     stage.trace().note("asks", host, "to refresh", id);
     host.request(coordinator -> coordinator.refresh(id));
+  }
+
+  /** An explanation promises nothing, but its probes must not disturb the answers. */
+  private void explain() {
+    Query query = randomQuery.bound(anotherAsks());
+    CoordinatorHost host = anyCoordinator();
+    stage.trace().note("asks", host, "to explain", query);
+    host.request(
+        coordinator ->
+            coordinator.canvass(
+                query,
+                canvass -> stage.trace().note(host, "explains", canvass.map(Canvass::explain))));
   }
 
   /** A stream starts with the latest answers, so they are held to its order as well. */

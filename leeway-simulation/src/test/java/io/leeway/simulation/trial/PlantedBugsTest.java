@@ -136,6 +136,24 @@ class PlantedBugsTest {
             "range.width() <= allowedWidth",
             "range.width() <= 2 * allowedWidth")),
 
+    AN_ALERT_TAKES_A_BEAT_THAT_IT_MISSED_TO_HAVE_HELD(
+        "TrueAlerts",
+        new Patch("core.answer.AlertHistory", "return held ? atInstant : AlertState.UNKNOWN;", "return atInstant;")),
+
+    A_RANK_IGNORES_THE_MISSING(
+        "TrueRanking", new Patch("core.answer.Finding", "summary.reporting(), missing())", "summary.reporting(), 0)")),
+
+    A_GROUP_THAT_IS_ALL_SILENT_IS_LEFT_OUT(
+        "TrueGroups",
+        new Patch(
+            "core.round.Drafts",
+            "estimates.add(new Answer.Group(group.labels(), estimate));",
+            """
+            if (estimates.isEmpty() || estimate.range() != null) {
+              estimates.add(new Answer.Group(group.labels(), estimate));
+            }
+            """)),
+
     A_NOTICE_IS_DATED_BY_ITS_ARRIVAL(
         "TrueNotices",
         new Patch("core.relay.Relay", "alarm.value(), alarm.when()", "alarm.value(), now.time()"));

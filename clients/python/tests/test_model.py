@@ -1,0 +1,28 @@
+import unittest
+
+from leeway import Answer, Interval, Ranked
+from leeway._latest import Held, LatestAnswers
+
+
+def grouped(alert: str) -> Answer:
+    ranking = [{"source": "a", "lo": 7, "hi": 8, "best_rank": 1, "worst_rank": 2}]
+    group = {"labels": {"site": "ams"}, "status": "bounded", "lo": 7, "hi": 8, "ranking": ranking}
+    whole = {"query": "q", "revision": 1, "status": "bounded", "alert": alert}
+    return Answer.from_json({**whole, "groups": [{**group, "alert": alert}]})
+
+
+class GroupsAndAlerts(unittest.TestCase):
+    def test_a_group_is_read_like_an_answer(self) -> None:
+        (group,) = grouped("firing").groups
+        self.assertEqual((group.labels, group.bounded), ({"site": "ams"}, Interval(7, 8)))
+        self.assertEqual(group.ranking, (Ranked("a", Interval(7, 8), 1, 2),))
+
+    def test_an_expired_alert_is_unknown_and_has_no_groups(self) -> None:
+        expired = grouped("clear").expired()
+        self.assertEqual((expired.alert, expired.groups), ("unknown", ()))
+
+    def test_a_decided_alert_replaces_an_unknown_one_for_the_same_instant(self) -> None:
+        latest = LatestAnswers()
+        for alert in ("unknown", "firing", "unknown"):
+            latest.admit(Held(grouped(alert), float("inf")))
+        self.assertEqual(latest.current("q").answer.alert, "firing")

@@ -1,0 +1,116 @@
+package io.leeway.core.explain;
+
+import io.leeway.core.metric.Range;
+import io.leeway.core.query.Aggregate;
+import io.leeway.core.query.Bound;
+import io.leeway.core.query.Expression;
+import io.leeway.core.query.RatioWidths;
+import io.leeway.core.reduction.Count;
+import io.leeway.core.reduction.Reduction;
+import io.leeway.core.reduction.Top;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * How often each member would be passed on to a coordinator, taking its value for a random walk.
+ * journal/explain.md compares this with what happens.
+ */
+final class CostModel {
+  /** Of the allowed width: about the reach of a close filter, for any kind that has them. */
+  private static final double CLOSE = 0.43;
+
+  private final boolean pooled;
+  private final int answersPerBeat;
+
+  CostModel(boolean pooled, int answersPerBeat) {
+    this.pooled = pooled;
+    this.answersPerBeat = answersPerBeat;
+  }
+
+  Map<Gauged, Double> reportsPerBeat(Collection<Crowd> crowds, Bound bound) {
+    Map<Gauged, Double> rates = new LinkedHashMap<>();
+    for (Crowd crowd : crowds) {
+      Range value = crowd.value();
+      if (value == null) {
+        continue;
+      }
+      Expression expression = crowd.query().expression();
+      Reduction reduction = expression.terms().get(0).reduction();
+      List<Gauged> members = crowd.members(0);
+      double width = bound.allowedWidth(value);
+      if (expression.isRatio()) {
+        RatioWidths widths = RatioWidths.of(bound, sizeOf(members), sizeOf(crowd.members(1)));
+        priceSum(members, widths.numerator(), rates);
+        priceSum(crowd.members(1), widths.denominator(), rates);
+      } else if (reduction == Reduction.SUM) {
+        priceSum(
+            members, width * (expression.aggregate() == Aggregate.AVG ? members.size() : 1), rates);
+      } else {
+        members.forEach(member -> rates.put(member, priceAlone(member, reduction, value, width)));
+      }
+    }
+    return rates;
+  }
+
+  /** One report carries all of a member's metrics, so it counts for its costliest. */
+  double total(Map<Gauged, Double> rates) {
+    Map<String, Double> byMember = new HashMap<>();
+    rates.forEach((member, rate) -> byMember.merge(member.id(), rate, Math::max));
+    return byMember.values().stream().mapToDouble(Double::doubleValue).sum();
+  }
+
+  /**
+   * Units share the width by the cube roots of their variances. In a pool, a member is passed on
+   * when it and the quieter ones together have used up the slack.
+   */
+  private void priceSum(List<Gauged> members, double width, Map<Gauged, Double> rates) {
+    Map<Object, List<Gauged>> units = new LinkedHashMap<>();
+    members.stream()
+        .sorted(Comparator.comparingDouble(Gauged::noise))
+        .forEach(
+            member ->
+                units
+                    .computeIfAbsent(pooled ? member.zone() : member.id(), key -> new ArrayList<>())
+                    .add(member));
+    double demand = units.values().stream().mapToDouble(CostModel::demandOf).sum();
+    for (List<Gauged> unit : units.values()) {
+      double slack = width / 2 * demandOf(unit) / demand;
+      double variance = 0;
+      for (Gauged member : unit) {
+        variance += member.noise() * member.noise();
+        rates.merge(member, escapes(slack, Math.sqrt(variance)), Math::max);
+      }
+    }
+  }
+
+  /** Near the result a member has a close filter. Elsewhere it can escape on one side only. */
+  private double priceAlone(Gauged member, Reduction reduction, Range result, double width) {
+    if (reduction instanceof Count count) {
+      return escapes(Math.abs(member.value() - count.threshold().level()), member.noise()) / 2;
+    }
+    double beyond = member.value() - (result.lo() + result.hi()) / 2;
+    boolean leads = reduction instanceof Top top && top.direction() * beyond >= 0;
+    return leads || Math.abs(beyond) <= width
+        ? escapes(CLOSE * width, member.noise())
+        : escapes(Math.abs(beyond), member.noise()) / 2;
+  }
+
+  /** With x deviations of room, a walk takes about 1 + 0.8 x + x² steps to leave it. */
+  private double escapes(double room, double noisePerBeat) {
+    double x = room / noisePerBeat * Math.sqrt(answersPerBeat);
+    return noisePerBeat == 0 ? 0 : answersPerBeat / (1 + 0.8 * x + x * x);
+  }
+
+  private static double demandOf(List<Gauged> unit) {
+    return Math.cbrt(unit.stream().mapToDouble(member -> member.noise() * member.noise()).sum());
+  }
+
+  private static double sizeOf(List<Gauged> members) {
+    return Math.abs(members.stream().mapToDouble(Gauged::value).sum());
+  }
+}

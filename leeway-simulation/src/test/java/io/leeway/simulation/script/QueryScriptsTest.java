@@ -1,0 +1,62 @@
+package io.leeway.simulation.script;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.URISyntaxException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestFactory;
+
+/** Runs each script in src/test/resources/queries. docs/queries.md describes their language. */
+class QueryScriptsTest {
+  @TestFactory
+  List<DynamicTest> scripts() throws IOException, URISyntaxException {
+    Path folder = Path.of(requireNonNull(getClass().getResource("/queries")).toURI());
+    try (Stream<Path> files = Files.list(folder)) {
+      return files
+          .sorted()
+          .map(
+              file ->
+                  DynamicTest.dynamicTest(
+                      file.getFileName().toString(),
+                      () -> run(file.getFileName().toString(), Files.readString(file))))
+          .toList();
+    }
+  }
+
+  @Test
+  void aScriptThatExpectsTheWrongThingFailsAtItsLine() {
+    String script =
+        """
+        metric load 0 100 1
+        source a site=x load=10
+        query q sum(load) within 1
+        beat
+        expect q: bounded, holds 20
+        """;
+
+    assertThatThrownBy(() -> run("wrong", script)).hasMessageContaining("wrong, line 5");
+  }
+
+  private static void run(String name, String text) {
+    Script script = new Script();
+    List<String> lines = text.lines().toList();
+    for (int i = 0; i < lines.size(); i++) {
+      String line = lines.get(i).strip();
+      try {
+        if (!line.isEmpty() && !line.startsWith("#")) {
+          script.obey(line);
+        }
+      } catch (AssertionError | RuntimeException e) {
+        throw new AssertionError(
+            "%s, line %d: %s%n%s".formatted(name, i + 1, line, e.getMessage()), e);
+      }
+    }
+  }
+}
