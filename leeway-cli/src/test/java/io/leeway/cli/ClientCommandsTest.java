@@ -1,7 +1,5 @@
 package io.leeway.cli;
 
-import java.nio.file.Files;
-import java.nio.file.Path;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,15 +10,17 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.api.Timeout;
 
 /** What the user sees, given what a coordinator replies. */
 @Timeout(30)
@@ -177,7 +177,11 @@ class ClientCommandsTest {
 
   @Test
   void groupsAreATableAndAnUncertainRankIsARange() {
-    replies.put("GET /v1/queries/top/answer", new Reply(200, """
+    replies.put(
+        "GET /v1/queries/top/answer",
+        new Reply(
+            200,
+            """
         {"query":"top","revision":4,"status":"bounded","timestamp_us":1000000,"expires_us":900000000,
          "members":5,"missing":0,"groups":[{"labels":{"site":"ams"},"status":"bounded","lo":7,"hi":8,
          "members":5,"missing":0,"ranking":[{"source":"a","lo":9,"hi":9,"best_rank":1,"worst_rank":1},
@@ -186,7 +190,10 @@ class ClientCommandsTest {
     Run run = leeway("query", "get", "top");
 
     assertThat(run.exit()).isZero();
-    assertThat(run.out()).contains("1 of 1 groups bounded").endsWith("""
+    assertThat(run.out())
+        .contains("1 of 1 groups bounded")
+        .endsWith(
+            """
         GROUP       STATUS   VALUE         MEMBERS
         site="ams"  bounded  [7.00, 8.00]        5
 
@@ -198,8 +205,13 @@ class ClientCommandsTest {
 
   @Test
   void aRegisteredQueryIsExplainedByItsId() {
-    replies.put("GET /v1/queries/eu", new Reply(200, "{\"id\":\"eu\",\"query\":\"sum(x) within 1\"}"));
-    replies.put("POST /v1/explain", new Reply(200, """
+    replies.put(
+        "GET /v1/queries/eu", new Reply(200, "{\"id\":\"eu\",\"query\":\"sum(x) within 1\"}"));
+    replies.put(
+        "POST /v1/explain",
+        new Reply(
+            200,
+            """
         {"query":"sum(x) within 1","members":90,"measured":90,"unfiltered_reports_per_s":50,
          "costs":[{"bound":"within 1","reports_per_s":12.345}],"costliest":[],"clock_share":1.5}"""));
 
@@ -211,7 +223,10 @@ class ClientCommandsTest {
 
   @Test
   void applyWritesOnlyWhatDiffersAndADryRunNothing(@TempDir Path dir) throws IOException {
-    String file = manifest(dir, """
+    String file =
+        manifest(
+            dir,
+            """
         [metrics.x]
         min = 0
         max = 10
@@ -223,7 +238,9 @@ class ClientCommandsTest {
         new = 'min(x) < 2 within 1'
         """);
 
-    assertThat(leeway("apply", file, "--prune", "--dry-run").out()).isEqualTo("""
+    assertThat(leeway("apply", file, "--prune", "--dry-run").out())
+        .isEqualTo(
+            """
         + query new: min(x) < 2 within 1
         - query tighter: max(x) within 2
         + query tighter: max(x) within 1
@@ -233,19 +250,28 @@ class ClientCommandsTest {
     assertThat(received.keySet()).allMatch(request -> request.startsWith("GET"));
 
     assertThat(leeway("apply", file).out()).endsWith("Made 2 changes.\n");
-    assertThat(received.keySet()).filteredOn(request -> !request.startsWith("GET"))
+    assertThat(received.keySet())
+        .filteredOn(request -> !request.startsWith("GET"))
         .containsExactlyInAnyOrder("PUT /v1/queries/new", "PUT /v1/queries/tighter");
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
       z = 'sum(x within 1'                                  | line 3: z: column 7: expected
       z = 'sum(y) within 1'                                 | z: no metric is named y
       [querys]                                              | line 3: querys: there is no such key
       [metrics.y]\\nmin = 5\\nmax = 1\\nresolution = 1 | line 3: y: y needs a min below its max
       """)
-  void aFileWithAMistakeChangesNothing(String mistake, String message, @TempDir Path dir) throws IOException {
-    Run run = leeway("apply", manifest(dir, "[queries]\nnew = 'sum(x) within 1'\n" + mistake.replace("\\n", "\n")));
+  void aFileWithAMistakeChangesNothing(String mistake, String message, @TempDir Path dir)
+      throws IOException {
+    Run run =
+        leeway(
+            "apply",
+            manifest(dir, "[queries]\nnew = 'sum(x) within 1'\n" + mistake.replace("\\n", "\n")));
 
     assertThat(run.exit()).isEqualTo(2);
     assertThat(run.err()).contains(message);
@@ -254,9 +280,17 @@ class ClientCommandsTest {
 
   /** Writes a file to apply to a cluster that has one metric and three queries. */
   private String manifest(Path dir, String text) throws IOException {
-    replies.put("GET /v1/metrics", new Reply(200, """
+    replies.put(
+        "GET /v1/metrics",
+        new Reply(
+            200,
+            """
         {"metrics":[{"name":"x","unit":"","min":0,"max":10,"resolution":0.5}]}"""));
-    replies.put("GET /v1/queries", new Reply(200, """
+    replies.put(
+        "GET /v1/queries",
+        new Reply(
+            200,
+            """
         {"queries":[{"id":"same","query":"sum(x) within 1"},{"id":"stray","query":"avg(x) within 1"},
           {"id":"tighter","query":"max(x) within 2"}]}"""));
     replies.put("PUT /v1/queries/new", new Reply(200, "{}"));

@@ -1,13 +1,13 @@
 package io.leeway.client;
 
-import java.io.IOException;
 import static io.leeway.client.Answer.Status.BOUNDED;
 import static io.leeway.client.Answer.Status.WIDENED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.client.LatestAnswers.Held;
-import java.util.HashMap;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -49,7 +49,8 @@ class LatestAnswersTest {
   }
 
   @Test
-  void anAlertThatIsDecidedLaterReplacesTheUnknownOneAndIsUnknownOnceItExpires() throws IOException {
+  void anAlertThatIsDecidedLaterReplacesTheUnknownOneAndIsUnknownOnceItExpires()
+      throws IOException {
     LatestAnswers latest = new LatestAnswers(10);
     latest.admit(alert("unknown"));
     latest.admit(alert("firing"));

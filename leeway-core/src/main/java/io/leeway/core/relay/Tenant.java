@@ -129,8 +129,9 @@ final class Tenant {
   }
 
   private void noteLapse(long beatUs, TimeFix now, Rhythm rhythm) {
-    // Silence from before the previous beat has been answered for already, at that beat.
-    long silentSinceUs = Math.max(renewedAtUs, now.monotonicAfter(beatUs) - rhythm.beatUs());
+    // Silence from before the previous beat has been answered for already, at that beat. A relay
+    // that is unsure when that was must take it to be as long ago as it may be.
+    long silentSinceUs = Math.max(renewedAtUs, now.monotonicBefore(beatUs) - rhythm.beatUs());
     if (now.monotonicUs() - silentSinceUs > rhythm.leaseUs()) {
       lapsedBeatUs = Math.max(lapsedBeatUs, beatUs);
     }

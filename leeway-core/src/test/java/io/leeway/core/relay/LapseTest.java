@@ -36,6 +36,14 @@ class LapseTest {
     assertThat(counts(3_600, 3_951)).isFalse();
   }
 
+  @Test
+  void aRelayThatHasJustTakenOverAndIsUnsureOfTheTimeAssumesTheWorst() {
+    Report report = new Report("s", 1, 0, 3_600_000, 0, false, false, List.of());
+    TimeFix late = new TimeFix(3_930_000, new Bracket(3_790_000, 3_970_000));
+
+    assertThat(tenant.renew(report, late, Rhythm.DEFAULT)).isFalse();
+  }
+
   private boolean counts(long instantMs, long arrivesMs) {
     long nowUs = arrivesMs * 1_000;
     Report report = new Report("s", 1, 0, instantMs * 1_000, 0, false, false, List.of());

@@ -138,10 +138,15 @@ class PlantedBugsTest {
 
     AN_ALERT_TAKES_A_BEAT_THAT_IT_MISSED_TO_HAVE_HELD(
         "TrueAlerts",
-        new Patch("core.answer.AlertHistory", "return held ? atInstant : AlertState.UNKNOWN;", "return atInstant;")),
+        new Patch(
+            "core.answer.AlertHistory",
+            "return held ? atInstant : AlertState.UNKNOWN;",
+            "return atInstant;")),
 
     A_RANK_IGNORES_THE_MISSING(
-        "TrueRanking", new Patch("core.answer.Finding", "summary.reporting(), missing())", "summary.reporting(), 0)")),
+        "TrueRanking",
+        new Patch(
+            "core.answer.Finding", "summary.reporting(), missing())", "summary.reporting(), 0)")),
 
     A_GROUP_THAT_IS_ALL_SILENT_IS_LEFT_OUT(
         "TrueGroups",
