@@ -101,9 +101,10 @@ apply to every allocator, so compare within a column. The small fleet is `--sour
   the paper's.
 - How targets are found hardly matters. At 10 and 0.03: no targets 7.73, 1 round 7.72, 8 rounds 7.72, 30 rounds 7.71, negative
   targets allowed 7.72, escapes remembered over periods 7.72. Growth by a fifth gave 7.79, and doubling 7.80.
-- Tuned, it is within 1 to 3% of prices, and sends half as many orders. Among per-source filters the allocator matters little.
+- In this sweep it came within 1 to 3% of prices, on half as many orders. Among per-source filters the allocator matters little.
 
 With those later savings, kestrel gives (`updates` in brackets): uniform 7.09 (6.54), olston 7.02 (6.47), priced 7.14 (6.60).
+So tuned Olston is now the best of the three, and prices, which send three times the orders, are the worst.
 
 ## Prometheus 2.42
 
