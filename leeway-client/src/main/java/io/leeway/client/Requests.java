@@ -2,31 +2,29 @@ package io.leeway.client;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import io.leeway.client.Attempts.Attempt;
 import io.leeway.client.LeewayException.Kind;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a request to one coordinator after another until one serves it or time is up.
  *
- * <p>A paused coordinator accepts a connection and says nothing, so each attempt has a short limit
- * of its own. It may also wake up and carry out the write long afterwards, which is why every
- * attempt at a write carries the same idempotency key.
+ * <p>A paused coordinator accepts a connection and says nothing, so the next is tried after a short
+ * wait. It may also wake up and carry out the write long afterwards, which is why every attempt at
+ * a write carries the same idempotency key.
  */
 final class Requests {
-  /** The limit grows by this much with each round, in case the coordinators are only slow. */
+  /** The wait grows by this much with each round, in case the coordinators are only slow. */
   private static final long ATTEMPT_US = 1_000_000;
 
   private static final long PAUSE_BETWEEN_ROUNDS_US = 100_000;
@@ -83,24 +81,27 @@ final class Requests {
   private <T> Reply<T> send(HttpRequest.Builder request, String path, Class<T> type) {
     long deadlineUs = clock.nowUs() + timeoutUs;
     Map<URI, String> failures = new LinkedHashMap<>();
-    try {
+    try (Attempts attempts = new Attempts(transport.http(), clock)) {
       for (int round = 1; clock.nowUs() < deadlineUs; round++) {
         for (URI coordinator : coordinators.inOrder()) {
-          long limitUs = Math.min(round * ATTEMPT_US, deadlineUs - clock.nowUs());
-          if (limitUs <= 0) {
+          if (clock.nowUs() >= deadlineUs) {
             break;
           }
-          try {
-            return attempt(
-                coordinator, request.uri(coordinator.resolve(path)).build(), limitUs, type);
-          } catch (IOException e) {
-            failures.put(coordinator, String.valueOf(e.getMessage()));
-          } catch (ExecutionException e) {
-            failures.put(coordinator, Transport.describe(e));
-          } catch (TimeoutException e) {
-            // The last attempt is cut short, and that must not hide what an earlier one was told.
-            failures.putIfAbsent(coordinator, Transport.describe(e));
+          attempts.start(coordinator, request.uri(coordinator.resolve(path)).build());
+          long untilUs = Math.min(clock.nowUs() + round * ATTEMPT_US, deadlineUs);
+          for (Attempt ended = attempts.awaitEnd(untilUs);
+              ended != null;
+              ended = attempts.awaitEnd(untilUs)) {
+            try {
+              return conclude(ended, type);
+            } catch (IOException e) {
+              failures.put(ended.coordinator(), String.valueOf(e.getMessage()));
+            } catch (ExecutionException e) {
+              failures.put(ended.coordinator(), Transport.describe(e));
+            }
           }
+          // The last attempt is cut short, and that must not hide what an earlier one was told.
+          failures.putIfAbsent(coordinator, "no reply in time");
           coordinators.failed(coordinator);
         }
         MICROSECONDS.sleep(PAUSE_BETWEEN_ROUNDS_US);
@@ -114,18 +115,9 @@ final class Requests {
     throw LeewayException.unavailable(message.toString());
   }
 
-  private <T> Reply<T> attempt(URI coordinator, HttpRequest request, long limitUs, Class<T> type)
-      throws IOException, ExecutionException, TimeoutException, InterruptedException {
-    long sentUs = clock.nowUs();
-    // The request's own timeout would stop counting at the headers, and miss a stalled body.
-    Future<HttpResponse<byte[]>> exchange =
-        transport.http().sendAsync(request, BodyHandlers.ofByteArray());
-    HttpResponse<byte[]> response;
-    try {
-      response = exchange.get(limitUs, MICROSECONDS);
-    } finally {
-      exchange.cancel(true);
-    }
+  private static <T> Reply<T> conclude(Attempt ended, Class<T> type)
+      throws IOException, ExecutionException, InterruptedException {
+    HttpResponse<byte[]> response = ended.exchange().get();
     if (response.statusCode() / 100 == 2) {
       long serverUs =
           response
@@ -133,7 +125,9 @@ final class Requests {
               .firstValueAsLong(SERVER_TIME_HEADER)
               .orElseThrow(() -> new IOException("the reply is not from a Leeway coordinator"));
       return new Reply<>(
-          Json.read(response.body(), type), coordinator, new ServerTime(sentUs, serverUs));
+          Json.read(response.body(), type),
+          ended.coordinator(),
+          new ServerTime(ended.sentUs(), serverUs));
     }
     LeewayException refusal = refusal(response.statusCode(), response.body());
     if (refusal.kind() == Kind.UNAVAILABLE) {

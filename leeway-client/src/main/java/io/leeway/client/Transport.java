@@ -6,7 +6,6 @@ import java.net.http.HttpRequest;
 import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
@@ -45,9 +44,7 @@ record Transport(HttpClient http, ScheduledExecutorService scheduler, Supplier<S
 
   /** A few words on why an exchange failed; the JDK's own exceptions often have none. */
   static String describe(Throwable failure) {
-    if (failure instanceof TimeoutException) {
-      return "no reply in time";
-    }
+
     if (failure instanceof ConnectException) {
       return "cannot connect";
     }

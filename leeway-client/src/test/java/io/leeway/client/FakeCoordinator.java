@@ -14,6 +14,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** A coordinator that says what a test tells it to. Its clock is decades from this machine's. */
@@ -34,6 +35,9 @@ final class FakeCoordinator implements AutoCloseable {
 
   /** How long what it says has been under way, as when a buffer fills. */
   volatile long lagUs;
+
+  /** How long it takes over each request. */
+  volatile long slownessMs;
 
   private final List<HttpExchange> streams = new CopyOnWriteArrayList<>();
   private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
@@ -108,6 +112,7 @@ final class FakeCoordinator implements AutoCloseable {
     if (paused) {
       return;
     }
+    LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(slownessMs));
     exchange.getResponseHeaders().add("Leeway-Now-Us", Long.toString(nowUs()));
     exchange.sendResponseHeaders(replyStatus, 0);
     if (replyStatus == 200 && exchange.getRequestURI().getPath().equals("/v1/watch")) {

@@ -41,6 +41,17 @@ class RequestsTest {
   }
 
   @Test
+  void aSlowAttemptStillCountsAfterTheNextHasBegun() {
+    first.slownessMs = 1_500;
+    first.replyWith(200, REGISTERED);
+    second.paused = true;
+
+    assertThat(client.putQuery("q", "sum(x) within 1").revision()).isEqualTo(9);
+
+    assertThat(first.requests).hasSize(1);
+  }
+
+  @Test
   void theNextWriteAvoidsTheCoordinatorThatFailedAndHasANewKey() {
     first.replyWith(503, NO_QUORUM);
     second.replyWith(200, REGISTERED);
