@@ -22,8 +22,19 @@ So BoringSSL is used where it loads. A coordinator is warm by then, from its own
 0.5 ms of each handshake, including the accept, stays on the coordinator's thread. Moving that too would mean handing a channel
 from one loop to another, which 90 ms did not justify.
 
-**At full size** (60,000 sources, 276 zones, four coordinators, 80 s of kestrel, with security on and first call on the processor):
-RESULTS
+**At full size** (60,000 sources, 276 zones, four coordinators, 80 s of kestrel, with security on and real-time priority on a shared
+machine; two runs). Both passed the judge, with 100.00% of answers bounded and all messages at 13.5% and 13.8% of streaming.
+
+| fault | coordinator killed | coordinator paused | half the zones' relays killed | each catalog member killed |
+| --- | --- | --- | --- | --- |
+| recovered after | 0.86 s | 1.06 s | 1.12 s | 0.57 to 0.73 s |
+
+Enrolling the fleet from cold takes 5 to 15 s longer than without security. A run of `storm` without that priority, at a load average
+of 70, fell behind its own replay and had 25% bounded. We had no run without security under the same load to set beside it.
+
+**What failed.** On two crowded cores the fault tests left writes unacknowledged for 30 s. A handshake costs the JDK's client 5 to
+10 ms, and the client cancelled an attempt after a second and began another, so with enough of them queued none could finish. Now
+a slow attempt goes on beside the next (`Attempts`). A stream that is slow to open is still given up, after at most 3.2 s.
 
 **Rotation.** With two steps (add the new key, drop the old), relays must be updated before agents, and a mistake in the order
 silences a zone. With three (accept, use, drop), neighbouring steps work with each other in both directions, so a configuration tool
