@@ -19,6 +19,10 @@ Watching all of 5,000 queries is 2,800 events a second for each open tab. The li
 watches those, reopening the stream when scrolling pauses. Filtering by status then needs what the page has not watched,
 hence `/v1/unbounded`, which is asked only while a filter is on.
 
+Measured once, in headless Chromium on a busy machine, with 5,005 queries on 6,000 sources: the first answers were on the
+screen 1.3 s after asking for the page, the page's thread was 7% busy at rest with a 7 MB heap, and scrolling 300 px a
+frame took 17 ms a frame at the median and 26 ms at the 99th percentile.
+
 ## What it does not do
 
 - **Fail over.** That needs cross-origin requests, and a policy that names every coordinator. It links to the others.
@@ -30,4 +34,5 @@ hence `/v1/unbounded`, which is asked only while a filter is on.
 - Two significant digits of margin seemed enough. Rounded outwards, a bounded `within 0.05` then read "± 0.051".
   Answers are now shown to a hundredth of their bound.
 - The traffic chart began linear. With reports at 0.35% and the floor at 11% of streaming, two lines lay on the axis.
+- A bug in one view left the rest of the page standing with old answers on it. A drawing that fails now hides them all.
 - A server that never moves is never passed on again, so the coordinator never learns its noise. It gets no dot.

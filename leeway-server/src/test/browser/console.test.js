@@ -121,7 +121,7 @@ test("a silent source is named, its stretch is marked, and its query is found by
   cluster.signal("s2", "SIGSTOP");
   t.after(() => cluster.signal("s2", "SIGCONT"));
 
-  await see(".explanation", /Source silent.*Missings2.*Restart its agent/);
+  await see(".explanation", /Source silent.*Missings2.*Check its agent/);
   await see("#band .stretch.widened");
   await press("Widened");
   await see("#status-filter", "1 query");
@@ -138,7 +138,6 @@ test("a query is added after a mistake is pointed at, then changed and deleted",
   await press("New query");
   await page.getByLabel("Id", { exact: true }).fill(id);
   await page.getByLabel("Query", { exact: true }).fill("avg(load) inside 2");
-  await press("Save");
   await see("#editor mark", /^inside$/);
   await page.screenshot({ path: `${SCREENSHOTS}mistake.png` });
 
@@ -154,6 +153,21 @@ test("a query is added after a mistake is pointed at, then changed and deleted",
   await press("Delete");
   await page.locator("#confirmation .danger").click();
   await page.locator(".query", { hasText: id }).waitFor({ state: "detached" });
+});
+
+test("a query's cost is shown before it is saved, and a looser bound can be picked", async (t) => {
+  keepSetting(t, "s2", (tick) => 20 + 5 * (tick % 3));
+  await visit("queries/total");
+  await see(".headline", "bounded");
+  await press("Change bound");
+  await page.keyboard.type("0.5");
+  await see("#editor-help", /3 servers.*within 0\.5/);
+  await page.screenshot({ path: `${SCREENSHOTS}cost.png` });
+
+  const looser = page.locator("#editor-help button").first();
+  const bound = await looser.textContent();
+  await looser.click();
+  assert.equal(await page.getByLabel("Query", { exact: true }).inputValue(), `sum(load) ${bound}`);
 });
 
 test("a spike is marked", async (t) => {

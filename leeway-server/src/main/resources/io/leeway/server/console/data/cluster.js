@@ -22,6 +22,9 @@ export class Cluster {
   /** Each has `timeUs`, `sources`, `beatUs`, and `messages`, `reports` and `bytes` a second. */
   rates = [];
 
+  /** The last of them, or null if the last sample gave none. */
+  rate = null;
+
   /** How often streaming would send for each source. Leeway cannot see that, so the user says. */
   changesPerSecond = 5;
 
@@ -46,7 +49,7 @@ export class Cluster {
       this.#addTotals(totals);
       return (totals.beat_us - ((nowUs() - QUIET_US) % totals.beat_us)) / 1000;
     } catch {
-      this.status = null;
+      this.status = this.rate = null;
       this.#totals = [];
       return RETRY_MS;
     }
@@ -62,10 +65,11 @@ export class Cluster {
       beatOf(earlier) < beatOf(last);
     this.#totals = [...this.#totals.filter(comparable).slice(-BEATS_IN_RATE), last];
     const first = this.#totals[0];
+    this.rate = null;
     if (first !== last) {
       const seconds = ((beatOf(last) - beatOf(first)) * last.beat_us) / 1e6;
       const perSecond = (counter) => (last[counter] - first[counter]) / seconds;
-      const rate = {
+      this.rate = {
         timeUs: last.now_us,
         sources: last.sources,
         beatUs: last.beat_us,
@@ -73,7 +77,7 @@ export class Cluster {
         reports: perSecond("reports"),
         bytes: perSecond("bytes"),
       };
-      this.rates = [...this.rates, rate].slice(-SAMPLES_KEPT);
+      this.rates = [...this.rates, this.rate].slice(-SAMPLES_KEPT);
     }
   }
 }

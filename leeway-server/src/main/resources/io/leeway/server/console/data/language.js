@@ -28,3 +28,9 @@ export function boundPosition(text) {
   const found = /(?<= within )[\d.].*?(?= every |$)/.exec(withoutSelectors(text));
   return found ? [found.index, found.index + found[0].length] : [text.length, text.length];
 }
+
+/** The same query with another bound, such as "within 2%". */
+export function withBound(text, bound) {
+  const [from, until] = boundPosition(text);
+  return text.slice(0, from) + bound.replace("within ", "") + text.slice(until);
+}

@@ -56,7 +56,7 @@ export function middleAndMargin(interval) {
  */
 function outwards({ lo, hi, allowed_width: allowed = 0 }) {
   const scale = Math.max((hi - lo) / 2, allowed / 2, FINEST_SHARE * Math.abs(lo));
-  const exact = lo === hi && Number.isInteger(lo);
+  const exact = Number.isInteger(lo) && Number.isInteger(hi);
   const wanted = exact ? 0 : 2 - Math.floor(Math.log10(scale));
   const decimals = Math.min(Math.max(wanted, 0), MAX_DECIMALS);
   const steps = 10 ** decimals;

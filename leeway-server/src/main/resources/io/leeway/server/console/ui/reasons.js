@@ -19,7 +19,8 @@ const REASONS = {
   source_silent: {
     title: "Source silent",
     meaning: "A server that did not report may be anywhere in the metric's range.",
-    advice: "Restart its agent. If the server is gone for good, retire it on the Cluster page.",
+    advice:
+      "Check its agent and its network. If it is gone for good, retire it on the Cluster page.",
   },
   duplicate_source: {
     title: "Duplicate source",

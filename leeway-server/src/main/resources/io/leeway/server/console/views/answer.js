@@ -31,5 +31,7 @@ export function valueOf(answer, unit) {
     return html("span.value", span(answer), unitText);
   }
   const { middle, margin } = middleAndMargin(answer);
-  return html("span.value", middle, html("small", ` ± ${margin}`), unitText);
+  const marginText = html("small", ` ± ${margin}`);
+  // A margin followed by a percent sign would be read as a share of the value.
+  return html("span.value", middle, unit === "%" ? [unitText, marginText] : [marginText, unitText]);
 }

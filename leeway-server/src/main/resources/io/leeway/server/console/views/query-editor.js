@@ -1,16 +1,19 @@
 // The dialog that adds a query or changes one.
 
 import { describe } from "../data/api.js";
-import { boundPosition } from "../data/language.js";
+import { Estimate } from "../data/estimate.js";
+import { boundPosition, withBound } from "../data/language.js";
 import { byId, html, show } from "../ui/dom.js";
 import { expression } from "../ui/parts.js";
 import { linkTo } from "../ui/route.js";
+import { cost } from "./cost.js";
 
 export class QueryEditor {
   #catalog;
   #dialog = byId("editor");
   #form = this.#dialog.querySelector("form");
   #fields = this.#form.elements;
+  #estimate = new Estimate();
 
   /** Why the text as it stands could not be saved, or null. */
   #failure = null;
@@ -43,13 +46,26 @@ export class QueryEditor {
   }
 
   draw() {
+    const { queryId, query, save } = this.#fields;
+    this.#estimate.follow(this.#dialog.open ? query.value : "");
     if (this.#dialog.open) {
-      const { queryId, query, save } = this.#fields;
       const replaces = !queryId.readOnly && this.#catalog.query(queryId.value.trim());
       show(save, replaces ? "Replace the query of that id" : "Save");
-      show(byId("editor-problem"), this.#failure && problem(query.value, this.#failure));
-      show(byId("editor-help"), this.#examples());
+      const failure = this.#failure ?? this.#estimate.failure;
+      show(byId("editor-problem"), failure && problem(query.value, failure));
+      show(byId("editor-help"), this.#help(failure));
     }
+  }
+
+  #help(failure) {
+    const { query } = this.#fields;
+    const { explanation } = this.#estimate;
+    if (explanation) {
+      return cost(explanation, (bound) => (query.value = withBound(explanation.query, bound)));
+    }
+    return failure || query.value.trim() === ""
+      ? this.#examples()
+      : html("p.note", "Estimating the cost");
   }
 
   #open(title, { id, query }) {
@@ -93,7 +109,12 @@ export class QueryEditor {
       );
     return [
       html("p.note", `Metrics: ${names.join(", ")}. Examples:`),
-      [`sum(${names[0]}) within 1%`, `max(${names.at(-1)}{site=~".+"}) within 0.5`].map(example),
+      [
+        `sum(${names[0]}) within 1%`,
+        `avg by (site) (${names[0]}{region=~"eu-.*"}) within 2%`,
+        `quantile(0.99, ${names.at(-1)}) within 5%`,
+        `max(${names.at(-1)}) > 5 for 10s`,
+      ].map(example),
     ];
   }
 }

@@ -7,7 +7,7 @@ import { floorOf } from "./traffic-page.js";
 
 export function drawSummary({ cluster, watch }) {
   const status = watch.state === "live" && cluster.status;
-  const rate = status && cluster.rates.at(-1);
+  const rate = status && cluster.rate;
   const orUnknown = (figure) => figure || ["–", ""];
   show(
     byId("summary"),

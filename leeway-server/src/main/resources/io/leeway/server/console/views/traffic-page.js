@@ -30,7 +30,7 @@ export class TrafficPage {
     const { cluster, watch } = this.#data;
     const name = cluster.lastStatus?.coordinator ?? "this coordinator";
     const rates = cluster.rates.filter((rate) => rate.sources > 0);
-    const latest = watch.state === "live" && cluster.status && cluster.rates.at(-1);
+    const latest = watch.state === "live" && cluster.rate;
     show(
       byId("traffic-head"),
       html("h2", "Messages against streaming"),
