@@ -71,15 +71,16 @@ test("a bounded answer holds the true value and is drawn as a band", async () =>
   const response = await visit("queries/total");
   await see(".headline", "bounded");
   const shown = await page.textContent(".headline .value");
-  const [, middle, margin] = /([\d.]+)(?: ± ([\d.]+))? jobs/.exec(shown);
+  const [first, second = 0] = shown.match(/[\d.]+/g).map(Number);
+  const [lo, hi] = shown.includes(" to ") ? [first, second] : [first - second, first + second];
 
-  assert.ok(Math.abs(middle - 60) <= Number(margin ?? 0) + 1e-9, shown);
+  assert.ok(lo <= 60 + 1e-9 && hi >= 60 - 1e-9 && shown.endsWith(" jobs"), shown);
   assert.match(response.headers()["content-security-policy"], /default-src 'none'/);
   await see("#band .band.bounded");
 });
 
 test("a sum shows its pool, and the filter of a server that has been seen to move", async (t) => {
-  keepSetting(t, "s2", (tick) => 20 + 5 * (tick % 3));
+  keepSetting(t, "s2", (tick) => 20 + 100 * (tick % 3));
   await visit("queries/total");
 
   await see("#filters-foot", /pool.*3 of 3 servers/);
@@ -156,7 +157,7 @@ test("a query is added after a mistake is pointed at, then changed and deleted",
 });
 
 test("a query's cost is shown before it is saved, and a looser bound can be picked", async (t) => {
-  keepSetting(t, "s2", (tick) => 20 + 5 * (tick % 3));
+  keepSetting(t, "s2", (tick) => 20 + 100 * (tick % 3));
   await visit("queries/total");
   await see(".headline", "bounded");
   await press("Change bound");

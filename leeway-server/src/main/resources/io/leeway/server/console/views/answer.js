@@ -27,11 +27,16 @@ export function valueOf(answer, unit) {
     return html("span.value", counted(answer.groups.length, "group"));
   } else if (answer?.lo === undefined) {
     return html("span.value", "–");
-  } else if (answer.status !== "bounded" || answer.lo === answer.hi) {
+  } else if (answer.status !== "bounded" || isFewWholeNumbers(answer)) {
     return html("span.value", span(answer), unitText);
   }
   const { middle, margin } = middleAndMargin(answer);
   const marginText = html("small", ` ± ${margin}`);
   // A margin followed by a percent sign would be read as a share of the value.
   return html("span.value", middle, unit === "%" ? [unitText, marginText] : [marginText, unitText]);
+}
+
+/** A count reads better as "42 to 43", and a whole middle would take a margin beyond the bound. */
+function isFewWholeNumbers({ lo, hi }) {
+  return lo === hi || (Number.isInteger(lo) && Number.isInteger(hi) && hi - lo < 100);
 }
