@@ -25,6 +25,7 @@
     <module>leeway-simulation</module>
     <module>leeway-bench</module>
     <module>leeway-cli</module>
+    <module>leeway-fuzz</module>
   </modules>
 
   <properties>

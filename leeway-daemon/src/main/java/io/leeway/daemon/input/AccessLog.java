@@ -47,7 +47,7 @@ final class AccessLog implements AutoCloseable {
   }
 
   /** The status follows the first quoted field. A client cannot forge it: nginx escapes quotes. */
-  private void count(String line) {
+  void count(String line) {
     int opening = line.indexOf('"');
     int status = line.indexOf('"', opening + 1) + 2;
     if (opening >= 0 && isStatusAt(line, status) && !line.startsWith(ownRequest, opening)) {

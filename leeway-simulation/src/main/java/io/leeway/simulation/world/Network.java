@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -23,6 +24,9 @@ import java.util.random.RandomGenerator;
 public final class Network {
   private static final Conditions LAN = Conditions.delayed(80, 40);
   private static final int UDP_PORT = 7400;
+
+  /** What a host that has been taken over sends in place of a message: any of the same family. */
+  public interface Lie extends Function<Vocabulary.Message, List<Vocabulary.Message>> {}
 
   private record Binding(Host host, BiConsumer<InetSocketAddress, Datagram> receiver) {}
 
@@ -34,6 +38,7 @@ public final class Network {
   private final Map<String, CoordinatorHost> listeners = new HashMap<>();
   private final List<Impairment> impairments = new ArrayList<>();
   private final List<Wiretap> taps = new ArrayList<>();
+  private final Map<Host, Lie> lies = new HashMap<>();
 
   Network(Timeline timeline, RandomGenerator random) {
     this.timeline = timeline;
@@ -49,6 +54,10 @@ public final class Network {
     Impairment impairment = new Impairment(route, conditions);
     impairments.add(impairment);
     return () -> impairments.remove(impairment);
+  }
+
+  public void corrupt(Host liar, Lie lie) {
+    lies.put(liar, lie);
   }
 
   /** Puts the relays far from the coordinators. Returns what brings them back. */
@@ -79,7 +88,20 @@ public final class Network {
   }
 
   DatagramPort port(Host host, InetSocketAddress address) {
-    return (to, datagram) -> send(host, address, requireNonNull(bindings.get(to)), datagram);
+    return (to, datagram) -> {
+      Binding binding = requireNonNull(bindings.get(to));
+      for (Vocabulary.Message sent : asSentBy(host, datagram)) {
+        send(host, address, binding, (Datagram) sent);
+      }
+    };
+  }
+
+  boolean isLiar(Host host) {
+    return lies.containsKey(host);
+  }
+
+  List<Vocabulary.Message> asSentBy(Host host, Vocabulary.Message message) {
+    return isLiar(host) ? requireNonNull(lies.get(host)).apply(message) : List.of(message);
   }
 
   Link.Dialer dialer(Program program, Supplier<Link.Listener> listener) {

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.core.link.Frame;
 import io.leeway.core.link.Link;
+import io.leeway.protocol.wire.MalformedMessageException;
+import io.leeway.protocol.wire.Vocabulary;
 import java.nio.ByteBuffer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -47,9 +49,11 @@ final class Socket implements Link {
   @Override
   public void send(Frame frame) {
     if (!closed) {
-      byte[] bytes = Frame.WIRE.encode(frame);
-      network.noteSent(host, peer().host, frame, PREFIX_BYTES + bytes.length);
-      outgoing.send(() -> peer().onArrival(bytes));
+      for (Vocabulary.Message sent : network.asSentBy(host, frame)) {
+        byte[] bytes = Frame.WIRE.encode((Frame) sent);
+        network.noteSent(host, peer().host, sent, PREFIX_BYTES + bytes.length);
+        outgoing.send(() -> peer().onArrival(bytes));
+      }
     }
   }
 
@@ -82,12 +86,19 @@ final class Socket implements Link {
     program().handle(() -> receive(bytes));
   }
 
-  /** No process here lies, so a frame that its receiver calls malformed is a bug, and is thrown. */
+  /** An honest host's frame that its receiver calls malformed is a bug, and is thrown. */
   private void receive(byte[] bytes) {
     if (!closed) {
       Frame frame = Frame.WIRE.decode(ByteBuffer.wrap(bytes));
       network.noteReceived(peer().host, host, frame, PREFIX_BYTES + bytes.length);
-      listener.get().onFrame(this, frame);
+      try {
+        listener.get().onFrame(this, frame);
+      } catch (MalformedMessageException e) {
+        if (!network.isLiar(peer().host)) {
+          throw e;
+        }
+        onBroken();
+      }
     }
   }
 

@@ -1,0 +1,45 @@
+package io.leeway.fuzz;
+
+import io.leeway.protocol.wire.MalformedMessageException;
+import io.leeway.protocol.wire.Vocabulary;
+import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.Wiretap;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A decoder may throw nothing but "malformed", and what it accepts must be fit to pass on. */
+record WireTarget<M extends Vocabulary.Message>(Vocabulary<M> wire, Class<M> family)
+    implements Target {
+  @Override
+  public void accept(byte[] input) {
+    M message;
+    try {
+      message = wire.decode(ByteBuffer.wrap(input));
+    } catch (MalformedMessageException refused) {
+      return;
+    }
+    wire.decode(ByteBuffer.wrap(wire.encode(message)));
+  }
+
+  /** The last message of each kind in the life of a small cluster. */
+  @Override
+  public List<byte[]> seeds() {
+    Map<Class<?>, byte[]> lastOfKind = new LinkedHashMap<>();
+    Village village = new Village();
+    village
+        .network()
+        .tap(
+            new Wiretap() {
+              @Override
+              public void onSent(Host from, Host to, Vocabulary.Message message, int bytes) {
+                if (family.isInstance(message)) {
+                  lastOfKind.put(message.getClass(), wire.encode(family.cast(message)));
+                }
+              }
+            });
+    village.runBeats(Village.BEATS_TO_SETTLE + 3);
+    return List.copyOf(lastOfKind.values());
+  }
+}
