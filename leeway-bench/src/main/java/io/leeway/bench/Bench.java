@@ -8,6 +8,7 @@ import io.leeway.bench.local.Duty;
 import io.leeway.bench.local.Folders;
 import io.leeway.bench.local.Launcher;
 import io.leeway.bench.local.LocalCluster;
+import io.leeway.bench.local.RollingRestart;
 import io.leeway.bench.local.Saboteur;
 import io.leeway.bench.local.Sizing;
 import io.leeway.bench.role.Background;
@@ -49,6 +50,7 @@ public final class Bench {
   private final Secrets secrets;
   private final Sizing sizing;
   private final Parts parts;
+  private boolean rollingRestart;
 
   /**
    * Prepares a run.
@@ -75,6 +77,14 @@ public final class Bench {
     this.progress = progress;
     this.sizing = Sizing.of(workload.fleet().size(), workload.outline().metrics().size());
     this.parts = new Parts(recordFolder.resolve(SCRATCH).resolve("parts"));
+  }
+
+  /** Has every process of the cluster restarted in turn, after the warm-up. */
+  public void addRollingRestart() {
+    if (workload.faults().stream().anyMatch(fault -> fault.kind().strikesProcess())) {
+      throw new IllegalArgumentException("a rolling restart needs a run in which no process fails");
+    }
+    rollingRestart = true;
   }
 
   public Outcome run(Launcher.Program program) throws IOException, InterruptedException {
@@ -106,13 +116,17 @@ public final class Bench {
     List<Child> roles = startRoles(cluster, launcher, timeline);
     MeterRole meter = new MeterRole(timeline, cluster.trafficFiles(), parts, "local");
     Progress teller = new Progress(timeline, workload.faults(), cluster, progress);
+    Background.Chore restarts =
+        rollingRestart ? new RollingRestart(cluster, timeline, progress)::run : () -> {};
     try (Saboteur saboteur = new Saboteur(cluster, timeline, workload.faults());
+        Background<?> restarting = Background.run("rolling restart", restarts);
         Background<?> metering = Background.run("meter", meter::run);
         Background<?> telling = Background.run("progress", teller::tell)) {
       Usage.Reading warm = superviseUntil(timeline.warmUs(), launcher);
       Usage.Reading end = superviseUntil(timeline.endUs(), launcher);
       List<Usage> usage = Usage.between(warm, end, launcher.children());
       parts.create(Parts.Role.FAULTS, "local").faults().write(saboteur.await());
+      restarting.await();
       metering.await();
       telling.await();
       for (Child role : roles) {

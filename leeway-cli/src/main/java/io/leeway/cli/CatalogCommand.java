@@ -52,6 +52,7 @@ final class CatalogCommand implements Callable<Integer> {
       description = "Found a new catalog if every member's folder is empty.")
   boolean bootstrap;
 
+  @Mixin ConfigOption configFile;
   @Mixin SecurityOptions security;
 
   @Override

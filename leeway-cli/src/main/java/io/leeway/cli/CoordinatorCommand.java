@@ -54,8 +54,14 @@ final class CoordinatorCommand implements Callable<Integer> {
       names = "--catalog",
       required = true,
       paramLabel = "HOST:PORT,...",
-      description = "The members of the catalog, or of your own ZooKeeper ensemble.")
+      description = "The members of the catalog, or of your own ZooKeeper and then its /chroot.")
   String catalog;
+
+  @Option(
+      names = "--external-zookeeper",
+      description =
+          "Do not use --credentials for --catalog, but ZooKeeper's own system properties.")
+  boolean externalZooKeeper;
 
   @Option(
       names = "--clock-error",
@@ -92,6 +98,7 @@ final class CoordinatorCommand implements Callable<Integer> {
       description = "The folder that 'leeway keys zone' made for that zone.")
   @Nullable Path relayCredentials;
 
+  @Mixin ConfigOption configFile;
   @Mixin SecurityOptions security;
   @Mixin TrafficOption traffic;
 
@@ -103,7 +110,16 @@ final class CoordinatorCommand implements Callable<Integer> {
             Stream.of(listen, http, relayListen).filter(Objects::nonNull).toList());
     CoordinatorOptions options =
         new CoordinatorOptions(
-            id, listen, advertise, http, catalog, clockError, allocator, relay(), credentials);
+            id,
+            listen,
+            advertise,
+            http,
+            catalog,
+            externalZooKeeper,
+            clockError,
+            allocator,
+            relay(),
+            credentials);
     try (CoordinatorHost host = CoordinatorHost.start(options, traffic.open())) {
       LoggerFactory.getLogger(CoordinatorCommand.class)
           .info("{}: clients on {}, relays on {}", id, host.httpAddress(), host.address());

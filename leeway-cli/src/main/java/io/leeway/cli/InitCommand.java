@@ -49,13 +49,13 @@ final class InitCommand implements Callable<Integer> {
         folder.root());
     for (int number = 1; number <= hosts.size(); number++) {
       out.printf("%nOn %s, with catalog/ and coordinator/:%n", hosts.get(number - 1));
-      out.printf("  leeway catalog @%s --bootstrap%n", config.writeCatalog(number));
-      out.printf("  leeway coordinator @%s%n", config.writeCoordinator(number));
+      out.printf("  leeway catalog --config %s --bootstrap%n", config.writeCatalog(number));
+      out.printf("  leeway coordinator --config %s%n", config.writeCoordinator(number));
     }
     for (String zone : zones) {
       Path part = folder.root().relativize(authority.issueRelay(zone, List.of()));
       out.printf("%nOn two machines of zone %s, with %s/:%n", zone, part);
-      out.printf("  leeway relay @%s --id $(hostname)%n", config.writeRelay(zone));
+      out.printf("  leeway relay --config %s --id $(hostname)%n", config.writeRelay(zone));
     }
     out.printf("%nTo make the key_file of a server's agent:%n");
     out.printf("  leeway keys --dir %s source ZONE ID%n", folder.root());

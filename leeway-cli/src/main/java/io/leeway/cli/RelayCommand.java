@@ -61,6 +61,7 @@ final class RelayCommand implements Callable<Integer> {
               + " the time is taken from the coordinator, to within a round trip.")
   @Nullable Duration clockError;
 
+  @Mixin ConfigOption configFile;
   @Mixin SecurityOptions security;
   @Mixin TrafficOption traffic;
 

@@ -7,10 +7,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.tomlj.Toml;
 
 /**
- * The options of each process of a new cluster, as files for {@code leeway ROLE @FILE}. They name
- * the folder by its absolute path, so each machine keeps its part at that same path.
+ * The options of each process of a new cluster, as files for {@code --config}. They name the folder
+ * by its absolute path, so each machine keeps its part at that same path.
  *
  * @param hosts each runs a catalog member and a coordinator
  */
@@ -29,31 +30,31 @@ record StarterConfig(KeyFolder folder, List<String> hosts) {
   /** Hosts are numbered from 1. */
   Path writeCatalog(int number) throws IOException {
     return write(
-        folder.catalog().resolve(number + ".options"),
-        "--id=" + number,
-        "--members=" + all(CATALOG_PORT),
-        "--data=" + folder.root().resolve("data").resolve("catalog-" + number),
-        "--credentials=" + folder.catalog());
+        folder.catalog().resolve(number + ".toml"),
+        "id = " + number,
+        setting("members", all(CATALOG_PORT)),
+        setting("data", folder.root().resolve("data").resolve("catalog-" + number)),
+        setting("credentials", folder.catalog()));
   }
 
   Path writeCoordinator(int number) throws IOException {
     return write(
-        folder.coordinator().resolve(number + ".options"),
-        "--id=c" + number,
-        "--listen=" + address(hosts.get(number - 1), LINK_PORT),
-        "--http=" + address(hosts.get(number - 1), HTTP_PORT),
-        "--catalog=" + all(CATALOG_PORT),
-        "--credentials=" + folder.coordinator());
+        folder.coordinator().resolve(number + ".toml"),
+        setting("id", "c" + number),
+        setting("listen", address(hosts.get(number - 1), LINK_PORT)),
+        setting("http", address(hosts.get(number - 1), HTTP_PORT)),
+        setting("catalog", all(CATALOG_PORT)),
+        setting("credentials", folder.coordinator()));
   }
 
   /** Both of a zone's relays can use it, so it leaves their ids to the command line. */
   Path writeRelay(String zone) throws IOException {
     return write(
-        folder.relay(zone).resolve("relay.options"),
-        "--zone=" + zone,
-        "--listen=0.0.0.0:" + RELAY_PORT,
-        "--coordinators=" + all(LINK_PORT),
-        "--credentials=" + folder.relay(zone));
+        folder.relay(zone).resolve("relay.toml"),
+        setting("zone", zone),
+        setting("listen", "0.0.0.0:" + RELAY_PORT),
+        setting("coordinators", all(LINK_PORT)),
+        setting("credentials", folder.relay(zone)));
   }
 
   String all(int port) {
@@ -64,13 +65,11 @@ record StarterConfig(KeyFolder folder, List<String> hosts) {
     return (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
   }
 
-  private static Path write(Path file, String... options) throws IOException {
-    return Files.write(file, List.of(options).stream().map(StarterConfig::quoted).toList());
+  private static Path write(Path file, String... settings) throws IOException {
+    return Files.write(file, List.of(settings));
   }
 
-  private static String quoted(String option) {
-    return option.matches("[^\\s\"'#\\\\]*")
-        ? option
-        : '"' + option.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
+  private static String setting(String key, Object value) {
+    return key + " = \"" + Toml.tomlEscape(value.toString()) + '"';
   }
 }

@@ -28,7 +28,8 @@ record Distortion(Choices choices) {
       List.of(0L, 1L, -1L, 1L << 31, 1L << 40, 1L << 62, -1L << 62, Long.MAX_VALUE, Long.MIN_VALUE);
   private static final List<Long> STEPS =
       List.of(1L, -1L, 50_000L, -900_000L, Rhythm.DEFAULT.beatUs(), -Rhythm.DEFAULT.beatUs());
-  private static final List<Integer> INDEXES = List.of(0, 1, 2, 3, 4, 64, 19_999, Integer.MAX_VALUE);
+  private static final List<Integer> INDEXES =
+      List.of(0, 1, 2, 3, 4, 64, 19_999, Integer.MAX_VALUE);
   private static final List<Integer> BITS = List.of(0, 1, 2, 3, 4, 64, 19_999, 1_000_000);
   private static final List<Double> DOUBLES =
       List.of(

@@ -49,7 +49,8 @@ final class LogTarget implements Target {
   static byte[] entryOfEveryCommand() {
     Reader proposer = new Reader();
     ONE_OF_EACH.forEach(
-        command -> proposer.replica.submit("k" + ONE_OF_EACH.indexOf(command), command, done -> {}));
+        command ->
+            proposer.replica.submit("k" + ONE_OF_EACH.indexOf(command), command, done -> {}));
     proposer.replica.poll(World.START_US);
     return proposer.appended.get(0);
   }

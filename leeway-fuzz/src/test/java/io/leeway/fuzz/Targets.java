@@ -1,9 +1,9 @@
 package io.leeway.fuzz;
 
+import io.leeway.core.link.Frame;
 import io.leeway.daemon.config.ConfigTarget;
 import io.leeway.daemon.input.InputTarget;
 import io.leeway.protocol.datagram.Datagram;
-import io.leeway.core.link.Frame;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -104,7 +104,8 @@ final class Village implements Audience {
     Query honest = Query.parse("sum(load{id=\"b1\"}) within 1");
     writes.submit(new Command.PutQuery(HONEST_QUERY, honest), done -> {});
     for (String text : QUERIES) {
-      writes.submit(new Command.PutQuery("q" + QUERIES.indexOf(text), Query.parse(text)), done -> {});
+      writes.submit(
+          new Command.PutQuery("q" + QUERIES.indexOf(text), Query.parse(text)), done -> {});
     }
   }
 

@@ -7,6 +7,7 @@ import io.leeway.core.coordinator.Coordinator;
 import io.leeway.core.coordinator.CoordinatorConfig;
 import io.leeway.core.relay.RelayConfig;
 import io.leeway.protocol.time.Clock;
+import io.leeway.security.Credentials;
 import io.leeway.server.CoordinatorOptions.BuiltInRelay;
 import io.leeway.server.http.HttpApi;
 import io.leeway.server.net.Addresses;
@@ -87,7 +88,8 @@ public final class CoordinatorHost implements AutoCloseable {
   private CoordinatorConfig startCoordinator(
       CoordinatorOptions options, EventLoops loops, TrafficMeter meter) throws IOException {
     Driver driver = loops.newDriver();
-    ZooKeeperLog log = new ZooKeeperLog(options.catalog(), options.credentials(), driver);
+    Credentials forCatalog = options.externalZooKeeper() ? null : options.credentials();
+    ZooKeeperLog log = new ZooKeeperLog(options.catalog(), forCatalog, driver);
     closers.push(log::close);
     TcpLinks links = new TcpLinks(loops, driver, meter.atCoordinator(), options.credentials());
     closers.push(() -> driver.stop(links::close));

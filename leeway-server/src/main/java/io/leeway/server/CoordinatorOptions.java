@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param advertise the {@code host:port} that they are told, or null if it is the same
  * @param http where clients connect
  * @param catalog the catalog's members, as {@code host:port,host:port,...}
+ * @param externalZooKeeper they are the operator's own, and know nothing of the credentials
  * @param clockError how far this host's clock is trusted to be from true time
  * @param relay null for none
  * @param credentials null to run without security
@@ -23,6 +24,7 @@ public record CoordinatorOptions(
     @Nullable String advertise,
     InetSocketAddress http,
     String catalog,
+    boolean externalZooKeeper,
     Duration clockError,
     Allocator allocator,
     @Nullable BuiltInRelay relay,

@@ -53,6 +53,7 @@ final class Cluster implements AutoCloseable {
         null,
         http,
         catalogConfig.connectString(),
+        false,
         Duration.ofMillis(1),
         Allocator.POOLED,
         relay,

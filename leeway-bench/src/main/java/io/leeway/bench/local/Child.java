@@ -93,6 +93,11 @@ public final class Child {
     struck = false;
   }
 
+  /** In all its lives. */
+  long linesLoggedWith(String words) throws IOException {
+    return Files.readAllLines(log).stream().filter(line -> line.contains(words)).count();
+  }
+
   /** Throws, with the end of its log, if it has failed by itself. */
   public synchronized void check() throws IOException {
     if (!struck && !process.isAlive() && process.exitValue() != 0) {

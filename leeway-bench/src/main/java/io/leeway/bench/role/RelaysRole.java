@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import org.slf4j.LoggerFactory;
 
 /** Runs many relays on a few threads. Each has its own port and link, as if it were alone. */
 public record RelaysRole(
@@ -29,6 +30,7 @@ public record RelaysRole(
             new RelayConfig(seat.zone().name(), seat.id(), coordinators, clockErrorUs);
         RelayHost.start(config, seat.address(), secrets.ofRelay(seat.zone()), loops, meter);
       }
+      LoggerFactory.getLogger(RelaysRole.class).info("Serving agents on {} ports", seats.size());
       Thread.sleep(Long.MAX_VALUE);
     }
   }

@@ -89,6 +89,12 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Run without sealed datagrams, TLS and tokens, to see what they cost.")
   boolean noSecurity;
 
+  @Option(
+      names = "--rolling-restart",
+      description =
+          "Restart every catalog member, coordinator and relay in turn, as for an upgrade.")
+  boolean rollingRestart;
+
   @Mixin FleetOptions fleet;
   @Mixin OutcomeOptions output;
 
@@ -112,6 +118,9 @@ public final class BenchCommand implements Callable<Integer> {
       Bench bench =
           new Bench(
               workloadFolder(recordFolder), recordFolder, shape, !noSecurity, progress::println);
+      if (rollingRestart) {
+        bench.addRollingRestart();
+      }
       return output.print(
           bench.run(new Launcher.Program(spec.root().userObject().getClass(), javaOptions)));
     }

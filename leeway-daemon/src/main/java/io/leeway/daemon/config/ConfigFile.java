@@ -23,9 +23,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import org.tomlj.Toml;
-import org.tomlj.TomlParseError;
-import org.tomlj.TomlParseResult;
 
 /** Reads the daemon's config. Every mistake in it is an {@link IllegalArgumentException}. */
 public final class ConfigFile {
@@ -58,13 +55,7 @@ public final class ConfigFile {
   }
 
   DaemonConfig parse(String text) {
-    TomlParseResult toml = Toml.parse(text);
-    if (toml.hasErrors()) {
-      TomlParseError first = toml.errors().get(0);
-      throw new IllegalArgumentException(
-          "line " + first.position().line() + ": " + first.getMessage());
-    }
-    Section root = new Section(toml, "");
+    Section root = new Section(TomlText.parse(text), "");
     root.allowOnly(
         "id",
         "relays",
