@@ -22,6 +22,8 @@ final class ClientOptions {
   /** Where {@code leeway up} puts its coordinators. */
   private static final String LOCAL_CLUSTER = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402";
 
+  private static final Duration BULK_TIMEOUT = Duration.ofMinutes(2);
+
   @Spec(Spec.Target.MIXEE)
   CommandSpec command;
 
@@ -38,7 +40,8 @@ final class ClientOptions {
       names = "--timeout",
       paramLabel = "DURATION",
       defaultValue = "5s",
-      description = "How long to keep trying a request. Default: ${DEFAULT-VALUE}.")
+      description =
+          "How long to keep trying a request. Default: ${DEFAULT-VALUE}, or 2m for a backup or a restore.")
   Duration timeout;
 
   @Option(
@@ -60,13 +63,23 @@ final class ClientOptions {
   boolean json;
 
   LeewayClient client() {
+    return client(timeout);
+  }
+
+  /** For a request that moves the whole catalog. */
+  LeewayClient patientClient() {
+    boolean given = command.commandLine().getParseResult().hasMatchedOption("--timeout");
+    return client(given ? timeout : BULK_TIMEOUT);
+  }
+
+  private LeewayClient client(Duration patience) {
     String scheme = authority == null ? "http://" : "https://";
     List<URI> addresses =
         servers.stream()
             .map(String::strip)
             .map(server -> URI.create(server.contains("://") ? server : scheme + server))
             .toList();
-    LeewayClient.Builder client = LeewayClient.builder(addresses).timeout(timeout);
+    LeewayClient.Builder client = LeewayClient.builder(addresses).timeout(patience);
     try {
       if (authority != null) {
         client.authority(authority);

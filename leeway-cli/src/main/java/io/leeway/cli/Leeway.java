@@ -40,6 +40,8 @@ import picocli.CommandLine.ScopeType;
       SourceCommand.class,
       SettingsCommand.class,
       DrainCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
       SimulateCommand.class,
       ReplayCommand.class,
       RivalsCommand.class,

@@ -151,6 +151,16 @@ public final class LeewayClient implements AutoCloseable {
     requests.put("/v1/settings", settings, Object.class);
   }
 
+  /** The queries, metrics, sources and settings as of one moment, as JSON. */
+  public String backup() {
+    return requests.download("/v1/backup");
+  }
+
+  /** Loads a backup into a cluster that has no other queries. It is safe to repeat. */
+  public Restored restore(String backup) {
+    return requests.upload("/v1/backup", backup, Restored.class);
+  }
+
   /** Has a coordinator hand its zones to the others, so that it can be stopped unnoticed. */
   public void drain(String coordinator) {
     requests.put(path("coordinators", coordinator) + "/drain", Map.of(), Object.class);

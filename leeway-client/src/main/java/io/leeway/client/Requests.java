@@ -2,6 +2,7 @@ package io.leeway.client;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.leeway.client.Attempts.Attempt;
 import io.leeway.client.LeewayException.Kind;
 import java.io.IOException;
@@ -70,6 +71,18 @@ final class Requests {
     return send(request, path, type).body();
   }
 
+  /** A document that grows with the cluster, so each attempt may take all the time that is left. */
+  String download(String path) {
+    return send(transport.newRequest().GET(), path, JsonNode.class, timeoutUs).body().toString();
+  }
+
+  /** Likewise. */
+  <T> T upload(String path, String json, Class<T> type) {
+    HttpRequest.Builder request =
+        write().header("Content-Type", "application/json").PUT(BodyPublishers.ofString(json));
+    return send(request, path, type, timeoutUs).body();
+  }
+
   <T> T delete(String path, Class<T> type) {
     return send(write().DELETE(), path, type).body();
   }
@@ -79,6 +92,11 @@ final class Requests {
   }
 
   private <T> Reply<T> send(HttpRequest.Builder request, String path, Class<T> type) {
+    return send(request, path, type, ATTEMPT_US);
+  }
+
+  private <T> Reply<T> send(
+      HttpRequest.Builder request, String path, Class<T> type, long attemptUs) {
     long deadlineUs = clock.nowUs() + timeoutUs;
     Map<URI, String> failures = new LinkedHashMap<>();
     try (Attempts attempts = new Attempts(transport.http(), clock)) {
@@ -88,7 +106,7 @@ final class Requests {
             break;
           }
           attempts.start(coordinator, request.uri(coordinator.resolve(path)).build());
-          long untilUs = Math.min(clock.nowUs() + round * ATTEMPT_US, deadlineUs);
+          long untilUs = Math.min(clock.nowUs() + round * attemptUs, deadlineUs);
           for (Attempt ended = attempts.awaitEnd(untilUs);
               ended != null;
               ended = attempts.awaitEnd(untilUs)) {

@@ -14,6 +14,7 @@ import java.lang.reflect.RecordComponent;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -112,6 +113,16 @@ record Distortion(Choices choices) {
     return items;
   }
 
+  /** Most of a message is in its lists, so they get more than their share. */
+  private int chooseAmong(Object[] fields) {
+    List<Integer> tickets = new ArrayList<>();
+    for (int index = 0; index < fields.length; index++) {
+      boolean rich = fields[index] instanceof List<?> items && !items.isEmpty();
+      tickets.addAll(Collections.nCopies(rich ? fields.length : 1, index));
+    }
+    return choices.oneOf(tickets);
+  }
+
   private Object distortRecord(Record record) {
     RecordComponent[] components = record.getClass().getRecordComponents();
     Class<?>[] types = new Class<?>[components.length];
@@ -121,7 +132,7 @@ record Distortion(Choices choices) {
         types[index] = components[index].getType();
         fields[index] = components[index].getAccessor().invoke(record);
       }
-      int chosen = choices.below(fields.length);
+      int chosen = chooseAmong(fields);
       if (fields[chosen] != null) {
         fields[chosen] = distort(fields[chosen]);
       }

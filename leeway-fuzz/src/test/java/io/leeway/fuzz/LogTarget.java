@@ -2,6 +2,7 @@ package io.leeway.fuzz;
 
 import io.leeway.core.catalog.Command;
 import io.leeway.core.catalog.Settings;
+import io.leeway.core.catalog.StandingQuery;
 import io.leeway.core.query.Query;
 import io.leeway.core.roster.Member;
 import io.leeway.protocol.wire.MalformedMessageException;
@@ -23,6 +24,8 @@ final class LogTarget implements Target {
           new Command.Enrol("b", List.of(member("b1"))),
           new Command.PutQuery("q", Query.parse("sum(load{site=~\"a.*\"}) within 1% every 1s")),
           new Command.PutQuery("r", Query.parse("max(load) within 1")),
+          new Command.Reinstate(
+              9, List.of(new StandingQuery("s", Query.parse("min(load) within 1"), 7, 0, "t"))),
           new Command.DeleteQuery("r"),
           new Command.Configure(Settings.DEFAULT),
           new Command.Retire(List.of("a2")),

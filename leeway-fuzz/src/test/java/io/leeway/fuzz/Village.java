@@ -10,6 +10,7 @@ import io.leeway.core.catalog.Command;
 import io.leeway.core.metric.Metric;
 import io.leeway.core.metric.Range;
 import io.leeway.core.query.Query;
+import io.leeway.core.roster.Zone;
 import io.leeway.protocol.time.Rhythm;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.Network;
@@ -34,7 +35,12 @@ final class Village implements Audience {
           "avg(load{site=\"a\"}) within 0.5 every 900ms",
           "max(load) within 1",
           "min(load{site=~\"a|b\"}) within 2%",
-          "quantile(0.5, load) within 1");
+          "quantile(0.5, load) within 1",
+          "topk(2, load) within 1",
+          "count(load > 105) within 0",
+          "sum by (site) (load) / sum by (site) (load{id!=\"a1\"}) within 1%",
+          "max(load) > 500",
+          "sum(load) < 300 for 2s");
 
   private static final long BEAT_US = Rhythm.DEFAULT.beatUs();
   private static final long CLOCK_ERROR_US = 1_000;
@@ -78,14 +84,22 @@ final class Village implements Audience {
   }
 
   boolean honestZoneIsAnswered() {
-    return world.timeline().nowUs() - honestBoundedAtUs <= BEAT_US;
+    return honestIdIsTaken() || world.timeline().nowUs() - honestBoundedAtUs <= BEAT_US;
+  }
+
+  /** An id belongs to the first zone that enrols it, and a liar may have been quicker. */
+  private boolean honestIdIsTaken() {
+    Zone home = world.coordinators().get(0).coordinator().catalog().rosters().zoneOf("b1");
+    return home != null && !home.name().equals("b");
   }
 
   @Override
   public void onAnswers(List<Answer> answers) {
     for (Answer answer : answers) {
-      Range range = answer.range();
-      if (answer.query().equals(HONEST_QUERY) && answer.status() == Status.BOUNDED) {
+      Range range = answer.estimate().range();
+      if (answer.query().equals(HONEST_QUERY)
+          && answer.status() == Status.BOUNDED
+          && !honestIdIsTaken()) {
         if (range == null || range.lo() > HONEST_VALUE || range.hi() < HONEST_VALUE) {
           throw new AssertionError("a wrong answer about the honest zone: " + answer);
         }

@@ -10,6 +10,7 @@ import io.leeway.core.catalog.Command.Enrol;
 import io.leeway.core.catalog.Command.Evict;
 import io.leeway.core.catalog.Command.Forget;
 import io.leeway.core.catalog.Command.PutQuery;
+import io.leeway.core.catalog.Command.Reinstate;
 import io.leeway.core.catalog.Command.Retire;
 import io.leeway.core.catalog.LogEntry.Request;
 import io.leeway.core.catalog.Outcome.Kind;
@@ -23,21 +24,18 @@ import io.leeway.core.roster.Roster;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The state that the log adds up to. Read it only on its coordinator's thread. */
 public final class Catalog {
   private static final int SNAPSHOT_VERSION = 1;
-  private static final int MAX_QUERIES = 200_000;
 
   /** A paused coordinator can wake with a write that its client has long since made elsewhere. */
   private static final int OUTCOMES_KEPT = 100_000;
 
-  private final SortedMap<String, StandingQuery> queries = new TreeMap<>();
+  private final Queries queries = new Queries();
   private final LinkedHashMap<String, Outcome> outcomes = new LinkedHashMap<>();
   private final Rosters rosters;
   private final Placement placement;
@@ -55,14 +53,14 @@ public final class Catalog {
     this.placement = placement;
   }
 
-  /** How many commands have been applied. */
+  /** Rises with each command that is applied. */
   public long revision() {
     return revision;
   }
 
   /** By id. */
   public SortedMap<String, StandingQuery> queries() {
-    return Collections.unmodifiableSortedMap(queries);
+    return queries.byId();
   }
 
   public Rosters rosters() {
@@ -112,7 +110,9 @@ public final class Catalog {
   private Outcome apply(Command command, long stampUs) {
     Occasion occasion = Occasion.of(revision, stampUs, settings.rhythm());
     if (command instanceof PutQuery put) {
-      return put(put.id(), put.query(), stampUs);
+      return put(put, stampUs);
+    } else if (command instanceof Reinstate backup) {
+      return reinstate(backup, stampUs);
     } else if (command instanceof DeleteQuery delete) {
       queries.remove(delete.id());
       return Outcome.done(revision);
@@ -142,20 +142,34 @@ public final class Catalog {
     return outcome;
   }
 
-  private Outcome put(String id, Query query, long stampUs) {
-    String problem = problemWith(query.expression());
-    if (problem != null) {
-      return Outcome.failed(Kind.INVALID, problem);
-    }
-    StandingQuery old = queries.get(id);
+  private Outcome put(PutQuery put, long stampUs) {
+    Query query = put.query();
+    StandingQuery old = queries().get(put.id());
     if (old != null && old.query().equals(query)) {
       return Outcome.done(old.revision());
     }
-    if (old == null && queries.size() >= MAX_QUERIES) {
-      return Outcome.failed(Kind.INVALID, "there are " + MAX_QUERIES + " queries; delete some");
+    String problem = problemWith(query.expression());
+    if (problem == null) {
+      problem = queries.problemWith(put, rosters.latest(), settings.rhythm());
+    }
+    if (problem != null) {
+      return Outcome.failed(Kind.INVALID, problem);
     }
     long sinceUs = old != null && old.query().asksTheSameAs(query) ? old.sinceUs() : stampUs;
-    queries.put(id, new StandingQuery(id, query, revision, sinceUs));
+    queries.put(new StandingQuery(put.id(), query, revision, sinceUs, put.owner()));
+    return Outcome.done(revision);
+  }
+
+  /** They fitted the limits once. None is answered until the restored roster counts. */
+  private Outcome reinstate(Reinstate backup, long stampUs) {
+    long sinceUs = Math.max(stampUs, rosters.latestStartUs());
+    revision = Math.max(revision, backup.revision());
+    for (StandingQuery saved : backup.queries()) {
+      if (!queries().containsKey(saved.id())) {
+        queries.put(
+            new StandingQuery(saved.id(), saved.query(), saved.revision(), sinceUs, saved.owner()));
+      }
+    }
     return Outcome.done(revision);
   }
 
@@ -165,7 +179,7 @@ public final class Catalog {
     settings.write(out);
     rosters.write(out);
     placement.write(out);
-    out.list(queries.values(), StandingQuery::write);
+    out.list(queries().values(), StandingQuery::write);
     out.list(outcomes.entrySet(), (entry, o) -> entry.getValue().write(o.text(entry.getKey())));
     return out.toBytes();
   }
@@ -178,7 +192,7 @@ public final class Catalog {
     WireReader.require(in.octet() == SNAPSHOT_VERSION, "the catalog is from a newer Leeway");
     Catalog catalog =
         new Catalog(in.unsigned(), Settings.read(in), Rosters.read(in), Placement.read(in));
-    in.list(StandingQuery::read).forEach(query -> catalog.queries.put(query.id(), query));
+    in.list(StandingQuery::read).forEach(catalog.queries::put);
     for (int left = in.length(); left > 0; left--) {
       catalog.outcomes.put(in.text(), Outcome.read(in));
     }

@@ -12,7 +12,7 @@ import java.util.List;
 public sealed interface Command extends Vocabulary.Message {
   Vocabulary<Command> WIRE =
       new Vocabulary<Command>(1)
-          .with(1, PutQuery.class, in -> new PutQuery(in.text(), Query.parse(in.text())))
+          .with(1, PutQuery.class, in -> new PutQuery(in.text(), Query.parse(in.text()), in.text()))
           .with(2, DeleteQuery.class, in -> new DeleteQuery(in.text()))
           .with(3, DeclareMetric.class, in -> new DeclareMetric(Metric.read(in)))
           .with(4, Enrol.class, in -> new Enrol(in.text(), in.list(Member::read)))
@@ -22,17 +22,47 @@ public sealed interface Command extends Vocabulary.Message {
           .with(8, Activate.class, in -> new Activate(in.text()))
           .with(9, Evict.class, in -> new Evict(in.text(), in.text(), in.unsigned(), in.flag()))
           .with(10, Drain.class, in -> new Drain(in.text(), in.flag()))
-          .with(11, Forget.class, in -> new Forget(in.text()));
+          .with(11, Forget.class, in -> new Forget(in.text()))
+          .with(
+              12,
+              Reinstate.class,
+              in -> new Reinstate(in.unsigned(), in.list(StandingQuery::read)));
 
-  /** Registers a query or replaces it. Putting the same query again makes no new revision. */
-  record PutQuery(String id, Query query) implements Command {
+  /**
+   * Registers a query or replaces it. Putting the same query again makes no new revision.
+   *
+   * @param owner the token whose quota it counts against, or empty for none
+   */
+  record PutQuery(String id, Query query, String owner) implements Command {
+    public PutQuery(String id, Query query) {
+      this(id, query, "");
+    }
+
     public PutQuery {
       Names.checkText("query id", id);
     }
 
     @Override
     public void write(WireWriter out) {
-      out.text(id).text(query.toString());
+      out.text(id).text(query.toString()).text(owner);
+    }
+  }
+
+  /**
+   * Brings queries back from a backup with the revisions that they had, unless their ids are taken.
+   *
+   * @param revision the backup's, which every later one is to exceed
+   */
+  record Reinstate(long revision, List<StandingQuery> queries) implements Command {
+    public Reinstate {
+      if (revision > Long.MAX_VALUE / 2) {
+        throw new IllegalArgumentException("the revision " + revision + " leaves no room to count");
+      }
+    }
+
+    @Override
+    public void write(WireWriter out) {
+      out.unsigned(revision).list(queries, StandingQuery::write);
     }
   }
 

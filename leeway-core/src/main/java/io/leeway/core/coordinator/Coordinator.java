@@ -13,6 +13,7 @@ import io.leeway.core.catalog.Command.Announce;
 import io.leeway.core.catalog.Command.DeleteQuery;
 import io.leeway.core.catalog.Command.Drain;
 import io.leeway.core.catalog.Command.PutQuery;
+import io.leeway.core.catalog.Command.Reinstate;
 import io.leeway.core.catalog.Command.Retire;
 import io.leeway.core.catalog.Outcome;
 import io.leeway.core.catalog.Placement;
@@ -350,6 +351,8 @@ public final class Coordinator implements Machine, Link.Listener {
     public void onApplied(Command command) {
       if (command instanceof PutQuery put) {
         syncQuery(put.id());
+      } else if (command instanceof Reinstate backup) {
+        backup.queries().forEach(query -> syncQuery(query.id()));
       } else if (command instanceof DeleteQuery delete) {
         syncQuery(delete.id());
       } else {

@@ -3,8 +3,10 @@ package io.leeway.core.evidence;
 import io.leeway.core.link.Centres;
 import io.leeway.core.link.Digest;
 import io.leeway.core.link.Digest.Update;
+import io.leeway.core.link.Group;
 import io.leeway.core.link.Plan;
 import io.leeway.core.link.Sample;
+import io.leeway.core.metric.Interval;
 import io.leeway.core.metric.Metric;
 import io.leeway.core.roster.Roster;
 import io.leeway.core.roster.Zone;
@@ -26,6 +28,7 @@ public final class Mirror {
   private final long session;
   private final Zone zone;
   private final List<Metric> metrics;
+  private final List<Interval> ranges;
   private final NavigableMap<Long, Plan> plans = new TreeMap<>(Map.of(0L, Plan.NONE));
 
   /** By source and metric. A source's row is null until its first update. */
@@ -38,6 +41,7 @@ public final class Mirror {
     this.session = session;
     this.zone = zone;
     this.metrics = metrics;
+    this.ranges = metrics.stream().map(Metric::anyValue).toList();
     this.held = new Sample[zone.size()][];
     this.centres = new Centres(zone.size(), metrics.size());
 
@@ -96,13 +100,13 @@ public final class Mirror {
 
   /** Every digest of the session must be applied, in order, whether or not its instant matters. */
   public void apply(Digest digest) {
+    digest.updates().forEach(this::check);
+    digest.sums().forEach(this::check);
     plans.headMap(Math.min(digest.plan(), plans.lastKey())).clear();
 
     digest.tides().forEach(centres::follow);
     for (Update update : digest.updates()) {
       int source = update.position();
-      WireReader.require(
-          source < held.length && update.samples().size() == metrics.size(), "an unknown source");
       for (int metric = 0; metric < metrics.size(); metric++) {
         compare(source, metric, update.samples().get(metric));
       }
@@ -117,6 +121,28 @@ public final class Mirror {
   /** No pools, for a plan that has been forgotten. */
   Plan plan(long id) {
     return plans.getOrDefault(id, Plan.NONE);
+  }
+
+  /** Sums are safe from overflow only while every value is within its metric's range. */
+  private void check(Update update) {
+    WireReader.require(
+        update.position() < held.length && update.samples().size() == metrics.size(),
+        "an unknown source");
+    for (int metric = 0; metric < metrics.size(); metric++) {
+      Sample sample = update.samples().get(metric);
+      Interval range = ranges.get(metric);
+      WireReader.require(
+          sample == null || (range.contains(sample.filter()) && range.contains(sample.extremes())),
+          "a value is beyond its metric's range");
+    }
+  }
+
+  private void check(Digest.Sum sum) {
+    Group group = sum.group();
+    WireReader.require(group.fits(held.length, metrics.size()), "a sum of unknown sources");
+    WireReader.require(
+        ranges.get(group.metric()).times(group.sources().size()).contains(sum.value()),
+        "a sum is beyond its metric's range");
   }
 
   private void compare(int source, int metric, @Nullable Sample now) {

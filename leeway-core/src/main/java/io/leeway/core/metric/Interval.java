@@ -21,6 +21,10 @@ public record Interval(long lo, long hi) {
     return lo + width() / 2;
   }
 
+  public boolean contains(Interval other) {
+    return lo <= other.lo && other.hi <= hi;
+  }
+
   public Interval plus(Interval other) {
     return new Interval(lo + other.lo, hi + other.hi);
   }

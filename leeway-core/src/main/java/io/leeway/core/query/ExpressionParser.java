@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ExpressionParser {
   private static final int MAX_GROUP_LABELS = 8;
+  private static final int MAX_MATCHERS = 16;
 
   /** Longer symbols come before their prefixes. */
   private static final List<Operator> OPERATORS =
@@ -151,6 +152,9 @@ final class ExpressionParser {
     List<Matcher> matchers = new ArrayList<>();
     if (cursor.takeSymbol("{")) {
       while (!cursor.takeSymbol("}")) {
+        if (matchers.size() == MAX_MATCHERS) {
+          throw cursor.expected("at most " + MAX_MATCHERS + " matchers");
+        }
         matchers.add(matcher());
         if (cursor.takeSymbol("}")) {
           break;

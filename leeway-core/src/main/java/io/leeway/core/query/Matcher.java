@@ -1,6 +1,6 @@
 package io.leeway.core.query;
 
-import com.google.re2j.Pattern;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A test of one label. As in PromQL, a label that is absent has the empty value. */
@@ -26,7 +26,7 @@ public final class Matcher {
   private final String label;
   private final Operator operator;
   private final String value;
-  private final @Nullable Pattern pattern;
+  private final Predicate<String> isAlike;
 
   /** Throws {@link com.google.re2j.PatternSyntaxException} for a bad regular expression. */
   public Matcher(String label, Operator operator, String value) {
@@ -34,7 +34,7 @@ public final class Matcher {
     this.operator = operator;
     this.value = value;
     boolean regular = operator == Operator.MATCHES || operator == Operator.MISMATCHES;
-    this.pattern = regular ? Pattern.compile(value) : null;
+    this.isAlike = regular ? Patterns.compile(value) : value::equals;
   }
 
   public String label() {
@@ -47,8 +47,7 @@ public final class Matcher {
   }
 
   public boolean accepts(String candidate) {
-    boolean alike = pattern == null ? value.equals(candidate) : pattern.matches(candidate);
-    return alike == (operator == Operator.EQUALS || operator == Operator.MATCHES);
+    return isAlike.test(candidate) == (operator == Operator.EQUALS || operator == Operator.MATCHES);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.leeway.core.query;
 import io.leeway.core.metric.Threshold;
 import io.leeway.core.reduction.Top;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,10 @@ final class QueryParser {
     if (text.length() > LONGEST_QUERY) {
       throw new QuerySyntaxException(
           LONGEST_QUERY, "a query can have at most " + LONGEST_QUERY + " characters");
+    }
+    // JSON can spell half of a surrogate pair, which would be read from the log as a "?".
+    if (!StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
+      throw new QuerySyntaxException(1, "a query must be valid Unicode");
     }
     this.cursor = new Cursor(text);
     this.expressions = new ExpressionParser(cursor);

@@ -60,7 +60,11 @@ public record Roster(long version, List<Metric> metrics, List<Zone> zones) {
   }
 
   public static Roster read(WireReader in) {
-    return new Roster(in.unsigned(), in.list(Metric::read), in.list(Zone::read));
+    Roster roster = new Roster(in.unsigned(), in.list(Metric::read), in.list(Zone::read));
+    for (int number = 0; number < roster.zones.size(); number++) {
+      WireReader.require(roster.zones.get(number).number() == number, "a zone is out of place");
+    }
+    return roster;
   }
 
   private static <T> List<T> with(List<T> items, int index, T item) {

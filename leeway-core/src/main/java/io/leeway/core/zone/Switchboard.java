@@ -42,6 +42,9 @@ public final class Switchboard {
 
   private static final int SILENT_LEASES = 3;
 
+  /** Two are enough. Each is sent the whole roster, and all that the others hear of addresses. */
+  private static final int MAX_RELAYS_PER_ZONE = 16;
+
   /** Told of what the active relays say. */
   public interface Listener {
     void onSession(Mirror mirror);
@@ -224,8 +227,12 @@ public final class Switchboard {
       List.copyOf(post.relays()).stream()
           .filter(other -> other.hello().relay().equals(caller.hello().relay()))
           .forEach(this::hangUp);
-      unplaced.remove(caller);
-      post.add(caller);
+      if (post.relays().size() < MAX_RELAYS_PER_ZONE) {
+        unplaced.remove(caller);
+        post.add(caller);
+      } else {
+        hangUp(caller);
+      }
     } else if (owner != null
         && (peers.isInTouch(owner.id(), nowUs) || nowUs - caller.arrivedAtUs() > HOLD_US)) {
       caller.link().send(new Redirect(owner.address()));

@@ -5,6 +5,8 @@ import io.leeway.server.http.ApiException.Code;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpConnection;
+import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.ext.web.RoutingContext;
 import java.util.List;
@@ -18,9 +20,22 @@ final class Call {
   private static final int MAX_BODY_BYTES = 128 << 10;
 
   private final RoutingContext context;
+  private final String owner;
+  private final Connections connections;
 
-  Call(RoutingContext context) {
+  Call(RoutingContext context, String owner, Connections connections) {
     this.context = context;
+    this.owner = owner;
+    this.connections = connections;
+  }
+
+  /** Whose quota it draws on, or empty for nobody's. */
+  String owner() {
+    return owner;
+  }
+
+  HttpServerRequest request() {
+    return context.request();
   }
 
   HttpServerResponse response() {
@@ -96,19 +111,25 @@ final class Call {
   Future<String> text(int maxBytes) {
     Promise<String> text = Promise.promise();
     Buffer bytes = Buffer.buffer();
+    HttpConnection connection = context.request().connection();
     context
         .request()
         .handler(
             chunk -> {
               if (bytes.length() + chunk.length() <= maxBytes) {
                 bytes.appendBuffer(chunk);
+                connections.hold(connection, chunk.length());
               } else {
                 text.tryFail(
                     new ApiException(
                         Code.TOO_LARGE, "send a body of at most " + maxBytes + " bytes"));
               }
             })
-        .endHandler(end -> text.tryComplete(bytes.toString()))
+        .endHandler(
+            end -> {
+              connections.release(connection, bytes.length());
+              text.tryComplete(bytes.toString());
+            })
         .exceptionHandler(cause -> text.tryFail(ApiException.badRequest("the body was cut short")));
     return text.future();
   }

@@ -34,6 +34,11 @@ final class CatalogEndpoints {
           MICROSECONDS.toMillis(settings.rhythm().leaseUs()),
           MICROSECONDS.toMillis(settings.retireAfterUs()));
     }
+
+    Settings toSettings() {
+      return new Settings(
+          new Rhythm(MILLISECONDS.toMicros(leaseMs)), MILLISECONDS.toMicros(retireAfterMs));
+    }
   }
 
   private final Gateway gateway;
@@ -75,7 +80,7 @@ final class CatalogEndpoints {
         .compose(
             query ->
                 gateway
-                    .write(call, new Command.PutQuery(id, query))
+                    .write(call, new Command.PutQuery(id, query, call.owner()))
                     .map(done -> Reply.json(new QueryJson(id, query.toString(), done.revision()))));
   }
 
@@ -116,9 +121,8 @@ final class CatalogEndpoints {
     return call.body("lease_ms", "retire_after_ms")
         .map(
             body ->
-                new Settings(
-                    new Rhythm(MILLISECONDS.toMicros(body.whole("lease_ms"))),
-                    MILLISECONDS.toMicros(body.whole("retire_after_ms"))))
+                new SettingsJson(body.whole("lease_ms"), body.whole("retire_after_ms"))
+                    .toSettings())
         .compose(
             settings ->
                 gateway

@@ -53,10 +53,11 @@ final class Gate {
    * Throws unless the request may go on.
    *
    * @param path the endpoint's own pattern, and not what the client wrote
+   * @return whose quota the request draws on: empty for an administrator, who has none
    */
-  void admit(HttpMethod method, String path, HttpServerRequest request) {
+  String admit(HttpMethod method, String path, HttpServerRequest request) {
     if (PUBLIC.contains(path) || path.startsWith("/console/")) {
-      return;
+      return "";
     }
     String header = request.getHeader(HttpHeaders.AUTHORIZATION);
     if (header == null || !header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
@@ -76,6 +77,7 @@ final class Gate {
               .formatted(needed, holder.name(), holder.access()));
     }
     shown.put(request.connection(), secret);
+    return holder.access().includes(Access.ADMIN) ? "" : holder.name();
   }
 
   /** Hangs up on those whose token has been revoked. */

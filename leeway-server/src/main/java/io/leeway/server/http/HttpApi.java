@@ -46,6 +46,9 @@ public final class HttpApi implements AutoCloseable {
   private static final long HISTORY_BYTES =
       Math.min(40 << 20, Runtime.getRuntime().maxMemory() / 10);
 
+  /** For bodies and replies in transit, likewise. */
+  private static final long HELD_BYTES = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 10);
+
   private final Vertx vertx =
       Vertx.vertx(
           new VertxOptions()
@@ -62,6 +65,7 @@ public final class HttpApi implements AutoCloseable {
   private final Streams streams = new Streams();
   private final FreshReads freshReads = new FreshReads(vertx);
   private final History history = new History(HISTORY_BYTES);
+  private final Connections connections = new Connections(HELD_BYTES);
   private final Meters meters;
   private final Feed feed;
   private volatile @Nullable Routes routes;
@@ -98,7 +102,8 @@ public final class HttpApi implements AutoCloseable {
         vertx
             .createHttpServer(options)
             .requestHandler(this::handle)
-            .connectionHandler(connection -> connection.exceptionHandler(HttpApi::noteFailure))
+            .connectionHandler(
+                connection -> connections.admit(connection.exceptionHandler(HttpApi::noteFailure)))
             .exceptionHandler(HttpApi::noteFailure);
     try {
       server
@@ -124,11 +129,12 @@ public final class HttpApi implements AutoCloseable {
    */
   public void serve(Coordinator coordinator, Executor coordinatorThread, TrafficMeter traffic) {
     Gateway gateway = new Gateway(coordinator, coordinatorThread, loop, clock);
-    Routes table = new Routes(vertx, gate, clock);
+    Routes table = new Routes(vertx, gate, connections, clock);
     new WatchEndpoints(gateway, streams, clock).addTo(table);
     new CatalogEndpoints(gateway).addTo(table);
     new ExplainEndpoints(gateway).addTo(table);
     new AnswerEndpoints(gateway, freshReads, history, clock).addTo(table);
+    new BackupEndpoints(gateway).addTo(table);
     new ClusterEndpoints(gateway, clock).addTo(table);
     new InsightEndpoints(gateway, traffic).addTo(table);
     ConsoleFiles.addTo(table);

@@ -33,6 +33,19 @@ final class Json {
     }
   }
 
+  /** Every field of the record must be there. */
+  static <T> T read(String text, Class<T> type) {
+    try {
+      return MAPPER
+          .readerFor(type)
+          .with(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+          .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+          .readValue(text);
+    } catch (JsonProcessingException e) {
+      throw ApiException.badRequest("the body is damaged: " + e.getOriginalMessage());
+    }
+  }
+
   static JsonNode read(String text) {
     try {
       return MAPPER.readTree(text);

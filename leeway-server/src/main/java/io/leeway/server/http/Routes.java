@@ -29,6 +29,9 @@ final class Routes {
 
   private static final int MAX_OFF_LOOP = 256;
 
+  /** About what the headers and the buffers of a reply that is waiting take. */
+  private static final int REPLY_OVERHEAD_BYTES = 1_024;
+
   /** A response that is ready to send. */
   record Reply(int status, String contentType, byte[] body) {
     static Reply json(Object value) {
@@ -46,12 +49,14 @@ final class Routes {
 
   private final Vertx vertx;
   private final @Nullable Gate gate;
+  private final Connections connections;
   private final Router router;
   private final ApiClock clock;
   private final List<String> endpoints = new ArrayList<>();
   private int offLoopWaiting;
 
-  Routes(Vertx vertx, @Nullable Gate gate, ApiClock clock) {
+  Routes(Vertx vertx, @Nullable Gate gate, Connections connections, ApiClock clock) {
+    this.connections = connections;
     this.vertx = vertx;
     this.gate = gate;
     this.clock = clock;
@@ -64,9 +69,7 @@ final class Routes {
   /** Adds an endpoint that makes one reply. */
   void add(HttpMethod method, String path, Function<Call, Future<Reply>> endpoint) {
     addStream(
-        method,
-        path,
-        call -> endpoint.apply(call).onSuccess(reply -> send(call.response(), reply)));
+        method, path, call -> endpoint.apply(call).onSuccess(reply -> send(call.request(), reply)));
   }
 
   /** Adds an endpoint that writes its own response, unless it fails before it begins. */
@@ -82,8 +85,8 @@ final class Routes {
                     .onFailure(failure -> refuse(context, failure)));
   }
 
-  /** Makes a reply whose size grows with the cluster's on a worker, so that streams do not wait. */
-  Future<Reply> offLoop(Callable<Reply> work) {
+  /** Does work whose size grows with the cluster's on a worker, so that streams do not wait. */
+  <T> Future<T> offLoop(Callable<T> work) {
     if (offLoopWaiting >= MAX_OFF_LOOP) {
       return Future.failedFuture(ApiException.unavailable("too many large requests are waiting"));
     }
@@ -101,10 +104,8 @@ final class Routes {
   }
 
   private Call admit(HttpMethod method, String path, RoutingContext context) {
-    if (gate != null) {
-      gate.admit(method, path, context.request());
-    }
-    return new Call(context);
+    String owner = gate == null ? "" : gate.admit(method, path, context.request());
+    return new Call(context, owner, connections);
   }
 
   private void refuseWith(Code code, String message) {
@@ -114,7 +115,7 @@ final class Routes {
 
   private void refuse(RoutingContext context, Throwable failure) {
     Refusal.Detail detail = explain(failure);
-    send(context.response(), Reply.json(detail.code().httpStatus(), new Refusal(detail)));
+    send(context.request(), Reply.json(detail.code().httpStatus(), new Refusal(detail)));
   }
 
   /** The core's constructors check what they are given, in words meant for the user. */
@@ -131,14 +132,18 @@ final class Routes {
     return new Refusal.Detail(Code.INTERNAL, "a bug; see the coordinator's log", null);
   }
 
-  private void send(HttpServerResponse response, Reply reply) {
+  private void send(HttpServerRequest request, Reply reply) {
+    HttpServerResponse response = request.response();
     if (!response.closed() && !response.headWritten()) {
+      long bytes = reply.body().length + REPLY_OVERHEAD_BYTES;
+      connections.hold(request.connection(), bytes);
       response
           .setStatusCode(reply.status())
           .putHeader(HttpHeaders.CONTENT_TYPE, reply.contentType())
           .putHeader(HttpHeaders.CACHE_CONTROL, "no-store")
           .putHeader(NOW_HEADER, Long.toString(clock.nowUs()))
-          .end(Buffer.buffer(reply.body()));
+          .end(Buffer.buffer(reply.body()))
+          .onComplete(sent -> connections.release(request.connection(), bytes));
     }
   }
 }

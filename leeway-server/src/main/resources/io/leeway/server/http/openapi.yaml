@@ -306,6 +306,36 @@ paths:
         "200": {$ref: "#/components/responses/Settings"}
         default: {$ref: "#/components/responses/Refusal"}
 
+  /v1/backup:
+    get:
+      operationId: backUp
+      summary: The queries, metrics, sources and settings at one revision. Linearizable.
+      responses:
+        "200":
+          description: The backup.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Backup"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+    put:
+      operationId: restore
+      summary: Load a backup into a cluster that has no other queries. It is safe to repeat.
+      parameters: [$ref: "#/components/parameters/IdempotencyKey"]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Backup"}}}
+      responses:
+        "200":
+          description: How much it held.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [metrics, sources, queries]
+                properties:
+                  metrics: {type: integer}
+                  sources: {type: integer}
+                  queries: {type: integer}
+        default: {$ref: "#/components/responses/Refusal"}
+
   /v1/coordinators/{id}:
     parameters: [$ref: "#/components/parameters/Id"]
     delete:
@@ -740,6 +770,40 @@ components:
         zone: {type: string}
         labels: {type: object, additionalProperties: {type: string}}
         silent: {type: boolean}
+
+    Backup:
+      type: object
+      required: [format, revision, settings, metrics, zones, queries]
+      properties:
+        format: {type: integer}
+        revision: {type: integer, format: int64}
+        settings: {$ref: "#/components/schemas/Settings"}
+        metrics: {type: array, items: {$ref: "#/components/schemas/Metric"}}
+        zones:
+          type: array
+          items:
+            type: object
+            required: [name, sources]
+            properties:
+              name: {type: string}
+              sources:
+                type: array
+                items:
+                  type: object
+                  required: [id, labels]
+                  properties:
+                    id: {type: string}
+                    labels: {type: object, additionalProperties: {type: string}}
+        queries:
+          type: array
+          items:
+            type: object
+            required: [id, query, revision, owner]
+            properties:
+              id: {type: string}
+              query: {type: string}
+              revision: {type: integer, format: int64}
+              owner: {type: string, description: The token whose quota it counts against.}
 
     Settings:
       type: object

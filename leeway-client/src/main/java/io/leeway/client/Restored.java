@@ -1,0 +1,4 @@
+package io.leeway.client;
+
+/** How much a backup held. */
+public record Restored(int metrics, int sources, int queries) {}

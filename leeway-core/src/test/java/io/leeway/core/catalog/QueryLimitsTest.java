@@ -1,0 +1,109 @@
+package io.leeway.core.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.core.catalog.Command.DeclareMetric;
+import io.leeway.core.catalog.Command.DeleteQuery;
+import io.leeway.core.catalog.Command.Enrol;
+import io.leeway.core.catalog.Command.PutQuery;
+import io.leeway.core.catalog.Command.Reinstate;
+import io.leeway.core.catalog.LogEntry.Request;
+import io.leeway.core.catalog.Outcome.Kind;
+import io.leeway.core.metric.Metric;
+import io.leeway.core.query.Query;
+import io.leeway.core.roster.Member;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Four sites of 1,000 sources, and so a budget of 24,000 extra reports a beat. */
+class QueryLimitsTest {
+  private static final long NOW_US = 1_800_000_000;
+
+  private Catalog catalog = new Catalog();
+
+  QueryLimitsTest() {
+    apply(new DeclareMetric(new Metric("load", "", 0, 100, 1)));
+    List.of("a", "b", "c", "d").forEach(site -> apply(enrol(site)));
+  }
+
+  @Test
+  void oneQueryMayTakeHalfOfThePollingBudget() {
+    assertThat(put("q", "sum(load) within 1 every 450ms").kind()).isEqualTo(Kind.DONE);
+
+    Outcome refused = put("q", "sum(load) within 1 every 440ms");
+
+    assertThat(refused.kind()).isEqualTo(Kind.INVALID);
+    assertThat(refused.problem()).contains("28000", "12000", "make \"every\" longer");
+    assertThat(catalog.queries().values()).singleElement().asString().contains("450ms");
+  }
+
+  @Test
+  void theBudgetIsSharedAndADeletionGivesItBack() {
+    List.of("a", "b", "c").forEach(site -> assertThat(pollFast(site).kind()).isEqualTo(Kind.DONE));
+    catalog = Catalog.fromSnapshot(catalog.toSnapshot());
+
+    assertThat(pollFast("d").problem()).contains("7000", "21000", "24000");
+    apply(new DeleteQuery("a"));
+    assertThat(pollFast("d").kind()).isEqualTo(Kind.DONE);
+  }
+
+  @Test
+  void whatPollsNothingMoreIsLetIn() {
+    List.of("a", "b", "c").forEach(this::pollFast);
+
+    assertThat(put("same", "max(load{site='a'}) within 1 every 250ms").kind()).isEqualTo(Kind.DONE);
+    assertThat(put("slow", "max(load) within 1 every 10s").kind()).isEqualTo(Kind.DONE);
+  }
+
+  @Test
+  void aTokenThatHasUsedItsQuotaHindersNoOther() {
+    Query query = Query.parse("sum(load) within 1");
+    for (int number = 0; number < Queries.MAX_PER_OWNER; number++) {
+      apply(new PutQuery("q" + number, query, "greedy"));
+    }
+    catalog = Catalog.fromSnapshot(catalog.toSnapshot());
+
+    assertThat(apply(new PutQuery("more", query, "greedy")).problem()).contains("greedy", "10000");
+    assertThat(apply(new PutQuery("q0", Query.parse("max(load) within 1"), "greedy")).kind())
+        .isEqualTo(Kind.DONE);
+    assertThat(apply(new PutQuery("other", query, "modest")).kind()).isEqualTo(Kind.DONE);
+    apply(new DeleteQuery("q1"));
+    assertThat(apply(new PutQuery("more", query, "greedy")).kind()).isEqualTo(Kind.DONE);
+  }
+
+  @Test
+  void aRestoredQueryWaitsForTheRestoredRoster() {
+    StandingQuery saved = new StandingQuery("q", Query.parse("sum(load) within 1"), 70, 0, "");
+
+    apply(new Reinstate(90, List.of(saved)));
+
+    long sinceUs = catalog.rosters().latestStartUs();
+    assertThat(sinceUs).isGreaterThan(NOW_US);
+    assertThat(catalog.queries().values())
+        .containsExactly(new StandingQuery("q", saved.query(), 70, sinceUs, ""));
+    assertThat(put("next", "max(load) within 1").revision()).isGreaterThan(90);
+  }
+
+  private Outcome pollFast(String site) {
+    return put(site, "sum(load{site='" + site + "'}) within 1 every 250ms");
+  }
+
+  private Outcome put(String id, String text) {
+    return apply(new PutQuery(id, Query.parse(text)));
+  }
+
+  private Outcome apply(Command command) {
+    return catalog.apply(new Request("", command), NOW_US);
+  }
+
+  private static Enrol enrol(String site) {
+    return new Enrol(
+        site,
+        IntStream.range(0, 1_000)
+            .mapToObj(number -> new Member(site + number, new TreeMap<>(Map.of("site", site))))
+            .toList());
+  }
+}

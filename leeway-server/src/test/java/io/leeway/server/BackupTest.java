@@ -1,0 +1,78 @@
+package io.leeway.server;
+
+import static io.leeway.server.Cluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.leeway.client.Answer;
+import io.leeway.client.LeewayClient;
+import io.leeway.client.Query;
+import io.leeway.client.Restored;
+import io.leeway.client.Settings;
+import io.leeway.server.CoordinatorOptions.BuiltInRelay;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class BackupTest {
+  private static final int QUERIES = 25;
+  private static final Settings SETTINGS = new Settings(2_200, 3_600_000);
+
+  @TempDir Path dir;
+
+  @Test
+  void everythingComesBackInANewCluster() throws Exception {
+    String backup;
+    List<Query> queries;
+    try (Cluster old = new Cluster(dir.resolve("old"))) {
+      CoordinatorHost host = old.coordinator("c1", new BuiltInRelay("ams", Cluster.ANY_PORT, null));
+      LeewayClient client = populate(old, host);
+      backup = new Http(host.httpAddress()).get("/v1/backup").text();
+      queries = client.listQueries();
+    }
+
+    try (Cluster fresh = new Cluster(dir.resolve("new"))) {
+      LeewayClient client = fresh.client(fresh.coordinator("other", null));
+      assertThatThrownBy(() -> client.restore(backup.substring(0, backup.length() - 2)))
+          .hasMessageContaining("damaged");
+      assertThat(client.listMetrics()).isEmpty();
+
+      assertThat(client.restore(backup)).isEqualTo(new Restored(1, 2, QUERIES));
+      client.restore(backup);
+
+      assertThat(client.listQueries()).isEqualTo(queries);
+      assertThat(client.listMetrics()).containsExactly(Cluster.LOAD);
+      assertThat(client.getSettings()).isEqualTo(SETTINGS);
+      assertThat(content(client.backup())).isEqualTo(content(backup));
+      Answer first = await(() -> client.answer("q0"), answer -> answer.members() > 0);
+      assertThat(first.missingSources()).containsExactly("s1", "s2");
+
+      long revision = client.putQuery("q0", "max(load) within 1").revision();
+      assertThat(queries).allMatch(query -> query.revision() < revision);
+      assertThatThrownBy(() -> client.restore(backup)).hasMessageContainingAll("q0", "new cluster");
+    }
+  }
+
+  private static LeewayClient populate(Cluster cluster, CoordinatorHost host) throws Exception {
+    LeewayClient client = cluster.client(host);
+    client.putSettings(SETTINGS);
+    client.putMetric(Cluster.LOAD);
+    cluster.agent("s1", host.relayAddress(), 10);
+    cluster.agent("s2", host.relayAddress(), 20);
+    for (int number = 0; number < QUERIES; number++) {
+      client.putQuery("q" + number, "sum(load{site=\"ams\"}) within " + (1 + number));
+    }
+    await(client::backup, saved -> saved.contains("\"s1\"") && saved.contains("\"s2\""));
+    return client;
+  }
+
+  private static JsonNode content(String backup) throws IOException {
+    return ((ObjectNode) Http.JSON.readTree(backup)).without("revision");
+  }
+}

@@ -1,0 +1,78 @@
+package io.leeway.server;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each client tries to tie up more than the 64 MiB that all of them together may. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class StalledClientTest {
+  private static final int MIB = 1 << 20;
+
+  @TempDir Path dir;
+
+  @Test
+  void oneThatAsksAndNeverReadsIsCutOff() throws Exception {
+    byte[] request = "GET /v1/openapi.yaml HTTP/1.1\r\nHost: a\r\n\r\n".getBytes(US_ASCII);
+    try (Cluster cluster = new Cluster(dir)) {
+      URI address = cluster.coordinator("c1", null).httpAddress();
+      Http bystander = new Http(address);
+      int replyBytes = bystander.get("/v1/openapi.yaml").text().length();
+
+      try (Socket greedy = connect(address)) {
+        assertThatIOException()
+            .isThrownBy(
+                () -> {
+                  for (int sent = 0; sent < 256 * MIB / replyBytes; sent++) {
+                    greedy.getOutputStream().write(request);
+                    // This also keeps it from running far ahead of the server.
+                    if (sent % 100 == 0) {
+                      assertThat(bystander.get("/healthz").status()).isEqualTo(200);
+                    }
+                  }
+                });
+      }
+      assertThat(bystander.get("/healthz").status()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void ofThoseThatNeverFinishABodyTheFirstIsCutOff() throws Exception {
+    String head = "POST /v1/watch HTTP/1.1\r\nHost: a\r\nContent-Length: " + 6 * MIB + "\r\n\r\n";
+    List<Socket> stalled = new ArrayList<>();
+    try (Cluster cluster = new Cluster(dir)) {
+      URI address = cluster.coordinator("c1", null).httpAddress();
+      while (stalled.size() < 16) {
+        Socket socket = connect(address);
+        stalled.add(socket);
+        socket.getOutputStream().write(head.getBytes(US_ASCII));
+        socket.getOutputStream().write(new byte[5 * MIB]);
+      }
+
+      assertThat(stalled.get(0).getInputStream().read()).isEqualTo(-1);
+      assertThat(new Http(address).get("/healthz").status()).isEqualTo(200);
+    } finally {
+      for (Socket socket : stalled) {
+        socket.close();
+      }
+    }
+  }
+
+  private static Socket connect(URI address) throws IOException {
+    Socket socket = new Socket();
+    socket.setSoTimeout(30_000);
+    socket.connect(new InetSocketAddress(address.getHost(), address.getPort()));
+    return socket;
+  }
+}
