@@ -17,6 +17,7 @@ public final class Targets {
       Map.of(
           "datagram", new WireTarget<>(Datagram.WIRE, Datagram.class),
           "frame", new WireTarget<>(Frame.WIRE, Frame.class),
+          "packet", new PacketTarget(),
           "log", new LogTarget(),
           "snapshot", new SnapshotTarget(),
           "query", new QueryTarget(),

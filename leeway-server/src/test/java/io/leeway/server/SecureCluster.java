@@ -65,6 +65,7 @@ final class SecureCluster implements AutoCloseable {
             null,
             ANY_PORT,
             catalog.connectString(),
+            false,
             Duration.ofMillis(1),
             Allocator.POOLED,
             null,

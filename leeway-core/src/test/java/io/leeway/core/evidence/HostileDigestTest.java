@@ -1,0 +1,65 @@
+package io.leeway.core.evidence;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.leeway.core.link.Digest;
+import io.leeway.core.link.Group;
+import io.leeway.core.link.Sample;
+import io.leeway.core.metric.Interval;
+import io.leeway.core.metric.Metric;
+import io.leeway.core.roster.Member;
+import io.leeway.core.roster.Positions;
+import io.leeway.core.roster.Roster;
+import io.leeway.protocol.wire.MalformedMessageException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Numbers that could overflow a sum must cost the relay its link, and not the coordinator its life.
+ */
+class HostileDigestTest {
+  private static final Metric LOAD = new Metric("load", "", 0, 100, 1);
+  private static final Interval RANGE = LOAD.anyValue();
+  private static final Interval BEYOND = new Interval(RANGE.lo(), RANGE.hi() + 1);
+  private static final Group WHOLE_ZONE = new Group(0, Positions.only(0));
+
+  private final Mirror mirror =
+      new Mirror(
+          1,
+          Roster.EMPTY
+              .withZone(1, 0, "a", List.of(new Member("s", new TreeMap<>())))
+              .zones()
+              .get(0),
+          List.of(LOAD));
+
+  @Test
+  void theWholeRangeIsAccepted() {
+    mirror.apply(digest(RANGE, RANGE, new Digest.Sum(WHOLE_ZONE, RANGE)));
+  }
+
+  @Test
+  void oneTickMoreIsMalformed() {
+    assertMalformed(digest(BEYOND, RANGE));
+    assertMalformed(digest(RANGE, BEYOND));
+    assertMalformed(digest(RANGE, RANGE, new Digest.Sum(WHOLE_ZONE, BEYOND)));
+  }
+
+  @Test
+  void aSumOfAnUnknownMetricIsMalformed() {
+    assertMalformed(digest(RANGE, RANGE, new Digest.Sum(new Group(1, Positions.only(0)), RANGE)));
+  }
+
+  private void assertMalformed(Digest digest) {
+    assertThatThrownBy(() -> mirror.apply(digest)).isInstanceOf(MalformedMessageException.class);
+  }
+
+  private static Digest digest(Interval filter, Interval extremes, Digest.Sum... sums) {
+    Sample sample = new Sample(Interval.ZERO, filter, 0, 1, extremes);
+    List<Digest.Update> updates = List.of(new Digest.Update(0, List.of(sample)));
+    BitSet none = new BitSet();
+    BitSet first = BitSet.valueOf(new long[] {1});
+    return new Digest(1, 0, 0, true, first, none, true, List.of(), updates, 0, none, List.of(sums));
+  }
+}
