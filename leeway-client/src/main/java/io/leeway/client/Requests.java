@@ -65,7 +65,8 @@ final class Requests {
   /** For a read that has a body, so it needs no idempotency key. */
   <T> T post(String path, Object body, Class<T> type) {
     HttpRequest.Builder request =
-        transport.newRequest()
+        transport
+            .newRequest()
             .header("Content-Type", "application/json")
             .POST(BodyPublishers.ofString(Json.write(body)));
     return send(request, path, type).body();

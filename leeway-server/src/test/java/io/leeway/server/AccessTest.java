@@ -5,6 +5,7 @@ import static io.leeway.server.SecureCluster.ZONE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.leeway.client.LeewayClient;
 import io.leeway.client.LeewayException;
 import io.leeway.client.Trust;
 import io.leeway.core.link.Frame;
@@ -97,6 +98,19 @@ class AccessTest {
         .isInstanceOfSatisfying(
             LeewayException.class,
             refusal -> assertThat(refusal.kind()).isEqualTo(LeewayException.Kind.DENIED));
+  }
+
+  @Test
+  void aWritersQueryIsChargedToItsTokenAndAnAdministratorsToNone() throws Exception {
+    LeewayClient writer = cluster.client(issue("dashboards", Access.WRITE));
+
+    writer.explain("sum(load) within 1");
+    writer.putQuery("charged", "sum(load) within 1");
+    cluster.admin.putQuery("free", "sum(load) within 1");
+
+    assertThat(cluster.admin.backup())
+        .containsPattern("\"charged\"[^}]*\"owner\":\"dashboards\"")
+        .containsPattern("\"free\"[^}]*\"owner\":\"\"");
   }
 
   @Test

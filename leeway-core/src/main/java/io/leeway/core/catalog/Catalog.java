@@ -35,6 +35,9 @@ public final class Catalog {
   /** A paused coordinator can wake with a write that its client has long since made elsewhere. */
   private static final int OUTCOMES_KEPT = 100_000;
 
+  /** Every coordinator stops to match a new selector. This is 40 instructions for 60,000 ids. */
+  private static final long MAX_MATCHING_COST = 2_400_000;
+
   private final Queries queries = new Queries();
   private final LinkedHashMap<String, Outcome> outcomes = new LinkedHashMap<>();
   private final Rosters rosters;
@@ -82,6 +85,9 @@ public final class Catalog {
       if (roster.metricIndex(term.metric()) < 0) {
         return "no metric is named %s; declare it with `leeway metric add`, or use one of %s"
             .formatted(term.metric(), roster.metrics().stream().map(Metric::name).toList());
+      }
+      if (roster.matchingCost(term.selector()) > MAX_MATCHING_COST) {
+        return "the regular expressions cost too much for a label with so many values; shorten them, list the values as a|b|c, or give those sources a label";
       }
     }
     if (expression.isGrouped() && new Grouping(expression).in(roster).isEmpty()) {

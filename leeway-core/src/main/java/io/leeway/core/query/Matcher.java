@@ -1,6 +1,5 @@
 package io.leeway.core.query;
 
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A test of one label. As in PromQL, a label that is absent has the empty value. */
@@ -26,7 +25,7 @@ public final class Matcher {
   private final String label;
   private final Operator operator;
   private final String value;
-  private final Predicate<String> isAlike;
+  private final Patterns.Compiled pattern;
 
   /** Throws {@link com.google.re2j.PatternSyntaxException} for a bad regular expression. */
   public Matcher(String label, Operator operator, String value) {
@@ -34,7 +33,7 @@ public final class Matcher {
     this.operator = operator;
     this.value = value;
     boolean regular = operator == Operator.MATCHES || operator == Operator.MISMATCHES;
-    this.isAlike = regular ? Patterns.compile(value) : value::equals;
+    this.pattern = regular ? Patterns.compile(value) : new Patterns.Compiled(value::equals, 0);
   }
 
   public String label() {
@@ -46,8 +45,14 @@ public final class Matcher {
     return operator == Operator.EQUALS ? value : null;
   }
 
+  /** The size of its regular expression's program, or 0 if it needs none. */
+  public int instructions() {
+    return pattern.instructions();
+  }
+
   public boolean accepts(String candidate) {
-    return isAlike.test(candidate) == (operator == Operator.EQUALS || operator == Operator.MATCHES);
+    return pattern.matches().test(candidate)
+        == (operator == Operator.EQUALS || operator == Operator.MATCHES);
   }
 
   @Override

@@ -24,15 +24,20 @@ final class Patterns {
   private static final Pattern IGNORING_CASE = Pattern.compile("\\(\\?[a-zA-Z]*i");
   private static final Pattern BEYOND_ASCII = Pattern.compile("[^[:ascii:]]|\\\\x\\{");
 
+  /**
+   * A test of whole values.
+   *
+   * @param instructions the most steps that it takes for each character; 0 if it is a mere lookup
+   */
+  record Compiled(Predicate<String> matches, int instructions) {}
+
   private Patterns() {}
 
-  /**
-   * Tests whole values. Throws {@link PatternSyntaxException} if it is wrong, or costs too much.
-   */
-  static Predicate<String> compile(String pattern) {
+  /** Throws {@link PatternSyntaxException} if it is wrong, or costs too much. */
+  static Compiled compile(String pattern) {
     Set<String> listed = asList(pattern);
     if (listed != null) {
-      return listed::contains;
+      return new Compiled(listed::contains, 0);
     }
     if (pattern.length() > MAX_CHARACTERS || unrolledSize(pattern) > MAX_ESTIMATE) {
       throw tooCostly();
@@ -45,7 +50,7 @@ final class Patterns {
     if (compiled.programSize() > MAX_INSTRUCTIONS) {
       throw tooCostly();
     }
-    return compiled::matches;
+    return new Compiled(compiled::matches, compiled.programSize());
   }
 
   /** The values, if it only lists some, as in {@code a|b\.c}. Such a list may be of any length. */

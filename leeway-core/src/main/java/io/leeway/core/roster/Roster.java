@@ -1,6 +1,8 @@
 package io.leeway.core.roster;
 
 import io.leeway.core.metric.Metric;
+import io.leeway.core.query.Matcher;
+import io.leeway.core.query.Selector;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
@@ -31,6 +33,19 @@ public record Roster(long version, List<Metric> metrics, List<Zone> zones) {
 
   public int sources() {
     return zones.stream().mapToInt(Zone::size).sum();
+  }
+
+  /**
+   * What it costs to find a selector's members: instructions, times the values that they run on.
+   */
+  public long matchingCost(Selector selector) {
+    long cost = 0;
+    for (Matcher matcher : selector.matchers()) {
+      for (Zone zone : matcher.instructions() == 0 ? List.<Zone>of() : zones) {
+        cost += (long) matcher.instructions() * zone.byValueOf(matcher.label()).size();
+      }
+    }
+    return cost;
   }
 
   /** Null if the zone was opened after this version. */

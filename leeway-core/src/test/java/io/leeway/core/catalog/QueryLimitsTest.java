@@ -59,6 +59,15 @@ class QueryLimitsTest {
   }
 
   @Test
+  void aRegularExpressionIsChargedForEveryValueThatItMustTry() {
+    String costly = "sum(load{%1$s=~'(.?){95}x', %1$s!~'(.?){95}y'}) within 1";
+
+    assertThat(put("q", costly.formatted("id")).problem()).contains("cost too much", "a|b|c");
+    assertThat(put("q", costly.formatted("site")).kind()).isEqualTo(Kind.DONE);
+    assertThat(put("q", "sum(load{id=~'a1.*'}) within 1").kind()).isEqualTo(Kind.DONE);
+  }
+
+  @Test
   void aTokenThatHasUsedItsQuotaHindersNoOther() {
     Query query = Query.parse("sum(load) within 1");
     for (int number = 0; number < Queries.MAX_PER_OWNER; number++) {

@@ -51,7 +51,7 @@ class PatternsTest {
         "(\\d{1,3}\\.){3}\\d{1,3}"
       })
   void anOrdinaryPatternMeansWhatItDoesInRe2(String pattern) {
-    assertThat(VALUES.stream().filter(Patterns.compile(pattern)))
+    assertThat(VALUES.stream().filter(Patterns.compile(pattern).matches()))
         .containsExactlyElementsOf(
             VALUES.stream().filter(Pattern.compile(pattern)::matches).toList());
   }
@@ -67,7 +67,7 @@ class PatternsTest {
   void aPlainListMayBeLong() {
     String list = IntStream.range(0, 2_000).mapToObj(number -> "s" + number).collect(joining("|"));
 
-    assertThat(Patterns.compile(list)).accepts("s0", "s1999").rejects("s2000", "");
+    assertThat(Patterns.compile(list).matches()).accepts("s0", "s1999").rejects("s2000", "");
   }
 
   @Test
