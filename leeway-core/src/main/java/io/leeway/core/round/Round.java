@@ -3,6 +3,7 @@ package io.leeway.core.round;
 import io.leeway.core.answer.Answer;
 import io.leeway.core.answer.Finding;
 import io.leeway.core.answer.Reason;
+import io.leeway.core.answer.Status;
 import io.leeway.core.answer.Summary;
 import io.leeway.core.catalog.StandingQuery;
 import io.leeway.core.evidence.Mirror;
@@ -52,6 +53,7 @@ final class Round {
 
   private final Set<LiveQuery> changed = new LinkedHashSet<>();
   private final Set<LiveQuery> tooWide = new LinkedHashSet<>();
+  private final Set<LiveQuery> finished = new HashSet<>();
   private final Set<LiveTerm> measured = new HashSet<>();
   private long expiresUs;
   private Roster roster;
@@ -135,7 +137,8 @@ final class Round {
     recount(sender);
     for (Entry entry : partial.entries()) {
       LiveTerm term = book.withKey(entry.term());
-      if (term != null) {
+      if (term != null
+          && (verdictGiven || tally.accountsFor(term) >= term.scope(roster).members())) {
         term.groups().forEach(group -> changed.add(group.query()));
       }
     }
@@ -144,6 +147,7 @@ final class Round {
   void onQueryChanged(LiveQuery query, long nowUs) {
     if (!verdictGiven && (beat || isDue(query))) {
       query.terms().forEach(term -> own.add(term, nowUs));
+      finished.remove(query);
       changed.add(query);
     }
   }
@@ -241,7 +245,7 @@ final class Round {
         new Drafts(instantUs, expiresUs, around.catalog().settings().rhythm(), this::find);
     for (LiveQuery query : changed) {
       tooWide.remove(query);
-      if (isDue(query) && book.query(query.standing().id()) == query) {
+      if (!finished.contains(query) && isDue(query) && book.query(query.standing().id()) == query) {
         answer(query, drafts);
       }
     }
@@ -265,6 +269,8 @@ final class Round {
       }
       if (draft.narrowable()) {
         tooWide.add(query);
+      } else if (draft.answer().status() == Status.BOUNDED) {
+        finished.add(query);
       }
     }
   }

@@ -89,6 +89,19 @@ final class Tally {
     return countedZones.get(zone);
   }
 
+  /**
+   * How many of a term's members have reported or are known to be missing. Cheaper than merging.
+   */
+  int accountsFor(LiveTerm term) {
+    int members = 0;
+    for (Sheet sheet : counted.values()) {
+      Entry entry = sheet.entries.get(term.key());
+      members +=
+          entry == null ? 0 : entry.summary().reporting() + entry.summary().absence().count();
+    }
+    return members;
+  }
+
   Summary merge(LiveTerm term) {
     Summary merged = Summary.NOTHING;
     for (Sheet sheet : counted.values()) {
