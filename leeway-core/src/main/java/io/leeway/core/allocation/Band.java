@@ -89,8 +89,7 @@ final class Band {
         limits.side(direction).stopAt(top, TOLERANCE * width);
         limits.side(direction).alarmWithin(alarm);
         limits.closeReachAtMost(close);
-        double position =
-            direction * (double) requireNonNull(zone.mirror().last(source, metric)).centre();
+        double position = direction * (double) requireNonNull(zone.sample(source, metric)).centre();
         if (witnessAt <= position && position <= top) {
           witness = limits;
           witnessAt = position;

@@ -66,7 +66,7 @@ final class Fences {
 
   /** Within the fence either side will do, so a member keeps the one that needs no order. */
   private static boolean belongsBelow(Fence fence, ZoneDraft zone, int source, int metric) {
-    long position = requireNonNull(zone.mirror().last(source, metric)).reading().middle();
+    long position = requireNonNull(zone.sample(source, metric)).reading().middle();
     if (position <= fence.bottom() || position >= fence.top()) {
       return position <= fence.bottom();
     }

@@ -42,7 +42,7 @@ final class OlstonPolicy implements WidthPolicy {
   private int beats;
 
   @Override
-  public void share(List<Budget> budgets, List<Unit> units) {
+  public void share(List<Budget> budgets, List<Unit> units, Chores chores) {
     boolean periodEnds = ++beats % PERIOD_BEATS == 0;
     Map<Unit, Double> burdens = new LinkedHashMap<>();
     Map<Unit, Integer> counted = new IdentityHashMap<>();

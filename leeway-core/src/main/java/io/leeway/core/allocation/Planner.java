@@ -1,5 +1,7 @@
 package io.leeway.core.allocation;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.core.evidence.Mirror;
 import io.leeway.core.reduction.Fenced;
 import io.leeway.core.reduction.Reduction;
@@ -11,12 +13,12 @@ import io.leeway.core.zone.Post;
 import io.leeway.protocol.time.Rhythm;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TokenBucket;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Draws up the filters and pools of this coordinator's zones, once a beat, and sends them out. */
 public final class Planner {
@@ -31,9 +33,13 @@ public final class Planner {
 
   private static final int SPARE_ORDERS = 10;
 
+  static final int TERMS_PER_CHORE = 200;
+  static final int ZONES_PER_CHORE = 16;
+
   private final TermBook book;
   private final SumAllocation sums;
-  private Map<Mirror, TokenBucket> orderBudgets = Map.of();
+  private final Chores chores = new Chores();
+  private final Map<Mirror, TokenBucket> orderBudgets = new HashMap<>();
   private long plannedBeatUs = Long.MIN_VALUE;
   private boolean replanned;
   private long plannedVersion;
@@ -51,6 +57,10 @@ public final class Planner {
 
   /** Plans if it is time to, and returns when to be called again. */
   public long poll(TimeFix now, Rhythm rhythm, Roster roster, Collection<Post> posts) {
+    if (!chores.isEmpty()) {
+      chores.doNext();
+      return now.monotonicUs() + 1;
+    }
     long earliestUs = now.time().earliestUs();
     long beatUs = rhythm.beatAtOrBefore(earliestUs);
     long firstUs = beatUs + Rhythm.VERDICT_US;
@@ -69,7 +79,7 @@ public final class Planner {
         earliestUs < firstUs
             ? firstUs
             : earliestUs < secondUs ? secondUs : firstUs + rhythm.beatUs();
-    return now.monotonicAfter(nextUs);
+    return chores.isEmpty() ? now.monotonicAfter(nextUs) : now.monotonicUs() + 1;
   }
 
   private void plan(Roster roster, Collection<Post> posts, Rhythm rhythm, long nowUs) {
@@ -84,31 +94,41 @@ public final class Planner {
         zones.put(mirror.zone().number(), new ZoneDraft(post, mirror));
       }
     }
-    List<LiveTerm> sumTerms = new ArrayList<>();
-    for (LiveTerm term : book.terms()) {
-      if (roster.metricIndex(term.term().metric()) < 0) {
-        continue;
-      } else if (term.reduction() == Reduction.SUM) {
-        sumTerms.add(term);
-      } else if (term.reduction() instanceof Fenced fenced) {
-        Fences.allocate(term, fenced, roster, zones);
-      } else {
-        Band.allocate(term, roster, zones);
-      }
-    }
+    Map<Boolean, List<LiveTerm>> byBeingSum =
+        book.terms().stream()
+            .filter(term -> roster.metricIndex(term.term().metric()) >= 0)
+            .collect(Collectors.partitioningBy(term -> term.reduction() == Reduction.SUM));
+    chores.forEach(
+        requireNonNull(byBeingSum.get(false)),
+        TERMS_PER_CHORE,
+        term -> constrain(term, roster, zones));
     if (!sums.isPooled()
         || plansSinceChange < POOL_PLAN_BEATS
         || plansSinceChange % POOL_PLAN_BEATS == 0) {
-      sums.allocate(sumTerms, roster, zones);
+      sums.allocate(requireNonNull(byBeingSum.get(true)), roster, zones, chores);
     }
-    Map<Mirror, TokenBucket> budgets = new HashMap<>();
-    for (ZoneDraft zone : zones.values()) {
-      TokenBucket budget = orderBudgets.get(zone.mirror());
-      budget = budget != null ? budget : orderBudget(zone.mirror().zone(), rhythm, nowUs);
-      budgets.put(zone.mirror(), budget);
-      zone.sendOrders(budget, nowUs);
+    orderBudgets
+        .keySet()
+        .retainAll(zones.values().stream().map(ZoneDraft::mirror).collect(Collectors.toSet()));
+    chores.forEach(
+        List.copyOf(zones.values()),
+        ZONES_PER_CHORE,
+        zone ->
+            zone.sendOrders(
+                orderBudgets.computeIfAbsent(
+                    zone.mirror(), mirror -> orderBudget(mirror.zone(), rhythm, nowUs)),
+                nowUs));
+  }
+
+  private static void constrain(LiveTerm term, Roster roster, Map<Integer, ZoneDraft> zones) {
+    if (term.groups().isEmpty()) {
+      return;
     }
-    orderBudgets = budgets;
+    if (term.reduction() instanceof Fenced fenced) {
+      Fences.allocate(term, fenced, roster, zones);
+    } else {
+      Band.allocate(term, roster, zones);
+    }
   }
 
   /** Enough to order every source twice at the start, as its filters are first learned. */

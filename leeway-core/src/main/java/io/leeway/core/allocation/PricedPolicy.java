@@ -25,7 +25,7 @@ final class PricedPolicy implements WidthPolicy {
   private Map<LiveTerm, Double> prices = Map.of();
 
   @Override
-  public void share(List<Budget> budgets, List<Unit> units) {
+  public void share(List<Budget> budgets, List<Unit> units, Chores chores) {
     units.forEach(unit -> unit.slack = UniformPolicy.equalPart(unit));
     // A budget with one unit is only a cap on it.
     List<Budget> shared = budgets.stream().filter(budget -> budget.units.size() > 1).toList();
@@ -37,18 +37,25 @@ final class PricedPolicy implements WidthPolicy {
       budget.price = prices.getOrDefault(budget.term, alone);
     }
     for (int round = 0; round < ROUNDS; round++) {
-      units.forEach(PricedPolicy::buy);
-      for (int i = 0; i < shared.size(); i++) {
-        Budget budget = shared.get(i);
-        double step = Math.sqrt(budget.spent() / budget.limit);
-        step = Math.max(1 / LARGEST_STEP, Math.min(LARGEST_STEP, step));
-        budget.price = Math.max(floors[i], budget.price * step);
-      }
+      chores.then(() -> trade(shared, floors, units));
     }
-    prices = new HashMap<>();
-    shared.forEach(budget -> prices.put(budget.term, budget.price));
-    Budget.fit(budgets, units, 1);
-    Budget.fit(budgets, units, LARGEST_STEP);
+    chores.then(
+        () -> {
+          prices = new HashMap<>();
+          shared.forEach(budget -> prices.put(budget.term, budget.price));
+          Budget.fit(budgets, units, 1);
+          Budget.fit(budgets, units, LARGEST_STEP);
+        });
+  }
+
+  private static void trade(List<Budget> budgets, double[] floors, List<Unit> units) {
+    units.forEach(PricedPolicy::buy);
+    for (int i = 0; i < budgets.size(); i++) {
+      Budget budget = budgets.get(i);
+      double step = Math.sqrt(budget.spent() / budget.limit);
+      step = Math.max(1 / LARGEST_STEP, Math.min(LARGEST_STEP, step));
+      budget.price = Math.max(floors[i], budget.price * step);
+    }
   }
 
   private static void buy(Unit unit) {

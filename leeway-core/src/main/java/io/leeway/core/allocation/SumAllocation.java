@@ -36,20 +36,23 @@ final class SumAllocation {
     return pooled;
   }
 
-  void allocate(List<LiveTerm> sums, Roster roster, Map<Integer, ZoneDraft> zones) {
+  void allocate(List<LiveTerm> sums, Roster roster, Map<Integer, ZoneDraft> zones, Chores chores) {
     List<Budget> budgets = new ArrayList<>();
-    for (LiveTerm term : sums) {
-      Budget budget = budget(term, roster, zones);
-      if (budget != null) {
-        budgets.add(budget);
-      }
-    }
-    List<Unit> units = zones.values().stream().flatMap(zone -> zone.units().stream()).toList();
-    policy.share(budgets, units);
-    units.forEach(this::grant);
-    if (pooled) {
-      zones.values().forEach(ZoneDraft::sendPools);
-    }
+    List<ZoneDraft> drafts = List.copyOf(zones.values());
+    chores.forEach(
+        sums,
+        Planner.TERMS_PER_CHORE,
+        term -> {
+          Budget budget = term.groups().isEmpty() ? null : budget(term, roster, zones);
+          if (budget != null) {
+            budgets.add(budget);
+          }
+        });
+    chores.then(
+        () ->
+            policy.share(
+                budgets, drafts.stream().flatMap(zone -> zone.units().stream()).toList(), chores));
+    chores.forEach(drafts, Planner.ZONES_PER_CHORE, this::grant);
   }
 
   private @Nullable Budget budget(LiveTerm term, Roster roster, Map<Integer, ZoneDraft> zones) {
@@ -116,13 +119,15 @@ final class SumAllocation {
     return Double.isNaN(others) ? memberShare : demand / (demand + others);
   }
 
-  private void grant(Unit unit) {
+  private void grant(ZoneDraft zone) {
     if (pooled) {
-      unit.zone.pool(unit);
+      zone.sendPools();
       return;
     }
-    int metric = unit.group.metric();
-    requireNonNull(unit.zone.limits(unit.group.sources().get(0), metric))
-        .reachAtMost(unit.reach(unit.zone.mirror().metrics().get(metric).tick()));
+    for (Unit unit : zone.units()) {
+      int metric = unit.group.metric();
+      requireNonNull(zone.limits(unit.group.sources().get(0), metric))
+          .reachAtMost(unit.reach(zone.mirror().metrics().get(metric).tick()));
+    }
   }
 }

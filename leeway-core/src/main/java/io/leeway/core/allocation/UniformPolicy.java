@@ -5,7 +5,7 @@ import java.util.List;
 /** Each unit gets an equal part of the budget that is strictest on it. The naive rival. */
 final class UniformPolicy implements WidthPolicy {
   @Override
-  public void share(List<Budget> budgets, List<Unit> units) {
+  public void share(List<Budget> budgets, List<Unit> units, Chores chores) {
     for (Unit unit : units) {
       unit.slack = equalPart(unit);
     }

@@ -4,6 +4,6 @@ import java.util.List;
 
 /** A way to share overlapping budgets among their units. */
 interface WidthPolicy {
-  /** Sets every unit's slack so that every budget fits. */
-  void share(List<Budget> budgets, List<Unit> units);
+  /** Sets every unit's slack so that every budget fits, at once or by the chores that it adds. */
+  void share(List<Budget> budgets, List<Unit> units, Chores chores);
 }

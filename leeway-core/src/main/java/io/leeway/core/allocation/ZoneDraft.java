@@ -29,12 +29,25 @@ final class ZoneDraft {
   private final Mirror mirror;
   private final @Nullable Limits[][] limits;
   private final Map<Group, Unit> units = new LinkedHashMap<>();
-  private final List<Pool> pools = new ArrayList<>();
+
+  /** By source. Both are copied at the start, since digests go on arriving while a plan is made. */
+  private final @Nullable Sample[][] samples;
+
+  private final List<List<FilterRule>> rules = new ArrayList<>();
 
   ZoneDraft(Post post, Mirror mirror) {
     this.post = post;
     this.mirror = mirror;
     this.limits = new Limits[mirror.zone().size()][mirror.metrics().size()];
+    this.samples = mirror.lastSamples();
+    for (int source = 0; source < samples.length; source++) {
+      rules.add(post.rulesOf(source));
+    }
+  }
+
+  /** The last one passed on, or null if nothing is known of the value. */
+  @Nullable Sample sample(int source, int metric) {
+    return samples[source] == null ? null : samples[source][metric];
   }
 
   Mirror mirror() {
@@ -47,7 +60,7 @@ final class ZoneDraft {
 
   /** Null if nothing is known of the value. */
   @Nullable Limits limits(int source, int metric) {
-    Sample sample = mirror.last(source, metric);
+    Sample sample = sample(source, metric);
     if (limits[source][metric] == null && sample != null) {
       limits[source][metric] = new Limits(sample, mirror.metrics().get(metric));
     }
@@ -56,8 +69,7 @@ final class ZoneDraft {
 
   /** The rule in force, as far as is known. */
   FilterRule rule(int source, int metric) {
-    List<FilterRule> rules = post.rulesOf(source);
-    return metric < rules.size() ? rules.get(metric) : FilterRule.EXACT;
+    return metric < rules.get(source).size() ? rules.get(source).get(metric) : FilterRule.EXACT;
   }
 
   /** Sums with the same members here share one unit. Null if nothing is known of any member. */
@@ -65,12 +77,13 @@ final class ZoneDraft {
     return units.computeIfAbsent(group, this::measure);
   }
 
-  void pool(Unit unit) {
-    pools.add(new Pool(unit.group, unit.reach(1)));
-  }
-
+  /** Each unit is a pool. Like orders, they are dropped if the session has ended meanwhile. */
   void sendPools() {
-    post.send(mirror.record(pools));
+    if (post.mirror() == mirror) {
+      post.send(
+          mirror.record(
+              units().stream().map(unit -> new Pool(unit.group, unit.reach(1))).toList()));
+    }
   }
 
   /** Sends the orders that the budget allows, the urgent ones first. */
@@ -88,7 +101,9 @@ final class ZoneDraft {
     for (int i = 0; i < chosen.size() && orderBudget.tryTake(nowUs); i++) {
       orders.add(new ForSource(chosen.get(i), wantedRules(chosen.get(i))));
     }
-    post.order(orders);
+    if (post.mirror() == mirror) {
+      post.order(orders);
+    }
   }
 
   private Need need(int source) {
@@ -107,12 +122,12 @@ final class ZoneDraft {
 
   /** A rule that will do is left alone, since a changed filter costs a report. */
   private List<FilterRule> wantedRules(int source) {
-    List<FilterRule> rules = new ArrayList<>();
+    List<FilterRule> wanted = new ArrayList<>();
     for (int metric = 0; metric < mirror.metrics().size(); metric++) {
       boolean keep = need(source, metric) == Need.NONE;
-      rules.add(keep ? rule(source, metric) : requireNonNull(limits(source, metric)).rule());
+      wanted.add(keep ? rule(source, metric) : requireNonNull(limits(source, metric)).rule());
     }
-    return rules;
+    return wanted;
   }
 
   private @Nullable Unit measure(Group group) {
@@ -123,7 +138,7 @@ final class ZoneDraft {
     double total = 0;
     for (int i = 0; i < variances.length; i++) {
       int source = group.sources().get(i);
-      Sample sample = mirror.last(source, group.metric());
+      Sample sample = sample(source, group.metric());
       if (sample != null) {
         double centre = mirror.centre(source, group.metric());
         double noise =

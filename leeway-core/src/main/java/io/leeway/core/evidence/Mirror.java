@@ -71,6 +71,13 @@ public final class Mirror {
     return held[source] == null ? null : held[source][metric];
   }
 
+  /**
+   * The same for every source, as of now. A row is replaced and never changed, so none is copied.
+   */
+  public @Nullable Sample[][] lastSamples() {
+    return held.clone();
+  }
+
   /** What stands in for a value in pools, and so the best guess at it. */
   public long centre(int source, int metric) {
     return centres.of(source, metric);

@@ -1,0 +1,38 @@
+package io.leeway.core.allocation;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * A plan cut into pieces of a few milliseconds, so that its coordinator can acknowledge writes,
+ * pass on spikes and send heartbeats in between. What a chore adds is done before the chores after
+ * it, so the code that adds them reads in the order in which it runs.
+ */
+final class Chores {
+  private final Deque<Runnable> waiting = new ArrayDeque<>();
+  private final Deque<Runnable> added = new ArrayDeque<>();
+
+  void then(Runnable chore) {
+    added.add(chore);
+  }
+
+  <T> void forEach(List<T> items, int atOnce, Consumer<T> action) {
+    for (int from = 0; from < items.size(); from += atOnce) {
+      List<T> some = items.subList(from, Math.min(items.size(), from + atOnce));
+      then(() -> some.forEach(action));
+    }
+  }
+
+  boolean isEmpty() {
+    return waiting.isEmpty() && added.isEmpty();
+  }
+
+  void doNext() {
+    while (!added.isEmpty()) {
+      waiting.addFirst(added.removeLast());
+    }
+    waiting.remove().run();
+  }
+}
