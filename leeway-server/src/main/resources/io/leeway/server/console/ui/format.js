@@ -2,8 +2,8 @@
 
 const MAX_DECIMALS = 15;
 
-/** However narrow an interval is, digits beyond about the sixth say nothing to a reader. */
-const FINEST_SHARE = 1e-3;
+/** A value that has no bound of its own, such as a spike's, is written as if it had this one. */
+const USUAL_SHARE = 0.05;
 
 const formats = new Map();
 
@@ -55,7 +55,7 @@ export function middleAndMargin(interval) {
  * about a hundredth of the bound, so that rounding hardly widens an answer.
  */
 function outwards({ lo, hi, allowed_width: allowed = 0 }) {
-  const scale = Math.max((hi - lo) / 2, allowed / 2, FINEST_SHARE * Math.abs(lo));
+  const scale = Math.max((hi - lo) / 2, allowed / 2 || USUAL_SHARE * Math.abs(lo));
   const exact = Number.isInteger(lo) && Number.isInteger(hi);
   const wanted = exact ? 0 : 2 - Math.floor(Math.log10(scale));
   const decimals = Math.min(Math.max(wanted, 0), MAX_DECIMALS);
