@@ -27,8 +27,17 @@ public final class Registrar {
   /** So that a command fits a log entry however long the labels are. */
   private static final int MEMBERS_PER_COMMAND = 300;
 
+  /**
+   * What one zone's applications may put in the log, so that they cannot crowd out other writes.
+   * The largest zone fits the burst three times, and a relay applies again for whatever is dropped.
+   */
+  private static final int COMMANDS_IN_A_BURST = 200;
+
+  private static final int COMMANDS_PER_SECOND = 20;
+
   private final CatalogReplica replica;
   private final Set<String> opening = new HashSet<>();
+  private final Map<String, TokenBucket> allowances = new HashMap<>();
   private final TokenBucket warnings;
   private Map<String, Long> silentSinceUs = Map.of();
 
@@ -55,7 +64,7 @@ public final class Registrar {
       }
     }
     silentSinceUs = stillSilent;
-    inBatches(dead, Retire::new);
+    inBatches(dead, Retire::new).forEach(replica::propose);
   }
 
   void open(String zone) {
@@ -65,12 +74,21 @@ public final class Registrar {
   }
 
   void onApplications(String zone, Applications applications, long nowUs) {
-    inBatches(
+    List<Member> joining =
         applications.joining().stream()
             .filter(member -> needsEnrolling(member, zone, nowUs))
-            .toList(),
-        members -> new Enrol(zone, members));
-    inBatches(applications.leaving().stream().filter(id -> isIn(id, zone)).toList(), Retire::new);
+            .toList();
+    List<String> leaving = applications.leaving().stream().filter(id -> isIn(id, zone)).toList();
+    List<Command> commands = inBatches(joining, members -> new Enrol(zone, members));
+    commands.addAll(inBatches(leaving, Retire::new));
+    TokenBucket allowance =
+        allowances.computeIfAbsent(
+            zone, first -> new TokenBucket(COMMANDS_IN_A_BURST, COMMANDS_PER_SECOND, nowUs));
+    for (Command command : commands) {
+      if (allowance.tryTake(nowUs)) {
+        replica.propose(command);
+      }
+    }
   }
 
   private boolean needsEnrolling(Member member, String zone, long nowUs) {
@@ -96,11 +114,13 @@ public final class Registrar {
     return home != null && home.name().equals(zone);
   }
 
-  private <T> void inBatches(List<T> items, Function<List<T>, Command> command) {
+  private static <T> List<Command> inBatches(List<T> items, Function<List<T>, Command> command) {
+    List<Command> commands = new ArrayList<>();
     for (int from = 0; from < items.size(); from += MEMBERS_PER_COMMAND) {
       int to = Math.min(items.size(), from + MEMBERS_PER_COMMAND);
-      replica.propose(command.apply(items.subList(from, to)));
+      commands.add(command.apply(List.copyOf(items.subList(from, to))));
     }
+    return commands;
   }
 
   private Rosters rosters() {
