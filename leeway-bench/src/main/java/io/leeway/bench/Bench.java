@@ -112,7 +112,10 @@ public final class Bench {
 
   private List<Usage> replay(LocalCluster cluster, Launcher launcher)
       throws IOException, InterruptedException {
-    Timeline timeline = new Timeline(Timeline.nowUs() + sizing.leadUs(), workload.outline());
+    long firstPuts =
+        workload.operations().stream().filter(operation -> operation.step() == 0).count();
+    Timeline timeline =
+        new Timeline(Timeline.nowUs() + sizing.leadUs(firstPuts), workload.outline());
     List<Child> roles = startRoles(cluster, launcher, timeline);
     MeterRole meter = new MeterRole(timeline, cluster.trafficFiles(), parts, "local");
     Progress teller = new Progress(timeline, workload.faults(), cluster, progress);

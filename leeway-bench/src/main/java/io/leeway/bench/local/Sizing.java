@@ -43,8 +43,8 @@ public record Sizing(int cores, int sources, int metrics) {
   }
 
   /** How long the fleet needs to start and enrol, and the first queries to be put. */
-  public long leadUs() {
-    return 8_000_000 + sources * 1_000_000L / Math.min(6_000, 500 * cores);
+  public long leadUs(long firstPuts) {
+    return 8_000_000 + sources * 1_000_000L / Math.min(6_000, 500 * cores) + firstPuts * 700;
   }
 
   /**
