@@ -1,0 +1,154 @@
+import io.leeway.agent.AgentLoop;
+import io.leeway.agent.Source;
+import io.leeway.agent.SourceConfig;
+import io.leeway.protocol.time.Clock;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.PrintWriter;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+
+/**
+ * One zone's servers, each with an agent and a socket of its own. It obeys lines of standard input,
+ * and logs "id what before_us after_us value" for all that it does to an agent.
+ */
+public final class Fleet {
+  private static final String[] METRICS = {"load", "errors", "temperature"};
+  private static final long STEP_US = 200_000;
+  private static final double[] BAD_VALUES = {Double.NaN, 1e9, -1e9};
+
+  private final Map<String, Server> servers = new HashMap<>();
+  private final Random random;
+  private final PrintWriter log;
+  private final Path keys;
+  private final List<InetSocketAddress> relays;
+
+  /** The arguments are the seed, the log, the folder of keys, two relays and their port. */
+  public static void main(String[] args) throws Exception {
+    new Fleet(args).run();
+  }
+
+  private Fleet(String[] args) throws IOException {
+    random = new Random(Long.parseLong(args[0]));
+    log = new PrintWriter(args[1]);
+    keys = Path.of(args[2]);
+    int port = Integer.parseInt(args[5]);
+    relays = List.of(new InetSocketAddress(args[3], port), new InetSocketAddress(args[4], port));
+  }
+
+  private void run() throws Exception {
+    BufferedReader orders = new BufferedReader(new InputStreamReader(System.in));
+    while (true) {
+      if (orders.ready()) {
+        String[] words = orders.readLine().split(" ");
+        if (words[0].equals("quit")) {
+          servers.values().forEach(server -> server.loop.close());
+          log.close();
+          return;
+        }
+        obey(words);
+      }
+      servers.values().forEach(Server::step);
+      Thread.sleep(3);
+    }
+  }
+
+  private void obey(String[] words) throws IOException {
+    String id = words[1];
+    Server server = servers.get(id);
+    long beforeUs = nowUs();
+    switch (words[0]) {
+      case "start" -> servers.put(id, new Server(id, configure(id, id, words)));
+      case "stop" -> servers.remove(id).loop.close();
+      case "cut" -> server.connected = false;
+      case "mend" -> server.connected = true;
+      case "spoil" -> server.spoilt = true;
+      case "restore" -> server.spoilt = false;
+      case "leave" -> server.source.leave();
+      case "impersonate" -> impersonate(words);
+      default -> throw new IllegalArgumentException(words[0]);
+    }
+    note(id, words[0], beforeUs, 0);
+  }
+
+  /** Claims one id with the key of another, which is the last word. */
+  private void impersonate(String[] words) throws IOException {
+    SourceConfig config = configure(words[1], words[words.length - 1], words);
+    AgentLoop loop = new AgentLoop(new InetSocketAddress(0), "impostor");
+    Source impostor = loop.add(config, Clock.SYSTEM, datagram -> true);
+    for (String metric : METRICS) {
+      impostor.gauge(metric).set(99);
+    }
+  }
+
+  private SourceConfig configure(String id, String keyOwner, String[] words) throws IOException {
+    SourceConfig.Builder builder = SourceConfig.builder(id).gauges(METRICS);
+    relays.forEach(builder::relay);
+    for (String word : words) {
+      if (word.contains("=")) {
+        builder.label(word.split("=")[0], word.split("=")[1]);
+      }
+    }
+    return builder.keyFile(keys.resolve(keyOwner + ".key")).build();
+  }
+
+  private void note(String id, String what, long beforeUs, double value) {
+    log.println(id + " " + what + " " + beforeUs + " " + (nowUs() + 1) + " " + value);
+  }
+
+  private static long nowUs() {
+    return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+  }
+
+  private final class Server {
+    final String id;
+    final AgentLoop loop;
+    final Source source;
+    final double noise = random.nextInt(10) == 0 ? 60 : 6;
+    volatile boolean connected = true;
+    boolean spoilt;
+    boolean enrolled;
+    long dueUs = nowUs() + random.nextLong(STEP_US);
+    double load = 500 + random.nextInt(3_000);
+    double temperature = random.nextInt(60) - 20;
+
+    Server(String id, SourceConfig config) throws IOException {
+      this.id = id;
+      loop = new AgentLoop(new InetSocketAddress(0), id);
+      source = loop.add(config, Clock.SYSTEM, datagram -> connected);
+    }
+
+    void step() {
+      long nowUs = nowUs();
+      if (source.isEnrolled() != enrolled) {
+        enrolled = !enrolled;
+        note(id, enrolled ? "enrolled" : "unenrolled", nowUs, 0);
+      }
+      if (nowUs < dueUs) {
+        return;
+      }
+      dueUs = nowUs + STEP_US / 2 + random.nextLong(STEP_US);
+      double jump = random.nextInt(300) == 0 ? 100 : 1;
+      load = Math.max(100, Math.min(9_000, load + random.nextGaussian() * noise * jump));
+      temperature = Math.max(-45, Math.min(95, temperature + random.nextGaussian() * 0.2));
+      set("load", load);
+      set("errors", random.nextDouble() * (random.nextInt(1_000) == 0 ? 90 : 2));
+      set("temperature", temperature);
+    }
+
+    /** Sixty-fourths add up exactly in floating point, and fall between the metrics' ticks. */
+    void set(String metric, double wanted) {
+      double value = spoilt ? BAD_VALUES[random.nextInt(3)] : Math.rint(wanted * 64) / 64;
+      long beforeUs = nowUs();
+      source.gauge(metric).set(value);
+      note(id, metric, beforeUs, value);
+    }
+  }
+}

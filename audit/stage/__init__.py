@@ -1,0 +1,1 @@
+"""Makes a record: the cluster, its load and its faults. Nothing here judges."""

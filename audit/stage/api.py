@@ -1,0 +1,72 @@
+"""The HTTP API with nothing in between: no retry, order or expiry that is not written here."""
+
+import http.client
+import json
+import ssl
+import time
+
+from .cluster import COORDINATORS, HTTP_PORT
+from .journal import now_us
+
+FAILURES = (OSError, http.client.HTTPException, ValueError)
+
+
+class Api:
+    def __init__(self, cluster, journal, role):
+        self._address = cluster.network.address
+        self._tls = ssl.create_default_context(cafile=cluster.keys / "ca.pem")
+        self._headers = {"Authorization": "Bearer " + cluster.tokens.get(role, "forged")}
+        self._journal = journal
+
+    def call(self, coordinator, method, path, body=None, key=None, timeout_s=1.0):
+        """Makes one attempt, and records it. The status is 0 if no reply came."""
+        call = dict(to=coordinator, method=method, path=path, request=body, key=key, status=0)
+        headers = self._headers | ({"Idempotency-Key": key} if key else {})
+        connection = self._connect(coordinator, timeout_s)
+        call["sent_us"] = now_us()
+        try:
+            connection.request(method, path, body and json.dumps(body), headers)
+            response = connection.getresponse()
+            call["reply"] = json.load(response)
+            call["server_us"] = int(response.getheader("Leeway-Now-Us", 0))
+            call["status"] = response.status
+        except FAILURES as failure:
+            call["failure"] = repr(failure)
+        finally:
+            connection.close()
+        self._journal.note("call", **call)
+        return call
+
+    def insist(self, dice, method, path, body=None, key=None):
+        """Tries one coordinator after another, with one key, and returns the reply."""
+        key = key or f"{dice.getrandbits(96):x}"
+        deadline_s = time.monotonic() + 120
+        while time.monotonic() < deadline_s:
+            call = self.call(dice.choice(COORDINATORS), method, path, body, key)
+            if call["status"] == 200:
+                return call["reply"]
+            if call["status"] not in (0, 503):
+                break
+            time.sleep(0.05)
+        raise RuntimeError(f"gave up after {call}")
+
+    def events(self, coordinator, silence_s, last_id=None):
+        """Yields (name, data, id) from a watch of all queries, until it breaks or falls silent."""
+        headers = self._headers | ({"Last-Event-ID": last_id} if last_id else {})
+        connection = self._connect(coordinator, silence_s)
+        try:
+            connection.request("GET", "/v1/watch", headers=headers)
+            fields = {}
+            for line in connection.getresponse():
+                name, _, value = line.decode().strip().partition(":")
+                fields[name] = value.strip()
+                if line == b"\n" and "data" in fields:
+                    yield fields["event"], json.loads(fields.pop("data")), fields.get("id", last_id)
+        except FAILURES:
+            pass
+        finally:
+            connection.close()
+
+    def _connect(self, coordinator, timeout_s):
+        host = self._address[coordinator]
+        return http.client.HTTPSConnection(host, HTTP_PORT, timeout=timeout_s, context=self._tls)

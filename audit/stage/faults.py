@@ -1,0 +1,209 @@
+"""The faults. Three lanes run at once; the seed picks each one's order, victims and timing."""
+
+import shutil
+import time
+from contextlib import contextmanager
+from functools import partial
+
+from . import workload
+from .clients import Actor
+from .cluster import ALL_RELAYS, COORDINATORS, MEMBERS, RELAYS
+from .journal import now_us
+from .network import CLIENTS
+
+
+class Lane(Actor):
+    gap_s = (3, 6)
+
+    def __init__(self, cluster, seed):
+        super().__init__(cluster, type(self).__name__, seed, "admin")
+        self.network = cluster.network
+
+    def run(self):
+        episodes = self.episodes()
+        self.dice.shuffle(episodes)
+        for episode in episodes:
+            episode()
+            time.sleep(self.dice.uniform(*self.gap_s))
+
+    def hold(self, name, fault, hosts, seconds=None, **certain):
+        """Records a span that lies wholly within the fault, and what is certain during it."""
+        with fault:
+            time.sleep(0.05)
+            from_us = now_us()
+            time.sleep(seconds or self.dice.uniform(1.5, 4.5))
+            self.journal.note("fault", name=name, hosts=hosts, from_us=from_us, **certain)
+        print(f"  {name}: {' '.join(hosts)}", flush=True)
+
+    def kill(self, hosts, **certain):
+        self.hold("kill", _each(hosts, self.cluster.kill, self.cluster.start), hosts, **certain)
+
+    def pause(self, hosts, **certain):
+        self.hold("pause", _each(hosts, self.cluster.pause, self.cluster.resume), hosts, **certain)
+
+    def cut(self, hosts, others, **certain):
+        name = "cut from " + " ".join(others)
+        self.hold(name, self.network.partition(hosts, others), hosts, **certain)
+
+    def mute(self, hosts, others, **certain):
+        name = "unheard by " + " ".join(others)
+        self.hold(name, self.network.dropping(hosts, others), hosts, **certain)
+
+    def ordering(self, servers, order, undo):
+        return _each(servers, partial(self.cluster.tell, order), partial(self.cluster.tell, undo))
+
+
+@contextmanager
+def _each(victims, do, undo):
+    for victim in victims:
+        do(victim)
+    yield
+    for victim in victims:
+        undo(victim)
+
+
+class Prelude(Lane):
+    """Faults that must harm nobody else, and so are made alone."""
+
+    def run(self):
+        victims = self.dice.sample(sorted(workload.servers()), 2)
+        self.hold("cut", self.ordering(victims, "cut", "mend"), victims, 5, harms_only=victims)
+        time.sleep(2.5)
+        drained = [self.dice.choice(COORDINATORS)]
+        drain = _each(drained, partial(self._drain, "PUT"), partial(self._drain, "DELETE"))
+        self.hold("drain", drain, drained, 5, harms_only=[])
+
+    def _drain(self, method, coordinator):
+        self.api.insist(self.dice, method, f"/v1/coordinators/{coordinator}/drain")
+
+
+class Coordinators(Lane):
+    gap_s = (4.5, 7.5)
+
+    def episodes(self):
+        def some(count):
+            return self.dice.sample(COORDINATORS, count)
+
+        a, b, c, d = some(4)
+        return [
+            *(partial(fault, some(n)) for fault in (self.kill, self.pause) for n in (1, 2, 4)),
+            partial(self.cut, [a, b], [c, d], seconds=5),
+            partial(self.cut, some(1), MEMBERS, seconds=5, unconfirmed=True),
+            partial(self.cut, some(1), ALL_RELAYS + [CLIENTS]),
+            partial(self.mute, [c], [a, b, d]),
+            partial(self.mute, [a, b, c], [d]),
+            partial(self.mute, ALL_RELAYS, some(1)),
+        ]
+
+
+class Catalog(Lane):
+    gap_s = (5, 8)
+
+    def run(self):
+        for member in MEMBERS:
+            with _each([member], self.cluster.pause, self.cluster.resume):
+                shutil.copytree(self.cluster.disk(member), self._backup(member))
+        super().run()
+
+    def episodes(self):
+        def cut_off_leader():
+            leader = self.cluster.catalog_leader()
+            fault = self.dice.choice([self.cut, self.mute])
+            fault([leader], [member for member in MEMBERS if member != leader])
+
+        def lose_quorum():
+            fault = self.dice.choice([self.kill, self.pause])
+            fault(self.dice.sample(MEMBERS, 2), no_quorum=True)
+
+        episodes = [
+            lambda: self.kill([self.cluster.catalog_leader()]),
+            lambda: self.pause([self.cluster.catalog_leader()]),
+            cut_off_leader,
+            lose_quorum,
+            partial(self.kill, MEMBERS, seconds=0.5, no_quorum=True),
+            partial(self._lose_disk, "old"),
+            partial(self._lose_disk, "empty"),
+        ]
+        return [partial(self._until_whole, episode) for episode in episodes]
+
+    def _until_whole(self, episode):
+        episode()
+        self.cluster.await_catalog()
+
+    def _lose_disk(self, age):
+        """Leaves the latest writes on one disk, and offers a majority that never saw them."""
+        witness = self.cluster.catalog_leader()
+        laggard, victim = self.dice.sample([member for member in MEMBERS if member != witness], 2)
+        with self.network.partition([laggard], [witness, victim]):
+            time.sleep(2)
+            self.write(f"only-on-one-disk-{age}", workload.random_query(self.dice))
+            self.cluster.kill(witness)
+            self.cluster.kill(victim)
+        shutil.rmtree(self.cluster.disk(victim))
+        if age == "old":
+            shutil.copytree(self._backup(victim), self.cluster.disk(victim))
+        back_alone = _each([victim], self.cluster.start, lambda _: self.cluster.start(witness))
+        self.hold(f"{age} disk", back_alone, [victim], 6, no_quorum=True)
+
+    def _backup(self, member):
+        return self.cluster.disk(f"{member}-backup")
+
+
+class Edge(Lane):
+    gap_s = (1.5, 3.5)
+
+    def __init__(self, cluster, seed):
+        super().__init__(cluster, seed)
+        self._unused = self.dice.sample(sorted(workload.servers()), 40)
+        self._spares = self.dice.sample(sorted(workload.servers(spare=True)), 4)
+
+    def episodes(self):
+        def zone():
+            return self.dice.choice(workload.ZONES)
+
+        def one_of_each_pair():
+            return [self.dice.choice(pair) for pair in RELAYS.values()]
+
+        def lossy():
+            edge = ALL_RELAYS + workload.ZONES
+            self.hold("20% loss", self.network.dropping(edge, edge, 20), edge, 5)
+
+        a, b, c, d = (zone() for _ in range(4))
+        return [
+            *(partial(fault, one_of_each_pair()) for fault in (self.kill, self.pause)),
+            *(partial(fault, RELAYS[zone()]) for fault in (self.kill, self.pause)),
+            partial(self.cut, one_of_each_pair(), COORDINATORS),
+            partial(self.mute, COORDINATORS, one_of_each_pair()),
+            partial(self.pause, [a], silent_zone=a),
+            partial(self.mute, [b], RELAYS[b], silent_zone=b),
+            partial(self.mute, RELAYS[c], [c]),
+            partial(self.cut, [d], RELAYS[d][:1]),
+            lossy,
+            *(partial(self._upset, "cut", "mend", seconds) for seconds in (0.8, 2.2, 4)),
+            *(partial(self._upset, "stop", "start", seconds) for seconds in (0.1, 3)),
+            partial(self._upset, "spoil", "restore", 3),
+            *[self._retire, self._leave, self._join] * 2,
+            self._impersonate,
+        ]
+
+    def _upset(self, order, undo, seconds):
+        servers = [self._unused.pop() for _ in range(3)]
+        self.hold(order, self.ordering(servers, order, undo), servers, seconds)
+
+    def _retire(self):
+        server = self._unused.pop()
+        self.cluster.tell("stop", server)
+        sent_us = now_us()
+        reply = self.api.insist(self.dice, "DELETE", f"/v1/sources/{server}")
+        self.journal.note("retired", sent_us=sent_us, **reply)
+
+    def _leave(self):
+        self.cluster.tell("leave", self._unused.pop())
+
+    def _join(self):
+        self.cluster.tell("start", self._spares.pop())
+
+    def _impersonate(self):
+        server = self._unused.pop()
+        thief = next(s for s in self.cluster.labels if s != server and s[:2] == server[:2])
+        self.cluster.tell("impersonate", server, thief)

@@ -1,0 +1,93 @@
+"""The servers and the queries. A query is a dict, so that checking it needs no parser."""
+
+ZONES = ["z1", "z2", "z3", "z4"]
+SERVERS_IN_ZONE = 75
+SPARES_IN_ZONE = 3
+RACKS = 5
+POOLS = 12
+METRICS = {
+    "load": {"unit": "x", "min": 50, "max": 10_000, "resolution": 0.1},
+    "errors": {"unit": "%", "min": 0, "max": 100, "resolution": 0.01},
+    "temperature": {"unit": "C", "min": -50, "max": 100, "resolution": 0.01},
+}
+KINDS = ["sum", "avg", "max", "min", "quantile", "count", "topk", "bottomk", "ratio"]
+_MIDDLE = {"load": 2000, "errors": 1, "temperature": 10}
+_ABSOLUTE_BOUND = {"load": 60, "errors": 0.5, "temperature": 1}
+
+
+def servers(spare=False):
+    """The labels of each server. Spares join during the run."""
+    first, count = (SERVERS_IN_ZONE, SPARES_IN_ZONE) if spare else (0, SERVERS_IN_ZONE)
+    return {
+        f"{zone}-{n}": {"site": zone, "rack": f"{zone}r{n % RACKS}", "pool": f"p{n % POOLS}"}
+        for zone in ZONES
+        for n in range(first, first + count)
+    }
+
+
+def random_query(dice):
+    kind = dice.choice(KINDS + ["sum", "max"])
+    metric = "errors" if kind == "ratio" else dice.choice(list(METRICS))
+    query = {"kind": kind, "metric": metric, "where": _random_selector(dice)}
+    if kind == "quantile":
+        query["percent"] = dice.choice([10, 50, 90, 99])
+    elif kind == "count":
+        query["above"] = _MIDDLE[metric]
+    elif kind in ("topk", "bottomk"):
+        query["k"] = dice.choice([1, 3, 5])
+    elif kind == "ratio":
+        query["divisor"] = "load"
+    elif kind == "avg" and dice.random() < 0.6:
+        query["alert_above"] = _MIDDLE[metric]
+    if dice.random() < 0.15:
+        query["by"] = "site"
+    if dice.random() < 0.04:
+        query["every_ms"] = 900
+    return with_new_bound(query, dice)
+
+
+def with_new_bound(query, dice):
+    scale = dice.uniform(0.3, 3)
+    kind, metric = query["kind"], query["metric"]
+    if kind == "ratio" or (metric == "load" and kind != "count" and dice.random() < 0.6):
+        percent = scale * (20 if kind == "ratio" else 1)
+        return {**query, "within": round(percent, 5), "relative": True}
+    amount = 2 if kind == "count" else _ABSOLUTE_BOUND[metric] * (10 if kind == "sum" else 1)
+    return {**query, "within": round(amount * scale, 5), "relative": False}
+
+
+def text_of(query):
+    selector = ",".join(f'{label}{test}"{value}"' for label, test, value in query["where"])
+    by = f" by ({query['by']})" if "by" in query else ""
+    kind, operand = query["kind"], f"{query['metric']}{{{selector}}}"
+    if kind == "ratio":
+        text = f"sum{by}({operand}) / sum{by}({query['divisor']}{{{selector}}})"
+    elif kind == "quantile":
+        text = f"quantile{by}({query['percent'] / 100}, {operand})"
+    elif kind == "count":
+        text = f"count{by}({operand} > {query['above']})"
+    elif "k" in query:
+        text = f"{kind}{by}({query['k']}, {operand})"
+    else:
+        text = f"{kind}{by}({operand})"
+    if "alert_above" in query:
+        text += f" > {query['alert_above']}"
+    text += f" within {query['within']}{'%' if query['relative'] else ''}"
+    return text + (f" every {query['every_ms']}ms" if "every_ms" in query else "")
+
+
+def _random_selector(dice):
+    zone, other = dice.sample(ZONES, 2)
+    pool = f"p{dice.randrange(POOLS)}"
+    rack = [["rack", "=", f"{zone}r{dice.randrange(RACKS)}"]]
+    return dice.choice(
+        [
+            [],
+            rack,
+            rack,
+            [["site", "=", zone]],
+            [["pool", "=", pool]],
+            [["site", "=~", f"{zone}|{other}"], ["pool", "!=", pool]],
+            [["rack", "!~", ".*r[0-2]"]],
+        ]
+    )

@@ -1,0 +1,120 @@
+"""Promises about writes, reads of the catalog, its quorum and who may use it."""
+
+import math
+from bisect import bisect_left, bisect_right
+from collections import defaultdict
+
+
+def revisions_are_current(record):
+    for answer in record.claims:
+        put, data = record.put_of(answer), answer["data"]
+        is_known = put is not None and put["sent_us"] < answer["at_us"]
+        if not is_known or data["status"] == "bounded":
+            yield is_known and data["timestamp_us"] <= put.get("replaced_us", math.inf), answer
+
+
+def reads_are_linearizable(record):
+    """An id has one writer. So a read must show the last write that was acknowledged before it
+    began, or a later one that was sent before it ended; and none older than an earlier read did."""
+    reads = defaultdict(list)
+    for call in sorted(record.calls, key=lambda call: call["at_us"]):
+        for id, shown in _shown_by(call, record.writes).items():
+            reads[id].append((call, shown))
+    for id, calls in reads.items():
+        yield from _linearize(id, record.writes.get(id, []), calls)
+
+
+def _shown_by(call, ids):
+    path = call["path"].split("/")[2:]
+    if call["method"] != "GET" or path[0] != "queries":
+        return {}
+    if len(path) == 1 and call["status"] == 200:
+        return dict.fromkeys(ids) | {query["id"]: query for query in call["reply"]["queries"]}
+    if len(path) > 1 and call["status"] == 404:
+        return {path[1]: None}
+    return {path[1]: call["reply"]} if len(path) == 2 and call["status"] == 200 else {}
+
+
+def _linearize(id, writes, reads):
+    states = [None] + [write["reply"] if write["query"] else None for write in writes]
+    sent_us, acked_us = [w["sent_us"] for w in writes], [w["at_us"] for w in writes]
+    ended_us, furthest = [0], [0]
+    for call, shown in reads:
+        already_read = furthest[bisect_left(ended_us, call["sent_us"]) - 1]
+        oldest = max(bisect_left(acked_us, call["sent_us"]), already_read)
+        newest = bisect_right(sent_us, call["at_us"])
+        found = next((n for n in range(oldest, newest + 1) if states[n] == shown), None)
+        yield found is not None, (id, shown, states[oldest], call["to"], call["sent_us"])
+        ended_us.append(call["at_us"])
+        furthest.append(max(furthest[-1], found or 0))
+
+
+def writes_survive(record):
+    for coordinator in record.end["coordinators"]:
+        last = [c for c in record.calls if c["actor"] == "operator" and c["to"] == coordinator][-1]
+        shown = _shown_by(last, record.writes)
+        for id, writes in record.writes.items():
+            wanted = writes[-1]["reply"] if writes[-1]["query"] else None
+            yield shown.get(id, "no list") == wanted, (coordinator, wanted, shown.get(id))
+
+
+def revisions_grow(record):
+    """A catalog that had lost writes would give out their revisions again."""
+    writes = [w for each in record.writes.values() for w in each if "revision" in w["reply"]]
+    writes.sort(key=lambda write: write["reply"]["revision"])
+    latest_sent_us, last_revision = 0, -1
+    for write in writes:
+        revision = write["reply"]["revision"]
+        yield revision > last_revision and write["at_us"] > latest_sent_us, write
+        latest_sent_us, last_revision = max(latest_sent_us, write["sent_us"]), revision
+
+
+def retries_count_once(record):
+    first = {}
+    for call in record.calls:
+        if call["key"] and call["method"] != "GET" and call["status"] == 200:
+            if call["key"] in first:
+                yield call["reply"] == first[call["key"]], call
+            first.setdefault(call["key"], call["reply"])
+
+
+def _blackouts(record, coordinator):
+    """When a coordinator certainly could not reach a quorum that may vote."""
+    return [
+        (fault["from_us"], fault["at_us"])
+        for fault in record.faults
+        if "no_quorum" in fault or ("unconfirmed" in fault and coordinator in fault["hosts"])
+    ]
+
+
+def no_quorum_no_bound(record):
+    blackouts = {c: _blackouts(record, c) for c in [None, *record.end["coordinators"]]}
+    for answer in record.answers:
+        data = answer["data"]
+        for from_us, until_us in blackouts[answer.get("to")]:
+            if from_us < answer["at_us"] < until_us:
+                yield data["status"] != "bounded" or data["timestamp_us"] < from_us, answer
+
+
+def no_quorum_no_reply(record):
+    """An old key is answered from memory: its write was made when there was a quorum."""
+    acknowledged = set()
+    for call in record.calls:
+        if call["path"].startswith("/v1/queries") and call["key"] not in acknowledged:
+            for from_us, until_us in _blackouts(record, call["to"]):
+                if from_us < call["sent_us"] and call["at_us"] < until_us:
+                    yield call["status"] not in (200, 404), call
+        if call["key"] and call["status"] == 200:
+            acknowledged.add(call["key"])
+
+
+def trespassers_are_refused(record):
+    for call in record.calls:
+        if call["actor"].startswith("trespasser") and call["status"]:
+            yield call["status"] == (401 if call["actor"].endswith("forged") else 403), call
+
+
+def impostors_are_not_heard(record):
+    """The run has no true twins, so none may be reported."""
+    for answer in record.claims:
+        yield answer["data"].get("reason") != "duplicate_source", answer

@@ -1,0 +1,96 @@
+"""For each check, a change to the record that it must notice.
+
+A forgery takes a shallow copy of the record, and replaces lists instead of changing them.
+"""
+
+
+def _first(items, test):
+    return next(item for item in items if test(item))
+
+
+def _saying(answer, **changes):
+    return {**answer, "data": {**answer["data"], **changes}}
+
+
+def claim(test, change):
+    """Leaves one answer that passes the test, with some of its fields changed."""
+
+    def forge(record):
+        answer = _first(record.claims, lambda a: "groups" not in a["data"] and test(a["data"]))
+        record.claims = record.answers = [_saying(answer, **change(answer["data"]))]
+
+    return forge
+
+
+def with_status(status):
+    return lambda data: data["status"] == status and "lo" in data
+
+
+def beside(interval):
+    return {"lo": interval["hi"] + 0.1, "hi": interval["hi"] + 0.2}
+
+
+def everything_bounded(record):
+    record.claims = [_saying(a, status="bounded") for a in record.claims]
+    record.answers = [_saying(a, status="bounded") for a in record.answers]
+
+
+def nothing_bounded(record):
+    record.answers = [a for a in record.answers if a["data"]["status"] != "bounded"]
+
+
+def group_left_out(record):
+    answer = _first(record.claims, lambda answer: len(answer["data"].get("groups", ())) > 1)
+    record.claims = [_saying(answer, groups=answer["data"]["groups"][1:])]
+
+
+def notice_overstated(record):
+    notice = _first(record.notices, lambda notice: "lo" in notice["data"])
+    record.notices = [_saying(notice, lo=notice["data"]["lo"] + 1)]
+
+
+def step_back(actor):
+    def forge(record):
+        answer = _first(record.claims + record.answers, lambda a: a["actor"] == actor and "stream" in a)
+        record.answers = [answer, _saying(answer, timestamp_us=answer["data"]["timestamp_us"] - 1)]
+
+    return forge
+
+
+def withdrawals_lost(record):
+    record.answers = [a for a in record.answers if a["data"].get("reason") != "expired"]
+
+
+def stale_for_fresh(record):
+    answer = _first(record.answers, lambda answer: answer.get("fresh"))
+    record.answers = [_saying(answer, timestamp_us=answer["sent_us"] - 2_000)]
+
+
+def replaced_revision(record):
+    answer = _first(record.claims, lambda a: "replaced_us" in record.put_of(a))
+    late_us = record.put_of(answer)["replaced_us"] + 1
+    record.claims = [_saying(answer, status="bounded", timestamp_us=late_us)]
+
+
+def write_lost(record):
+    """The last lists lack the write that the old disk did not have."""
+
+    def without(call):
+        kept = [q for q in call["reply"]["queries"] if q["id"] != "only-on-one-disk-old"]
+        return {**call, "reply": {"queries": kept}}
+
+    lists = [c for c in record.calls if c["actor"] == "operator" and c["path"] == "/v1/queries"]
+    record.calls = [without(call) for call in lists]
+
+
+def revision_reused(record):
+    record.writes = {"a": record.writes["steady0"], "b": record.writes["steady0"]}
+
+
+def retry_made_again(record):
+    call = _first(record.calls, lambda call: call["method"] == "PUT" and call["status"] == 200)
+    record.calls = [call, {**call, "reply": {**call["reply"], "revision": -1}}]
+
+
+def every_call_succeeds(record):
+    record.calls = [{**call, "status": 200} for call in record.calls]

@@ -1,0 +1,64 @@
+"""A record, read back and sorted into what the checks ask about."""
+
+import json
+from collections import defaultdict
+
+from .truth import Truth
+
+
+class Record:
+    def __init__(self, folder):
+        paths = sorted((folder / "record").glob("*.jsonl"))
+        lines = [json.loads(line) for path in paths for line in path.read_text().splitlines()]
+        of = defaultdict(list)
+        for line in _with_heartbeats(lines):
+            of[line["kind"]].append(line)
+        (self.begin,), (self.end,) = of["begin"], of["end"]
+        self.calls, self.faults, self.notices = of["call"], of["fault"], of["notice"]
+        self.truth = Truth(folder / "record", self.begin, of["retired"], self.faults)
+
+        self.writes = defaultdict(list)
+        self.puts = {}
+        for write in of["write"]:
+            self._add(write)
+
+        self.answers = of["answer"] + [
+            {**call, "data": call["reply"], "fresh": "fresh" in call["path"]}
+            for call in self.calls
+            if call["status"] == 200 and "/answer" in call["path"]
+        ]
+        self.answers.sort(key=lambda answer: answer["at_us"])
+        self.claims = list(self._distinct_claims())
+
+    def put_of(self, answer):
+        """The write that made the revision which an answer names, if there is one."""
+        return self.puts.get((answer["data"]["query"], answer["data"]["revision"]))
+
+    def _add(self, write):
+        earlier = self.writes[write["id"]]
+        if earlier:
+            earlier[-1]["replaced_us"] = write["at_us"]
+        earlier.append(write)
+        if write["query"]:
+            self.puts[write["id"], write["reply"]["revision"]] = write
+
+    def _distinct_claims(self):
+        """Each answer that says something, as it was first delivered."""
+        seen = set()
+        for answer in self.answers:
+            data = answer["data"]
+            text = json.dumps(data, sort_keys=True)
+            if text not in seen and (data["status"] != "unavailable" or "groups" in data):
+                seen.add(text)
+                yield answer
+
+
+def _with_heartbeats(lines):
+    """Gives each event of a stream the coordinator's time, as last heard on that stream."""
+    heard_us = {}
+    for line in lines:
+        if line["kind"] == "heartbeat":
+            heard_us[line["actor"]] = line["data"]["now_us"]
+        elif line["kind"] == "answer" and "to" in line:
+            line["server_us"] = heard_us[line["actor"]]
+        yield line

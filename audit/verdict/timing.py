@@ -1,0 +1,115 @@
+"""Promises about order, expiry and recovery."""
+
+from bisect import bisect_left
+from collections import defaultdict
+
+from .values import BEAT_US
+
+SHELF_LIFE_US = 3_000_000
+CLOCK_ERROR_US = 1_000
+# From the Python client's decision to our reading of the clock, which may wait for a processor.
+HANDOVER_US = 100_000
+RECOVERY_US = 10 * BEAT_US
+
+
+def _timestamp_us(answer):
+    return answer["data"].get("timestamp_us", 0)
+
+
+def _in_order(answers):
+    latest_us = {}
+    for answer in answers:
+        key = answer["actor"], answer["stream"], answer["data"]["query"]
+        yield _timestamp_us(answer) >= latest_us.get(key, 0), answer
+        latest_us[key] = max(_timestamp_us(answer), latest_us.get(key, 0))
+
+
+def streams_keep_order(record):
+    return _in_order(a for a in record.answers if a["actor"].startswith("watcher"))
+
+
+def resumed_streams_keep_order(record):
+    return _in_order(a for a in record.answers if a["actor"] == "roamer")
+
+
+def library_keeps_order(record):
+    """Its watch is in order, and a read is no older than all that was delivered before it began."""
+    answers = [answer for answer in record.answers if "library" in answer]
+    yield from _in_order(answer for answer in answers if "stream" in answer)
+    delivered_us, latest_us = defaultdict(lambda: [0]), defaultdict(lambda: [0])
+    for answer in answers:
+        id = answer["data"]["query"]
+        known = bisect_left(delivered_us[id], answer.get("sent_us", answer["at_us"] - HANDOVER_US))
+        yield _timestamp_us(answer) >= latest_us[id][known - 1], answer
+        delivered_us[id].append(answer["at_us"])
+        latest_us[id].append(max(latest_us[id][-1], _timestamp_us(answer)))
+
+
+def nothing_is_from_the_future(record):
+    for answer in record.answers:
+        yield _timestamp_us(answer) <= answer["at_us"], answer
+
+
+def nothing_expired_is_delivered(record):
+    for answer in record.answers:
+        data = answer["data"]
+        if data["status"] != "unavailable":
+            sent_us = answer.get("server_us") or answer["at_us"] - HANDOVER_US
+            yield sent_us < data["expires_us"] <= data["timestamp_us"] + SHELF_LIFE_US, answer
+
+
+def library_withdraws_in_time(record):
+    """With no bounded answer about a silence, this is what flags it within 3 s."""
+    standing = {}
+    for answer in record.answers:
+        if "library" in answer and "stream" in answer:
+            id = answer["data"]["query"]
+            last = standing.get(id)
+            if last and last["status"] != "unavailable" and id in record.end["steady"]:
+                due_us = last["timestamp_us"] + SHELF_LIFE_US + HANDOVER_US
+                yield answer["at_us"] <= due_us, {"withdrawn": last, "by": answer}
+            standing[id] = answer["data"]
+
+
+def fresh_is_fresh(record):
+    for answer in record.answers:
+        if answer.get("fresh"):
+            yield _timestamp_us(answer) >= answer["sent_us"] - CLOCK_ERROR_US, answer
+
+
+def _could_be_bounded(record):
+    """By watcher and query, the instants that had every member's word. The values never rest, so
+    one that jumps just at an instant can make a bound impossible to meet: that is too_wide."""
+    instants = defaultdict(set)
+    for answer in record.answers:
+        data = answer["data"]
+        if data["status"] == "bounded" or data.get("reason") == "too_wide":
+            instants[answer["actor"], data["query"]].add(data["timestamp_us"])
+    return instants
+
+
+def bystanders_stay_bounded(record):
+    instants = _could_be_bounded(record)
+    for fault in (fault for fault in record.faults if "harms_only" in fault):
+        first_us = fault["from_us"] - fault["from_us"] % BEAT_US + BEAT_US
+        for id in record.end["steady"]:
+            where = record.writes[id][0]["query"]["where"]
+            if set(fault["harms_only"]).isdisjoint(record.truth.possible_members(where, 0)[0]):
+                for beat_us in range(first_us, fault["at_us"], BEAT_US):
+                    for coordinator in record.end["coordinators"]:
+                        answered = beat_us in instants[f"watcher-{coordinator}", id]
+                        yield answered, (fault, id, beat_us, coordinator)
+
+
+def everything_recovers(record):
+    calm_us = max(fault["at_us"] for fault in record.faults)
+    recovered = {
+        (answer["actor"], answer["data"]["query"])
+        for answer in record.answers
+        if answer["data"]["status"] == "bounded"
+        and calm_us < _timestamp_us(answer)
+        and answer["at_us"] <= calm_us + RECOVERY_US
+    }
+    for watcher in ["library", *(f"watcher-{c}" for c in record.end["coordinators"])]:
+        for id in record.end["steady"]:
+            yield (watcher, id) in recovered, (watcher, id, record.writes[id][0]["query"])

@@ -1,0 +1,132 @@
+"""What was true, from the fleets' own logs.
+
+A call to an agent takes effect at some moment between the two times that were logged around it.
+For an instant between them, an answer may be true to either side.
+"""
+
+import itertools
+import math
+import re
+from bisect import bisect_left, bisect_right
+from collections import defaultdict
+from functools import cache
+
+# The furthest ahead that a change of the roster is put: half a second, and then the next beat.
+ROSTER_NOTICE_US = 2_300_000
+
+
+class Series:
+    """All the values of one gauge. Unknown is NaN."""
+
+    def __init__(self):
+        self.before_us, self.after_us, self.values = [0], [0], [math.nan]
+
+    def add(self, before_us, after_us, value):
+        self.before_us.append(before_us)
+        self.after_us.append(after_us)
+        self.values.append(value)
+
+    def held(self, from_us, until_us):
+        first = bisect_left(self.after_us, from_us) - 1
+        return self.values[first : bisect_right(self.before_us, until_us)]
+
+
+class Truth:
+    def __init__(self, folder, begin, retirements, faults):
+        self.labels, self.metrics = begin["labels"], begin["metrics"]
+        self.series = defaultdict(Series)
+        self.silences = defaultdict(list)
+        # The earliest and the latest instant at which each server can have joined, and left.
+        self._joined = {id: [0, 0] for id in begin["founders"]}
+        self._left = {r["id"]: [r["effective_us"], _settled_us(r)] for r in retirements}
+        for path in folder.glob("*.values"):
+            for line in path.read_text().splitlines():
+                self._take(*line.split())
+        for fault in faults:
+            for id, labels in self.labels.items():
+                if labels["site"] == fault.get("silent_zone"):
+                    self.silences[id].append([fault["from_us"], fault["at_us"]])
+
+    def _take(self, id, what, before_us, after_us, value):
+        before_us, after_us = int(before_us), int(after_us)
+        if what in self.metrics:
+            self.series[id, what].add(before_us, after_us, float(value))
+        elif what in ("cut", "stop"):
+            self.silences[id].append([after_us, math.inf])
+        elif what == "leave":
+            self._left[id] = [before_us, math.inf]
+        elif what == "unenrolled" and self._left.get(id, [0, 0])[1] == math.inf:
+            self._left[id][1] = after_us + ROSTER_NOTICE_US
+        elif what == "enrolled" and self._joined[id][1] == math.inf:
+            self._joined[id][1] = after_us + ROSTER_NOTICE_US
+        elif what == "start" and not self.silences.get(id):
+            self._joined.setdefault(id, [before_us, math.inf])
+        elif what in ("start", "mend"):
+            self.silences[id][-1][1] = before_us
+        if what == "stop":
+            for metric in self.metrics:
+                self.series[id, metric].add(before_us, after_us, math.nan)
+
+    def possible_members(self, where, at_us):
+        """Each set that the members can have been: one, unless some were joining or leaving."""
+        return self._possible_members(tuple(map(tuple, where)), at_us)
+
+    @cache
+    def _possible_members(self, where, at_us):
+        sure, doubtful = [], []
+        for id in self._matching(where):
+            joined = self._joined.get(id, [math.inf] * 2)
+            left = self._left.get(id, [math.inf] * 2)
+            if joined[1] <= at_us < left[0]:
+                sure.append(id)
+            elif joined[0] <= at_us < left[1]:
+                doubtful.append(id)
+        sizes = range(len(doubtful) + 1)
+        return [sure + list(some) for n in sizes for some in itertools.combinations(doubtful, n)]
+
+    @cache
+    def _matching(self, where):
+        def passes(labels, label, test, value):
+            alike = re.fullmatch(value, labels[label]) if "~" in test else value == labels[label]
+            return bool(alike) != test.startswith("!")
+
+        return [id for id, labels in self.labels.items() if all(passes(labels, *m) for m in where)]
+
+    @cache
+    def demand(self, id, metric, at_us):
+        """(a, b) such that any true interval for this value has lo <= a and hi >= b."""
+        least, greatest = self.whole_range(metric)
+        held = self.series[id, metric].held(at_us, at_us)
+        lows = [value if least <= value <= greatest else least for value in held]
+        highs = [value if least <= value <= greatest else greatest for value in held]
+        return max(lows), min(highs)
+
+    def whole_range(self, metric):
+        return self.metrics[metric]["min"], self.metrics[metric]["max"]
+
+    def is_unknown(self, id, metric, at_us):
+        return self.demand(id, metric, at_us) == self.whole_range(metric)
+
+    def was_silent(self, id, from_us, until_us):
+        return any(a < from_us and until_us < b for a, b in self.silences.get(id, ()))
+
+    def reached(self, id, metric, sign, level, from_us, until_us):
+        held = self.series[id, metric].held(from_us, until_us)
+        return any(sign * value >= sign * level for value in held)
+
+
+def _settled_us(retirement):
+    """The fine print: until a slow retirement is committed, answers may keep the old roster."""
+    return max(retirement["effective_us"], retirement["at_us"])
+
+
+def aggregate(query, values, divisors=()):
+    kind, ordered = query["kind"], sorted(values)
+    if kind in ("sum", "avg", "ratio"):
+        return sum(values) / {"sum": 1, "avg": len(values), "ratio": sum(divisors)}[kind]
+    if kind == "count":
+        return sum(value > query["above"] for value in values)
+    if kind == "quantile":
+        return ordered[max(1, -(-query["percent"] * len(values) // 100)) - 1]
+    k = min(query.get("k", 1), len(values))
+    return ordered[-k] if kind in ("max", "topk") else ordered[k - 1]
