@@ -11,6 +11,8 @@ from .cluster import ALL_RELAYS, COORDINATORS, MEMBERS, RELAYS
 from .journal import now_us
 from .network import CLIENTS
 
+BEAT_S = 1.8
+
 
 class Lane(Actor):
     gap_s = (3, 6)
@@ -69,9 +71,17 @@ class Prelude(Lane):
         victims = self.dice.sample(sorted(workload.servers()), 2)
         self.hold("cut", self.ordering(victims, "cut", "mend"), victims, 5, harms_only=victims)
         time.sleep(2.5)
+        self._outlast_lease()
         drained = [self.dice.choice(COORDINATORS)]
         drain = _each(drained, partial(self._drain, "PUT"), partial(self._drain, "DELETE"))
         self.hold("drain", drain, drained, 5, harms_only=[])
+
+    def _outlast_lease(self):
+        """Silences servers across one beat. They are back before its verdict, but too late."""
+        victims = self.dice.sample(sorted(workload.servers()), 2)
+        time.sleep(BEAT_S - time.time() % BEAT_S + 0.15)
+        self.hold("cut", self.ordering(victims, "cut", "mend"), victims, 2.07, harms_only=victims)
+        time.sleep(2.5)
 
     def _drain(self, method, coordinator):
         self.api.insist(self.dice, method, f"/v1/coordinators/{coordinator}/drain")

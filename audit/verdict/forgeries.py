@@ -3,6 +3,8 @@
 A forgery takes a shallow copy of the record, and replaces lists instead of changing them.
 """
 
+from .record import ONE_SHOT
+
 
 def _first(items, test):
     return next(item for item in items if test(item))
@@ -30,6 +32,27 @@ def beside(interval):
     return {"lo": interval["hi"] + 0.1, "hi": interval["hi"] + 0.2}
 
 
+def peak_overstated(record):
+    def is_of_max(answer):
+        return "peak" in answer["data"] and record.put_of(answer)["query"]["kind"] == "max"
+
+    answer = _first(record.claims, is_of_max)
+    record.claims = [_saying(answer, peak=abs(answer["data"]["peak"]) * 2 + 100)]
+
+
+reported_beside = claim(
+    lambda data: "reported" in data and len(data.get("missing_sources", ())) == data["missing"],
+    lambda data: {"reported": beside(data["reported"])},
+)
+misranked = claim(
+    lambda data: "ranking" in data,
+    lambda data: {"ranking": [{**r, "best_rank": 50, "worst_rank": 50} for r in data["ranking"]]},
+)
+false_alarm = claim(lambda data: data.get("alert") == "clear", lambda _: {"alert": "firing"})
+too_wide = claim(with_status("bounded"), lambda d: {"hi": d["lo"] + 1.01 * d["allowed_width"]})
+too_lasting = claim(with_status("bounded"), lambda data: {"expires_us": data["expires_us"] + 1})
+
+
 def everything_bounded(record):
     record.claims = [_saying(a, status="bounded") for a in record.claims]
     record.answers = [_saying(a, status="bounded") for a in record.answers]
@@ -51,7 +74,7 @@ def notice_overstated(record):
 
 def step_back(actor):
     def forge(record):
-        answer = _first(record.claims + record.answers, lambda a: a["actor"] == actor and "stream" in a)
+        answer = _first(record.answers, lambda a: a["actor"] == actor and "stream" in a)
         record.answers = [answer, _saying(answer, timestamp_us=answer["data"]["timestamp_us"] - 1)]
 
     return forge
@@ -90,6 +113,15 @@ def revision_reused(record):
 def retry_made_again(record):
     call = _first(record.calls, lambda call: call["method"] == "PUT" and call["status"] == 200)
     record.calls = [call, {**call, "reply": {**call["reply"], "revision": -1}}]
+
+
+def made_but_refused(record):
+    """A put that is listed is said to have been refused."""
+    path, error = f"/v1/queries/{ONE_SHOT}", {"error": {"code": "unavailable"}}
+    record.calls = [
+        {"method": "PUT", "path": path, "status": 503, "reply": error},
+        {"method": "GET", "path": path, "status": 200, "reply": {"id": ONE_SHOT}},
+    ]
 
 
 def every_call_succeeds(record):

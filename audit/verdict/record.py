@@ -5,6 +5,9 @@ from collections import defaultdict
 
 from .truth import Truth
 
+# Ids that are put once and never retried. They select no server, so their answers say nothing.
+ONE_SHOT = "once"
+
 
 class Record:
     def __init__(self, folder):
@@ -27,6 +30,7 @@ class Record:
             for call in self.calls
             if call["status"] == 200 and "/answer" in call["path"]
         ]
+        self.answers = [a for a in self.answers if not a["data"]["query"].startswith(ONE_SHOT)]
         self.answers.sort(key=lambda answer: answer["at_us"])
         self.claims = list(self._distinct_claims())
 
@@ -48,7 +52,7 @@ class Record:
         for answer in self.answers:
             data = answer["data"]
             text = json.dumps(data, sort_keys=True)
-            if text not in seen and (data["status"] != "unavailable" or "groups" in data):
+            if text not in seen and data.keys() & {"lo", "groups", "alert"}:
                 seen.add(text)
                 yield answer
 

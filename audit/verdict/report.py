@@ -10,34 +10,25 @@ from .record import Record
 
 _bounded, _widened = with_status("bounded"), with_status("widened")
 
-
-def _names_all_missing(data):
-    return "reported" in data and len(data.get("missing_sources", ())) == data["missing"]
-
-
-def _misranked(data):
-    return {"ranking": [{**each, "best_rank": 50, "worst_rank": 50} for each in data["ranking"]]}
-
-
 CHECKS = {
     values.bounded_is_true: claim(_bounded, beside),
     values.widened_is_true: claim(_widened, beside),
-    values.reported_is_true: claim(_names_all_missing, lambda d: {"reported": beside(d["reported"])}),
-    values.bounded_is_narrow: claim(_bounded, lambda d: {"hi": d["lo"] + 1.01 * d["allowed_width"]}),
+    values.reported_is_true: forgeries.reported_beside,
+    values.bounded_is_narrow: forgeries.too_wide,
     values.others_give_a_reason: claim(_bounded, lambda d: {"status": "widened"}),
     values.members_count_once: claim(_bounded, lambda d: {"members": d["members"] - 1}),
     values.groups_are_complete: forgeries.group_left_out,
     values.no_evidence_is_missing: forgeries.everything_bounded,
     values.lapsed_leases_show: forgeries.everything_bounded,
-    values.rankings_are_true: claim(lambda d: "ranking" in d, _misranked),
-    values.alerts_are_certain: claim(lambda d: d.get("alert") == "clear", lambda d: {"alert": "firing"}),
-    values.peaks_were_reached: claim(lambda d: "peak" in d, lambda d: {"peak": float("nan")}),
+    values.rankings_are_true: forgeries.misranked,
+    values.alerts_are_certain: forgeries.false_alarm,
+    values.peaks_were_reached: forgeries.peak_overstated,
     values.notices_are_true: forgeries.notice_overstated,
     timing.streams_keep_order: forgeries.step_back("watcher-c1"),
     timing.resumed_streams_keep_order: forgeries.step_back("roamer"),
     timing.library_keeps_order: forgeries.step_back("library"),
     timing.nothing_is_from_the_future: claim(_bounded, lambda d: {"timestamp_us": d["expires_us"]}),
-    timing.nothing_expired_is_delivered: claim(_bounded, lambda d: {"expires_us": d["expires_us"] + 1}),
+    timing.nothing_expired_is_delivered: forgeries.too_lasting,
     timing.library_withdraws_in_time: forgeries.withdrawals_lost,
     timing.fresh_is_fresh: forgeries.stale_for_fresh,
     timing.bystanders_stay_bounded: forgeries.nothing_bounded,
@@ -47,6 +38,7 @@ CHECKS = {
     catalog.writes_survive: forgeries.write_lost,
     catalog.revisions_grow: forgeries.revision_reused,
     catalog.retries_count_once: forgeries.retry_made_again,
+    catalog.refusals_change_nothing: forgeries.made_but_refused,
     catalog.no_quorum_no_bound: forgeries.everything_bounded,
     catalog.no_quorum_no_reply: forgeries.every_call_succeeds,
     catalog.trespassers_are_refused: forgeries.every_call_succeeds,

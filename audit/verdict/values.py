@@ -11,8 +11,6 @@ BEAT_US = 1_800_000
 LEASE_US = 2_000_000
 # The fine print: a silence that outlasts the lease by less than this need not be shown.
 LEASE_LENIENCE_US = 100_000
-# A late report is sure to be late only this long after its beat: the lease, the lenience, less a beat.
-LATE_US = LEASE_US + LEASE_LENIENCE_US - BEAT_US
 
 
 @dataclass
@@ -57,12 +55,12 @@ class Estimate:
         whole = self.truth.whole_range(metric)
         # Of a ratio, a member may be named for lacking just one of its two values.
         named = () if "divisor" in self.query else self.said.get("missing_sources", ())
-        return zip(
-            *(
-                whole if id in named or self.is_silent(id) else self.truth.demand(id, metric, self.at_us)
-                for id in members
-            )
-        )
+
+        def demand(id):
+            is_missing = id in named or self.is_silent(id)
+            return whole if is_missing else self.truth.demand(id, metric, self.at_us)
+
+        return zip(*map(demand, members))
 
 
 def estimates(record, *statuses):
@@ -118,7 +116,7 @@ def members_count_once(record):
 def groups_are_complete(record):
     for answer in record.claims:
         put, data = record.put_of(answer), answer["data"]
-        if put and "by" in put["query"]:
+        if put and "by" in put["query"] and ("groups" in data or data["status"] != "unavailable"):
             by, groups = put["query"]["by"], data.get("groups", [])
             members = record.truth.possible_members(put["query"]["where"], data["timestamp_us"])[0]
             wanted = sorted({record.truth.labels[id][by] for id in members})
@@ -148,7 +146,7 @@ def lapsed_leases_show(record):
     ]
     for e in estimates(record):
         if e.at_us % BEAT_US == 0:
-            lapsed = {id for id, a, b in lapses if a < e.at_us < b - LATE_US}
+            lapsed = {id for id, a, b in lapses if a < e.at_us < b}
             if lapsed and e.rosters and not any(map(lapsed.isdisjoint, e.rosters)):
                 yield e.said["status"] != "bounded", e.evidence
 
@@ -181,7 +179,7 @@ def _is_ranked_truly(e, members):
 
 
 def alerts_are_certain(record):
-    for e in estimates(record):
+    for e in estimates(record, "bounded", "widened", "unavailable"):
         if e.said.get("alert") in ("firing", "clear"):
             level, demands = e.query["alert_above"], map(e.demand, e.rosters)
             if e.said["alert"] == "firing":
