@@ -72,6 +72,9 @@ class Prelude(Lane):
         self.hold("cut", self.ordering(victims, "cut", "mend"), victims, 5, harms_only=victims)
         time.sleep(2.5)
         self._outlast_lease()
+        spoilt = self.dice.sample(sorted(workload.servers()), 2)
+        self.hold("spoil", self.ordering(spoilt, "spoil", "restore"), spoilt, 2, harms_only=spoilt)
+        time.sleep(0.5)
         drained = [self.dice.choice(COORDINATORS)]
         drain = _each(drained, partial(self._drain, "PUT"), partial(self._drain, "DELETE"))
         self.hold("drain", drain, drained, 5, harms_only=[])

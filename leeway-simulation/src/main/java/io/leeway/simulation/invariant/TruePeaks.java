@@ -21,19 +21,22 @@ final class TruePeaks implements Invariant {
       return;
     }
     long timestampUs = claim.answer().timestampUs();
-    // An agent keeps to the longer beat until it has heard that the lease was shortened.
-    long beatUs = truth.ledger().slowestRhythmSince(Long.MIN_VALUE).beatUs();
-    Bracket when = new Bracket(timestampUs - beatUs, truth.nowUs());
     boolean ofMax = claim.query().aggregate() == Aggregate.MAX;
     Predicate<Double> asFar = value -> ofMax ? value >= peak : value <= peak;
     require(
-        claim.matching().anyMatch(moment -> anyReached(moment, when, asFar)),
+        claim.matching().anyMatch(moment -> anyReached(moment, timestampUs, asFar)),
         "no member reached its peak",
         claim);
   }
 
-  private boolean anyReached(Moment moment, Bracket when, Predicate<Double> asFar) {
+  private boolean anyReached(Moment moment, long timestampUs, Predicate<Double> asFar) {
     return moment.members().stream()
-        .anyMatch(id -> truth.reached(id, moment.metric(), when, asFar));
+        .anyMatch(id -> truth.reached(id, moment.metric(), window(id, timestampUs), asFar));
+  }
+
+  /** An agent keeps to the longer beat until it has heard that the lease was shortened. */
+  private Bracket window(String source, long timestampUs) {
+    long beatUs = truth.hearing().longestBeatSinceUs(source, timestampUs);
+    return new Bracket(timestampUs - beatUs, truth.nowUs());
   }
 }

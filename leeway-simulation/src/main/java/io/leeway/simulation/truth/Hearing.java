@@ -1,5 +1,7 @@
 package io.leeway.simulation.truth;
 
+import io.leeway.protocol.datagram.Order;
+import io.leeway.protocol.time.Rhythm;
 import io.leeway.protocol.wire.Vocabulary;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
@@ -9,10 +11,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
-/** When each source was heard by any relay. */
+/** When each source was heard by any relay, and which rhythms it was told. */
 public final class Hearing implements Wiretap {
+  private static final long DEFAULT_BEAT_US = Rhythm.DEFAULT.beatUs();
+
   /** The time from one message to the next, or to now. */
   public record Silence(long fromUs, long untilUs) {
     public long lengthUs() {
@@ -23,6 +28,9 @@ public final class Hearing implements Wiretap {
   private final Timeline timeline;
   private final Map<String, TreeSet<Long>> heardAtUs = new HashMap<>();
 
+  /** By source, host and time. Twins share an id, and each keeps to what it was told itself. */
+  private final Map<String, Map<Host, TreeMap<Long, Long>>> beatsToldUs = new HashMap<>();
+
   Hearing(Timeline timeline) {
     this.timeline = timeline;
   }
@@ -31,7 +39,19 @@ public final class Hearing implements Wiretap {
   public void onReceived(Host from, Host to, Vocabulary.Message message, int bytes) {
     if (from instanceof SourceHost source) {
       timesOf(source.config().id()).add(timeline.nowUs());
+    } else if (message instanceof Order order) {
+      beatsToldUs
+          .computeIfAbsent(order.source(), id -> new HashMap<>())
+          .computeIfAbsent(to, host -> new TreeMap<>(Map.of(Long.MIN_VALUE, DEFAULT_BEAT_US)))
+          .merge(timeline.nowUs(), order.rhythm().beatUs(), Math::max);
     }
+  }
+
+  /** The longest beat that a source can have been keeping to, from an instant until now. */
+  public long longestBeatSinceUs(String source, long instantUs) {
+    return beatsToldUs.getOrDefault(source, Map.of()).values().stream()
+        .flatMap(told -> told.tailMap(told.lowerKey(instantUs)).values().stream())
+        .reduce(DEFAULT_BEAT_US, Math::max);
   }
 
   public boolean heardSince(String source, long instantUs) {

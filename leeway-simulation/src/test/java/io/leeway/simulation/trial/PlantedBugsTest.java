@@ -65,6 +65,21 @@ class PlantedBugsTest {
             }
             """)),
 
+    /** The latest plan's slack is used, though the relay may still be keeping a wider one. */
+    A_POOL_SHRINKS_BEFORE_IT_IS_CONFIRMED(
+        "Containment",
+        new Patch(
+            "core.evidence.Mirror",
+            "return plans.getOrDefault(id, Plan.NONE);",
+            """
+            Plan confirmed = plans.getOrDefault(id, Plan.NONE);
+            List<Plan.Pool> ordered = plans.lastEntry().getValue().pools();
+            return new Plan(id, confirmed.pools().stream()
+                .map(old -> ordered.stream().filter(pool -> pool.group().equals(old.group()))
+                    .findAny().orElse(old))
+                .toList());
+            """)),
+
     /**
      * A source that this coordinator has not heard of in its own session is not counted as a
      * member.
