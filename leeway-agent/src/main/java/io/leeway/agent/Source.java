@@ -288,6 +288,7 @@ public final class Source implements Machine {
   }
 
   private Hello hello() {
-    return new Hello(id(), incarnation, clock.monotonicUs(), config.labels(), config.gauges());
+    return new Hello(
+        id(), incarnation, clock.monotonicUs(), leaving, config.labels(), config.gauges());
   }
 }

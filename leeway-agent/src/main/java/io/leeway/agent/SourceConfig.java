@@ -53,7 +53,7 @@ public record SourceConfig(
       throw new IllegalArgumentException(
           "the clock error must be 0 or more, the maximum age over 0, and the slots 4 or more");
     }
-    Hello largest = new Hello(id, 0, Long.MIN_VALUE, labels, gauges);
+    Hello largest = new Hello(id, 0, Long.MIN_VALUE, false, labels, gauges);
     if (Datagram.WIRE.encode(largest).length > Datagram.MAX_BYTES) {
       throw new IllegalArgumentException(
           "the id, labels and gauge names must fit " + Datagram.MAX_BYTES + " bytes: shorten them");

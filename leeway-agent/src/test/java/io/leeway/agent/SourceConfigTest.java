@@ -33,7 +33,7 @@ class SourceConfigTest {
       builder.label("last", "x".repeat(length));
     }
 
-    Hello hello = new Hello("s1", -1, Long.MAX_VALUE, largest.labels(), largest.gauges());
+    Hello hello = new Hello("s1", -1, Long.MAX_VALUE, false, largest.labels(), largest.gauges());
     assertThat(Datagram.WIRE.encode(hello)).hasSize(Datagram.MAX_BYTES);
     assertThatIllegalArgumentException()
         .isThrownBy(builder::build)

@@ -43,7 +43,7 @@ final class PacketTarget implements Target {
     KeyRing wrongKeys = KeyRing.random().forSource("s1");
     List<byte[]> packets = new ArrayList<>();
     Courier.atSource("s1", () -> wrongKeys, Clock.SYSTEM, (to, packet) -> packets.add(packet))
-        .send(SOMEWHERE, new Hello("s1", 1, 0, new TreeMap<>(), List.of("load")));
+        .send(SOMEWHERE, new Hello("s1", 1, 0, false, new TreeMap<>(), List.of("load")));
     return packets;
   }
 }

@@ -172,7 +172,7 @@ class SealedFleetTest {
   private static ByteBuffer forgery(String id, InetSocketAddress relay) {
     List<byte[]> sealed = new ArrayList<>();
     Courier.atSource(id, KeyRing::random, Clock.SYSTEM, (to, packet) -> sealed.add(packet))
-        .send(relay, new Hello(id, 1, 0, new TreeMap<>(), List.of(LOAD.name())));
+        .send(relay, new Hello(id, 1, 0, false, new TreeMap<>(), List.of(LOAD.name())));
     return ByteBuffer.wrap(sealed.get(0));
   }
 

@@ -164,6 +164,7 @@ public final class Relay implements Machine, Link.Listener {
     }
     tenants.locate(tenant, from);
     tenant.onHeard(hello.sentAtUs(), nowUs);
+    tenant.noteLeaving(hello.leaving());
     tenant.await(nowUs, terms.rhythm());
     order(tenant, terms, now);
     schedulePaperwork(nowUs);

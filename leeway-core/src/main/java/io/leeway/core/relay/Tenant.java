@@ -123,7 +123,7 @@ final class Tenant {
     // A late report for an earlier beat renews the lease too, and must not hide a lapse from this.
     noteLapse(rhythm.beatAtOrBefore(now.time().earliestUs()), now, rhythm);
     renewedAtUs = now.monotonicUs();
-    leaving = report.leaving();
+    noteLeaving(report.leaving());
     await(now.monotonicUs(), rhythm);
     return beatUs > lapsedBeatUs;
   }
@@ -151,6 +151,11 @@ final class Tenant {
 
   boolean isAwaited(long nowUs) {
     return nowUs < awaitedUntilUs;
+  }
+
+  /** A run never takes it back, so a message that says otherwise is one that was overtaken. */
+  void noteLeaving(boolean saysSo) {
+    leaving |= saysSo;
   }
 
   boolean isLeaving() {

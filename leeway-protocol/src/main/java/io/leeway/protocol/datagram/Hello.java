@@ -9,12 +9,14 @@ import java.util.SortedMap;
  * An agent introduces itself, and asks the time.
  *
  * @param incarnation drawn at random when the agent starts, to tell a restart or a twin
+ * @param leaving as in its reports, or a relay that first met it now would enrol it again
  * @param gauges metric names, in the order that its other messages use
  */
 public record Hello(
     String source,
     long incarnation,
     long sentAtUs,
+    boolean leaving,
     SortedMap<String, String> labels,
     List<String> gauges)
     implements Datagram {
@@ -29,10 +31,11 @@ public record Hello(
 
   @Override
   public void write(WireWriter out) {
-    out.text(source).fixed64(incarnation).signed(sentAtUs).labels(labels).texts(gauges);
+    out.text(source).fixed64(incarnation).signed(sentAtUs).flag(leaving);
+    out.labels(labels).texts(gauges);
   }
 
   static Hello read(WireReader in) {
-    return new Hello(in.text(), in.fixed64(), in.signed(), in.labels(), in.texts());
+    return new Hello(in.text(), in.fixed64(), in.signed(), in.flag(), in.labels(), in.texts());
   }
 }

@@ -117,7 +117,7 @@ class DatagramTest {
 
   private static void assertRefused(String id, Map<String, String> labels, List<String> gauges) {
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> new Hello(id, 0, 0, new TreeMap<>(labels), gauges));
+        .isThrownBy(() -> new Hello(id, 0, 0, false, new TreeMap<>(labels), gauges));
   }
 
   private static Datagram decode(byte[] bytes) {

@@ -30,6 +30,7 @@ final class Datagrams implements ArbitrarySupplier<Datagram> {
                 id,
                 signed,
                 signed,
+                Arbitraries.of(true, false),
                 Arbitraries.maps(name, id).ofMaxSize(6).map(TreeMap::new),
                 name.list().ofMaxSize(6))
             .as(Hello::new),

@@ -86,6 +86,19 @@ class RegressionsTest {
   }
 
   @Test
+  void aSourceThatHasLeftIsNotEnrolledAgainByARelayThatMeetsItAfterwards() {
+    scene.source("a1").source().leave();
+    scene.run(4 * BEAT_US);
+    scene.world.relaysOf("a").forEach(Host::kill);
+    scene.world.relaysOf("a").forEach(Host::start);
+
+    for (int tenths = 0; tenths < 300; tenths++) {
+      assertThat(scene.catalog().rosters().zoneOf("a1")).isNull();
+      scene.run(SECOND_US / 10);
+    }
+  }
+
+  @Test
   void aSourceThatIsOffTheRosterWhenTheRelaysSwapFindsTheActiveOne() {
     Host source = scene.source("a1");
     Runnable heal =
