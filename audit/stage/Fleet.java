@@ -22,6 +22,8 @@ import java.util.Random;
 public final class Fleet {
   private static final String[] METRICS = {"load", "errors", "temperature"};
   private static final long STEP_US = 200_000;
+  private static final long BEAT_US = 1_800_000;
+  private static final long CLEARANCE_US = 25_000;
   private static final double[] BAD_VALUES = {Double.NaN, 1e9, -1e9};
 
   private final Map<String, Server> servers = new HashMap<>();
@@ -63,6 +65,9 @@ public final class Fleet {
   private void obey(String[] words) throws IOException {
     String id = words[1];
     Server server = servers.get(id);
+    if (server == null && words[0].equals("pace")) {
+      return;
+    }
     long beforeUs = nowUs();
     switch (words[0]) {
       case "start" -> servers.put(id, new Server(id, configure(id, id, words)));
@@ -71,6 +76,7 @@ public final class Fleet {
       case "mend" -> server.connected = true;
       case "spoil" -> server.spoilt = true;
       case "restore" -> server.spoilt = false;
+      case "pace" -> server.avoidsBeats = true;
       case "leave" -> server.source.leave();
       case "impersonate" -> impersonate(words);
       default -> throw new IllegalArgumentException(words[0]);
@@ -114,6 +120,7 @@ public final class Fleet {
     final double noise = random.nextInt(10) == 0 ? 60 : 6;
     volatile boolean connected = true;
     boolean spoilt;
+    boolean avoidsBeats;
     boolean enrolled;
     long dueUs = nowUs() + random.nextLong(STEP_US);
     double load = 500 + random.nextInt(3_000);
@@ -131,7 +138,8 @@ public final class Fleet {
         enrolled = !enrolled;
         note(id, enrolled ? "enrolled" : "unenrolled", nowUs, 0);
       }
-      if (nowUs < dueUs) {
+      boolean nearBeat = (nowUs + CLEARANCE_US) % BEAT_US < 2 * CLEARANCE_US;
+      if (nowUs < dueUs || (avoidsBeats && nearBeat)) {
         return;
       }
       dueUs = nowUs + STEP_US / 2 + random.nextLong(STEP_US);

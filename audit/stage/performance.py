@@ -26,6 +26,10 @@ def perform(repository, folder, seed):
     with ThreadPoolExecutor() as pool:
         for running in [pool.submit(lane.run) for lane in lanes]:
             running.result()
+    # Recovery is promised only for bounds that can be met. From now on no value changes within
+    # 25 ms of a beat, so all of them can be, and the check need excuse none.
+    for server in cluster.labels:
+        cluster.tell("pace", server)
     time.sleep(RECOVERY_S)
 
     load.stop()

@@ -99,7 +99,8 @@ def write_lost(record):
     """The last lists lack the write that the old disk did not have."""
 
     def without(call):
-        kept = [q for q in call["reply"]["queries"] if q["id"] != "only-on-one-disk-old"]
+        listed = call.get("reply", {}).get("queries", [])
+        kept = [q for q in listed if q["id"] != "only-on-one-disk-old"]
         return {**call, "reply": {"queries": kept}}
 
     lists = [c for c in record.calls if c["actor"] == "operator" and c["path"] == "/v1/queries"]
