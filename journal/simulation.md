@@ -54,11 +54,10 @@ size to find, so a clean run does not show that none is left.
   with its fix undone. The two rarest have `OwnPartTest` and `LapseTest`. The stale lease has no script, and is left to the seeds.
 - **The simulation had two bugs of its own.** A sleeping host's monotonic clock could wake slightly behind where it
   stopped. And `TruePeaks` allowed one beat of the present lease, though just after the lease is shortened the previous
-  beat was a long one; it now allows a beat of the longest lease that the trial has had.
+  beat was a long one; it now allows each member the beat that its agent was last told.
 - **That every planted bug would be easy to catch.** Counting a filter's shrink too soon fails 1 seed in 5. The same
   mistake with a pool's slack fails only 1 in 100: a plan has over a second to arrive, and a link that is suddenly that
-  slow times out. Congestion that creeps up was added for it. It is not among the planted bugs of `mvn verify`, being
-  too slow to find.
+  slow times out. Congestion that creeps up was added for it. It is by far the slowest of the planted bugs to find.
 - **That a full-size replay would take seconds.** `leeway replay` keeps values off the event queue, and plays 6,000
   sources for 60 s in about 7 s. But 60,000 for 120 s took 140 to 170 s on a busy machine: 36% in the coordinators' own
   `poll`, 23% in setting 108 million gauges, and the rest spread thin. It is worth having for being exact and repeatable.
