@@ -41,6 +41,9 @@ public final class Inquiries {
   /** For a probe to reach a distant relay and its digest to come back. */
   private static final long PROBE_US = 250_000;
 
+  /** After a beat. Any later, and a relay would have forgotten the one before, which is probed. */
+  private static final long REPORTS_IN_US = 2 * Rhythm.SPREAD_US;
+
   /** Then the explanation makes do with the coordinators that have replied. */
   private static final long PATIENCE_US = 600_000;
 
@@ -99,7 +102,7 @@ public final class Inquiries {
     }
     owed.add(new Owed(now.monotonicUs() + PROBE_US, asker, inquiry, roster));
     if (inquiry.probe()) {
-      long beatUs = rhythm().beatAtOrBefore(now.time().earliestUs() - Rhythm.VERDICT_US);
+      long beatUs = rhythm().beatAtOrBefore(now.time().earliestUs() - REPORTS_IN_US);
       for (Stake stake : stakes(inquiry.query(), roster)) {
         BitSet sources = new BitSet();
         stake.group().sources().addTo(sources);
