@@ -66,7 +66,9 @@ final class CostModel {
 
   /**
    * Units share the width by the cube roots of their variances. In a pool, a member is passed on
-   * when it and the quieter ones together have used up the slack.
+   * when it and the quieter ones together have used up the slack. That alone overstates a large
+   * pool, where a few members with much drift built up can mend it for the rest; dividing by the
+   * root of its size is a rule of thumb that fits what was measured.
    */
   private void priceSum(List<Gauged> members, double width, Map<Gauged, Double> rates) {
     Map<Object, List<Gauged>> units = new LinkedHashMap<>();
@@ -83,7 +85,8 @@ final class CostModel {
       double variance = 0;
       for (Gauged member : unit) {
         variance += member.noise() * member.noise();
-        rates.merge(member, escapes(slack, Math.sqrt(variance)), Math::max);
+        double rate = escapes(slack, Math.sqrt(variance)) / Math.sqrt(unit.size());
+        rates.merge(member, rate, Math::max);
       }
     }
   }

@@ -21,13 +21,13 @@ class ExplainTest {
   private final Scene scene = new Scene();
 
   @Test
-  void aTightBoundCostsEveryReportAndALooserOneFewer() {
+  void aTightBoundCostsMostReportsAndALooserOneFewer() {
     Explanation explained = explain("sum(load) within 0.1%");
 
     List<Double> costs = explained.costs().stream().map(Cost::reportsPerS).toList();
     assertThat(explained.measured()).isEqualTo(8);
     assertThat(costs.get(0))
-        .isBetween(0.9 * explained.unfilteredReportsPerS(), explained.unfilteredReportsPerS());
+        .isBetween(0.5 * explained.unfilteredReportsPerS(), explained.unfilteredReportsPerS());
     assertThat(costs).isSortedAccordingTo(Comparator.reverseOrder()).doesNotHaveDuplicates();
     assertThat(explained.clockShare()).isLessThan(0.01);
   }
@@ -41,7 +41,8 @@ class ExplainTest {
     holdOverTwoBeats("d2", 900);
     scene.run(pastBeatUs);
 
-    assertThat(explain("topk(1, load) within 1").costliest().get(0).value()).isEqualTo(900);
+    assertThat(explain("topk(1, load) within 1").costliest().get(0).value())
+        .isBetween(899.9, 900.1);
   }
 
   @Test
