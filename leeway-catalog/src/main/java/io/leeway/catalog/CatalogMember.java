@@ -1,7 +1,10 @@
 package io.leeway.catalog;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -13,6 +16,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class CatalogMember implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CatalogMember.class);
+
+  private static final int RELEASE_CHECKS = 100;
+  private static final long RELEASE_CHECK_MS = 20;
 
   private final MemberConfig config;
   private final StandingServer standingServer;
@@ -110,8 +116,31 @@ public final class CatalogMember implements AutoCloseable {
       peer.shutdown();
       peer.join();
       disk.close();
+      awaitPortsReleased();
     } catch (IOException | InterruptedException e) {
       LOG.debug("Catalog member {} did not stop cleanly", config.id(), e);
+    }
+  }
+
+  /** ZooKeeper's listeners close on threads of their own, after its shutdown has returned. */
+  private void awaitPortsReleased() throws InterruptedException {
+    int id = config.id();
+    List<InetSocketAddress> ports =
+        List.of(
+            config.clientAddress(id), config.replicationAddress(id), config.electionAddress(id));
+    for (int left = RELEASE_CHECKS;
+        left > 0 && !ports.stream().allMatch(CatalogMember::isFree);
+        left--) {
+      Thread.sleep(RELEASE_CHECK_MS);
+    }
+  }
+
+  private static boolean isFree(InetSocketAddress port) {
+    try (ServerSocket socket = new ServerSocket()) {
+      socket.bind(port);
+      return true;
+    } catch (IOException e) {
+      return false;
     }
   }
 
