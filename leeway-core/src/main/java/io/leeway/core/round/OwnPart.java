@@ -1,5 +1,7 @@
 package io.leeway.core.round;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.core.answer.Absence;
 import io.leeway.core.answer.Summary;
 import io.leeway.core.evidence.Extract;
@@ -42,6 +44,7 @@ final class OwnPart {
   private final Roster roster;
   private final SortedMap<Integer, ZoneEvidence> evidence = new TreeMap<>();
   private final Map<Long, Entry> entries = new LinkedHashMap<>();
+  private final BitSet heardZones = new BitSet();
   private final BitSet awaitedZones = new BitSet();
   private final BitSet changedZones = new BitSet();
   private final BitSet sharpenedZones = new BitSet();
@@ -69,6 +72,7 @@ final class OwnPart {
         (zone, known) -> {
           if (known.mirror().matches(other)) {
             moved.evidence.put(zone, known);
+            moved.heardZones.set(zone);
             moved.changedZones.set(zone);
           }
         });
@@ -90,6 +94,7 @@ final class OwnPart {
     if (digest.first()) {
       known = new ZoneEvidence(mirror);
       evidence.put(zone, known);
+      heardZones.set(zone);
     } else if (known == null || known.mirror() != mirror) {
       // The first came when it was of no use, and the mirror may since have moved to other
       // instants.
@@ -186,30 +191,20 @@ final class OwnPart {
   }
 
   private boolean touches(LiveTerm term, BitSet zones) {
-    if (zones.isEmpty()) {
-      return false;
-    }
-    for (Slice slice : term.scope(roster).slices()) {
-      if (zones.get(slice.zone().number())) {
-        return true;
-      }
-    }
-    return false;
+    return !zones.isEmpty() && term.scope(roster).touches(zones);
   }
 
   private Summary summarise(LiveTerm term, int metric) {
     List<Readings> known = new ArrayList<>();
     int reporting = 0;
     Absence absence = Absence.NONE;
-    for (Slice slice : term.scope(roster).slices()) {
-      ZoneEvidence zone = evidence.get(slice.zone().number());
-      if (zone != null) {
-        Extract extract = zone.extract(new Group(metric, slice.positions()));
-        absence = absence.plus(extract.absence());
-        reporting += extract.size();
-        if (extract.size() > 0) {
-          known.add(extract);
-        }
+    for (Slice slice : term.scope(roster).slicesIn(heardZones)) {
+      ZoneEvidence zone = requireNonNull(evidence.get(slice.zone().number()));
+      Extract extract = zone.extract(new Group(metric, slice.positions()));
+      absence = absence.plus(extract.absence());
+      reporting += extract.size();
+      if (extract.size() > 0) {
+        known.add(extract);
       }
     }
     if (reporting == 0) {
