@@ -57,11 +57,12 @@ public final class Source implements Machine {
   private final AlarmBudget alarms;
   private final List<Tracker> trackers = new ArrayList<>();
   private final long incarnation;
-  private final long offsetUs;
+
   private final Runnable wakeUp;
 
   private InetSocketAddress relay;
   private Rhythm rhythm = Rhythm.DEFAULT;
+  private long offsetUs;
   private long orderId;
   private long nextBeatUs = NEVER;
   private long lastBeatUs = Long.MIN_VALUE;
@@ -185,6 +186,9 @@ public final class Source implements Machine {
     }
     rhythm = order.rhythm();
     enrolled = order.enrolled();
+    if (enrolled) {
+      offsetUs = order.offsetUs();
+    }
     if (order.id() != orderId && order.rules().size() == trackers.size()) {
       for (int i = 0; i < trackers.size(); i++) {
         trackers.get(i).obey(order.rules().get(i));

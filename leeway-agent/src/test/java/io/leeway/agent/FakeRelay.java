@@ -63,7 +63,7 @@ public final class FakeRelay implements AutoCloseable {
       throws IOException {
     long nowUs = Clock.SYSTEM.wallUs();
     Echo echo = new Echo(askedAtUs, 0, new Bracket(nowUs, nowUs));
-    reply(new Order(source, incarnation, echo, Rhythm.DEFAULT, enrolled, 0, List.of()));
+    reply(new Order(source, incarnation, echo, Rhythm.DEFAULT, 0, enrolled, 0, List.of()));
   }
 
   private void reply(Datagram datagram) throws IOException {

@@ -74,7 +74,8 @@ final class Scene {
     pass(2 * MS);
     Bracket time = new Bracket(clock.trueUs - MS, clock.trueUs - MS);
     Echo echo = new Echo(askedAtUs, clock.monotonicUs - heardAtUs - 2 * MS, time);
-    return new Order("s1", incarnation, echo, rhythm, enrolled, id, List.of(rules));
+    return new Order(
+        "s1", incarnation, echo, rhythm, Rhythm.SPREAD_US / 2, enrolled, id, List.of(rules));
   }
 
   void deliver(InetSocketAddress from, Datagram datagram) {

@@ -114,7 +114,14 @@ class SourceTest {
     scene.deliver(
         RELAY,
         new Order(
-            "s1", order.incarnation() + 1, order.echo(), order.rhythm(), true, 2, order.rules()));
+            "s1",
+            order.incarnation() + 1,
+            order.echo(),
+            order.rhythm(),
+            0,
+            true,
+            2,
+            order.rules()));
 
     assertThat(nextReport().orderId()).isEqualTo(1);
   }

@@ -53,6 +53,7 @@ public final class Relay implements Machine, Link.Listener {
 
   private static final long TIME_RETRY_US = 200_000;
 
+  private final String zone;
   private final Clock clock;
   private final DatagramPort port;
   private final Timekeeper time;
@@ -78,6 +79,7 @@ public final class Relay implements Machine, Link.Listener {
       RandomGenerator random,
       DatagramPort port,
       Link.Dialer dialer) {
+    this.zone = config.zone();
     this.clock = clock;
     this.port = port;
     this.time = new Timekeeper(clock, config.clockErrorUs());
@@ -272,7 +274,7 @@ public final class Relay implements Machine, Link.Listener {
   /** An order that is lost is sent again when the next report does not confirm it. */
   private void order(Tenant tenant, Assignment terms, TimeFix now) {
     InetSocketAddress address = tenant.address();
-    Order order = tenant.order(terms, now);
+    Order order = tenant.order(zone, terms, now);
     if (address != null && order != null) {
       port.send(address, order);
     }

@@ -179,7 +179,7 @@ final class Tenant {
   /**
    * Null until the current run has been heard, since an echo of another's clock would mislead it.
    */
-  @Nullable Order order(Assignment assignment, TimeFix now) {
+  @Nullable Order order(String zone, Assignment assignment, TimeFix now) {
     Incarnation run = current;
     if (run == null || !canEcho) {
       return null;
@@ -190,7 +190,8 @@ final class Tenant {
     }
     Echo echo = new Echo(agentClockUs, now.monotonicUs() - heardAtUs, now.time());
     Rhythm rhythm = assignment.rhythm();
-    return new Order(id, run.id(), echo, rhythm, position >= 0, orderId(rhythm), byGauge);
+    long offsetUs = position < 0 ? 0 : Slots.offsetUs(zone, position, assignment.sources().size());
+    return new Order(id, run.id(), echo, rhythm, offsetUs, position >= 0, orderId(rhythm), byGauge);
   }
 
   private FilterRule ruleFor(String gauge, List<Metric> metrics) {

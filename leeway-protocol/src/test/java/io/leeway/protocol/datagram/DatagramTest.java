@@ -69,7 +69,15 @@ class DatagramTest {
     Echo echo = new Echo(Long.MIN_VALUE, Long.MAX_VALUE, new Bracket(Long.MIN_VALUE, -1));
     List<FilterRule> rules = nCopies(Datagram.MAX_GAUGES, FilterRule.OPEN);
     Order order =
-        new Order(LONGEST_ID, -1, echo, new Rhythm(60_000_000), true, Long.MAX_VALUE, rules);
+        new Order(
+            LONGEST_ID,
+            -1,
+            echo,
+            new Rhythm(60_000_000),
+            Rhythm.SPREAD_US,
+            true,
+            Long.MAX_VALUE,
+            rules);
 
     assertThat(Datagram.WIRE.encode(order).length).isLessThanOrEqualTo(Datagram.MAX_BYTES);
   }

@@ -57,6 +57,7 @@ final class Datagrams implements ArbitrarySupplier<Datagram> {
                 signed,
                 echoes(),
                 rhythms(),
+                Arbitraries.longs().between(0, Rhythm.SPREAD_US),
                 flag,
                 unsigned,
                 rules().list().ofMaxSize(Datagram.MAX_GAUGES))
