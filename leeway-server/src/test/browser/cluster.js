@@ -1,5 +1,6 @@
 // Real processes for the console to look at: a catalog, a coordinator with its relay, and agents.
 
+import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { randomInt } from "node:crypto";
 import { createSocket } from "node:dgram";
@@ -46,9 +47,7 @@ export class Cluster {
     this.#firstPort = await freePorts(PORT.count);
     this.#runCatalog();
     this.#runCoordinator(`--relay-listen=${this.#address("relay")}`);
-    await until(() =>
-      this.put("metrics/load", { unit: "jobs", min: 0, max: 1000, resolution: 0.1 }),
-    );
+    await this.put("metrics/load", { unit: "jobs", min: 0, max: 1000, resolution: 0.1 });
     Object.keys(loads).forEach((id) => this.#runAgent(id));
     await this.put("queries/total", { query: "sum(load) within 1" });
     await until(async () => {
@@ -58,14 +57,14 @@ export class Cluster {
     });
   }
 
-  /** Resolves to whether the write was made. */
+  /** Like any client, it tries again while the coordinator is out of reach or says 503. */
   async put(path, body) {
-    const response = await fetch(`${this.url}/v1/${path}`, {
-      method: "PUT",
-      body: JSON.stringify(body),
+    const request = { method: "PUT", body: JSON.stringify(body) };
+    const response = await until(async () => {
+      const reply = await fetch(`${this.url}/v1/${path}`, request);
+      return reply.status !== 503 && { ok: reply.ok, text: await reply.text() };
     });
-    await response.text();
-    return response.ok;
+    assert.ok(response.ok, response.text);
   }
 
   setLoad(agent, value) {
@@ -129,14 +128,17 @@ export class Cluster {
   }
 }
 
+/** Resolves to the first result that is not false. */
 async function until(check) {
   const deadlineMs = Date.now() + PATIENCE_MS;
-  while (!(await check().catch(() => false))) {
-    if (Date.now() > deadlineMs) {
-      throw new Error(`gave up waiting for ${check}`);
+  while (Date.now() < deadlineMs) {
+    const result = await check().catch(() => false);
+    if (result) {
+      return result;
     }
     await sleep(250);
   }
+  throw new Error(`gave up waiting for ${check}`);
 }
 
 /** The first of some consecutive ports, below those that go to outgoing connections. */

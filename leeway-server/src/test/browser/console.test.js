@@ -94,11 +94,14 @@ test("an expired answer is not shown, though heartbeats go on and the clock is s
   await see(".headline", "bounded");
   proxy.dropsAnswers = true;
 
-  await see(".headline", "no current answer");
-  assert.equal(await page.textContent(".headline .value"), "–");
-  assert.equal(await page.locator(".query .badge.bounded").count(), 0);
-  await see("#connection", "Live from c1");
-  await see("#events", "No answer for");
+  // A lost connection hides answers too, so the page is judged at one instant at which it is live.
+  const whenLiveAndExpired = await page.waitForFunction(() => {
+    const text = (selector) => document.querySelector(selector)?.textContent ?? "";
+    const expired = /^No answer for ([2-9]|\d\d)/.test(text("#events li"));
+    const bounded = document.querySelectorAll(".headline .bounded, .query .badge.bounded").length;
+    return expired && text("#connection") === "Live from c1" && [text(".headline"), bounded];
+  });
+  assert.deepEqual(await whenLiveAndExpired.jsonValue(), ["–no current answer", 0]);
 });
 
 test("a paused coordinator is shown as a lost connection until it is back", async (t) => {
@@ -258,7 +261,7 @@ test("of 5,000 queries only those in view are drawn and watched", async () => {
   const ids = Array.from({ length: MANY }, (_, index) => `z${String(index).padStart(4, "0")}`);
   const put = (id) => cluster.put(`queries/${id}`, { query: 'avg(load{site="ams"}) within 5' });
   for (let first = 0; first < MANY; first += 50) {
-    assert.ok((await Promise.all(ids.slice(first, first + 50).map(put))).every(Boolean));
+    await Promise.all(ids.slice(first, first + 50).map(put));
   }
   await visit("queries/total");
   await see(".query", "z0001");
