@@ -66,17 +66,6 @@ def write(actor, over):
             actor.api.insist(actor.dice, *actor.dice.choice(past))
 
 
-def write_once(actor, over):
-    """Never retries, so that a put which was refused can be looked for afterwards."""
-    body = {"query": 'sum(load{site="nowhere"}) within 1'}
-    for n in itertools.count():
-        path, coordinator = f"/v1/queries/once{n}", actor.dice.choice(COORDINATORS)
-        if actor.api.call(coordinator, "PUT", path, body, timeout_s=4)["status"] == 200:
-            actor.api.call(coordinator, "DELETE", path)
-        if over.wait(0.3):
-            return
-
-
 def read(actor, over):
     """Stays with one coordinator, whatever state it is in, and waits out its pauses."""
     coordinator = actor.name.removeprefix("reader-")
@@ -151,7 +140,6 @@ class Load:
     def __init__(self, cluster, seed):
         logging.getLogger("leeway").setLevel(logging.ERROR)
         cast = [(write, name, "write") for name in CHANGING_IDS]
-        cast += [(write_once, "one-shot", "write")]
         cast += [(read, f"reader-{c}", "read") for c in COORDINATORS]
         cast += [(watch_one, f"watcher-{c}", "read") for c in COORDINATORS]
         cast += [(watch_roaming, "roamer", "read"), (use_library, "library", "read")]

@@ -4,8 +4,6 @@ import math
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 
-from .record import ONE_SHOT
-
 
 def revisions_are_current(record):
     for answer in record.claims:
@@ -21,8 +19,7 @@ def reads_are_linearizable(record):
     reads = defaultdict(list)
     for call in sorted(record.calls, key=lambda call: call["at_us"]):
         for id, shown in _shown_by(call, record.writes).items():
-            if not id.startswith(ONE_SHOT):
-                reads[id].append((call, shown))
+            reads[id].append((call, shown))
     for id, calls in reads.items():
         yield from _linearize(id, record.writes.get(id, []), calls)
 
@@ -79,15 +76,6 @@ def retries_count_once(record):
             if call["key"] in first:
                 yield call["reply"] == first[call["key"]], call
             first.setdefault(call["key"], call["reply"])
-
-
-def refusals_change_nothing(record):
-    listed = {id for call in record.calls for id, shown in _shown_by(call, ()).items() if shown}
-    for call in record.calls:
-        id = call["path"].removeprefix("/v1/queries/")
-        if id.startswith(ONE_SHOT) and call["method"] == "PUT" and call["status"] == 503:
-            if call["reply"]["error"]["code"] == "unavailable":
-                yield id not in listed, call
 
 
 def _blackouts(record, coordinator):

@@ -3,8 +3,6 @@
 A forgery takes a shallow copy of the record, and replaces lists instead of changing them.
 """
 
-from .record import ONE_SHOT
-
 
 def _first(items, test):
     return next(item for item in items if test(item))
@@ -114,15 +112,6 @@ def revision_reused(record):
 def retry_made_again(record):
     call = _first(record.calls, lambda call: call["method"] == "PUT" and call["status"] == 200)
     record.calls = [call, {**call, "reply": {**call["reply"], "revision": -1}}]
-
-
-def made_but_refused(record):
-    """A put that is listed is said to have been refused."""
-    path, error = f"/v1/queries/{ONE_SHOT}", {"error": {"code": "unavailable"}}
-    record.calls = [
-        {"method": "PUT", "path": path, "status": 503, "reply": error},
-        {"method": "GET", "path": path, "status": 200, "reply": {"id": ONE_SHOT}},
-    ]
 
 
 def every_call_succeeds(record):

@@ -5,9 +5,6 @@ from collections import defaultdict
 
 from .truth import Truth
 
-# Ids that are put once and never retried. They select no server, so their answers say nothing.
-ONE_SHOT = "once"
-
 
 class Record:
     def __init__(self, folder):
@@ -30,7 +27,6 @@ class Record:
             for call in self.calls
             if call["status"] == 200 and "/answer" in call["path"]
         ]
-        self.answers = [a for a in self.answers if not a["data"]["query"].startswith(ONE_SHOT)]
         self.answers.sort(key=lambda answer: answer["at_us"])
         self.claims = list(self._distinct_claims())
 

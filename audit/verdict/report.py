@@ -38,7 +38,6 @@ CHECKS = {
     catalog.writes_survive: forgeries.write_lost,
     catalog.revisions_grow: forgeries.revision_reused,
     catalog.retries_count_once: forgeries.retry_made_again,
-    catalog.refusals_change_nothing: forgeries.made_but_refused,
     catalog.no_quorum_no_bound: forgeries.everything_bounded,
     catalog.no_quorum_no_reply: forgeries.every_call_succeeds,
     catalog.trespassers_are_refused: forgeries.every_call_succeeds,

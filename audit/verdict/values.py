@@ -137,16 +137,17 @@ def no_evidence_is_missing(record):
 
 
 def lapsed_leases_show(record):
-    """A late report does not make a beat bounded once the lease has run out."""
-    lapses = [
-        (id, from_us, until_us)
-        for id, spans in record.truth.silences.items()
-        for from_us, until_us in spans
-        if until_us - from_us > LEASE_US + LEASE_LENIENCE_US
-    ]
+    """A late report does not make a beat bounded once the lease has run out. Silence from before
+    the previous beat is held against that beat, and not against this one too."""
+    silences = [(id, *span) for id, spans in record.truth.silences.items() for span in spans]
+    longest_us = LEASE_US + LEASE_LENIENCE_US
     for e in estimates(record):
         if e.at_us % BEAT_US == 0:
-            lapsed = {id for id, a, b in lapses if a < e.at_us < b}
+            lapsed = {
+                id
+                for id, from_us, until_us in silences
+                if from_us < e.at_us and until_us - max(from_us, e.at_us - BEAT_US) > longest_us
+            }
             if lapsed and e.rosters and not any(map(lapsed.isdisjoint, e.rosters)):
                 yield e.said["status"] != "bounded", e.evidence
 
