@@ -4,6 +4,7 @@ import dataclasses
 import itertools
 import logging
 import multiprocessing
+import os
 import random
 import threading
 import time
@@ -124,6 +125,21 @@ def trespass(actor, over):
         actor.api.call(actor.dice.choice(COORDINATORS), *actor.dice.choice(forbidden))
 
 
+def watch_machine(actor, over):
+    """Notes the faults that nobody scheduled. They explain a failed check, and excuse none."""
+    with open(actor.cluster.disk("probe"), "wb", buffering=0) as probe:
+        while not over.is_set():
+            began_us = now_us()
+            time.sleep(0.1)
+            woke_us = now_us()
+            probe.write(b".")
+            os.fsync(probe.fileno())
+            delays_us = {"processor": woke_us - began_us - 100_000, "disk": now_us() - woke_us}
+            for what, delay_us in delays_us.items():
+                if delay_us > 200_000:
+                    actor.journal.note("stall", what=what, delay_us=delay_us)
+
+
 def _as_sent(estimate):
     """An answer of the Python client, in the API's shape."""
     fields = {name: value for name, value in vars(estimate).items() if value not in (None, ())}
@@ -144,6 +160,7 @@ class Load:
         cast += [(watch_one, f"watcher-{c}", "read") for c in COORDINATORS]
         cast += [(watch_roaming, "roamer", "read"), (use_library, "library", "read")]
         cast += [(trespass, f"trespasser-{role}", role) for role in ("forged", "read", "write")]
+        cast += [(watch_machine, "machine", "read")]
         context = multiprocessing.get_context("fork")
         self._over = context.Event()
         self._processes = [

@@ -15,6 +15,7 @@ class Record:
             of[line["kind"]].append(line)
         (self.begin,), (self.end,) = of["begin"], of["end"]
         self.calls, self.faults, self.notices = of["call"], of["fault"], of["notice"]
+        self.stalls = of["stall"]
         self.truth = Truth(folder / "record", self.begin, of["retired"], self.faults)
 
         self.writes = defaultdict(list)

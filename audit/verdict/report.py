@@ -51,6 +51,9 @@ def judge(folder):
     statuses = Counter(answer["data"]["status"] for answer in record.answers)
     writes = sum(map(len, record.writes.values()))
     print(f"{len(record.faults)} faults, {writes} writes, answers delivered: {dict(statuses)}")
+    for what in sorted({stall["what"] for stall in record.stalls}):
+        delays_s = [stall["delay_us"] / 1e6 for stall in record.stalls if stall["what"] == what]
+        print(f"The {what} stalled {len(delays_s)} times, for up to {max(delays_s):.1f} s")
     print(f"{'check':32}{'looked at':>10}{'breaches':>10}  forgery")
     failed = 0
     with open(folder / "breaches.jsonl", "w") as log:
