@@ -51,17 +51,15 @@ class Cluster:
             )
 
     def kill(self, host):
-        process = self._processes[host]
-        if process.poll() is not None:
-            raise RuntimeError(f"{host} had stopped by itself: see {self._log(host)}")
+        process = self._running(host)
         process.kill()
         process.wait()
 
     def pause(self, host):
-        self._processes[host].send_signal(signal.SIGSTOP)
+        self._running(host).send_signal(signal.SIGSTOP)
 
     def resume(self, host):
-        self._processes[host].send_signal(signal.SIGCONT)
+        self._running(host).send_signal(signal.SIGCONT)
 
     def tell(self, order, server, *words):
         """Gives an order about a server to its Fleet."""
@@ -86,7 +84,14 @@ class Cluster:
         roles = {m: self._said(m).rpartition("up to date, and ")[2] for m in MEMBERS}
         return next((m for m in MEMBERS if roles[m].startswith("leading")), MEMBERS[0])
 
+    def _running(self, host):
+        process = self._processes[host]
+        if process.poll() is not None:
+            raise RuntimeError(f"{host} ended with {process.returncode}: see {self._log(host)}")
+        return process
+
     def _said(self, host):
+        self._running(host)
         return self._log(host).read_bytes()[self._log_start[host] :].decode(errors="replace")
 
     def _log(self, host):
