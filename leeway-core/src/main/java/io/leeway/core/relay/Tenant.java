@@ -44,6 +44,7 @@ final class Tenant {
   private long lapsedBeatUs = NEVER;
   private boolean canEcho;
   private boolean leaving;
+  private boolean applying;
   private int position = -1;
   private List<FilterRule> rules = List.of();
 
@@ -63,6 +64,7 @@ final class Tenant {
 
   void place(int newPosition) {
     position = newPosition;
+    applying &= position < 0;
   }
 
   @Nullable InetSocketAddress address() {
@@ -107,6 +109,15 @@ final class Tenant {
     agentClockUs = sentAtUs;
     heardAtUs = nowUs;
     canEcho = true;
+    applying = position < 0;
+  }
+
+  /**
+   * Whether it has been heard since it was last on the roster. What it said while on it is no
+   * application: it may have died since, and been retired for that.
+   */
+  boolean isApplying() {
+    return applying;
   }
 
   long heardAtUs() {

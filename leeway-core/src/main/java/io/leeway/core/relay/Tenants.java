@@ -98,7 +98,9 @@ final class Tenants {
         if (position >= 0) {
           leaving.add(tenant.id());
         }
-      } else if (position < 0 || enrolled.get(position).fingerprint() != run.fingerprint()) {
+      } else if (position < 0
+          ? tenant.isApplying()
+          : enrolled.get(position).fingerprint() != run.fingerprint()) {
         joining.add(run.member());
       }
     }
