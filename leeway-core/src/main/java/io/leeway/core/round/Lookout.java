@@ -29,7 +29,7 @@ public final class Lookout {
   private static final long QUIET_US = 150_000;
 
   /** Under a stream of changes to the queries, the index is rebuilt no more often than this. */
-  private static final long REINDEX_US = 200_000;
+  private static final long REINDEX_US = 900_000;
 
   private record Told(double value, long atUs) {}
 
