@@ -44,9 +44,9 @@ class SecurityCommandsTest {
     String hosts = "127.0.0.1,127.0.0.2,127.0.0.3";
     assertThat(run("init", folder.root().toString(), "--hosts", hosts, "--zones", "ams")).isZero();
 
-    assertOpens(Role.CATALOG, folder.catalog().resolve("3.options"));
-    assertOpens(Role.COORDINATOR, folder.coordinator().resolve("3.options"));
-    assertOpens(Role.RELAY, folder.relay("ams").resolve("relay.options"));
+    assertOpens(Role.CATALOG, folder.catalog().resolve("3.toml"));
+    assertOpens(Role.COORDINATOR, folder.coordinator().resolve("3.toml"));
+    assertOpens(Role.RELAY, folder.relay("ams").resolve("relay.toml"));
   }
 
   @Test
@@ -65,8 +65,9 @@ class SecurityCommandsTest {
   }
 
   private static void assertOpens(Role role, Path options) throws IOException {
-    ParseResult parsed = Leeway.commandLine().parseArgs(role.toString(), "@" + options);
-    Path credentials = parsed.subcommand().matchedOption("--credentials").getValue();
+    ParseResult parsed =
+        Leeway.commandLine().parseArgs(role.toString(), "--config", options.toString());
+    Path credentials = parsed.subcommand().commandSpec().findOption("--credentials").getValue();
     assertThat(Credentials.open(credentials, role).identity().role()).isEqualTo(role);
   }
 

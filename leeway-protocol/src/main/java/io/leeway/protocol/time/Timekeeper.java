@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
  * wall clock if that has a declared error and no round trip has contradicted it.
  */
 public final class Timekeeper {
+  /** Thousands of years, and yet near enough that no sum or difference of times overflows. */
+  private static final long FARTHEST_US = 1L << 58;
+
   private final Clock clock;
   private final WallClock wall;
   private final boolean errorDeclared;
@@ -49,12 +52,16 @@ public final class Timekeeper {
   public void onEcho(Echo echo) {
     readWall();
     long nowUs = clock.monotonicUs();
-    if (echo.askedAtUs() < soundSinceUs || echo.askedAtUs() > nowUs) {
+    if (echo.askedAtUs() < soundSinceUs || echo.askedAtUs() > nowUs || !isPlausible(echo.time())) {
       return;
     }
     Bracket fresh = echo.arrivingAt(nowUs).time();
     Bracket known = measured == null ? fresh : measured.at(nowUs);
     measured = new TimeFix(nowUs, known.overlaps(fresh) ? known.intersect(fresh) : fresh);
+  }
+
+  private static boolean isPlausible(Bracket time) {
+    return time.earliestUs() > -FARTHEST_US && time.latestUs() < FARTHEST_US;
   }
 
   private TimeFix readWall() {

@@ -20,6 +20,16 @@ class TimekeeperTest {
 
   private final DriftingClock clock = new DriftingClock();
 
+  @Example
+  void aTimeThatWouldOverflowIsIgnored() {
+    Timekeeper misled = new Timekeeper(clock, OptionalLong.empty());
+
+    for (long absurdUs : new long[] {Long.MIN_VALUE, Long.MAX_VALUE}) {
+      misled.onEcho(new Echo(clock.monotonicUs(), 0, new Bracket(absurdUs, absurdUs)));
+      assertThat(misled.now()).isNull();
+    }
+  }
+
   @Property
   void holdsTheTrueTimeWhateverHappensToClocksAndMessages(
       @ForAll long seed, @ForAll boolean declared) {
