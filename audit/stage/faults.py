@@ -78,6 +78,7 @@ class Prelude(Lane):
         drained = [self.dice.choice(COORDINATORS)]
         drain = _each(drained, partial(self._drain, "PUT"), partial(self._drain, "DELETE"))
         self.hold("drain", drain, drained, 5, harms_only=[])
+        time.sleep(BEAT_S)  # So that the next fault cannot fall on the drain's last beat.
 
     def _outlast_lease(self):
         """Silences servers across one beat. They are back before its verdict, but too late."""

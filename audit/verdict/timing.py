@@ -6,6 +6,7 @@ from collections import defaultdict
 from .values import BEAT_US
 
 SHELF_LIFE_US = 3_000_000
+VERDICT_US = 550_000
 CLOCK_ERROR_US = 1_000
 # From the Python client's decision to our reading of the clock, which may wait for a processor.
 HANDOVER_US = 100_000
@@ -78,14 +79,20 @@ def fresh_is_fresh(record):
 
 
 def _could_be_bounded(record):
-    """By watcher and query, the instants that had every member's word. The values never rest, so
-    one that jumps just at an instant can make a bound impossible to meet: that is too_wide."""
-    instants = defaultdict(set)
+    """By watcher, query and instant, whether an answer had every member's word. A value that jumps
+    just at an instant can make a bound impossible to meet: that is too_wide."""
+    instants = defaultdict(lambda: defaultdict(bool))
     for answer in record.answers:
         data = answer["data"]
-        if data["status"] == "bounded" or data.get("reason") == "too_wide":
-            instants[answer["actor"], data["query"]].add(data["timestamp_us"])
+        is_whole = data["status"] == "bounded" or data.get("reason") == "too_wide"
+        instants[answer["actor"], data["query"]][_timestamp_us(answer)] |= is_whole
     return instants
+
+
+def _is_answered(instants, beat_us):
+    """A fresh answer can overtake a beat's, which is then never sent."""
+    at_us = min((at for at in instants if beat_us <= at < beat_us + VERDICT_US), default=None)
+    return instants.get(at_us, False)
 
 
 def bystanders_stay_bounded(record):
@@ -97,7 +104,7 @@ def bystanders_stay_bounded(record):
             if set(fault["harms_only"]).isdisjoint(record.truth.possible_members(where, 0)[0]):
                 for beat_us in range(first_us, fault["at_us"], BEAT_US):
                     for coordinator in record.end["coordinators"]:
-                        answered = beat_us in instants[f"watcher-{coordinator}", id]
+                        answered = _is_answered(instants[f"watcher-{coordinator}", id], beat_us)
                         yield answered, (fault, id, beat_us, coordinator)
 
 
