@@ -15,6 +15,7 @@ public final class Extract implements Readings {
   private final int[] sources;
   private final long[] los;
   private final long[] his;
+  private final Interval sum;
   private int size;
   private Absence absence = Absence.NONE;
 
@@ -35,6 +36,7 @@ public final class Extract implements Readings {
         his[size++] = value.hi();
       }
     }
+    this.sum = addUp();
   }
 
   public Absence absence() {
@@ -64,6 +66,10 @@ public final class Extract implements Readings {
 
   @Override
   public Interval sum() {
+    return sum;
+  }
+
+  private Interval addUp() {
     long lo = 0;
     long hi = 0;
     for (int member = 0; member < size; member++) {

@@ -11,9 +11,12 @@ import io.leeway.core.metric.Metric;
 import io.leeway.core.roster.Roster;
 import io.leeway.core.roster.Zone;
 import io.leeway.protocol.wire.WireReader;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 public final class Mirror {
   /** A relay follows the last plan that it was sent, so only plans in flight need be kept. */
   private static final int PLANS_KEPT = 8;
+
+  private static final int GROUPS_KEPT = 10_000;
 
   private final long session;
   private final Zone zone;
@@ -36,6 +41,7 @@ public final class Mirror {
 
   private final Centres centres;
   private final int[] escapes;
+  private List<Group> groupsAsked = new ArrayList<>();
 
   public Mirror(long session, Zone zone, List<Metric> metrics) {
     this.session = session;
@@ -123,6 +129,19 @@ public final class Mirror {
     WireReader.require(
         digest.present().stream().allMatch(source -> source < held.length && held[source] != null),
         "a source is vouched for that was never passed on");
+  }
+
+  /** What one beat's terms ask of the zone, the next beat's will mostly ask again. */
+  void noteAsked(Group group) {
+    if (groupsAsked.size() < GROUPS_KEPT) {
+      groupsAsked.add(group);
+    }
+  }
+
+  Set<Group> takeGroupsAsked() {
+    Set<Group> distinct = new HashSet<>(groupsAsked);
+    groupsAsked = new ArrayList<>();
+    return distinct;
   }
 
   /** No pools, for a plan that has been forgotten. */

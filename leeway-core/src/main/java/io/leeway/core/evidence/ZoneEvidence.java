@@ -35,6 +35,7 @@ public final class ZoneEvidence {
   private final BitSet updated = new BitSet();
   private final Map<Group, Interval> pooled = new HashMap<>();
   private final Map<Group, Interval> probed = new HashMap<>();
+  private final Map<Group, Extract> extracts = new HashMap<>();
   private BitSet twins = new BitSet();
   private boolean complete;
 
@@ -84,6 +85,11 @@ public final class ZoneEvidence {
     for (Sum sum : digest.sums()) {
       probed.put(sum.group(), sum.value());
     }
+    extracts.clear();
+    if (digest.first() && complete) {
+      // Now there is time to spare, and after the last zone's digest there will be none.
+      mirror.takeGroupsAsked().forEach(group -> extracts.put(group, new Extract(this, group)));
+    }
   }
 
   /** The sources that are known not to be coming. Meaningful at a beat, when all are expected. */
@@ -114,7 +120,8 @@ public final class ZoneEvidence {
   }
 
   public Extract extract(Group group) {
-    return new Extract(this, group);
+    mirror.noteAsked(group);
+    return extracts.computeIfAbsent(group, absent -> new Extract(this, group));
   }
 
   /** The sharpest that is known of the sum of a group's members that have values. */

@@ -187,7 +187,10 @@ final class Round {
 
   private void begin(long nowUs) {
     begun = true;
-    changed.addAll(dueQueries());
+    // The others are drafted when partials account for their members, but these have none.
+    dueQueries().stream()
+        .filter(query -> query.terms().stream().allMatch(term -> term.scope(roster).members() == 0))
+        .forEach(changed::add);
     // If the clock is wrong the instant may not have come, and a confirmation would prove nothing.
     if (around.trustsClock()) {
       around.whenCurrent(this::onConfirmed);
@@ -209,6 +212,9 @@ final class Round {
     confirmed = true;
     // The lease that was known when the round opened may have been out of date too.
     expiresUs = instantUs + around.catalog().settings().rhythm().shelfLifeUs();
+    if (verdictGiven || latest.version() != roster.version()) {
+      changed.addAll(dueQueries());
+    }
     if (latest.version() != roster.version()) {
       roster = latest;
       book.admit(roster);
@@ -216,7 +222,6 @@ final class Round {
       narrowing = new Narrowing(roster, own, around.poolsSums());
       recount(null);
     }
-    changed.addAll(dueQueries());
   }
 
   private void recount(@Nullable String newcomer) {
