@@ -28,10 +28,6 @@ final class Coordinators {
     line = new LinkedHashSet<>(addresses);
   }
 
-  synchronized URI best() {
-    return line.iterator().next();
-  }
-
   synchronized List<URI> inOrder() {
     return List.copyOf(line);
   }

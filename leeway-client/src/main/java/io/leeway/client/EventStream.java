@@ -39,30 +39,48 @@ final class EventStream {
   private final LocalClock clock;
   private final Executor executor;
   private final Owner owner;
-  private final long openedUs;
+  private final Doorway doorway;
+  private final Runnable turn;
   private final EventParser parser = new EventParser(this::handleEvent);
   private final ArrayList<Event> heldBack = new ArrayList<>();
 
   private @Nullable CompletableFuture<?> exchange;
   private Flow.@Nullable Subscription bytes;
   private @Nullable ServerTime time;
+  private long openedUs;
   private long heardUs;
   private long doubtUs;
   private boolean healthy;
   private boolean closed;
 
   EventStream(
-      URI coordinator, Selection selection, LocalClock clock, Executor executor, Owner owner) {
+      URI coordinator,
+      Selection selection,
+      Transport transport,
+      LocalClock clock,
+      Executor executor,
+      Owner owner) {
     this.coordinator = coordinator;
     this.selection = selection;
     this.clock = clock;
     this.executor = executor;
     this.owner = owner;
+    this.doorway = Doorway.of(transport.http(), coordinator);
+    this.turn = () -> executor.execute(() -> connect(transport));
     this.openedUs = clock.nowUs();
     this.heardUs = openedUs;
   }
 
-  void open(Transport transport) {
+  void open() {
+    doorway.join(turn);
+  }
+
+  private void connect(Transport transport) {
+    if (closed) {
+      return;
+    }
+    heardUs = clock.nowUs();
+    String queries = Json.write(Map.of("queries", selection.ids()));
     // No resume point is sent. It is one timestamp for the whole stream, and would hold back the
     // current answer of a query that lags the others; LatestAnswers drops what is really old.
     HttpRequest request =
@@ -71,8 +89,7 @@ final class EventStream {
             .uri(coordinator.resolve("/v1/watch"))
             .header("Content-Type", "application/json")
             .header("Accept", "text/event-stream")
-            .POST(
-                HttpRequest.BodyPublishers.ofString(Json.write(Map.of("queries", selection.ids()))))
+            .POST(new Body(HttpRequest.BodyPublishers.ofString(queries)))
             .build();
     CompletableFuture<HttpResponse<String>> sent =
         transport.http().sendAsync(request, this::readBody);
@@ -85,6 +102,7 @@ final class EventStream {
 
   void close() {
     closed = true;
+    doorway.leave(turn);
     if (bytes != null) {
       bytes.cancel();
     }
@@ -105,8 +123,9 @@ final class EventStream {
     return openedUs;
   }
 
+  /** While this stream waits its turn, those that go ahead of it hear on its behalf. */
   long heardUs() {
-    return heardUs;
+    return exchange == null ? Math.max(heardUs, clock.nowUs() - doorway.stalledUs()) : heardUs;
   }
 
   boolean healthy() {
@@ -172,6 +191,7 @@ final class EventStream {
             : time.having(heartbeat.nowUs(), heardUs);
     doubtUs = time.latestAt(heardUs) - heartbeat.nowUs();
     healthy = heartbeat.healthy();
+    doorway.onHeartbeat(healthy);
     owner.onHeartbeat(this);
     if (!closed) {
       heldBack.forEach(event -> owner.onEvent(this, event));
@@ -184,6 +204,35 @@ final class EventStream {
     if (!closed) {
       close();
       owner.onBroken(this, why);
+    }
+  }
+
+  /**
+   * The body is asked for once the connection is made, and the coordinator reads its clock only
+   * after it has come. So a slow handshake need add nothing to the doubt about that clock.
+   */
+  private final class Body implements HttpRequest.BodyPublisher {
+    private final HttpRequest.BodyPublisher content;
+
+    Body(HttpRequest.BodyPublisher content) {
+      this.content = content;
+    }
+
+    @Override
+    public long contentLength() {
+      return content.contentLength();
+    }
+
+    @Override
+    public void subscribe(Flow.Subscriber<? super ByteBuffer> subscriber) {
+      long nowUs = clock.nowUs();
+      doorway.pass(turn);
+      executor.execute(
+          () -> {
+            openedUs = nowUs;
+            heardUs = nowUs;
+          });
+      content.subscribe(subscriber);
     }
   }
 

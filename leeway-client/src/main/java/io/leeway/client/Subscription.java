@@ -1,6 +1,7 @@
 package io.leeway.client;
 
 import java.net.URI;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +71,10 @@ final class Subscription implements EventStream.Owner {
     if (current != null && nowUs >= current.heardUs() + SILENCE_US) {
       drop(current, "no heartbeat");
     }
+    if (candidate != null
+        && (!needsCandidate(wanted) || isNoBetter(candidate.coordinator(), wanted))) {
+      closeCandidate();
+    }
     if (candidate != null && nowUs >= candidate.heardUs() + openingLimitUs()) {
       drop(candidate, "no reply in time");
     }
@@ -78,8 +83,7 @@ final class Subscription implements EventStream.Owner {
       if (nowUs < nextAttemptUs) {
         return Math.min(dueUs, nextAttemptUs);
       }
-      candidate = new EventStream(nextCoordinator(), wanted, clock, executor, this);
-      candidate.open(transport);
+      nextCoordinator(wanted).ifPresent(coordinator -> openCandidate(coordinator, wanted));
     }
     return candidate == null ? dueUs : Math.min(dueUs, candidate.heardUs() + openingLimitUs());
   }
@@ -117,10 +121,22 @@ final class Subscription implements EventStream.Owner {
             && clock.nowUs() > current.openedUs() + RENEWAL_GAP_US);
   }
 
-  private URI nextCoordinator() {
+  /** If there is none, the question comes up again at the current stream's next heartbeat. */
+  private Optional<URI> nextCoordinator(Selection wanted) {
     return current != null && current.healthy() && failuresInARow == 0
-        ? current.coordinator()
-        : coordinators.best();
+        ? Optional.of(current.coordinator())
+        : coordinators.inOrder().stream().filter(each -> !isNoBetter(each, wanted)).findFirst();
+  }
+
+  private boolean isNoBetter(URI coordinator, Selection wanted) {
+    return current != null
+        && current.selection() == wanted
+        && Doorway.of(transport.http(), coordinator).isKnownUnhealthy();
+  }
+
+  private void openCandidate(URI coordinator, Selection wanted) {
+    candidate = new EventStream(coordinator, wanted, transport, clock, executor, this);
+    candidate.open();
   }
 
   private long openingLimitUs() {
@@ -197,12 +213,16 @@ final class Subscription implements EventStream.Owner {
     }
   }
 
-  private void closeAll() {
-    closePrevious();
+  private void closeCandidate() {
     if (candidate != null) {
       candidate.close();
       candidate = null;
     }
+  }
+
+  private void closeAll() {
+    closePrevious();
+    closeCandidate();
     if (current != null) {
       current.close();
       current = null;

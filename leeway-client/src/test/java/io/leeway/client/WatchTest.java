@@ -16,6 +16,8 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(30)
 class WatchTest {
+  private static final int CROWD = 5 * Doorway.AT_A_TIME;
+
   private final FakeCoordinator first = new FakeCoordinator();
   private final FakeCoordinator second = new FakeCoordinator();
   private final LeewayClient client =
@@ -95,6 +97,36 @@ class WatchTest {
     second.send(answered("a", "bounded", 200));
 
     expect("a bounded 200");
+  }
+
+  @Test
+  void watchesDoNotKeepCallingCoordinatorsThatAreKnownToBeUnhealthy() throws InterruptedException {
+    try (LeewayClient other =
+        LeewayClient.builder(List.of(second.address(), first.address())).build()) {
+      for (int i = 0; i < CROWD; i++) {
+        client.watch(List.of("a"), listener);
+        other.watch(List.of("a"), listener);
+      }
+      await(() -> first.openStreams() + second.openStreams() == 2 * CROWD);
+      int before = first.requests.size() + second.requests.size();
+
+      first.healthy = false;
+      second.healthy = false;
+      Thread.sleep(2_000);
+
+      assertThat(first.requests.size() + second.requests.size() - before).isLessThan(2 * CROWD);
+    }
+  }
+
+  @Test
+  void aCrowdOfWatchesMovesOffAPausedCoordinator() throws InterruptedException {
+    first.paused = true;
+
+    for (int i = 0; i < CROWD; i++) {
+      client.watch(List.of("a"), listener);
+    }
+
+    await(() -> second.openStreams() == CROWD);
   }
 
   @Test

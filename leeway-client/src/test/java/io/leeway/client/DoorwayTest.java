@@ -1,0 +1,37 @@
+package io.leeway.client;
+
+import static io.leeway.client.Doorway.AT_A_TIME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class DoorwayTest {
+  private final Doorway doorway = new Doorway();
+  private final List<Integer> admitted = new ArrayList<>();
+  private final List<Runnable> streams =
+      IntStream.range(0, AT_A_TIME + 3).<Runnable>mapToObj(i -> () -> admitted.add(i)).toList();
+
+  @Test
+  void admitsAFewAtATimeInOrderAndSkipsThoseThatHaveLeft() {
+    streams.forEach(doorway::join);
+    assertThat(admitted).hasSize(AT_A_TIME);
+
+    doorway.leave(streams.get(AT_A_TIME));
+    doorway.pass(streams.get(0));
+    doorway.leave(streams.get(0));
+    assertThat(admitted).endsWith(AT_A_TIME - 1, AT_A_TIME + 1);
+  }
+
+  @Test
+  void aTurnThatIsNeverGivenBackRunsOut() throws InterruptedException {
+    streams.subList(0, AT_A_TIME).forEach(doorway::join);
+    Thread.sleep(1_100);
+
+    doorway.join(streams.get(AT_A_TIME));
+
+    assertThat(admitted).endsWith(AT_A_TIME);
+  }
+}
