@@ -36,6 +36,9 @@ final class MemberLink implements AutoCloseable {
   private static final long MIN_RETRY_MS = 20;
   private static final long MAX_RETRY_MS = 500;
 
+  /** With TLS a probe is a handshake, and on a busy machine those would starve the election. */
+  private static final int REST_PER_PROBE = 4;
+
   /** Called on various threads. Entries may be announced before their session is. */
   interface Events {
     void onOpened(Session session, long lastIndex);
@@ -84,17 +87,24 @@ final class MemberLink implements AutoCloseable {
     try {
       long lostAtNs = System.nanoTime();
       while (!closed) {
-        if (isServing() && holdSession()) {
+        long askedAtNs = System.nanoTime();
+        boolean serving = isServing();
+        long restMs = REST_PER_PROBE * millisSince(askedAtNs);
+        if (serving && holdSession()) {
           LOG.info("Lost catalog member {}", connectString);
           lostAtNs = System.nanoTime();
         }
         // Waiting for a tenth of the outage so far makes no outage more than a tenth longer.
-        long outageMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lostAtNs);
-        Thread.sleep(Math.min(MAX_RETRY_MS, Math.max(MIN_RETRY_MS, outageMs / 10)));
+        long pauseMs = Math.max(restMs, millisSince(lostAtNs) / 10);
+        Thread.sleep(Math.min(MAX_RETRY_MS, Math.max(MIN_RETRY_MS, pauseMs)));
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  private static long millisSince(long thenNs) {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - thenNs);
   }
 
   /**
