@@ -21,12 +21,14 @@ import io.leeway.server.Wiretap.Captured;
 import io.leeway.server.net.MalformedInput;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -42,6 +44,7 @@ import org.slf4j.LoggerFactory;
 class SealedFleetTest {
   private static final String DEAD = "s0";
   private static final String RESTARTED = "s1";
+  private static final int RECEIVER_NONCE_AT = 9;
   private static final int PACKET_NUMBER_AT = 17;
   private static final int SOURCES = 100;
   private static final double EACH = 5;
@@ -102,11 +105,6 @@ class SealedFleetTest {
 
       log.start();
       ((Logger) LoggerFactory.getLogger(MalformedInput.class)).addAppender(log);
-      long toRestarted =
-          tap.captured().stream()
-              .filter(old -> old.from().equals(cluster.relay.address()))
-              .filter(old -> sourceOf(old.bytes()).equals(RESTARTED))
-              .count();
       long sent = flood(tap, forger, replayer, cluster.relay.address());
 
       assertThat(ofLiving).hasSizeGreaterThan(2);
@@ -118,7 +116,9 @@ class SealedFleetTest {
       assertThat(repliesTo(forger)).isEmpty();
       // An agent that has restarted cannot tell a recording from a relay that is taking over.
       assertThat(repliesTo(replayer))
-          .hasSizeLessThan((int) toRestarted)
+          .hasSizeLessThanOrEqualTo(countToEarlierRun(tap, cluster.relay.address()))
+          .noneMatch(reply -> reply.from().equals(cluster.relay.address()))
+          .extracting(Captured::bytes)
           .allMatch(reply -> isChallenge(reply) && sourceOf(reply).equals(RESTARTED));
       assertThat(log.list).hasSizeBetween(1, 10);
     } finally {
@@ -151,12 +151,27 @@ class SealedFleetTest {
     return refusable;
   }
 
-  private static List<byte[]> repliesTo(DatagramChannel attacker) throws IOException {
-    List<byte[]> replies = new ArrayList<>();
+  /** The relay's datagrams to the restarted source, but for those of the session it has now. */
+  private static int countToEarlierRun(Wiretap tap, InetSocketAddress relay) {
+    List<Long> sessions =
+        tap.captured().stream()
+            .filter(old -> old.from().equals(relay))
+            .map(Captured::bytes)
+            .filter(old -> sourceOf(old).equals(RESTARTED) && !isChallenge(old))
+            .map(old -> ByteBuffer.wrap(old).getLong(RECEIVER_NONCE_AT))
+            .toList();
+    return sessions.size() - Collections.frequency(sessions, sessions.get(sessions.size() - 1));
+  }
+
+  private static List<Captured> repliesTo(DatagramChannel attacker) throws IOException {
+    List<Captured> replies = new ArrayList<>();
     ByteBuffer buffer = ByteBuffer.allocate(2 * Datagram.MAX_BYTES);
     attacker.configureBlocking(false);
-    while (attacker.receive(buffer.clear()) != null) {
-      replies.add(Arrays.copyOf(buffer.array(), buffer.position()));
+    for (SocketAddress from = attacker.receive(buffer);
+        from != null;
+        from = attacker.receive(buffer.clear())) {
+      byte[] bytes = Arrays.copyOf(buffer.array(), buffer.position());
+      replies.add(new Captured(from, attacker.getLocalAddress(), bytes));
     }
     return replies;
   }
