@@ -13,6 +13,13 @@
   <artifactId>leeway-simulation</artifactId>
   <description>The production state machines in one deterministic thread, and the rivals they are measured against.</description>
 
+  <properties>
+    <!-- These tests compute for long enough to repay the optimising compiler. -->
+    <argLine>-XX:+UseParallelGC</argLine>
+    <!-- The planted bugs test the simulation and not Leeway. Run them with -DexcludedGroups=none, as .ci/run does. -->
+    <excludedGroups>planted-bugs</excludedGroups>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.leeway</groupId>

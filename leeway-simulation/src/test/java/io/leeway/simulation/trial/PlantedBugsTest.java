@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.simulation.trial.Mutant.Patch;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A simulation that passes proves something only if it would have failed. Each of these must. */
+@Tag("planted-bugs")
 class PlantedBugsTest {
   /** Far more than any needs, so that a change which reshuffles the seeds does not matter. */
   private static final int MAX_SEEDS = 1_000;
