@@ -22,24 +22,25 @@ final class SourcesCsv {
 
   private SourcesCsv() {}
 
+  /** Row by row, since a million rows as text would take several times the fleet's memory. */
   static Fleet read(Path file) throws IOException {
-    List<List<String>> rows;
-    try (MappingIterator<List<String>> parser =
+    try (MappingIterator<List<String>> rows =
         CSV.readerForListOf(String.class).readValues(file.toFile())) {
-      rows = parser.readAll();
-    }
-    if (rows.size() < 2 || !rows.get(0).containsAll(List.of(Server.ID, PHASE, Server.SITE))) {
-      throw new IOException(file + " needs the header id,phase_ms,site and at least one server");
-    }
-    List<String> header = rows.get(0).stream().map(WorkloadFolder::identifier).toList();
-    List<Server> servers = new ArrayList<>();
-    for (List<String> row : rows.subList(1, rows.size())) {
-      if (row.size() != header.size()) {
-        throw new IOException(file + ": " + row + " does not match the header " + header);
+      List<String> names = rows.hasNextValue() ? rows.nextValue() : List.of();
+      if (!names.containsAll(List.of(Server.ID, PHASE, Server.SITE)) || !rows.hasNextValue()) {
+        throw new IOException(file + " needs the header id,phase_ms,site and at least one server");
       }
-      servers.add(server(header, row));
+      List<String> header = names.stream().map(WorkloadFolder::identifier).toList();
+      List<Server> servers = new ArrayList<>();
+      while (rows.hasNextValue()) {
+        List<String> row = rows.nextValue();
+        if (row.size() != header.size()) {
+          throw new IOException(file + ": " + row + " does not match the header " + header);
+        }
+        servers.add(server(header, row));
+      }
+      return new Fleet(servers);
     }
-    return new Fleet(servers);
   }
 
   private static Server server(List<String> header, List<String> row) {

@@ -20,9 +20,6 @@ public final class WorkloadFolder {
   private WorkloadFolder() {}
 
   public static Workload read(Path folder) throws IOException {
-    if (!Files.exists(folder.resolve(OUTLINE))) {
-      throw new IOException(folder + " is not a workload folder: it has no " + OUTLINE);
-    }
     Outline outline = readOutline(folder);
     Fleet fleet = SourcesCsv.read(folder.resolve(SOURCES));
     return new Workload(
@@ -31,6 +28,19 @@ public final class WorkloadFolder {
         Values.open(folder, outline, fleet.size()),
         readOperations(folder),
         faultLines(folder).read().stream().map(FaultLine::toFault).toList());
+  }
+
+  /** Reads no more than the schedule and the metrics, however large the fleet. */
+  public static Outline readOutline(Path folder) throws IOException {
+    if (!Files.exists(folder.resolve(OUTLINE))) {
+      throw new IOException(folder + " is not a workload folder: it has no " + OUTLINE);
+    }
+    Outline raw = Json.read(folder.resolve(OUTLINE), Outline.class);
+    List<Metric> metrics =
+        raw.metrics().stream()
+            .map(m -> new Metric(identifier(m.name()), m.min(), m.max(), m.resolution()))
+            .toList();
+    return new Outline(raw.name(), raw.stepMs(), raw.steps(), raw.warmupSteps(), metrics);
   }
 
   /** Writes all but the values, which {@link Values#create} has put in the folder already. */
@@ -44,15 +54,6 @@ public final class WorkloadFolder {
   /** A workload may name labels and metrics freely, but the query language may not. */
   static String identifier(String name) {
     return name.replaceAll("[^A-Za-z0-9_:]", "_").replaceFirst("^[0-9]", "_$0");
-  }
-
-  private static Outline readOutline(Path folder) throws IOException {
-    Outline raw = Json.read(folder.resolve(OUTLINE), Outline.class);
-    List<Metric> metrics =
-        raw.metrics().stream()
-            .map(m -> new Metric(identifier(m.name()), m.min(), m.max(), m.resolution()))
-            .toList();
-    return new Outline(raw.name(), raw.stepMs(), raw.steps(), raw.warmupSteps(), metrics);
   }
 
   private static List<Operation> readOperations(Path folder) throws IOException {

@@ -2,46 +2,81 @@ package io.leeway.bench.fleet;
 
 import io.leeway.workload.Zone;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * Where each zone's two relays listen. Every role works this out alike from the list of relay
- * processes, so nobody has to be told. A zone's relays are in neighbouring processes.
- *
- * @param hosts for each relay process, the first of its consecutive ports
+ * processes, so nobody has to be told. The processes form pairs, and each pair serves a run of
+ * consecutive sources, as each shard of the fleet plays one. So relays and shards that are listed
+ * in the same order of regions stand near each other, as a site's relays do to its servers.
  */
-public record RelayLayout(List<Zone> zones, List<InetSocketAddress> hosts) {
-  private static final int RELAYS_PER_ZONE = 2;
-
+public final class RelayLayout {
   /** One relay, and the index of the process that it is in. */
   public record Seat(Zone zone, String id, int host, InetSocketAddress address) {}
 
-  /** How many ports each process needs. */
-  public static int portsPerHost(int zones, int hosts) {
-    return RELAYS_PER_ZONE * ((zones + hosts - 1) / hosts);
+  private final List<Zone> zones;
+  private final List<InetSocketAddress> hosts;
+  private final List<List<Seat>> seatsByZone = new ArrayList<>();
+
+  /** Each host is the first of a relay process's consecutive ports. */
+  public RelayLayout(List<Zone> zones, List<InetSocketAddress> hosts) {
+    this.zones = zones;
+    this.hosts = hosts;
+    int[] portsTaken = new int[hosts.size()];
+    List<List<Integer>> pairs = pairsOf(zones, hosts.size());
+    for (int zone = 0; zone < zones.size(); zone++) {
+      List<Seat> seats = new ArrayList<>();
+      for (int host : pairs.get(zone)) {
+        InetSocketAddress first = hosts.get(host);
+        seats.add(
+            new Seat(
+                zones.get(zone),
+                "r" + zone + (char) ('a' + seats.size()),
+                host,
+                new InetSocketAddress(first.getAddress(), first.getPort() + portsTaken[host]++)));
+      }
+      seatsByZone.add(List.copyOf(seats));
+    }
+  }
+
+  /** How many ports the busiest process needs. */
+  public static int portsPerHost(List<Zone> zones, int hosts) {
+    int[] ports = new int[hosts];
+    pairsOf(zones, hosts).forEach(pair -> pair.forEach(host -> ports[host]++));
+    return Arrays.stream(ports).max().orElseThrow();
+  }
+
+  public List<Zone> zones() {
+    return zones;
+  }
+
+  public List<InetSocketAddress> hosts() {
+    return hosts;
   }
 
   public List<Seat> seatsOfZone(int zone) {
-    return IntStream.range(0, RELAYS_PER_ZONE).mapToObj(twin -> seat(zone, twin)).toList();
+    return seatsByZone.get(zone);
   }
 
   public List<Seat> seatsOfHost(int host) {
-    return IntStream.range(0, zones.size())
-        .boxed()
-        .flatMap(zone -> seatsOfZone(zone).stream())
-        .filter(seat -> seat.host() == host)
+    return seatsByZone.stream().flatMap(List::stream).filter(seat -> seat.host() == host).toList();
+  }
+
+  /** For each zone, the process in whose share its middle source falls, and that one's partner. */
+  private static List<List<Integer>> pairsOf(List<Zone> zones, int hosts) {
+    long sources = zones.stream().mapToInt(zone -> zone.sources().size()).sum();
+    return zones.stream()
+        .map(zone -> zone.sources().get(zone.sources().size() / 2))
+        .map(middle -> (int) ((long) middle * hosts / sources))
+        .map(host -> List.of(host, partnerOf(host, hosts)))
         .toList();
   }
 
-  private Seat seat(int zone, int twin) {
-    int host = (zone + twin) % hosts.size();
-    InetSocketAddress first = hosts.get(host);
-    int port = first.getPort() + RELAYS_PER_ZONE * (zone / hosts.size()) + twin;
-    return new Seat(
-        zones.get(zone),
-        "r" + zone + (char) ('a' + twin),
-        host,
-        new InetSocketAddress(first.getAddress(), port));
+  /** The last of an odd number has no partner of its own, and leans on its neighbour. */
+  private static int partnerOf(int host, int hosts) {
+    int partner = host ^ 1;
+    return partner < hosts ? partner : Math.max(0, host - 1);
   }
 }

@@ -84,7 +84,7 @@ public final class LocalCluster {
     List<Zone> zones = Zone.group(workload.fleet(), shape.zoneSize());
     int hosts = sizing.relayProcesses();
     relays =
-        new RelayLayout(zones, ports.blocks(hosts, RelayLayout.portsPerHost(zones.size(), hosts)));
+        new RelayLayout(zones, ports.blocks(hosts, RelayLayout.portsPerHost(zones, hosts)));
   }
 
   /** Starts every process, and returns when each coordinator is healthy. */

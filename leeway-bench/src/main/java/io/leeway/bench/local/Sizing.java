@@ -27,9 +27,9 @@ public record Sizing(int cores, int sources, int metrics) {
     return divideUp(threads(), fleetProcesses());
   }
 
-  /** At least two, so that a zone's relays do not fail together. */
+  /** Whole pairs, so that a zone's relays do not fail together. */
   public int relayProcesses() {
-    return Math.max(2, fleetProcesses());
+    return 2 * divideUp(fleetProcesses(), 2);
   }
 
   /** Twice the even share, since a process may hold the active relay of every zone that it has. */

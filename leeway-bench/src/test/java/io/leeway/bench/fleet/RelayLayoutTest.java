@@ -7,6 +7,7 @@ import io.leeway.workload.Zone;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.stream.IntStream;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -18,13 +19,8 @@ class RelayLayoutTest {
   void everyRelayHasItsOwnPortAndAZonesTwoAreApart(
       @ForAll @IntRange(min = 1, max = 40) int zones,
       @ForAll @IntRange(min = 2, max = 7) int hosts) {
-    int ports = RelayLayout.portsPerHost(zones, hosts);
-    RelayLayout layout =
-        new RelayLayout(
-            IntStream.range(0, zones).mapToObj(i -> new Zone("z" + i, List.of(i))).toList(),
-            IntStream.range(0, hosts)
-                .mapToObj(i -> new InetSocketAddress("127.0.0." + (i + 1), FIRST_PORT))
-                .toList());
+    int ports = RelayLayout.portsPerHost(zonesOfOne(zones), hosts);
+    RelayLayout layout = layout(zones, hosts);
 
     List<Seat> seats =
         IntStream.range(0, hosts).boxed().flatMap(i -> layout.seatsOfHost(i).stream()).toList();
@@ -32,5 +28,26 @@ class RelayLayoutTest {
     assertThat(seats).hasSize(2 * zones).map(Seat::address).doesNotHaveDuplicates();
     assertThat(seats).allMatch(seat -> seat.address().getPort() < FIRST_PORT + ports);
     assertThat(layout.seatsOfZone(zones - 1)).map(Seat::host).doesNotHaveDuplicates();
+  }
+
+  @Example
+  void eachHalfOfTheFleetIsServedByItsOwnHalfOfTheProcesses() {
+    RelayLayout layout = layout(20, 8);
+
+    for (int zone = 0; zone < 20; zone++) {
+      assertThat(layout.seatsOfZone(zone)).map(seat -> seat.host() / 4).containsOnly(zone / 10);
+    }
+  }
+
+  private static List<Zone> zonesOfOne(int zones) {
+    return IntStream.range(0, zones).mapToObj(i -> new Zone("z" + i, List.of(i))).toList();
+  }
+
+  private static RelayLayout layout(int zones, int hosts) {
+    return new RelayLayout(
+        zonesOfOne(zones),
+        IntStream.range(0, hosts)
+            .mapToObj(i -> new InetSocketAddress("127.0.0." + (i + 1), FIRST_PORT))
+            .toList());
   }
 }

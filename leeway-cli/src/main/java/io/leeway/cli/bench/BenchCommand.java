@@ -39,6 +39,7 @@ import picocli.CommandLine.Spec;
     },
     subcommands = {
       GenerateCommand.class,
+      IssueKeysCommand.class,
       RelaysCommand.class,
       FleetCommand.class,
       ClientsCommand.class,

@@ -38,7 +38,7 @@ final class ClientsCommand implements Callable<Integer> {
     Workload workload = role.workload.read();
     new ClientsRole(
             workload,
-            role.timeline(workload),
+            role.timeline(),
             coordinators,
             keys.secrets(List.of()),
             timeListen,

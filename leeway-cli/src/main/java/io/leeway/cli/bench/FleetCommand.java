@@ -35,7 +35,7 @@ final class FleetCommand implements Callable<Integer> {
             layout.threads,
             layout.fleet.clockError,
             keys.secrets(layout.hosts));
-    new FleetRole(workload, role.timeline(workload), options, timeReference, role.parts()).run();
+    new FleetRole(workload, role.timeline(), options, timeReference, role.parts()).run();
     return Exit.OK.code();
   }
 }

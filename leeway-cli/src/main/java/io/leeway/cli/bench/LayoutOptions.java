@@ -19,7 +19,7 @@ final class LayoutOptions {
       paramLabel = "HOST:PORT",
       description =
           "Every process of relays, in the same order everywhere. Each uses consecutive UDP ports"
-              + " from the one given: two for each zone, divided by the number of processes.")
+              + " from the one given: one for each of its zones. They work in pairs.")
   List<InetSocketAddress> hosts;
 
   @Option(names = "--threads", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")

@@ -25,7 +25,7 @@ final class MeterCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    new MeterRole(role.timeline(role.workload.read()), trafficFiles, role.parts(), name).run();
+    new MeterRole(role.timeline(), trafficFiles, role.parts(), name).run();
     return Exit.OK.code();
   }
 }

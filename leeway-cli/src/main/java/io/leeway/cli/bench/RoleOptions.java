@@ -2,7 +2,8 @@ package io.leeway.cli.bench;
 
 import io.leeway.bench.fleet.Timeline;
 import io.leeway.bench.role.Parts;
-import io.leeway.workload.Workload;
+import io.leeway.workload.WorkloadFolder;
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
@@ -28,9 +29,9 @@ final class RoleOptions {
       description = "Where to leave this role's part of the record.")
   Path partsFolder;
 
-  Timeline timeline(Workload workload) {
+  Timeline timeline() throws IOException {
     Timeline timeline =
-        new Timeline(startSeconds.movePointRight(6).longValue(), workload.outline());
+        new Timeline(startSeconds.movePointRight(6).longValue(), WorkloadFolder.readOutline(workload.folder));
     if (timeline.endUs() < Timeline.nowUs()) {
       throw new IllegalArgumentException("that run is over: give a --start in the future");
     }
