@@ -6,7 +6,9 @@ import io.leeway.bench.role.Parts;
 import io.leeway.workload.Workload;
 import io.leeway.workload.judge.Judge;
 import io.leeway.workload.record.RecordFolder;
+import io.leeway.workload.record.Run;
 import java.io.IOException;
+import java.time.Duration;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -29,13 +31,26 @@ final class JudgeCommand implements Callable<Integer> {
       description = "Write the record from the roles' parts, found anywhere under this folder.")
   @Nullable Path partsFolder;
 
+  @Option(
+      names = "--clock-slack",
+      paramLabel = "DURATION",
+      description =
+          "Write this into the record as its slack, if you know the recorders' clocks to be closer"
+              + " than round trips could show. It can only make the judgement stricter.")
+  @Nullable Duration clockSlack;
+
   @Override
   public Integer call() throws IOException {
     Workload workload = workloadOption.read();
     if (partsFolder != null) {
       new Merger(workload, new Parts(partsFolder), RecordFolder.create(recordFolder)).merge();
     }
-    return output.print(
-        Outcome.of(Judge.judge(workload, new RecordFolder(recordFolder)), List.of()));
+    RecordFolder record = new RecordFolder(recordFolder);
+    if (clockSlack != null) {
+      Run run = record.readRun();
+      long slackUs = Math.min(run.clockSlackUs(), clockSlack.toNanos() / 1_000);
+      record.writeRun(new Run(run.startUs(), run.endUs(), slackUs));
+    }
+    return output.print(Outcome.of(Judge.judge(workload, record), List.of()));
   }
 }
