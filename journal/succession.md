@@ -22,4 +22,5 @@ None of this has to be right for answers to be right. Partials name their zones,
 
 Planned moves (joining, draining, rebalancing) are made just after a verdict, when no instant is open, so they cost no
 answer. A coordinator that is cut from the catalog cannot learn that it has been evicted, so it lets its relays go by
-itself once a fit peer is there to take them.
+itself, once a fit peer has had time to evict it. At first it let go a second sooner than that. On separate machines
+its relays were then sent straight back to it, and a beat was lost, also after every slow election in the catalog.

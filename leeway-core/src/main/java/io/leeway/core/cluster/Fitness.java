@@ -18,8 +18,17 @@ public final class Fitness {
   /** A coordinator that has just started waits this long for another clock to compare with. */
   private static final long COMPARISON_WAIT_US = 1_500_000;
 
-  /** Long enough for a catalog election, after which everyone is fit again, to move nothing. */
-  static final long UNFIT_GRACE_US = 1_000_000;
+  /**
+   * How long fit coordinators bear with an unfit one: enough for it to follow them out of a catalog
+   * election. Unfitness shows at a verdict, so the eviction falls just after the next one.
+   */
+  static final long UNFIT_GRACE_US = 2_000_000;
+
+  /** For a heartbeat to tell the others, and for their eviction to be committed. */
+  private static final long EVICTION_US = 300_000;
+
+  /** One that hears nobody has been evicted by now, if anybody is left to do it. */
+  private static final long CUT_OFF_GRACE_US = 1_000_000;
 
   private final CatalogReplica replica;
   private final Peers peers;
@@ -32,6 +41,7 @@ public final class Fitness {
   private long checkedAtUs;
   private long checkedBeatUs = Long.MIN_VALUE;
   private long fitAtUs;
+  private long notOutdoneAtUs;
 
   public Fitness(CatalogReplica replica, Peers peers, long clockErrorUs) {
     this.replica = replica;
@@ -60,9 +70,17 @@ public final class Fitness {
     return clockSound ? null : "its clock has been stepped, or is not confirmed by the others";
   }
 
-  /** An unfit coordinator cannot learn that it was evicted, so it must let its relays go itself. */
+  /**
+   * An unfit coordinator cannot learn that it was evicted, so it must let its relays go itself. Not
+   * too soon: until then they would only be sent back, and it can still vouch for their zones.
+   */
   public boolean shouldShedRelays(long nowUs) {
-    return loaded && !isFit() && nowUs - fitAtUs > UNFIT_GRACE_US && peers.mayBeFitter(nowUs);
+    if (!loaded || isFit()) {
+      return false;
+    }
+    return peers.areAllOutOfTouch(nowUs)
+        ? nowUs - fitAtUs > CUT_OFF_GRACE_US
+        : nowUs - notOutdoneAtUs > UNFIT_GRACE_US + EVICTION_US;
   }
 
   /** Judges afresh, and returns when to be called again. */
@@ -73,6 +91,9 @@ public final class Fitness {
     }
     if (!loaded || isFit()) {
       fitAtUs = nowUs;
+    }
+    if (!loaded || isFit() || !peers.isAnyFit(nowUs)) {
+      notOutdoneAtUs = nowUs;
     }
     clockSound = loaded && isClockSound(now);
     long beatUs = replica.catalog().settings().rhythm().beatAtOrBefore(now.time().earliestUs());

@@ -103,10 +103,12 @@ public final class Peers {
     return peers.containsKey(id) && peer(id).isFit();
   }
 
-  /** Whether the others would do better: one is known to be fit, or none can be heard at all. */
-  boolean mayBeFitter(long nowUs) {
-    List<Peer> inTouch = peers.values().stream().filter(peer -> peer.isInTouch(nowUs)).toList();
-    return inTouch.isEmpty() ? !peers.isEmpty() : inTouch.stream().anyMatch(Peer::isFit);
+  boolean isAnyFit(long nowUs) {
+    return peers.values().stream().anyMatch(peer -> peer.isInTouch(nowUs) && peer.isFit());
+  }
+
+  boolean areAllOutOfTouch(long nowUs) {
+    return !isAlone() && peers.values().stream().noneMatch(peer -> peer.isInTouch(nowUs));
   }
 
   boolean isAlone() {

@@ -127,6 +127,17 @@ class ScenariosTest {
   }
 
   @Test
+  void aCoordinatorThatLosesTheCatalogVouchesForItsZonesUntilTheyMove() {
+    CoordinatorHost cut = scene.ownerOf("a");
+    scene.world.log().impair((host, way) -> host == cut, Conditions.CUT);
+
+    List<Told> told = scene.run(5 * BEAT_US);
+
+    assertAllBounded(told.stream().filter(one -> one.by() != cut).toList());
+    assertThat(told).filteredOn(one -> one.by() != cut && isOf(one, "all")).hasSize(10);
+  }
+
+  @Test
   void aCoordinatorThatStartsWithAWrongClockIsOutvoted() {
     CoordinatorHost wrong = scene.ownerOf("a");
     wrong.kill();
