@@ -36,6 +36,12 @@ public final class AgentLoop implements AutoCloseable {
   /** Then the timers get a turn, so that a flood of datagrams cannot hold up the reports. */
   private static final int DATAGRAMS_PER_TURN = 256;
 
+  /**
+   * Then the socket gets a turn. Sources that repeat their hellos can fall due faster than they are
+   * served, and only the replies will stop them.
+   */
+  private static final int TIMERS_PER_TURN = 64;
+
   private static final long IDLE_US = 1_000_000;
   private static final double WARNINGS_PER_SECOND = 1.0 / 60;
 
@@ -123,7 +129,9 @@ public final class AgentLoop implements AutoCloseable {
         receive();
         pollWoken();
         long waitUs = pollTimers();
-        selector.select(key -> {}, (waitUs + 999) / 1_000);
+        if (waitUs > 0) {
+          selector.select(key -> {}, (waitUs + 999) / 1_000);
+        }
       }
     } catch (IOException e) {
       LOG.log(Level.ERROR, "the agent's socket failed; its sources are now silent", e);
@@ -168,10 +176,13 @@ public final class AgentLoop implements AutoCloseable {
     }
   }
 
-  /** Returns the time until the next one, which is never zero. */
+  /** Returns the time until the next one, or zero if some may still be due. */
   private long pollTimers() {
-    while (!timers.isEmpty()) {
-      Timer timer = timers.element();
+    for (int i = 0; i < TIMERS_PER_TURN; i++) {
+      Timer timer = timers.peek();
+      if (timer == null) {
+        return IDLE_US;
+      }
       long waitUs = timer.dueUs() - Clock.SYSTEM.monotonicUs();
       if (waitUs > 0) {
         return waitUs;
@@ -182,7 +193,7 @@ public final class AgentLoop implements AutoCloseable {
         timer.hosted().poll();
       }
     }
-    return IDLE_US;
+    return 0;
   }
 
   private final class Hosted {
