@@ -24,6 +24,15 @@ final class Uplink {
   /** Enough for a connection, a handshake and a reply between continents. */
   private static final long FIRST_REPLY_US = 700_000;
 
+  /**
+   * After this many links have timed out, the trouble is not one dead coordinator but more likely a
+   * queue of handshakes, which giving up and dialling again would only lengthen.
+   */
+  private static final int HASTY_TIMEOUTS = 3;
+
+  /** So the wait for a first reply then doubles, at most this often. */
+  private static final int MAX_DOUBLINGS = 3;
+
   private static final long FIRST_RETRY_US = 10_000;
   private static final long LAST_RETRY_US = 250_000;
 
@@ -35,6 +44,7 @@ final class Uplink {
   private @Nullable String redirectedTo;
   private long deadlineUs = Long.MIN_VALUE;
   private long retryUs = FIRST_RETRY_US;
+  private int timeouts;
 
   Uplink(RelayConfig config, Link.Dialer dialer, RandomGenerator random) {
     this.config = config;
@@ -61,6 +71,7 @@ final class Uplink {
 
   /** The search has ended at the zone's owner. */
   void onAssigned() {
+    timeouts = 0;
     retryUs = FIRST_RETRY_US;
   }
 
@@ -87,6 +98,9 @@ final class Uplink {
   }
 
   void drop(long nowUs) {
+    if (hasTimedOut(nowUs)) {
+      timeouts = Math.min(timeouts + 1, HASTY_TIMEOUTS + MAX_DOUBLINGS);
+    }
     if (link != null) {
       link.close();
       link = null;
@@ -109,7 +123,7 @@ final class Uplink {
     LOG.debug("relay {} of zone {} dials {}", config.id(), config.zone(), address);
     link = dialer.dial(address);
     link.send(new RelayHello(config.zone(), config.id(), wasActive));
-    deadlineUs = nowUs + FIRST_REPLY_US;
+    deadlineUs = nowUs + (FIRST_REPLY_US << Math.max(0, timeouts - HASTY_TIMEOUTS));
     return true;
   }
 

@@ -1,0 +1,46 @@
+package io.leeway.core.relay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.core.link.Frame;
+import io.leeway.core.link.Link;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class UplinkTest {
+  private static final class Unanswered implements Link {
+    @Override
+    public void send(Frame frame) {}
+
+    @Override
+    public void close() {}
+  }
+
+  private final Uplink uplink =
+      new Uplink(
+          new RelayConfig("zone", "relay", List.of("c1:7410", "c2:7410"), OptionalLong.empty()),
+          address -> new Unanswered(),
+          new SplittableRandom(1));
+  private long nowUs;
+
+  @Test
+  void growsPatientWithCoordinatorsThatAreAllSlowUntilItIsAssigned() {
+    assertThat(Stream.generate(this::dialInVainMs).limit(8))
+        .containsExactly(700L, 700L, 700L, 700L, 1_400L, 2_800L, 5_600L, 5_600L);
+
+    uplink.onAssigned();
+
+    assertThat(dialInVainMs()).isEqualTo(700);
+  }
+
+  private long dialInVainMs() {
+    long dialledAtUs = Math.max(nowUs, uplink.deadlineUs());
+    assertThat(uplink.maybeDial(dialledAtUs, false)).isTrue();
+    nowUs = uplink.deadlineUs();
+    uplink.drop(nowUs);
+    return (nowUs - dialledAtUs) / 1_000;
+  }
+}
