@@ -83,8 +83,7 @@ public final class LocalCluster {
     coordinatorAddresses = ports.blocks(shape.coordinators(), 1);
     List<Zone> zones = Zone.group(workload.fleet(), shape.zoneSize());
     int hosts = sizing.relayProcesses();
-    relays =
-        new RelayLayout(zones, ports.blocks(hosts, RelayLayout.portsPerHost(zones, hosts)));
+    relays = new RelayLayout(zones, ports.blocks(hosts, RelayLayout.portsPerHost(zones, hosts)));
   }
 
   /** Starts every process, and returns when each coordinator is healthy. */

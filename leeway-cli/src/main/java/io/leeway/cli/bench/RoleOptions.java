@@ -31,7 +31,9 @@ final class RoleOptions {
 
   Timeline timeline() throws IOException {
     Timeline timeline =
-        new Timeline(startSeconds.movePointRight(6).longValue(), WorkloadFolder.readOutline(workload.folder));
+        new Timeline(
+            startSeconds.movePointRight(6).longValue(),
+            WorkloadFolder.readOutline(workload.folder));
     if (timeline.endUs() < Timeline.nowUs()) {
       throw new IllegalArgumentException("that run is over: give a --start in the future");
     }

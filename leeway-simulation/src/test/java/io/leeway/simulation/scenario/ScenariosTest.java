@@ -22,6 +22,8 @@ import org.junit.jupiter.api.Test;
 class ScenariosTest {
   private static final long TEN_MINUTES_US = 600 * SECOND_US;
 
+  private static final Conditions FAR = Conditions.delayed(40_000, 0);
+
   private final Scene scene = new Scene();
 
   @Test
@@ -128,6 +130,12 @@ class ScenariosTest {
 
   @Test
   void aCoordinatorThatLosesTheCatalogVouchesForItsZonesUntilTheyMove() {
+    scene
+        .world
+        .network()
+        .impair(
+            (from, to) -> from instanceof CoordinatorHost || to instanceof CoordinatorHost, FAR);
+    scene.run(2 * BEAT_US);
     CoordinatorHost cut = scene.ownerOf("a");
     scene.world.log().impair((host, way) -> host == cut, Conditions.CUT);
 
