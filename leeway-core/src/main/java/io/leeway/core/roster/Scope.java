@@ -1,5 +1,6 @@
 package io.leeway.core.roster;
 
+import io.leeway.core.query.Matcher;
 import io.leeway.core.query.Selector;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -80,6 +81,18 @@ public final class Scope {
   }
 
   private static @Nullable Slice pick(Zone zone, Selector selector) {
+    // Most selectors ask for one value, which most of thousands of zones do not have.
+    for (Matcher matcher : selector.matchers()) {
+      String value = matcher.onlyValue();
+      if (value != null) {
+        Positions having = zone.byValueOf(matcher.label()).get(value);
+        if (having == null) {
+          return null;
+        } else if (selector.matchers().size() == 1) {
+          return new Slice(zone, having);
+        }
+      }
+    }
     BitSet chosen = zone.select(selector);
     return chosen.isEmpty() ? null : new Slice(zone, Positions.of(chosen));
   }

@@ -11,6 +11,7 @@ import io.leeway.core.roster.Scope;
 import io.leeway.core.roster.Scope.Slice;
 import io.leeway.core.terms.LiveTerm;
 import io.leeway.protocol.wire.WireReader;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -18,7 +19,6 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,17 +115,18 @@ final class Tally {
 
   /** The members that are in zones for which nobody has spoken. */
   Absence uncovered(Scope scope) {
-    Absence absence = Absence.NONE;
-    for (Slice slice : scope.slices()) {
-      if (!covers(slice.zone().number())) {
-        List<String> names =
-            IntStream.range(0, Math.min(slice.positions().size(), Absence.MAX_NAMES))
-                .mapToObj(i -> slice.zone().members().get(slice.positions().get(i)).id())
-                .toList();
-        absence = absence.plus(new Absence(slice.positions().size(), Reason.ZONE_SILENT, names));
+    BitSet zones = new BitSet();
+    zones.set(0, scope.roster().zones().size());
+    zones.andNot(countedZones);
+    int count = 0;
+    List<String> names = new ArrayList<>();
+    for (Slice slice : scope.slicesIn(zones)) {
+      count += slice.positions().size();
+      for (int i = 0; i < slice.positions().size() && names.size() < Absence.MAX_NAMES; i++) {
+        names.add(slice.zone().members().get(slice.positions().get(i)).id());
       }
     }
-    return absence;
+    return count == 0 ? Absence.NONE : new Absence(count, Reason.ZONE_SILENT, List.copyOf(names));
   }
 
   /** NaN if another coordinator has members but has made no claim yet. */
