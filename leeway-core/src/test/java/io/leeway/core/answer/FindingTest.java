@@ -160,7 +160,9 @@ class FindingTest {
 
     Range range = estimate.range();
     if (range != null) {
-      assertThat(sum(top.values()) / sum(bottom.values())).isBetween(range.lo(), range.hi());
+      // Compared as numbers, since isBetween would put -0.0 below 0.0.
+      double truth = sum(top.values()) / sum(bottom.values());
+      assertThat(range).matches(r -> r.lo() <= truth && truth <= r.hi(), "holds " + truth);
     } else if (estimate.missing() == 0) {
       assertThat(estimate.reason()).isEqualTo(Reason.DIVISION_BY_ZERO);
       assertThat(0L)
