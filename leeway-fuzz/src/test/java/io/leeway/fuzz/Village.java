@@ -45,12 +45,14 @@ final class Village implements Audience {
   private static final long BEAT_US = Rhythm.DEFAULT.beatUs();
   private static final long CLOCK_ERROR_US = 1_000;
   private static final long CHANGE_EVERY_US = 700_000;
+  private static final long LOOK_EVERY_US = 10_000;
   private static final String HONEST_QUERY = "honest";
   private static final double HONEST_VALUE = 50;
 
   private final World world = new World(1);
   private final List<Host> restlessAgents = new ArrayList<>();
   private long honestBoundedAtUs;
+  private String firstZoneOfHonestId = "";
 
   Village() {
     world.addCoordinator(CLOCK_ERROR_US, Allocator.POOLED, host -> this).start();
@@ -63,6 +65,7 @@ final class Village implements Audience {
       restlessAgents.add(agent);
       world.timeline().every(CHANGE_EVERY_US, () -> agent.set(0, restlessValue(random)));
     }
+    world.timeline().every(LOOK_EVERY_US, this::noteFirstZoneOfHonestId);
     Writes writes = new Writes(world);
     writes.submit(new Command.DeclareMetric(LOAD), declared -> register(writes));
   }
@@ -84,13 +87,19 @@ final class Village implements Audience {
   }
 
   boolean honestZoneIsAnswered() {
-    return honestIdIsTaken() || world.timeline().nowUs() - honestBoundedAtUs <= BEAT_US;
+    return liarWasFirst() || world.timeline().nowUs() - honestBoundedAtUs <= BEAT_US;
   }
 
-  /** An id belongs to the first zone that enrols it, and a liar may have been quicker. */
-  private boolean honestIdIsTaken() {
+  /** An id belongs to the first zone that enrols it. Taking it later is not excused. */
+  private boolean liarWasFirst() {
+    return firstZoneOfHonestId.equals("a");
+  }
+
+  private void noteFirstZoneOfHonestId() {
     Zone home = world.coordinators().get(0).coordinator().catalog().rosters().zoneOf("b1");
-    return home != null && !home.name().equals("b");
+    if (home != null && firstZoneOfHonestId.isEmpty()) {
+      firstZoneOfHonestId = home.name();
+    }
   }
 
   @Override
@@ -99,7 +108,7 @@ final class Village implements Audience {
       Range range = answer.estimate().range();
       if (answer.query().equals(HONEST_QUERY)
           && answer.status() == Status.BOUNDED
-          && !honestIdIsTaken()) {
+          && !liarWasFirst()) {
         if (range == null || range.lo() > HONEST_VALUE || range.hi() < HONEST_VALUE) {
           throw new AssertionError("a wrong answer about the honest zone: " + answer);
         }

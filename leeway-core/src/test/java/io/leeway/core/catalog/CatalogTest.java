@@ -114,9 +114,8 @@ class CatalogTest {
 
     join("b");
     assertThat(Collections.frequency(owners(), "b")).isEqualTo(2);
-    while (catalog.placement().isLopsided(catalog.rosters().latest().zones())) {
-      apply(new Activate("a"));
-    }
+    IntStream.range(0, 7).forEach(step -> apply(new Activate("a")));
+    assertThat(catalog.placement().isLopsided(catalog.rosters().latest().zones())).isFalse();
     assertThat(Collections.frequency(owners(), "b")).isBetween(13, 15);
 
     apply(new Drain("b", true));

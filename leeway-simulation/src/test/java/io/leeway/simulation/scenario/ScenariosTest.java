@@ -105,6 +105,21 @@ class ScenariosTest {
   }
 
   @Test
+  void aReturningCoordinatorIsGivenSitesUntilItHasItsShare() {
+    CoordinatorHost returning = scene.world.coordinators().get(1);
+    scene.world.coordinators().get(2).kill();
+    returning.kill();
+    scene.run(4 * BEAT_US);
+
+    returning.start();
+    scene.run(4 * BEAT_US);
+
+    assertThat(Stream.of("a", "b", "c", "d").map(scene::ownerOf))
+        .filteredOn(returning::equals)
+        .hasSize(2);
+  }
+
+  @Test
   void eitherRelayOfASiteIsEnough() {
     for (RelayHost relay : scene.world.relaysOf("a")) {
       Runnable wake = relay.pause();

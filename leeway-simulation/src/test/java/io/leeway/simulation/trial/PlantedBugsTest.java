@@ -13,7 +13,10 @@ import org.junit.jupiter.params.provider.EnumSource;
 @Tag("planted-bugs")
 class PlantedBugsTest {
   /** Far more than any needs, so that a change which reshuffles the seeds does not matter. */
-  private static final int MAX_SEEDS = 1_000;
+  private static final int MAX_SEEDS = 300;
+
+  /** A pool's early shrink fails only about one seed in a hundred. */
+  private static final int MAX_SEEDS_FOR_A_POOL = 1_000;
 
   enum Bug {
     /** A source that was passed on once is taken to be in its filter until it says otherwise. */
@@ -194,8 +197,10 @@ class PlantedBugsTest {
   @ParameterizedTest
   @EnumSource
   void isCaught(Bug bug, @TempDir Path scratch) throws Exception {
+    int maxSeeds =
+        bug == Bug.A_POOL_SHRINKS_BEFORE_IT_IS_CONFIRMED ? MAX_SEEDS_FOR_A_POOL : MAX_SEEDS;
     try (Mutant mutant = new Mutant(bug.patch, scratch)) {
-      for (long seed = 1; seed <= MAX_SEEDS; seed++) {
+      for (long seed = 1; seed <= maxSeeds; seed++) {
         if (mutant.brokenBy(seed).filter(name -> name.matches(bug.caughtBy)).isPresent()) {
           assertThat(Trial.run(seed, null).failures())
               .as("seed %d without the bug", seed)
@@ -205,6 +210,6 @@ class PlantedBugsTest {
         }
       }
     }
-    throw new AssertionError(bug + " survived " + MAX_SEEDS + " seeds");
+    throw new AssertionError(bug + " survived " + maxSeeds + " seeds");
   }
 }
