@@ -36,9 +36,7 @@ of 70, fell behind its own replay and had 25% bounded. We had no run without sec
 10 ms, and the client cancelled an attempt after a second and began another, so with enough of them queued none could finish. Now
 a slow attempt goes on beside the next (`Attempts`). That ended the unacknowledged writes.
 
-**Still open.** On those cores only a quarter of 200 watches in one process were being served, and two checks of recovery in the
-fault tests failed; no answer was wrong. We suspect that handshakes, which run on the client's socket thread, hold up the heartbeats
-of open streams, which are then opened again. Giving the `HttpClient` a pool is the thing to try, on cores that nobody else is using.
+Watches had the same trouble for other reasons: see [two-cores.md](two-cores.md).
 
 **Rotation.** With two steps (add the new key, drop the old), relays must be updated before agents, and a mistake in the order
 silences a zone. With three (accept, use, drop), neighbouring steps work with each other in both directions, so a configuration tool
