@@ -1,10 +1,8 @@
 package io.leeway.workload.judge;
 
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.DoubleSummaryStatistics;
 import java.util.List;
 
 /**
@@ -15,24 +13,42 @@ final class SumSearch {
   private static final int MOST_TRIES = 100_000;
 
   /** Those whose choice matters most come first. */
-  private final List<double[]> choices;
+  private final List<Choice> choices;
 
   /** The least and the most that the lists from each index onwards can add. */
   private final double[] least;
 
   private final double[] most;
 
+  private record Choice(double[] values, double least, double most) {
+    static Choice of(double[] values) {
+      double least = values[0];
+      double most = values[0];
+      for (double value : values) {
+        least = Math.min(least, value);
+        most = Math.max(most, value);
+      }
+      return new Choice(values, least, most);
+    }
+
+    double spread() {
+      return most - least;
+    }
+  }
+
   private record Branch(int index, double sum) {}
 
   SumSearch(List<double[]> choices) {
     this.choices =
-        choices.stream().sorted(Comparator.comparingDouble(SumSearch::spread).reversed()).toList();
+        choices.stream()
+            .map(Choice::of)
+            .sorted(Comparator.comparingDouble(Choice::spread).reversed())
+            .toList();
     least = new double[choices.size() + 1];
     most = new double[choices.size() + 1];
     for (int i = choices.size() - 1; i >= 0; i--) {
-      DoubleSummaryStatistics values = Arrays.stream(this.choices.get(i)).summaryStatistics();
-      least[i] = least[i + 1] + values.getMin();
-      most[i] = most[i + 1] + values.getMax();
+      least[i] = least[i + 1] + this.choices.get(i).least();
+      most[i] = most[i + 1] + this.choices.get(i).most();
     }
   }
 
@@ -45,18 +61,13 @@ final class SumSearch {
         continue;
       }
       // Going from least to most in strides no longer than the interval, one must land in it.
-      if (index == choices.size() || spread(choices.get(index)) <= hi - lo || tries > MOST_TRIES) {
+      if (index == choices.size() || choices.get(index).spread() <= hi - lo || tries > MOST_TRIES) {
         return true;
       }
-      for (double value : choices.get(index)) {
+      for (double value : choices.get(index).values()) {
         open.push(new Branch(index + 1, branch.sum() + value));
       }
     }
     return false;
-  }
-
-  private static double spread(double[] values) {
-    DoubleSummaryStatistics range = Arrays.stream(values).summaryStatistics();
-    return range.getMax() - range.getMin();
   }
 }
