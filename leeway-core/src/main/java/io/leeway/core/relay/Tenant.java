@@ -40,6 +40,7 @@ final class Tenant {
   private long agentClockUs;
   private long heardAtUs;
   private long renewedAtUs = NEVER;
+  private @Nullable Rhythm renewedUnder;
   private long awaitedUntilUs = NEVER;
   private long lapsedBeatUs = NEVER;
   private boolean canEcho;
@@ -134,6 +135,7 @@ final class Tenant {
     // A late report for an earlier beat renews the lease too, and must not hide a lapse from this.
     noteLapse(rhythm.beatAtOrBefore(now.time().earliestUs()), now, rhythm);
     renewedAtUs = now.monotonicUs();
+    renewedUnder = rhythm;
     noteLeaving(report.leaving());
     await(now.monotonicUs(), rhythm);
     return beatUs > lapsedBeatUs;
@@ -142,7 +144,12 @@ final class Tenant {
   private void noteLapse(long beatUs, TimeFix now, Rhythm rhythm) {
     // Silence from before the previous beat has been answered for already, at that beat. A relay
     // that is unsure when that was must take it to be as long ago as it may be.
-    long silentSinceUs = Math.max(renewedAtUs, now.monotonicBefore(beatUs) - rhythm.beatUs());
+    // But if the lease has been changed since, that beat may never have been kept at all.
+    boolean rhythmChanged = renewedUnder != null && !renewedUnder.equals(rhythm);
+    long silentSinceUs =
+        rhythmChanged
+            ? renewedAtUs
+            : Math.max(renewedAtUs, now.monotonicBefore(beatUs) - rhythm.beatUs());
     if (now.monotonicUs() - silentSinceUs > rhythm.leaseUs()) {
       lapsedBeatUs = Math.max(lapsedBeatUs, beatUs);
     }

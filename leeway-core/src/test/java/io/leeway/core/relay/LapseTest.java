@@ -44,6 +44,15 @@ class LapseTest {
     assertThat(tenant.renew(report, late, Rhythm.DEFAULT)).isFalse();
   }
 
+  @Test
+  void aSilenceAcrossAChangeOfLeaseIsNotTakenAsAnsweredFor() {
+    counts(23_400, 23_410);
+    Report report = new Report("s", 1, 0, 27_600_000, 0, false, false, List.of());
+    TimeFix now = new TimeFix(27_610_000, new Bracket(27_610_000, 27_610_000));
+
+    assertThat(tenant.renew(report, now, new Rhythm(2_500_000))).isFalse();
+  }
+
   private boolean counts(long instantMs, long arrivesMs) {
     long nowUs = arrivesMs * 1_000;
     Report report = new Report("s", 1, 0, instantMs * 1_000, 0, false, false, List.of());
