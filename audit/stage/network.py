@@ -13,7 +13,7 @@ def _run(*command, text=None):
 
 class Network:
     def __init__(self, hosts):
-        self.address = {host: f"10.77.0.{n}" for n, host in enumerate([CLIENTS, *hosts], 1)}
+        self.address = {host: f"10.91.0.{n}" for n, host in enumerate([CLIENTS, *hosts], 1)}
         self._cuts = itertools.count()
         _run("mount", "-t", "tmpfs", "none", "/run")
         _run("ip", "link", "add", "lan", "type", "bridge")
