@@ -47,6 +47,11 @@ With all of these fixed, seeds 1 to 50,000 passed at commit d6fcff4, in four min
 25.4 million bounded, 8.1 million widened and 11.9 million unavailable answers. The two rarest bugs each took a run of that
 size to find, so a clean run does not show that none is left.
 
+Seeds 1 to 100,000 at commit 4cce376 (1,837,492 faults, 49.6 million bounded answers) found one more, in seeds 12528 and
+97548. Both changed the lease while a source was silent. The relay took the silence before "the previous beat" as already
+answered for, but that beat belonged to the new rhythm and had never been kept, so a lease ran out unshown. No interval was
+wrong. With the fix (63658e4) applied to that commit both seeds pass, and `LapseTest` has the case.
+
 ## Wrong guesses
 
 - **That a failing seed could be kept as a regression test.** A seed tells another story as soon as anything draws one
