@@ -52,6 +52,10 @@ Seeds 1 to 100,000 at commit 4cce376 (1,837,492 faults, 49.6 million bounded ans
 answered for, but that beat belonged to the new rhythm and had never been kept, so a lease ran out unshown. No interval was
 wrong. With the fix (63658e4) applied to that commit both seeds pass, and `LapseTest` has the case.
 
+**That fix is not the whole story.** The same 100,000 seeds at 63658e4 itself left one failure: seed 12528 still hides a
+lapsed lease, with the lease changed, a relay paused and a coordinator behind with the catalog. Its intervals are all true.
+The remaining cause has not been found. `./leeway simulate --seed 12528 --trace` shows it.
+
 ## Wrong guesses
 
 - **That a failing seed could be kept as a regression test.** A seed tells another story as soon as anything draws one
