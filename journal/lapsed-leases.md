@@ -16,6 +16,22 @@ the moment before it is replaced. A slow client is sent only the newest; a clien
 it; a coordinator that was paused reads both digests at once. Each needed a patch of its own. The second option needs
 none, and is less code.
 
+## A rule that trusted the coordinators
+
+Barring a source for one beat shows the lapse only if each coordinator answers that beat. Two seeds in 100,000 found one that
+did not. In seed 12528 the lease went from 2 s to 2.5 s, which moves the beats, while a relay was paused:
+
+1. The relay woke, and barred a late report for 25.2 s, a beat of the old rhythm that nobody kept any longer.
+2. A coordinator that was behind with the catalog had opened 23.8 s, a beat of the new rhythm, on a peer's word. It took it for an
+   extra instant, which has no verdict.
+3. The source then counted for 26.1 s, and that coordinator went from one bounded answer to the next.
+
+Our first fix (63658e4) was a special case for a changed lease, and we wrongly took two seeds with one symptom to have one cause.
+The rule now has a second half that assumes nothing of anyone: **after a lapse a source does not count until every answer from
+before it has expired.** In a steady rhythm that is free, since they expire at 3 s and the next beat is at 3.6 s. It can cost one
+more beat for a source that was polled between beats, and then was silent for between 2 and 3 s. A relay that has just taken
+over does not know when the silence began, and has only the first half; so the coordinator's mistake in step 2 is mended too.
+
 ## The length of the beat
 
 The beat is the lease less 200 ms. That gap is all the time there is to ask again for a lost report, and a fleet-wide

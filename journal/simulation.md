@@ -50,11 +50,10 @@ size to find, so a clean run does not show that none is left.
 Seeds 1 to 100,000 at commit 4cce376 (1,837,492 faults, 49.6 million bounded answers) found one more, in seeds 12528 and
 97548. Both changed the lease while a source was silent. The relay took the silence before "the previous beat" as already
 answered for, but that beat belonged to the new rhythm and had never been kept, so a lease ran out unshown. No interval was
-wrong. With the fix (63658e4) applied to that commit both seeds pass, and `LapseTest` has the case.
+wrong. With the fix (63658e4) applied to that commit both seeds passed, and `LapseTest` has the case.
 
-**That fix is not the whole story.** The same 100,000 seeds at 63658e4 itself left one failure: seed 12528 still hides a
-lapsed lease, with the lease changed, a relay paused and a coordinator behind with the catalog. Its intervals are all true.
-The remaining cause has not been found. `./leeway simulate --seed 12528 --trace` shows it.
+That fix cleared seed 97548 only. Seed 12528 showed that the rule itself was unsound, since it trusted every coordinator to have
+kept the beats between: see [lapsed-leases.md](lapsed-leases.md#a-rule-that-trusted-the-coordinators).
 
 ## Wrong guesses
 

@@ -185,7 +185,7 @@ public final class Relay implements Machine, Link.Listener {
     }
     tenants.locate(tenant, from);
     tenant.onHeard(report.sentAtUs(), nowUs);
-    tenant.forgetRenewalBefore(time.soundSinceUs());
+    tenant.lease().forgetRenewalBefore(time.soundSinceUs());
     boolean inStep = rollCalls.onReport(tenant, new Testimony(run, report.readings()), report, now);
     if (!inStep || report.wantsTime() || report.orderId() != tenant.orderId(terms.rhythm())) {
       order(tenant, terms, now);

@@ -33,16 +33,16 @@ final class Tenant {
   }
 
   private final String id;
+  private final Lease lease = new Lease();
   private @Nullable InetSocketAddress address;
   private @Nullable Incarnation current;
   private @Nullable Incarnation displaced;
   private long twinnedUntilUs = NEVER;
   private long agentClockUs;
   private long heardAtUs;
-  private long renewedAtUs = NEVER;
-  private @Nullable Rhythm renewedUnder;
+
   private long awaitedUntilUs = NEVER;
-  private long lapsedBeatUs = NEVER;
+
   private boolean canEcho;
   private boolean leaving;
   private boolean applying;
@@ -125,41 +125,15 @@ final class Tenant {
     return heardAtUs;
   }
 
-  /**
-   * Renews the lease, and returns whether the report may count. A lease that ran out must yield a
-   * widened answer, so a source that is that late counts again only from the next beat.
-   */
+  /** Renews the lease, and returns whether the report may count. */
   boolean renew(Report report, TimeFix now, Rhythm rhythm) {
-    long beatUs = rhythm.beatAtOrBefore(report.instantUs());
-    noteLapse(beatUs, now, rhythm);
-    // A late report for an earlier beat renews the lease too, and must not hide a lapse from this.
-    noteLapse(rhythm.beatAtOrBefore(now.time().earliestUs()), now, rhythm);
-    renewedAtUs = now.monotonicUs();
-    renewedUnder = rhythm;
     noteLeaving(report.leaving());
     await(now.monotonicUs(), rhythm);
-    return beatUs > lapsedBeatUs;
+    return lease.renew(report.instantUs(), now, rhythm);
   }
 
-  private void noteLapse(long beatUs, TimeFix now, Rhythm rhythm) {
-    // Silence from before the previous beat has been answered for already, at that beat. A relay
-    // that is unsure when that was must take it to be as long ago as it may be.
-    // But if the lease has been changed since, that beat may never have been kept at all.
-    boolean rhythmChanged = renewedUnder != null && !renewedUnder.equals(rhythm);
-    long silentSinceUs =
-        rhythmChanged
-            ? renewedAtUs
-            : Math.max(renewedAtUs, now.monotonicBefore(beatUs) - rhythm.beatUs());
-    if (now.monotonicUs() - silentSinceUs > rhythm.leaseUs()) {
-      lapsedBeatUs = Math.max(lapsedBeatUs, beatUs);
-    }
-  }
-
-  /** The relay's host may have slept since then, so the renewal may be older than it seems. */
-  void forgetRenewalBefore(long soundSinceUs) {
-    if (renewedAtUs <= soundSinceUs) {
-      renewedAtUs = NEVER;
-    }
+  Lease lease() {
+    return lease;
   }
 
   /** There is reason to think that it is alive, so digests wait for it for one lease. */

@@ -137,7 +137,9 @@ public final class Rounds {
 
   private @Nullable Round open(long instantUs, TimeFix now) {
     Round round = rounds.get(instantUs);
-    if (round == null && isAlive(instantUs, now)) {
+    // One opened on a peer's word, before a change of the lease was known here, lacks a verdict.
+    boolean misjudged = round != null && !round.isBeat() && rhythm().isBeat(instantUs);
+    if ((round == null || misjudged) && isAlive(instantUs, now)) {
       Roster roster = around.catalog().rosters().at(instantUs);
       if (roster != null && (rounds.size() < LIMIT || rhythm().isBeat(instantUs))) {
         round = new Round(instantUs, roster, around, book, bulletin);
