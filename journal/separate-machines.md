@@ -85,7 +85,7 @@ widened, and the others were over 99% bounded. The coordinators come next at a m
 
 ## Not mended
 
-- **A zone whose relays cannot reach its owner stays dark**, although they can reach other coordinators. Nothing moves it.
+
 - **A coordinator that is busy for 0.7 s is evicted**, and the move makes the others busier. Putting 5,000 queries at once on a
   million sources did that to up to 5 of 16, for 23 s. In a rehearsal with 8 coordinators and overloaded relays, it kept recurring.
 - A coordinator killed at 500,000 sources or more, and a change of the roster at that size, were not tried.

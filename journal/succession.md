@@ -24,3 +24,18 @@ Planned moves (joining, draining, rebalancing) are made just after a verdict, wh
 answer. A coordinator that is cut from the catalog cannot learn that it has been evicted, so it lets its relays go by
 itself, once a fit peer has had time to evict it. At first it let go a second sooner than that. On separate machines
 its relays were then sent straight back to it, and a beat was lost, also after every slow election in the catalog.
+
+## A zone that cannot reach its owner
+
+On 1,000 machines, some relays' links to one coordinator got no reply for 35 s. Its peers could hear it, so nobody evicted it, and
+they kept sending those relays back to it: 941 sources were missing, and the run missed its bounded share.
+
+- **Forward their digests through another coordinator.** A second path for every frame, and a session with two ends.
+- **Evict the owner.** One bad link would move a quarter of the fleet.
+- **Move the zone** (chosen). After two dials in vain, a relay's hello names the coordinator that it cannot reach. Whoever hears that
+  adopts the zone through the log, if nobody had a digest of it at the last verdict. So a zone that works is never moved.
+
+Our first version pinned the adopted zone. A story in which *no* relay could reach one coordinator then failed: balancing saw it
+idle and fed it every other zone in turn, each of which went dark. So it is the coordinator that is marked. It is given no zones for five
+minutes, or until it is evicted. A path that stays broken therefore costs one step of balancing, a few seconds of darkness for a
+twenty-fourth of the zones, every five minutes, until the operator mends it or drains that coordinator.

@@ -137,10 +137,10 @@ class AccessTest {
     Files.writeString(
         foreign.resolve(Credentials.AUTHORITY_FILE),
         Files.readString(cluster.keys.authorityCertificate()));
-    RelayHello own = new RelayHello("lon", "r", false);
+    RelayHello own = new RelayHello("lon", "r", false, "");
 
     assertThat(isAnswered(relay, own)).isTrue();
-    assertThat(isAnswered(relay, new RelayHello(ZONE, "r", true))).isFalse();
+    assertThat(isAnswered(relay, new RelayHello(ZONE, "r", true, ""))).isFalse();
     assertThat(isAnswered(relay, new PeerHello("c2"))).isFalse();
     assertThat(isAnswered(catalog, new PeerHello("c2"))).isFalse();
     assertThat(isAnswered(callerWith(Credentials.open(foreign, Role.RELAY)), own)).isFalse();

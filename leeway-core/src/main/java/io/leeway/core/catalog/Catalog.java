@@ -1,6 +1,7 @@
 package io.leeway.core.catalog;
 
 import io.leeway.core.catalog.Command.Activate;
+import io.leeway.core.catalog.Command.Adopt;
 import io.leeway.core.catalog.Command.Announce;
 import io.leeway.core.catalog.Command.Configure;
 import io.leeway.core.catalog.Command.DeclareMetric;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The state that the log adds up to. Read it only on its coordinator's thread. */
 public final class Catalog {
-  private static final int SNAPSHOT_VERSION = 1;
+  private static final int SNAPSHOT_VERSION = 2;
 
   /** A paused coordinator can wake with a write that its client has long since made elsewhere. */
   private static final int OUTCOMES_KEPT = 100_000;
@@ -130,21 +131,24 @@ public final class Catalog {
     } else if (command instanceof Retire retire) {
       return rosters.retire(retire.sources(), occasion);
     } else if (command instanceof Enrol enrol) {
-      return thenPlace(rosters.enrol(enrol.zone(), enrol.members(), occasion), false);
+      return thenPlace(rosters.enrol(enrol.zone(), enrol.members(), occasion), false, stampUs);
     } else if (command instanceof Announce announce) {
       return placement.announce(announce, revision);
     } else if (command instanceof Activate activate) {
-      return thenPlace(placement.activate(activate.coordinator(), revision), true);
+      return thenPlace(placement.activate(activate.coordinator(), revision), true, stampUs);
     } else if (command instanceof Evict evict) {
-      return thenPlace(placement.evict(evict, revision), false);
+      return thenPlace(placement.evict(evict, revision), false, stampUs);
+    } else if (command instanceof Adopt adopt) {
+      return placement.adopt(adopt, revision, stampUs);
     } else if (command instanceof Drain drain) {
-      return thenPlace(placement.drain(drain.coordinator(), drain.draining(), revision), true);
+      return thenPlace(
+          placement.drain(drain.coordinator(), drain.draining(), revision), true, stampUs);
     }
     return placement.forget(((Forget) command).coordinator(), revision);
   }
 
-  private Outcome thenPlace(Outcome outcome, boolean evenOut) {
-    placement.place(rosters.latest().zones(), evenOut);
+  private Outcome thenPlace(Outcome outcome, boolean evenOut, long stampUs) {
+    placement.place(rosters.latest().zones(), evenOut, stampUs);
     return outcome;
   }
 
@@ -195,9 +199,11 @@ public final class Catalog {
   }
 
   private static Catalog read(WireReader in) {
-    WireReader.require(in.octet() == SNAPSHOT_VERSION, "the catalog is from a newer Leeway");
+    int version = in.octet();
+    WireReader.require(version <= SNAPSHOT_VERSION, "the catalog is from a newer Leeway");
     Catalog catalog =
-        new Catalog(in.unsigned(), Settings.read(in), Rosters.read(in), Placement.read(in));
+        new Catalog(
+            in.unsigned(), Settings.read(in), Rosters.read(in), Placement.read(in, version));
     in.list(StandingQuery::read).forEach(catalog.queries::put);
     for (int left = in.length(); left > 0; left--) {
       catalog.outcomes.put(in.text(), Outcome.read(in));

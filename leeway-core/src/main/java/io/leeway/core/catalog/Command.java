@@ -24,9 +24,8 @@ public sealed interface Command extends Vocabulary.Message {
           .with(10, Drain.class, in -> new Drain(in.text(), in.flag()))
           .with(11, Forget.class, in -> new Forget(in.text()))
           .with(
-              12,
-              Reinstate.class,
-              in -> new Reinstate(in.unsigned(), in.list(StandingQuery::read)));
+              12, Reinstate.class, in -> new Reinstate(in.unsigned(), in.list(StandingQuery::read)))
+          .with(13, Adopt.class, in -> new Adopt(in.text(), in.text(), in.index()));
 
   /**
    * Registers a query or replaces it. Putting the same query again makes no new revision.
@@ -137,6 +136,18 @@ public sealed interface Command extends Vocabulary.Message {
     @Override
     public void write(WireWriter out) {
       out.text(by).text(target).unsigned(ifSeenAt).flag(usurp);
+    }
+  }
+
+  /**
+   * Moves one zone from a coordinator that its relays cannot reach to one that they can.
+   *
+   * @param from the adoption is void if the zone has moved meanwhile
+   */
+  record Adopt(String by, String from, int zone) implements Command {
+    @Override
+    public void write(WireWriter out) {
+      out.text(by).text(from).unsigned(zone);
     }
   }
 

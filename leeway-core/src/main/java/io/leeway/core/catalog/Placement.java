@@ -1,5 +1,6 @@
 package io.leeway.core.catalog;
 
+import io.leeway.core.catalog.Command.Adopt;
 import io.leeway.core.catalog.Command.Announce;
 import io.leeway.core.catalog.Command.Evict;
 import io.leeway.core.catalog.Outcome.Kind;
@@ -33,8 +34,13 @@ public final class Placement {
    */
   private static final int EVENING_STEPS = 24;
 
+  /** For so long a coordinator that some zone could not reach is given no others to go dark. */
+  private static final long SHUNNED_US = 300_000_000;
+
   private final SortedMap<String, Seat> seats = new TreeMap<>();
   private final List<String> owners = new ArrayList<>();
+
+  private final SortedMap<String, Long> shunnedUntilUs = new TreeMap<>();
 
   public Collection<Seat> seats() {
     return Collections.unmodifiableCollection(seats.values());
@@ -55,6 +61,11 @@ public final class Placement {
   public boolean isActive(String id) {
     Seat seat = seats.get(id);
     return seat != null && seat.active();
+  }
+
+  /** Whether it is active and not draining. */
+  public boolean isServing(String id) {
+    return serving().contains(id);
   }
 
   Outcome announce(Announce announce, long revision) {
@@ -85,7 +96,18 @@ public final class Placement {
         || !(evict.usurp() || isActive(evict.by()))) {
       return Outcome.failed(Kind.CONFLICT, "the eviction was overtaken");
     }
+    // The trouble was its own, and not the path's. When it is back it may have its share.
+    shunnedUntilUs.remove(seat.id());
     return put(seat.with(false, seat.draining(), seat.seenAt()), revision);
+  }
+
+  Outcome adopt(Adopt adopt, long revision, long stampUs) {
+    if (!owns(adopt.from(), adopt.zone()) || !isServing(adopt.by())) {
+      return Outcome.failed(Kind.CONFLICT, "the adoption was overtaken");
+    }
+    owners.set(adopt.zone(), adopt.by());
+    shunnedUntilUs.put(adopt.from(), stampUs + SHUNNED_US);
+    return Outcome.done(revision);
   }
 
   Outcome drain(String id, boolean draining, long revision) {
@@ -103,13 +125,15 @@ public final class Placement {
     if (isActive(id)) {
       return Outcome.failed(Kind.CONFLICT, id + " is active; drain it and stop it first");
     }
+    shunnedUntilUs.remove(id);
     return seats.remove(id) == null ? unknown(id) : Outcome.done(revision);
   }
 
   /**
    * Gives an owner to each zone that has none fit to own it, and evens the loads a little if asked.
    */
-  void place(List<Zone> zones, boolean evenOut) {
+  void place(List<Zone> zones, boolean evenOut, long nowUs) {
+    shunnedUntilUs.values().removeIf(untilUs -> untilUs <= nowUs);
     while (owners.size() < zones.size()) {
       owners.add(NOBODY);
     }
@@ -134,11 +158,12 @@ public final class Placement {
   }
 
   /** Whether evening out would move anything. */
-  public boolean isLopsided(List<Zone> zones) {
+  public boolean isLopsided(List<Zone> zones, long nowUs) {
     Placement trial = new Placement();
     trial.seats.putAll(seats);
     trial.owners.addAll(owners);
-    trial.place(zones, true);
+    trial.shunnedUntilUs.putAll(shunnedUntilUs);
+    trial.place(zones, true, nowUs);
     return !trial.owners.equals(owners);
   }
 
@@ -162,8 +187,11 @@ public final class Placement {
     return true;
   }
 
-  private static Map.Entry<String, Integer> lightest(Map<String, Integer> loads) {
-    return Collections.min(loads.entrySet(), Map.Entry.comparingByValue());
+  /** One that is shunned only if all are. */
+  private Map.Entry<String, Integer> lightest(Map<String, Integer> loads) {
+    Comparator<Map.Entry<String, Integer>> shunnedLast =
+        Comparator.comparing(load -> shunnedUntilUs.containsKey(load.getKey()));
+    return Collections.min(loads.entrySet(), shunnedLast.thenComparing(Map.Entry::getValue));
   }
 
   private static int load(Zone zone) {
@@ -192,12 +220,17 @@ public final class Placement {
 
   void write(WireWriter out) {
     out.list(seats.values(), Seat::write).texts(owners);
+    out.list(
+        shunnedUntilUs.entrySet(), (until, o) -> o.text(until.getKey()).signed(until.getValue()));
   }
 
-  static Placement read(WireReader in) {
+  static Placement read(WireReader in, int snapshotVersion) {
     Placement placement = new Placement();
     in.list(Seat::read).forEach(seat -> placement.seats.put(seat.id(), seat));
     placement.owners.addAll(in.texts());
+    for (int left = snapshotVersion > 1 ? in.length() : 0; left > 0; left--) {
+      placement.shunnedUntilUs.put(in.text(), in.signed());
+    }
     return placement;
   }
 }

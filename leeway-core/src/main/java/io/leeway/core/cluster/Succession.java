@@ -122,7 +122,7 @@ public final class Succession {
     Roster roster = catalog.rosters().latest();
     boolean settled = catalog.rosters().at(beatUs) == roster;
     boolean first = otherActiveSeats().stream().allMatch(seat -> seat.id().compareTo(self) > 0);
-    if (settled && first && catalog.placement().isLopsided(roster.zones())) {
+    if (settled && first && catalog.placement().isLopsided(roster.zones(), beatUs)) {
       propose(new Activate(self), now.monotonicUs());
     }
   }

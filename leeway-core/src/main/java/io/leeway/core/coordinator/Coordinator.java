@@ -394,6 +394,11 @@ public final class Coordinator implements Machine, Link.Listener {
     }
 
     @Override
+    public boolean wasHeard(Zone zone) {
+      return attendance().wasHeard(zone);
+    }
+
+    @Override
     public String self() {
       return config.id();
     }

@@ -8,18 +8,21 @@ import io.leeway.protocol.wire.WireWriter;
  * A relay's first frame.
  *
  * @param wasActive the zone's agents report to it, so keeping it active disturbs nobody
+ * @param unreachable the address of a coordinator that it has been sent on to, and has dialled in
+ *     vain; or empty
  */
-public record RelayHello(String zone, String relay, boolean wasActive) implements Frame {
+public record RelayHello(String zone, String relay, boolean wasActive, String unreachable)
+    implements Frame {
   public RelayHello {
     Names.checkText("zone name", zone);
   }
 
   @Override
   public void write(WireWriter out) {
-    out.text(zone).text(relay).flag(wasActive);
+    out.text(zone).text(relay).flag(wasActive).text(unreachable);
   }
 
   static RelayHello read(WireReader in) {
-    return new RelayHello(in.text(), in.text(), in.flag());
+    return new RelayHello(in.text(), in.text(), in.flag(), in.text());
   }
 }

@@ -33,6 +33,9 @@ final class Uplink {
   /** So the wait for a first reply then doubles, at most this often. */
   private static final int MAX_DOUBLINGS = 3;
 
+  /** One failure to reach the owner is usual at a failover. So many in a row are reported. */
+  private static final int FAILURES_TO_REPORT = 2;
+
   private static final long FIRST_RETRY_US = 10_000;
   private static final long LAST_RETRY_US = 250_000;
 
@@ -42,6 +45,12 @@ final class Uplink {
   private final Deque<String> candidates = new ArrayDeque<>();
   private @Nullable Link link;
   private @Nullable String redirectedTo;
+
+  /** The coordinator that it was last sent on to, and how often since it has dialled it in vain. */
+  private String owner = "";
+
+  private int unansweredDials;
+  private boolean dialledOwner;
   private long deadlineUs = Long.MIN_VALUE;
   private long retryUs = FIRST_RETRY_US;
   private int timeouts;
@@ -67,11 +76,15 @@ final class Uplink {
 
   void onHeard(long nowUs) {
     deadlineUs = nowUs + SILENCE_US;
+    if (dialledOwner) {
+      unansweredDials = 0;
+    }
   }
 
   /** The search has ended at the zone's owner. */
   void onAssigned() {
     timeouts = 0;
+    unansweredDials = 0;
     retryUs = FIRST_RETRY_US;
   }
 
@@ -88,6 +101,10 @@ final class Uplink {
   void onRedirect(String address, long nowUs) {
     drop(nowUs);
     redirectedTo = address;
+    if (!address.equals(owner)) {
+      owner = address;
+      unansweredDials = 0;
+    }
   }
 
   /**
@@ -122,7 +139,12 @@ final class Uplink {
     }
     LOG.debug("relay {} of zone {} dials {}", config.id(), config.zone(), address);
     link = dialer.dial(address);
-    link.send(new RelayHello(config.zone(), config.id(), wasActive));
+    String unreachable = unansweredDials >= FAILURES_TO_REPORT ? owner : "";
+    link.send(new RelayHello(config.zone(), config.id(), wasActive, unreachable));
+    dialledOwner = address.equals(owner);
+    if (dialledOwner) {
+      unansweredDials++;
+    }
     deadlineUs = nowUs + (FIRST_REPLY_US << Math.max(0, timeouts - HASTY_TIMEOUTS));
     return true;
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.core.catalog.Catalog;
 import io.leeway.core.catalog.CatalogReplica;
+import io.leeway.core.catalog.Command.Adopt;
 import io.leeway.core.catalog.Placement;
 import io.leeway.core.catalog.Rosters;
 import io.leeway.core.catalog.Seat;
@@ -26,6 +27,7 @@ import io.leeway.core.roster.Roster;
 import io.leeway.core.roster.Zone;
 import io.leeway.protocol.time.TimeFix;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -45,7 +47,7 @@ public final class Switchboard {
   /** Two are enough. Each is sent the whole roster, and all that the others hear of addresses. */
   private static final int MAX_RELAYS_PER_ZONE = 16;
 
-  /** Told of what the active relays say. */
+  /** The rest of the coordinator, which is told what the active relays say. */
   public interface Listener {
     void onSession(Mirror mirror);
 
@@ -53,6 +55,9 @@ public final class Switchboard {
     void onDigest(Mirror mirror, Digest digest);
 
     void onSpikes(List<Spike> spikes);
+
+    /** Whether any coordinator had a digest of the zone at the last verdict. */
+    boolean wasHeard(Zone zone);
   }
 
   private final String self;
@@ -65,6 +70,7 @@ public final class Switchboard {
   private final Set<Caller> unplaced = new LinkedHashSet<>();
   private final SortedMap<String, Post> posts = new TreeMap<>();
   private final SortedMap<Integer, Mirror> mirrors = new TreeMap<>();
+  private final Set<String> adopting = new HashSet<>();
   private long heartbeatAtUs = Long.MIN_VALUE;
   private Roster assignedRoster = Roster.EMPTY;
   private boolean unsettled;
@@ -233,11 +239,25 @@ public final class Switchboard {
       } else {
         hangUp(caller);
       }
+    } else if (zone != null && owner != null && shouldAdopt(zone, owner, caller, nowUs)) {
+      if (adopting.add(name)) {
+        replica.submit(
+            "", new Adopt(self, owner.id(), zone.number()), outcome -> adopting.remove(name));
+      }
     } else if (owner != null
         && (peers.isInTouch(owner.id(), nowUs) || nowUs - caller.arrivedAtUs() > HOLD_US)) {
       caller.link().send(new Redirect(owner.address()));
       hangUp(caller);
     }
+  }
+
+  /** Only a zone that is dark anyway: its other relay may have no trouble with the owner. */
+  private boolean shouldAdopt(Zone zone, Seat owner, Caller caller, long nowUs) {
+    return caller.hello().unreachable().equals(owner.address())
+        && nowUs - caller.arrivedAtUs() <= HOLD_US
+        && fitness.isFit()
+        && replica.catalog().placement().isServing(self)
+        && !listener.wasHeard(zone);
   }
 
   private void assign(Roster roster, long nowUs) {

@@ -115,7 +115,7 @@ class CatalogTest {
     join("b");
     assertThat(Collections.frequency(owners(), "b")).isEqualTo(2);
     IntStream.range(0, 7).forEach(step -> apply(new Activate("a")));
-    assertThat(catalog.placement().isLopsided(catalog.rosters().latest().zones())).isFalse();
+    assertThat(catalog.placement().isLopsided(catalog.rosters().latest().zones(), 0)).isFalse();
     assertThat(Collections.frequency(owners(), "b")).isBetween(13, 15);
 
     apply(new Drain("b", true));

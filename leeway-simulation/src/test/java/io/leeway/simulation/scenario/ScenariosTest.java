@@ -131,6 +131,26 @@ class ScenariosTest {
   }
 
   @Test
+  void aSiteWhoseRelaysCannotReachItsOwnerMovesAndIsNotSentBack() {
+    CoordinatorHost owner = scene.ownerOf("a");
+    cutApart(owner, scene.world.relays());
+    scene.run(4 * BEAT_US);
+
+    assertAllBounded(scene.run(10 * BEAT_US));
+    assertThat(Stream.of("a", "b", "c", "d").map(scene::ownerOf)).doesNotContain(owner);
+  }
+
+  @Test
+  void aSiteStaysWhileOneOfItsRelaysCanReachItsOwner() {
+    CoordinatorHost owner = scene.ownerOf("a");
+    cutApart(owner, scene.world.relaysOf("a").subList(1, 2));
+    scene.run(2 * BEAT_US);
+
+    assertAllBounded(scene.run(6 * BEAT_US));
+    assertThat(scene.ownerOf("a")).isSameAs(owner);
+  }
+
+  @Test
   void nothingIsBoundedWithoutTheCatalog() {
     Runnable restore = scene.world.log().impair((host, way) -> true, Conditions.CUT);
 
@@ -176,6 +196,16 @@ class ScenariosTest {
     wrong.clock().stepWall(-SECOND_US / 5);
 
     assertStandsDown(wrong);
+  }
+
+  private void cutApart(Host one, List<? extends Host> others) {
+    scene
+        .world
+        .network()
+        .impair(
+            (from, to) ->
+                (from == one && others.contains(to)) || (to == one && others.contains(from)),
+            Conditions.CUT);
   }
 
   private void assertStandsDown(CoordinatorHost wrong) {
