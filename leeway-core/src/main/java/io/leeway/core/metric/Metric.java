@@ -35,11 +35,16 @@ public record Metric(String name, String unit, double min, double max, double re
     }
   }
 
-  /** The size of a tick: the resolution over a power of two, and so exact. */
+  /**
+   * The size of a tick, which is exact. Relays and coordinators each work it out, so a change here
+   * needs a new version of the frames.
+   */
   public double tick() {
-    double room = MAX_TICKS * resolution / Math.max(Math.abs(min), Math.abs(max));
-    return resolution
-        / Integer.highestOneBit((int) Math.max(1, Math.min(room, MAX_TICKS_PER_STEP)));
+    double step = binaryStep();
+    double room = MAX_TICKS * step / Math.max(Math.abs(min), Math.abs(max));
+    return room < 1
+        ? resolution
+        : step / Integer.highestOneBit((int) Math.min(room, MAX_TICKS_PER_STEP));
   }
 
   public boolean admits(double lo, double hi) {
@@ -68,6 +73,17 @@ public record Metric(String name, String unit, double min, double max, double re
 
   public static Metric read(WireReader in) {
     return new Metric(in.text(), in.text(), in.float64(), in.float64(), in.float64());
+  }
+
+  /**
+   * The resolution or, if binary cannot hold it, the power of two below it. No multiple of the
+   * double nearest to 0.1 is 500, so in such ticks a value of 500 could not be told from a
+   * threshold of 500.
+   */
+  private double binaryStep() {
+    return (float) resolution == resolution
+        ? resolution
+        : Math.scalb(1.0, Math.getExponent(resolution));
   }
 
   /** A fused multiply-add rounds once, so its sign tells exactly which way a division erred. */
