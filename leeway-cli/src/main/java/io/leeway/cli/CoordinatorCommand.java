@@ -66,7 +66,7 @@ final class CoordinatorCommand implements Callable<Integer> {
   @Option(
       names = "--clock-error",
       defaultValue = "1ms",
-      paramLabel = "TIME",
+      paramLabel = "DURATION",
       description =
           "A promise of how far this host's clock can be from true time. Default:"
               + " ${DEFAULT-VALUE}.")
@@ -76,7 +76,8 @@ final class CoordinatorCommand implements Callable<Integer> {
       names = "--allocator",
       defaultValue = "pooled",
       paramLabel = "NAME",
-      description = "How a sum's width is shared out: pooled (default), priced, uniform or olston.")
+      description =
+          "How a sum's width is shared out: pooled, priced, uniform or olston. Default: ${DEFAULT-VALUE}.")
   Allocator allocator;
 
   @Option(

@@ -1,6 +1,8 @@
 package io.leeway.cli;
 
 import io.leeway.cli.bench.BenchCommand;
+import io.leeway.cli.bench.ReplayCommand;
+import io.leeway.cli.bench.RivalsCommand;
 import io.leeway.cli.bench.UpCommand;
 import java.net.InetSocketAddress;
 import java.time.Duration;

@@ -55,7 +55,7 @@ final class RelayCommand implements Callable<Integer> {
 
   @Option(
       names = "--clock-error",
-      paramLabel = "TIME",
+      paramLabel = "DURATION",
       description =
           "A promise of how far this host's clock can be from true time, such as 1ms. Without it"
               + " the time is taken from the coordinator, to within a round trip.")

@@ -34,19 +34,19 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(
       names = "--seeds",
       paramLabel = "N",
-      description = "How many seeds to run (default: ${DEFAULT-VALUE}).")
+      description = "How many seeds to run. Default: ${DEFAULT-VALUE}.")
   long seeds = 1;
 
   @Option(
       names = "--seed",
       paramLabel = "S",
-      description = "The first seed (default: ${DEFAULT-VALUE}).")
+      description = "The first seed. Default: ${DEFAULT-VALUE}.")
   long firstSeed = 1;
 
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "How many seeds to run at once (default: one for each core).")
+      description = "How many seeds to run at once. Default: one for each core.")
   int threads = Runtime.getRuntime().availableProcessors();
 
   @Option(names = "--trace", description = "Print every fault, message and answer of one seed.")

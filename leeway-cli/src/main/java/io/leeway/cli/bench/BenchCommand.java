@@ -97,7 +97,7 @@ public final class BenchCommand implements Callable<Integer> {
   boolean rollingRestart;
 
   @Mixin FleetOptions fleet;
-  @Mixin OutcomeOptions output;
+  @Mixin OutputOption output;
 
   @ArgGroup(validate = false, heading = "%nThe built-in workload:%n")
   RecipeOptions recipe = new RecipeOptions();

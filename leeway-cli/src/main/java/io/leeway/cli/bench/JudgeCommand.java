@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
 @Command(name = "judge", description = "Check a record, first merging it from parts if need be.")
 final class JudgeCommand implements Callable<Integer> {
   @Mixin WorkloadOption workloadOption;
-  @Mixin OutcomeOptions output;
+  @Mixin OutputOption output;
 
   @Option(names = "--record", required = true, paramLabel = "DIR", description = "The record.")
   Path recordFolder;

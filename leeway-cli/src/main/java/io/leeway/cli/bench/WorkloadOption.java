@@ -7,14 +7,14 @@ import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** The workload that a step of a run works on. */
+/** The workload that a command works on. */
 @Command
 final class WorkloadOption {
   @Option(
       names = "--workload",
       required = true,
       paramLabel = "DIR",
-      description = "The workload's folder, the same on every machine.")
+      description = "The workload's folder.")
   Path folder;
 
   Workload read() throws IOException {

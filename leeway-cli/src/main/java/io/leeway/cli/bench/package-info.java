@@ -1,4 +1,5 @@
 /**
- * The commands that run a simulated fleet: {@code leeway up}, {@code leeway bench} and its roles.
+ * The commands that play a workload: {@code up}, {@code bench} and its roles, {@code replay} and
+ * {@code rivals}.
  */
 package io.leeway.cli.bench;

@@ -1,12 +1,13 @@
-package io.leeway.cli;
+package io.leeway.cli.bench;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import io.leeway.cli.Exit;
 import io.leeway.core.allocation.Allocator;
 import io.leeway.protocol.time.Rhythm;
 import io.leeway.simulation.replay.Replay;
 import io.leeway.simulation.replay.ReplayText;
 import io.leeway.workload.Workload;
-import io.leeway.workload.WorkloadFolder;
-import io.leeway.workload.files.Json;
 import io.leeway.workload.record.RecordFolder;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,76 +15,66 @@ import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
+/** Public so that {@code leeway} can list it. */
 @Command(
     name = "replay",
     description = {
       "Run a workload on a simulated cluster, faster than real time, and count its messages.",
       "Computing is free there, so use `bench` for CPU, memory and the real age of answers."
     })
-final class ReplayCommand implements Callable<Integer> {
-  @Spec CommandSpec spec;
-
-  @Option(
-      names = "--workload",
-      required = true,
-      paramLabel = "DIR",
-      description = "The workload's folder.")
-  Path workloadDir;
+public final class ReplayCommand implements Callable<Integer> {
+  @Mixin WorkloadOption workloadOption;
 
   @Option(
       names = "--allocator",
       defaultValue = "pooled",
       paramLabel = "NAME",
-      description = "pooled, priced, uniform or olston (default: ${DEFAULT-VALUE}).")
+      description = "pooled, priced, uniform or olston. Default: ${DEFAULT-VALUE}.")
   Allocator allocator;
 
   @Option(
       names = "--clock-error",
       defaultValue = "0.1ms",
       paramLabel = "DURATION",
-      description = "The error that every host declares (default: ${DEFAULT-VALUE}).")
+      description = "The error that every host declares. Default: ${DEFAULT-VALUE}.")
   Duration clockError;
 
   @Option(
       names = "--lease",
       defaultValue = "2s",
       paramLabel = "DURATION",
-      description = "How long a source may be silent (default: ${DEFAULT-VALUE}).")
+      description = "How long a source may be silent. Default: ${DEFAULT-VALUE}.")
   Duration lease;
 
   @Option(
       names = "--rtt",
       defaultValue = "0ms",
       paramLabel = "DURATION",
-      description =
-          "Added to the round trip of relays to coordinators (default: ${DEFAULT-VALUE}).")
+      description = "Added to the round trip of relays to coordinators. Default: ${DEFAULT-VALUE}.")
   Duration roundTrip;
 
   @Option(names = "--record", paramLabel = "DIR", description = "Keep the run's record here.")
   @Nullable Path recordDir;
 
-  @Option(names = "--json", description = "Print JSON.")
-  boolean json;
+  @Mixin OutputOption output;
 
   @Override
   public Integer call() throws IOException {
     Replay.Setup setup =
         new Replay.Setup(
-            allocator, micros(clockError), new Rhythm(micros(lease)), micros(roundTrip));
-    Workload workload = WorkloadFolder.read(workloadDir);
+            allocator,
+            MICROSECONDS.convert(clockError),
+            new Rhythm(MICROSECONDS.convert(lease)),
+            MICROSECONDS.convert(roundTrip));
+    Workload workload = workloadOption.read();
     Replay.Result result =
         recordDir == null
             ? Replay.run(workload, setup)
             : Replay.run(workload, setup, RecordFolder.create(recordDir));
-    spec.commandLine().getOut().println(json ? Json.text(result) : ReplayText.of(result));
+    output.print(result, ReplayText::of);
     return (result.verdict().offences().isEmpty() ? Exit.OK : Exit.FAILED).code();
-  }
-
-  private static long micros(Duration duration) {
-    return duration.toNanos() / 1_000;
   }
 }
