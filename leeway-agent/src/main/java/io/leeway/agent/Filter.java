@@ -2,6 +2,7 @@ package io.leeway.agent;
 
 import io.leeway.agent.History.Hull;
 import io.leeway.protocol.datagram.FilterRule;
+import io.leeway.protocol.datagram.Floats;
 import org.jspecify.annotations.Nullable;
 
 /** The interval that a gauge is reported to be in. It moves only when the value escapes it. */

@@ -1,5 +1,7 @@
 package io.leeway.agent;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.seal.KeyRing;
@@ -115,13 +117,13 @@ public record SourceConfig(
      * trips to its relay alone, which is safe anywhere but less sharp.
      */
     public Builder clockError(Duration error) {
-      clockErrorUs = OptionalLong.of(error.toNanos() / 1_000);
+      clockErrorUs = OptionalLong.of(MICROSECONDS.convert(error));
       return this;
     }
 
     /** Makes a gauge unknown once it has not been set for this long. By default it stands. */
     public Builder maxAge(Duration age) {
-      maxAgeUs = age.toNanos() / 1_000;
+      maxAgeUs = MICROSECONDS.convert(age);
       return this;
     }
 

@@ -3,6 +3,7 @@ package io.leeway.agent;
 import io.leeway.agent.History.Hull;
 import io.leeway.agent.History.Slot;
 import io.leeway.protocol.datagram.FilterRule;
+import io.leeway.protocol.datagram.Floats;
 import io.leeway.protocol.datagram.Reading;
 import org.jspecify.annotations.Nullable;
 

@@ -5,13 +5,12 @@ import static java.util.Objects.requireNonNull;
 import io.leeway.client.Metric;
 import io.leeway.core.query.Query;
 import io.leeway.core.query.QuerySyntaxException;
+import io.leeway.daemon.config.TomlText;
 import io.leeway.protocol.datagram.Names;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
-import org.tomlj.Toml;
-import org.tomlj.TomlParseResult;
 import org.tomlj.TomlTable;
 
 /**
@@ -22,14 +21,7 @@ import org.tomlj.TomlTable;
 record Manifest(List<Metric> metrics, SortedMap<String, Query> queries) {
   /** Throws {@link IllegalArgumentException}, which names the line. */
   static Manifest parse(String text) {
-    TomlParseResult toml = Toml.parse(text);
-    if (toml.hasErrors()) {
-      throw new IllegalArgumentException(
-          "line "
-              + toml.errors().get(0).position().line()
-              + ": "
-              + toml.errors().get(0).getMessage());
-    }
+    TomlTable toml = TomlText.parse(text);
     allowOnly(toml, "metrics", "queries");
     return new Manifest(
         List.copyOf(entries(toml, "metrics", Manifest::metric).values()),

@@ -1,5 +1,7 @@
 package io.leeway.micrometer;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
 import io.leeway.agent.Agent;
 import io.leeway.agent.Pacer;
 import io.leeway.agent.Rate;
@@ -78,7 +80,7 @@ public final class LeewayMeterRegistry extends SimpleMeterRegistry {
     long startUs = Clock.SYSTEM.monotonicUs();
     try {
       double value = selection.sample(this, startUs);
-      boolean stale = Clock.SYSTEM.monotonicUs() - startUs > INTERVAL.toMillis() * 1_000;
+      boolean stale = Clock.SYSTEM.monotonicUs() - startUs > MICROSECONDS.convert(INTERVAL);
       return stale ? Double.NaN : value;
     } catch (RuntimeException e) {
       LOG.log(Level.DEBUG, selection.metric() + " is unknown, since one of its meters failed", e);

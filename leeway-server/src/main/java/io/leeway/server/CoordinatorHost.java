@@ -6,6 +6,7 @@ import io.leeway.catalog.ZooKeeperLog;
 import io.leeway.core.coordinator.Coordinator;
 import io.leeway.core.coordinator.CoordinatorConfig;
 import io.leeway.core.relay.RelayConfig;
+import io.leeway.protocol.text.Notation;
 import io.leeway.protocol.time.Clock;
 import io.leeway.security.Credentials;
 import io.leeway.server.CoordinatorOptions.BuiltInRelay;
@@ -130,7 +131,7 @@ public final class CoordinatorHost implements AutoCloseable {
     InetSocketAddress advertised =
         options.advertise() == null
             ? InetSocketAddress.createUnresolved(options.listen().getHostString(), port)
-            : Addresses.parse(options.advertise());
+            : Notation.address(options.advertise());
     InetSocketAddress httpHost =
         options.http().getAddress().isAnyLocalAddress() ? advertised : options.http();
     return new CoordinatorConfig(

@@ -3,9 +3,9 @@ package io.leeway.server;
 import io.leeway.core.relay.Relay;
 import io.leeway.core.relay.RelayConfig;
 import io.leeway.protocol.seal.KeyRing;
+import io.leeway.protocol.text.Notation;
 import io.leeway.protocol.time.Clock;
 import io.leeway.security.Credentials;
-import io.leeway.server.net.Addresses;
 import io.leeway.server.net.Driver;
 import io.leeway.server.net.EventLoops;
 import io.leeway.server.net.Tally;
@@ -65,7 +65,7 @@ public final class RelayHost implements AutoCloseable {
       Tally datagrams,
       Tally frames)
       throws IOException {
-    config.coordinators().forEach(Addresses::parse);
+    config.coordinators().forEach(Notation::address);
     if (credentials != null && !credentials.identity().zone().equals(config.zone())) {
       throw new IllegalArgumentException(
           "%s is for %s, not of zone %s"

@@ -12,13 +12,13 @@ import io.leeway.core.link.Frame;
 import io.leeway.core.link.PeerHello;
 import io.leeway.core.link.Pulse;
 import io.leeway.core.link.RelayHello;
+import io.leeway.protocol.text.Notation;
 import io.leeway.security.Access;
 import io.leeway.security.Credentials;
 import io.leeway.security.Role;
 import io.leeway.security.Tokens;
 import io.leeway.security.authority.Authority;
 import io.leeway.security.authority.KeyFolder;
-import io.leeway.server.net.Addresses;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -187,7 +187,7 @@ class AccessTest {
 
   /** A link that is accepted is answered, or in a peer's case at least left open. */
   private static boolean isAnswered(SocketFactory caller, Frame hello) {
-    InetSocketAddress address = Addresses.parse(cluster.coordinator.address());
+    InetSocketAddress address = Notation.address(cluster.coordinator.address());
     try (Socket socket = caller.createSocket(address.getHostString(), address.getPort())) {
       socket.setSoTimeout(5_000);
       DataOutputStream out = new DataOutputStream(socket.getOutputStream());

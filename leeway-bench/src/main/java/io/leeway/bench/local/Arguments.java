@@ -1,5 +1,7 @@
 package io.leeway.bench.local;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -48,7 +50,7 @@ public final class Arguments {
       return address.getHostString() + ":" + address.getPort();
     }
     return value instanceof Duration duration
-        ? duration.toNanos() / 1_000 + "us"
+        ? MICROSECONDS.convert(duration) + "us"
         : value.toString();
   }
 }

@@ -6,6 +6,7 @@ import io.leeway.client.ClusterStatus;
 import io.leeway.client.LeewayClient;
 import io.leeway.workload.Fault;
 import io.leeway.workload.Zone;
+import io.leeway.workload.files.Folders;
 import io.leeway.workload.record.FaultRow;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package io.leeway.bench.local;
 
+import io.leeway.workload.files.Folders;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;

@@ -1,5 +1,7 @@
 package io.leeway.bench.role;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
 import io.leeway.bench.fleet.RelayLayout;
 import io.leeway.bench.fleet.Secrets;
 import io.leeway.core.relay.RelayConfig;
@@ -23,7 +25,7 @@ public record RelaysRole(
 
   /** Blocks until the process is ended. */
   public void run() throws IOException, InterruptedException {
-    OptionalLong clockErrorUs = OptionalLong.of(clockError.toNanos() / 1_000);
+    OptionalLong clockErrorUs = OptionalLong.of(MICROSECONDS.convert(clockError));
     try (EventLoops loops = new EventLoops("relays", threads)) {
       for (RelayLayout.Seat seat : seats) {
         RelayConfig config =

@@ -1,5 +1,7 @@
 package io.leeway.cli.bench;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
 import io.leeway.bench.Outcome;
 import io.leeway.bench.role.Merger;
 import io.leeway.bench.role.Parts;
@@ -48,7 +50,7 @@ final class JudgeCommand implements Callable<Integer> {
     RecordFolder record = new RecordFolder(recordFolder);
     if (clockSlack != null) {
       Run run = record.readRun();
-      long slackUs = Math.min(run.clockSlackUs(), clockSlack.toNanos() / 1_000);
+      long slackUs = Math.min(run.clockSlackUs(), MICROSECONDS.convert(clockSlack));
       record.writeRun(new Run(run.startUs(), run.endUs(), slackUs));
     }
     return output.print(Outcome.of(Judge.judge(workload, record), List.of()));

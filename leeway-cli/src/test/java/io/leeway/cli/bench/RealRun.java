@@ -1,12 +1,12 @@
 package io.leeway.cli.bench;
 
 import io.leeway.bench.Bench;
-import io.leeway.bench.local.Folders;
 import io.leeway.bench.local.Launcher;
 import io.leeway.bench.local.LocalCluster;
 import io.leeway.cli.Leeway;
 import io.leeway.workload.Fault;
 import io.leeway.workload.Workload;
+import io.leeway.workload.files.Folders;
 import io.leeway.workload.generator.Generator;
 import io.leeway.workload.generator.Recipe;
 import io.leeway.workload.judge.Verdict;

@@ -1,10 +1,9 @@
 package io.leeway.core.query;
 
 import io.leeway.core.reduction.Reduction;
+import io.leeway.protocol.seal.Sha256;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,12 +12,8 @@ import java.util.Map;
 public record Term(Reduction reduction, String metric, Selector selector) {
   /** The term's name between coordinators, which each can work out without asking another. */
   public long key() {
-    try {
-      byte[] text = toString().getBytes(StandardCharsets.UTF_8);
-      return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(text)).getLong();
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JDK has SHA-256", e);
-    }
+    byte[] text = toString().getBytes(StandardCharsets.UTF_8);
+    return ByteBuffer.wrap(Sha256.of(text)).getLong();
   }
 
   Term ofGroup(Map<String, String> labels) {

@@ -5,6 +5,7 @@ import io.leeway.core.metric.Metric;
 import io.leeway.core.metric.Range;
 import io.leeway.core.metric.Threshold;
 import io.leeway.core.reduction.Gist.Total;
+import io.leeway.protocol.datagram.Floats;
 import io.leeway.protocol.datagram.Reach;
 import java.util.List;
 import java.util.function.Predicate;
@@ -51,8 +52,8 @@ public record Count(Threshold threshold) implements Fenced {
     long divide = divide(metric);
     Range gap = metric.range(new Interval(divide, divide));
     Range next = metric.range(new Interval(divide + 1, divide + 1));
-    double bottom = floatAtMost(gap.lo());
-    double top = -floatAtMost(-next.hi());
+    double bottom = Floats.atMost(gap.lo());
+    double top = Floats.atLeast(next.hi());
     return new Fence(bottom / metric.tick(), top / metric.tick(), 0, Reach.NONE);
   }
 
@@ -79,10 +80,5 @@ public record Count(Threshold threshold) implements Fenced {
     Interval around = metric.ticks(level, level);
     boolean levelIsLower = threshold.passes(level) != threshold.isUpward();
     return levelIsLower ? around.lo() : around.hi() - 1;
-  }
-
-  private static float floatAtMost(double value) {
-    float nearest = (float) value;
-    return nearest > value ? Math.nextDown(nearest) : nearest;
   }
 }

@@ -6,12 +6,11 @@ import io.leeway.core.catalog.Outcome;
 import io.leeway.core.catalog.StandingQuery;
 import io.leeway.core.coordinator.Coordinator;
 import io.leeway.core.coordinator.Overview;
+import io.leeway.protocol.seal.Sha256;
 import io.leeway.protocol.wire.WireWriter;
 import io.leeway.server.http.ApiException.Code;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Optional;
@@ -121,11 +120,7 @@ final class Gateway {
   private static String keyOf(String clientKey, Command command) {
     WireWriter out = new WireWriter().text(clientKey);
     Command.WIRE.write(command, out);
-    try {
-      byte[] digest = MessageDigest.getInstance("SHA-256").digest(out.toBytes());
-      return Base64.getEncoder().withoutPadding().encodeToString(Arrays.copyOf(digest, KEY_BYTES));
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JDK has SHA-256", e);
-    }
+    byte[] digest = Sha256.of(out.toBytes());
+    return Base64.getEncoder().withoutPadding().encodeToString(Arrays.copyOf(digest, KEY_BYTES));
   }
 }

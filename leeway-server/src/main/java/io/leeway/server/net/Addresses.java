@@ -5,14 +5,9 @@ import io.netty.util.NetUtil;
 import java.net.BindException;
 import java.net.InetSocketAddress;
 
-/** Addresses as {@code host:port}, with an IPv6 address in square brackets. */
+/** Writes addresses as {@link Notation#address} reads them. */
 public final class Addresses {
   private Addresses() {}
-
-  /** Looks no name up. */
-  public static InetSocketAddress parse(String hostAndPort) {
-    return Notation.address(hostAndPort);
-  }
 
   public static String format(InetSocketAddress address) {
     return NetUtil.toSocketAddressString(address.getHostString(), address.getPort());

@@ -2,6 +2,7 @@ package io.leeway.server.net;
 
 import io.leeway.core.link.Frame;
 import io.leeway.core.link.Link;
+import io.leeway.protocol.text.Notation;
 import io.leeway.security.Credentials;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -91,7 +92,7 @@ public final class TcpLinks implements Link.Dialer {
   public Link dial(String hostAndPort) {
     TcpLink link = TcpLink.dialled(this, hostAndPort);
     try {
-      InetSocketAddress target = Addresses.parse(hostAndPort);
+      InetSocketAddress target = Notation.address(hostAndPort);
       if (NetUtil.createByteArrayFromIpAddressString(target.getHostString()) != null) {
         resolve(link, target);
       } else {

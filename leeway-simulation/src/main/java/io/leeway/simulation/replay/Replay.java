@@ -12,6 +12,7 @@ import io.leeway.simulation.world.World;
 import io.leeway.simulation.world.Writes;
 import io.leeway.workload.Outline;
 import io.leeway.workload.Workload;
+import io.leeway.workload.files.Folders;
 import io.leeway.workload.judge.Judge;
 import io.leeway.workload.judge.Verdict;
 import io.leeway.workload.record.Applied;
@@ -26,7 +27,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /** One run of a workload on a simulated cluster. */
 public final class Replay {
@@ -74,12 +74,7 @@ public final class Replay {
     try {
       return run(workload, setup, RecordFolder.create(scratch));
     } finally {
-      try (Stream<Path> files = Files.list(scratch)) {
-        for (Path file : files.toList()) {
-          Files.delete(file);
-        }
-      }
-      Files.delete(scratch);
+      Folders.delete(scratch);
     }
   }
 

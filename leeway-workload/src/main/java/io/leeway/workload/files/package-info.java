@@ -1,4 +1,2 @@
-/**
- * The two kinds of file of which workloads and records are made: JSON lines and tables of words.
- */
+/** What workloads and records are made of: folders, JSON lines and tables of words. */
 package io.leeway.workload.files;

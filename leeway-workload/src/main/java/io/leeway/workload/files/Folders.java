@@ -1,4 +1,4 @@
-package io.leeway.bench.local;
+package io.leeway.workload.files;
 
 import java.io.IOException;
 import java.nio.file.Files;
