@@ -34,7 +34,7 @@ public final class ConfigFile {
   private final UnaryOperator<InetSocketAddress> resolver;
 
   /**
-   * Makes a reader.
+   * Both are handed in so that a test needs no disk and no DNS.
    *
    * @param folder what paths in the file are relative to
    * @param resolver looks up a host's name

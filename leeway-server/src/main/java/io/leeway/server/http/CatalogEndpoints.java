@@ -61,12 +61,11 @@ final class CatalogEndpoints {
   private Future<Reply> listQueries(Routes routes) {
     return gateway
         .read(catalog -> List.copyOf(catalog.queries().values()))
-        .compose(
-            queries ->
-                routes.offLoop(
-                    () ->
-                        Reply.json(
-                            Map.of("queries", queries.stream().map(QueryJson::of).toList()))));
+        .compose(queries -> routes.offLoop(() -> listing(queries)));
+  }
+
+  private static Reply listing(List<StandingQuery> queries) {
+    return Reply.json(Map.of("queries", queries.stream().map(QueryJson::of).toList()));
   }
 
   private Future<Reply> getQuery(Call call) {

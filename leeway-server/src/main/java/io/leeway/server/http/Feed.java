@@ -20,7 +20,7 @@ final class Feed implements Audience {
   private boolean dropping;
 
   /**
-   * Makes a feed.
+   * Each piece of news goes to the followers in their order.
    *
    * @param onGap runs on the loop in place of news that was dropped because the loop fell behind
    */

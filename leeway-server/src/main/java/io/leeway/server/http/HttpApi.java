@@ -139,7 +139,7 @@ public final class HttpApi implements AutoCloseable {
     new InsightEndpoints(gateway, traffic).addTo(table);
     ConsoleFiles.addTo(table);
     new ScrapeEndpoints(gateway, meters, streams, clock).addTo(table);
-    new PrometheusEndpoints(history, clock, table).addToRoutes();
+    new PrometheusEndpoints(history, clock).addTo(table);
     Reply description = description();
     table.add(HttpMethod.GET, "/v1/openapi.yaml", call -> Future.succeededFuture(description));
     routes = table;

@@ -16,7 +16,11 @@ import java.util.Set;
 
 /** What the console needs beyond answers and status. All of it is one coordinator's view. */
 final class InsightEndpoints {
-  record Unbounded(List<String> widened, List<String> unavailable) {}
+  record Unbounded(List<String> widened, List<String> unavailable) {
+    static Unbounded among(List<Answer> answers) {
+      return new Unbounded(idsOf(answers, Status.WIDENED), idsOf(answers, Status.UNAVAILABLE));
+    }
+  }
 
   /** The counters are running totals, and the zones and sources those that it owns now. */
   record Traffic(
@@ -38,15 +42,8 @@ final class InsightEndpoints {
 
   private Future<Reply> unbounded(Routes routes) {
     return gateway
-        .ask(coordinator -> Snapshot.take(coordinator, Set.of()).answers())
-        .compose(
-            answers ->
-                routes.offLoop(
-                    () ->
-                        Reply.json(
-                            new Unbounded(
-                                idsOf(answers, Status.WIDENED),
-                                idsOf(answers, Status.UNAVAILABLE)))));
+        .snapshot(Set.of())
+        .compose(all -> routes.offLoop(() -> Reply.json(Unbounded.among(all.answers()))));
   }
 
   private static List<String> idsOf(List<Answer> answers, Status status) {

@@ -32,29 +32,27 @@ final class PrometheusEndpoints {
 
   private final History history;
   private final ApiClock clock;
-  private final Routes routes;
 
-  PrometheusEndpoints(History history, ApiClock clock, Routes routes) {
+  PrometheusEndpoints(History history, ApiClock clock) {
     this.history = history;
     this.clock = clock;
-    this.routes = routes;
   }
 
-  void addToRoutes() {
-    addBothWays("/api/v1/query", this::instant);
-    addBothWays("/api/v1/query_range", this::range);
-    addBothWays("/api/v1/series", form -> matching(form).toList());
-    addBothWays("/api/v1/labels", this::labelNames);
-    routes.add(GET, "/api/v1/label/:id/values", this::labelValues);
-    routes.add(GET, "/api/v1/metadata", call -> serve(call, form -> metadata()));
+  void addTo(Routes routes) {
+    addBothWays(routes, "/api/v1/query", this::instant);
+    addBothWays(routes, "/api/v1/query_range", this::range);
+    addBothWays(routes, "/api/v1/series", form -> matching(form).toList());
+    addBothWays(routes, "/api/v1/labels", this::labelNames);
+    routes.add(GET, "/api/v1/label/:id/values", call -> labelValues(call, routes));
+    routes.add(GET, "/api/v1/metadata", call -> serve(call, routes, form -> metadata()));
   }
 
-  private void addBothWays(String path, Function<PrometheusForm, Object> endpoint) {
-    routes.add(GET, path, call -> serve(call, endpoint));
-    routes.add(POST, path, call -> serve(call, endpoint));
+  private void addBothWays(Routes routes, String path, Function<PrometheusForm, Object> endpoint) {
+    routes.add(GET, path, call -> serve(call, routes, endpoint));
+    routes.add(POST, path, call -> serve(call, routes, endpoint));
   }
 
-  private Future<Reply> serve(Call call, Function<PrometheusForm, Object> endpoint) {
+  private Future<Reply> serve(Call call, Routes routes, Function<PrometheusForm, Object> endpoint) {
     String inUrl = call.encodedParameters();
     return call.text(MAX_BODY_BYTES)
         .compose(body -> routes.offLoop(() -> envelop(body + "&" + inUrl, endpoint)));
@@ -117,10 +115,11 @@ final class PrometheusEndpoints {
     return matching(form).flatMap(labels -> labels.keySet().stream()).distinct().sorted().toList();
   }
 
-  private Future<Reply> labelValues(Call call) {
+  private Future<Reply> labelValues(Call call, Routes routes) {
     String name = call.id("label name");
     return serve(
         call,
+        routes,
         form ->
             matching(form)
                 .map(labels -> labels.get(name))

@@ -43,7 +43,7 @@ final class Stream {
   private boolean closed;
 
   /**
-   * Makes a stream.
+   * Nothing is written until it is flushed.
    *
    * @param afterUs no answer with an earlier timestamp is sent
    */

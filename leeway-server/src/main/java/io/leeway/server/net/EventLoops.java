@@ -23,7 +23,7 @@ public final class EventLoops implements AutoCloseable {
   private static final int HANDSHAKE_THREADS =
       Math.min(4, Runtime.getRuntime().availableProcessors());
   private static final int MAX_TASKS_WAITING = 4_096;
-  private static final long HELPER_IDLE_S = 30;
+  private static final long POOL_IDLE_S = 30;
   private static final long SHUTDOWN_S = 2;
   private static final double FAILED_DIAL_LINES_PER_SECOND = 1 / 30.0;
 
@@ -91,7 +91,7 @@ public final class EventLoops implements AutoCloseable {
         new ThreadPoolExecutor(
             threads,
             threads,
-            HELPER_IDLE_S,
+            POOL_IDLE_S,
             SECONDS,
             new ArrayBlockingQueue<>(MAX_TASKS_WAITING),
             new DefaultThreadFactory(name, true));

@@ -48,11 +48,7 @@ public final class TcpLinks implements Link.Dialer {
   private byte[] lastEncoding = new byte[0];
   private boolean closed;
 
-  /** Links without TLS. */
-  public TcpLinks(EventLoops loops, Driver driver, Tally tally) {
-    this(loops, driver, tally, null);
-  }
-
+  /** With no credentials, the links have no TLS. */
   public TcpLinks(EventLoops loops, Driver driver, Tally tally, @Nullable Credentials credentials) {
     this.tls = credentials == null ? null : new LinkTls(credentials, loops.handshakes());
     this.loops = loops;

@@ -144,7 +144,7 @@ class TcpLinksTest {
   @Test
   void namesAPortThatIsTaken() throws Exception {
     End first = new End((link, frame) -> {});
-    TcpLinks second = new TcpLinks(loops, loops.newDriver(), new Counts());
+    TcpLinks second = new TcpLinks(loops, loops.newDriver(), new Counts(), null);
 
     assertThatThrownBy(() -> second.listen(new InetSocketAddress("127.0.0.1", first.port)))
         .isInstanceOf(BindException.class)
@@ -156,7 +156,7 @@ class TcpLinksTest {
     final BlockingQueue<Object> heard = new LinkedBlockingQueue<>();
     final Counts counts = new Counts();
     final Driver driver = loops.newDriver();
-    final TcpLinks links = new TcpLinks(loops, driver, counts);
+    final TcpLinks links = new TcpLinks(loops, driver, counts, null);
     final BiConsumer<Link, Frame> reaction;
     final int port;
 
