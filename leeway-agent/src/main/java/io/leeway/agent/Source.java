@@ -106,7 +106,7 @@ public final class Source implements Machine {
     }
   }
 
-  public String id() {
+  String id() {
     return config.id();
   }
 

@@ -108,12 +108,13 @@ final class KeysCommand {
       authority.rotateZone(each, step);
     }
     String holders = zone == null ? "every machine and client" : "the zone's relays and servers";
-    print(
+    String next =
         switch (step) {
-          case ADD -> "Copy the files to " + holders + ". Then take the step 'switch'.";
-          case SWITCH -> "Copy the files to " + holders + ". Then take the step 'drop'.";
-          case DROP -> "Copy the files to " + holders + ". The old keys are then refused.";
-        });
+          case ADD -> "Then take the step 'switch'.";
+          case SWITCH -> "Then take the step 'drop'.";
+          case DROP -> "The old keys are then refused.";
+        };
+    print("Copy the files to " + holders + ". " + next);
   }
 
   private Authority authority() throws IOException {

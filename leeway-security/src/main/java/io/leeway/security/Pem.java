@@ -23,7 +23,7 @@ public final class Pem {
 
   private Pem() {}
 
-  public static List<X509Certificate> certificates(String text) {
+  static List<X509Certificate> certificates(String text) {
     try {
       CertificateFactory factory = CertificateFactory.getInstance("X.509");
       List<X509Certificate> certificates = new ArrayList<>();
@@ -37,7 +37,7 @@ public final class Pem {
     }
   }
 
-  public static List<PrivateKey> privateKeys(String text) {
+  static List<PrivateKey> privateKeys(String text) {
     try {
       List<PrivateKey> keys = new ArrayList<>();
       for (byte[] der : blocks(PRIVATE_KEY, text)) {
@@ -57,7 +57,7 @@ public final class Pem {
     }
   }
 
-  public static String of(PrivateKey key) {
+  static String of(PrivateKey key) {
     return block(PRIVATE_KEY, key.getEncoded());
   }
 

@@ -16,7 +16,7 @@ public record Selector(Map<String, List<String>> where) {
   }
 
   /** In the query language: {@code {a="x",b=~"p|q"}}, or nothing for the whole fleet. */
-  public String text() {
+  String text() {
     if (where.isEmpty()) {
       return "";
     }

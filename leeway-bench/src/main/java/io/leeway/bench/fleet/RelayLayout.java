@@ -56,7 +56,7 @@ public final class RelayLayout {
     return hosts;
   }
 
-  public List<Seat> seatsOfZone(int zone) {
+  List<Seat> seatsOfZone(int zone) {
     return seatsByZone.get(zone);
   }
 

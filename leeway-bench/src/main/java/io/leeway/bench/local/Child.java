@@ -68,7 +68,7 @@ public final class Child {
     return struck;
   }
 
-  public synchronized void kill() {
+  synchronized void kill() {
     // Measured now, since the figures go with the process.
     cpu();
     peakMemoryBytes();
@@ -99,7 +99,7 @@ public final class Child {
   }
 
   /** Throws, with the end of its log, if it has failed by itself. */
-  public synchronized void check() throws IOException {
+  synchronized void check() throws IOException {
     if (!struck && !process.isAlive() && process.exitValue() != 0) {
       List<String> lines = Files.readAllLines(log);
       List<String> last = lines.subList(Math.max(0, lines.size() - LOG_LINES_SHOWN), lines.size());

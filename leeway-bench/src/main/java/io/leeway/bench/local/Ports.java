@@ -23,7 +23,7 @@ public final class Ports {
   private int tried;
 
   /** These very ports, for when the user has named them. */
-  public static List<InetSocketAddress> exactly(int first, int count) throws BindException {
+  static List<InetSocketAddress> exactly(int first, int count) throws BindException {
     for (int port = first; port < first + count; port++) {
       if (!isFree(port)) {
         throw new BindException("port " + port + " on " + LOOPBACK + " is in use.");

@@ -28,12 +28,12 @@ public record Sizing(int cores, int sources, int metrics) {
   }
 
   /** Whole pairs, so that a zone's relays do not fail together. */
-  public int relayProcesses() {
+  int relayProcesses() {
     return 2 * divideUp(fleetProcesses(), 2);
   }
 
   /** Twice the even share, since a process may hold the active relay of every zone that it has. */
-  public int threadsPerRelayProcess() {
+  int threadsPerRelayProcess() {
     return Math.min(cores, divideUp(2 * threads(), relayProcesses()));
   }
 
@@ -52,7 +52,7 @@ public record Sizing(int cores, int sources, int metrics) {
    * thousands of agents or dozens of relays would pause them all at once, as no real fleet does, so
    * it gets a concurrent collector.
    */
-  public List<String> collectorOptions(Duty duty) {
+  List<String> collectorOptions(Duty duty) {
     if (cores < ROOMY_CORES) {
       return List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
     }

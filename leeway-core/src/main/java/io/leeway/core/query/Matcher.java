@@ -17,7 +17,7 @@ public final class Matcher {
       this.symbol = symbol;
     }
 
-    public String symbol() {
+    String symbol() {
       return symbol;
     }
   }

@@ -6,10 +6,6 @@ public record Bracket(long earliestUs, long latestUs) {
     return latestUs - earliestUs;
   }
 
-  public long middleUs() {
-    return earliestUs + widthUs() / 2;
-  }
-
   public boolean overlaps(Bracket other) {
     return earliestUs <= other.latestUs && other.earliestUs <= latestUs;
   }

@@ -45,7 +45,7 @@ public enum Series {
   }
 
   /** The track of a query as a whole. */
-  public static Map<String, String> trackOf(String query) {
+  static Map<String, String> trackOf(String query) {
     return Map.of(QUERY_LABEL, query);
   }
 

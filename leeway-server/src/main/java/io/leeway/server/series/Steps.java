@@ -20,7 +20,7 @@ public record Steps(long startUs, long endUs, long stepUs) {
     return new Steps(instantUs, instantUs, 1);
   }
 
-  public long lastUs() {
+  long lastUs() {
     return endUs - (endUs - startUs) % stepUs;
   }
 }

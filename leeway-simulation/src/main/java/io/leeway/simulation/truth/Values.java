@@ -52,7 +52,7 @@ public final class Values {
   }
 
   /** All that any server with this id held from one instant to another, inclusive. */
-  public List<Double> held(String source, String metric, long fromUs, long untilUs) {
+  List<Double> held(String source, String metric, long fromUs, long untilUs) {
     List<Double> held = new ArrayList<>();
     for (Series series : bySource.getOrDefault(source, List.of())) {
       series.held(metric, fromUs, untilUs).forEach(held::add);

@@ -64,11 +64,11 @@ public record Recipe(
         sources, seconds, warmupSeconds, seed, queries, metrics, profile, noise, boundScale, churn);
   }
 
-  public int steps() {
+  int steps() {
     return seconds * STEPS_PER_SECOND;
   }
 
-  public int warmupSteps() {
+  int warmupSteps() {
     return warmupSeconds * STEPS_PER_SECOND;
   }
 }

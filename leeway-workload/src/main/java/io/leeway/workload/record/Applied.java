@@ -20,11 +20,11 @@ public final class Applied {
     this.sources = sources;
   }
 
-  public static Applied create(Path path, int steps, int sources) throws IOException {
+  static Applied create(Path path, int steps, int sources) throws IOException {
     return new Applied(WordFile.create(path, 2L * steps * sources), sources);
   }
 
-  public static Applied open(Path path, int steps, int sources) throws IOException {
+  static Applied open(Path path, int steps, int sources) throws IOException {
     return new Applied(WordFile.open(path, 2L * steps * sources), sources);
   }
 
