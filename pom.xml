@@ -224,6 +224,12 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.6</version>
+        <configuration>
+          <systemPropertyVariables>
+            <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>
+            <jqwik.database>target/jqwik-database</jqwik.database>
+          </systemPropertyVariables>
+        </configuration>
       </plugin>
     </plugins>
   </build>

@@ -16,6 +16,13 @@
   <dependencies>
     <dependency>
       <groupId>io.leeway</groupId>
+      <artifactId>leeway-core</artifactId>
+      <type>test-jar</type>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.leeway</groupId>
       <artifactId>leeway-daemon</artifactId>
       <scope>test</scope>
     </dependency>

@@ -2,22 +2,18 @@ package io.leeway.core.zone;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leeway.core.catalog.CatalogLog;
 import io.leeway.core.catalog.CatalogReplica;
-import io.leeway.core.catalog.Command;
+import io.leeway.core.catalog.LoneReplica;
 import io.leeway.core.link.Applications;
 import io.leeway.core.roster.Member;
 import io.leeway.protocol.time.Clock;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
-class ApplicationFloodTest implements CatalogLog, CatalogReplica.Observer, Clock {
-  private final List<byte[]> entries = new ArrayList<>();
-  private final CatalogReplica replica =
-      new CatalogReplica(this, this, new SplittableRandom(1), this);
+class ApplicationFloodTest implements Clock {
+  private final LoneReplica lone = new LoneReplica(this);
+  private final CatalogReplica replica = lone.replica;
   private final Registrar registrar = new Registrar(replica, 0);
 
   @Test
@@ -29,7 +25,7 @@ class ApplicationFloodTest implements CatalogLog, CatalogReplica.Observer, Clock
     apply("greedy", "later", 1_000_000);
 
     replica.poll(0);
-    replica.onEntry(1, entries.get(0));
+    replica.onEntry(1, lone.appended.get(0));
 
     assertThat(replica.catalog().rosters().zoneOf("m")).isNotNull();
     assertThat(replica.catalog().rosters().zoneOf("later")).isNotNull();
@@ -40,23 +36,6 @@ class ApplicationFloodTest implements CatalogLog, CatalogReplica.Observer, Clock
     List<Member> joining = List.of(new Member(id, new TreeMap<>()));
     registrar.onApplications(zone, new Applications(joining, List.of()), nowUs);
   }
-
-  @Override
-  public void append(byte[] entry) {
-    entries.add(entry);
-  }
-
-  @Override
-  public void confirm(long token) {}
-
-  @Override
-  public void compact(long index, byte[] snapshot) {}
-
-  @Override
-  public void onApplied(Command command) {}
-
-  @Override
-  public void onReplaced() {}
 
   @Override
   public long monotonicUs() {
