@@ -4,8 +4,10 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.Optional;
 import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.Leader;
+import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.Vote;
 import org.apache.zookeeper.server.util.ZxidUtils;
@@ -68,6 +70,11 @@ final class GuardedPeer extends QuorumPeer {
         election.shutdown();
       }
     };
+  }
+
+  @Override
+  protected Leader makeLeader(FileTxnSnapLog log) throws IOException {
+    return new PatientLeader(this, new LeaderZooKeeperServer(log, this, getZkDb()));
   }
 
   @Override

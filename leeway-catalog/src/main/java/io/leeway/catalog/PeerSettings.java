@@ -17,7 +17,7 @@ final class PeerSettings {
 
   /**
    * How long a leader or a follower may be silent. An answer lasts 1.2 s beyond the next beat, and
-   * this plus an election should fit in that. Less would mistake a slow fsync for a death.
+   * this plus an election should fit in that. Less would mistake a busy machine for a dead one.
    */
   private static final int SILENCE_TICKS = 6;
 
@@ -40,6 +40,9 @@ final class PeerSettings {
             "zookeeper.fastleader.maxNotificationInterval", "400",
             // A follower is often a moment quicker than its new leader.
             "zookeeper.leaderConnectDelayDuringRetryMs", "40",
+            // Closing a TLS socket waits for the other end, here one that was just given up on.
+            "zookeeper.learner.closeSocketAsync", "true",
+            "zookeeper.leader.closeSocketAsync", "true",
             // A snapshot lets files be deleted. By default up to 4 GiB are logged between two.
             "zookeeper.snapCount", "20000",
             "zookeeper.snapSizeLimitInKb", "65536",

@@ -1,6 +1,7 @@
 package io.leeway.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.platform.commons.util.ReflectionUtils.tryToReadFieldValue;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.util.ZxidUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -46,9 +48,7 @@ class CatalogMemberTest {
 
       claim.set(new Standing(1, 20));
       assertThat(client.read()).contains("founded");
-      assertThat(
-              StandingServer.ask(1, third.standingAddress(1), null).orElseThrow().promisedEpoch())
-          .isGreaterThan(20);
+      assertThat(promisedEpochOf(config(1, addresses, true))).isGreaterThan(20);
     }
   }
 
@@ -72,6 +72,40 @@ class CatalogMemberTest {
       start(1, addresses, false);
       assertThat(client.read()).contains("kept");
     }
+  }
+
+  @Test
+  void holdsNoElectionBecauseOfSlowDisks() throws Exception {
+    List<InetSocketAddress> addresses = Ports.forMembers(3);
+    MemberConfig first = config(1, addresses, true);
+    start(3, addresses, true);
+    try (Client client = new Client(first.connectString())) {
+      client.write("before");
+      long epoch = promisedEpochOf(first);
+
+      synchronized (lockOnLogOf(members.get(0))) {
+        synchronized (lockOnLogOf(members.get(1))) {
+          synchronized (lockOnLogOf(members.get(2))) {
+            assertThat(client.tryWrite("during", SEVERAL_ELECTIONS)).isFalse();
+          }
+        }
+      }
+
+      assertThat(client.read()).contains("before", "during");
+      assertThat(promisedEpochOf(first)).isEqualTo(epoch);
+    }
+  }
+
+  /** ZooKeeper writes and syncs under this lock, so holding it is as good as a stalled disk. */
+  private static Object lockOnLogOf(CatalogMember member) throws Exception {
+    MemberDisk disk = (MemberDisk) tryToReadFieldValue(CatalogMember.class, "disk", member).get();
+    return tryToReadFieldValue(FileTxnSnapLog.class, "txnLog", disk).get();
+  }
+
+  private static long promisedEpochOf(MemberConfig member) {
+    return StandingServer.ask(member.id(), member.standingAddress(member.id()), null)
+        .orElseThrow()
+        .promisedEpoch();
   }
 
   private void start(int count, List<InetSocketAddress> addresses, boolean bootstrap)

@@ -136,6 +136,20 @@ class MemberFaultsIT {
     }
   }
 
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void theOthersCarryOnWhenTheLeadersDiskFillsAndItCatchesUpAfterwards() throws Exception {
+    try (Cluster cluster = new Cluster(GUARDED, dir)) {
+      MemberProcess full = cluster.awaitHealthy().get(0);
+      full.fillDisk();
+      assertThat(full.awaitExit()).isNotZero();
+      cluster.awaitWrites(300);
+
+      full.start();
+      cluster.assertNothingLost(cluster.awaitHealthy());
+    }
+  }
+
   /**
    * The third member misses some writes, the second forgets them, and the first is dead. The two
    * that run are a majority which has never heard of those writes.
