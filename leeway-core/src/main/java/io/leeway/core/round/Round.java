@@ -40,6 +40,9 @@ import org.jspecify.annotations.Nullable;
  * and may be bettered afterwards. An instant between beats is an extra, and has no verdict.
  */
 final class Round {
+  /** So that clients hear why a beat has no answer before the last beat's expires. */
+  private static final long DELIVERY_US = 100_000;
+
   private final long instantUs;
 
   private final boolean beat;
@@ -63,6 +66,7 @@ final class Round {
   private boolean begun;
   private boolean confirmed;
   private boolean verdictGiven;
+  private boolean catalogOverdue;
 
   Round(long instantUs, Roster roster, Surroundings around, TermBook book, Bulletin bulletin) {
     Rhythm rhythm = around.catalog().settings().rhythm();
@@ -174,15 +178,38 @@ final class Round {
       verdictGiven = true;
       changed.addAll(book.queries());
     }
+    if (awaitsCatalog() && now.time().earliestUs() >= catalogDueUs()) {
+      catalogOverdue = true;
+      changed.addAll(book.queries());
+    }
     boolean mayAnswer = around.trustsClock() && now.time().latestUs() < expiresUs;
     if (mayAnswer && (confirmed || verdictGiven) && !changed.isEmpty()) {
       conclude(nowUs);
       narrowing.flush(instantUs, around::sendToRelay);
     }
     long nextUs = Math.min(own.dueAtUs(), narrowAgainAtUs);
+    if (awaitsCatalog()) {
+      return Math.min(nextUs, now.monotonicAfter(catalogDueUs()));
+    }
     return beat && !verdictGiven
         ? Math.min(nextUs, now.monotonicAfter(instantUs + Rhythm.VERDICT_US))
         : nextUs;
+  }
+
+  /**
+   * A slow disk or an election can hold the confirmation up past the verdict. The last beat's
+   * answers are good for a while yet, so those whose members all reported are left standing.
+   */
+  private boolean awaitsCatalog() {
+    return verdictGiven && !confirmed && !catalogOverdue;
+  }
+
+  private long catalogDueUs() {
+    return expiresUs - around.catalog().settings().rhythm().beatUs() - DELIVERY_US;
+  }
+
+  private boolean haveAllReported(LiveTerm term) {
+    return tally.merge(term).reporting() == term.scope(roster).members();
   }
 
   private void begin(long nowUs) {
@@ -261,6 +288,9 @@ final class Round {
   }
 
   private void answer(LiveQuery query, Drafts drafts) {
+    if (awaitsCatalog() && query.terms().stream().allMatch(this::haveAllReported)) {
+      return;
+    }
     StandingQuery standing = query.standing();
     Optional<List<LiveGroup>> groups = query.groupsIn(roster);
     if (!confirmed || groups.isEmpty()) {

@@ -164,6 +164,24 @@ class ScenariosTest {
   }
 
   @Test
+  void aCatalogThatConfirmsAfterTheVerdictOnlyDelaysAnswers() {
+    scene.world.log().impair((host, way) -> true, Conditions.delayed(400_000, 0));
+
+    assertAllBounded(scene.run(3 * BEAT_US));
+  }
+
+  @Test
+  void aSlowCatalogDoesNotDelayTheNewsOfASilentSource() {
+    scene.world.log().impair((host, way) -> true, Conditions.delayed(400_000, 0));
+    scene.source("a1").kill();
+    long verdictUs = Rhythm.DEFAULT.beatAfter(scene.nowUs()) + Rhythm.VERDICT_US;
+
+    assertThat(scene.run(2 * BEAT_US))
+        .filteredOn(one -> isOf(one, "a") && !isBounded(one))
+        .anyMatch(one -> one.atUs() < verdictUs + 50_000);
+  }
+
+  @Test
   void aCoordinatorThatLosesTheCatalogVouchesForItsZonesUntilTheyMove() {
     scene
         .world
