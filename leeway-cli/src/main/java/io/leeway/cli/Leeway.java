@@ -6,6 +6,7 @@ import io.leeway.cli.bench.RivalsCommand;
 import io.leeway.cli.bench.UpCommand;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -24,34 +25,35 @@ import picocli.CommandLine.ScopeType;
     description = "Standing queries over a large fleet, answered within a guaranteed bound.",
     synopsisSubcommandLabel = "COMMAND",
     versionProvider = Leeway.Version.class,
-    exitCodeListHeading = "%nExit codes:%n",
-    subcommands = {
-      UpCommand.class,
-      AgentCommand.class,
-      InitCommand.class,
-      KeysCommand.class,
-      CatalogCommand.class,
-      CoordinatorCommand.class,
-      RelayCommand.class,
-      QueryCommand.class,
-      WatchCommand.class,
-      ExplainCommand.class,
-      ApplyCommand.class,
-      StatusCommand.class,
-      MetricCommand.class,
-      SourceCommand.class,
-      SettingsCommand.class,
-      DrainCommand.class,
-      BackupCommand.class,
-      RestoreCommand.class,
-      SimulateCommand.class,
-      ReplayCommand.class,
-      RivalsCommand.class,
-      BenchCommand.class,
-      CompletionCommand.class,
-    })
+    exitCodeListHeading = "%nExit codes:%n")
 public final class Leeway {
   private static final int HELP_COLUMNS = 100;
+
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          UpCommand.class,
+          AgentCommand.class,
+          InitCommand.class,
+          KeysCommand.class,
+          CatalogCommand.class,
+          CoordinatorCommand.class,
+          RelayCommand.class,
+          QueryCommand.class,
+          WatchCommand.class,
+          ExplainCommand.class,
+          ApplyCommand.class,
+          StatusCommand.class,
+          MetricCommand.class,
+          SourceCommand.class,
+          SettingsCommand.class,
+          DrainCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
+          SimulateCommand.class,
+          ReplayCommand.class,
+          RivalsCommand.class,
+          BenchCommand.class,
+          CompletionCommand.class);
 
   @Option(
       names = {"-h", "--help"},
@@ -69,20 +71,34 @@ public final class Leeway {
   private Leeway() {}
 
   public static void main(String[] args) {
-    System.exit(commandLine().execute(args));
+    System.exit(commandLine(commandsFor(args)).execute(args));
   }
 
   /** The whole command line, ready to execute. */
   public static CommandLine commandLine() {
-    CommandLine line =
-        new CommandLine(new Leeway())
-            .registerConverter(Duration.class, new DurationConverter())
-            .registerConverter(InetSocketAddress.class, new AddressConverter())
-            .setCaseInsensitiveEnumValuesAllowed(true)
-            .setUsageHelpWidth(HELP_COLUMNS)
-            .setParameterExceptionHandler((mistake, args) -> Failures.explainUsage(mistake))
-            .setExecutionExceptionHandler(
-                (failure, command, parsed) -> Failures.explain(failure, command));
+    return commandLine(COMMANDS);
+  }
+
+  /** Describing every command to picocli would add a third of a second to each start. */
+  private static List<Class<?>> commandsFor(String[] args) {
+    for (Class<?> command : args.length == 0 ? List.<Class<?>>of() : COMMANDS) {
+      if (command.getAnnotation(Command.class).name().equals(args[0])) {
+        return command == CompletionCommand.class ? COMMANDS : List.of(command);
+      }
+    }
+    return COMMANDS;
+  }
+
+  private static CommandLine commandLine(List<Class<?>> commands) {
+    CommandLine line = new CommandLine(new Leeway());
+    commands.forEach(line::addSubcommand);
+    line.registerConverter(Duration.class, new DurationConverter())
+        .registerConverter(InetSocketAddress.class, new AddressConverter())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setUsageHelpWidth(HELP_COLUMNS)
+        .setParameterExceptionHandler((mistake, args) -> Failures.explainUsage(mistake))
+        .setExecutionExceptionHandler(
+            (failure, command, parsed) -> Failures.explain(failure, command));
     line.getCommandSpec().usageMessage().exitCodeList(Exit.meanings());
     spaceOutHelp(line);
     return line;

@@ -30,10 +30,20 @@ public final class Names {
   public static void checkText(String what, String text) {
     if (text.isEmpty()
         || text.getBytes(StandardCharsets.UTF_8).length > MAX_LENGTH
-        || text.chars().anyMatch(Character::isISOControl)) {
+        || !isPrintable(text)) {
       throw new IllegalArgumentException(
           "a %s must be 1 to %d bytes of printable text".formatted(what, MAX_LENGTH));
     }
+  }
+
+  /** No stream, since every label of every hello comes here. */
+  private static boolean isPrintable(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (Character.isISOControl(text.charAt(i))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public static void checkSource(String id, Map<String, String> labels) {
