@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
  * The cluster as one coordinator sees it.
  *
  * @param problem why that coordinator is not healthy
+ * @param sources at the last beat
+ * @param joiningSources how many more there will be once the enrolments so far count
  */
 public record ClusterStatus(
     String coordinator,
@@ -15,6 +17,7 @@ public record ClusterStatus(
     long nowUs,
     int sources,
     int silentSources,
+    int joiningSources,
     int queries,
     AnswerCounts answers,
     List<Coordinator> coordinators,

@@ -233,7 +233,8 @@ public final class Coordinator implements Machine, Link.Listener {
       Seat owner = placement.ownerOf(zone.number());
       zones.add(new ZoneState(zone, owner == null ? null : owner.id(), attendance.silentIn(zone)));
     }
-    return new Overview(config.id(), problem(), answers, colleagues, zones);
+    int growth = catalog().rosters().latest().sources() - attendance.roster().sources();
+    return new Overview(config.id(), problem(), Math.max(0, growth), answers, colleagues, zones);
   }
 
   /** Empty if there is no such query. */
@@ -338,7 +339,10 @@ public final class Coordinator implements Machine, Link.Listener {
   private void syncQuery(String id) {
     StandingQuery query = catalog().queries().get(id);
     if (query != null) {
-      rounds.onQueryChanged(book.put(query), clock.monotonicUs());
+      LiveQuery live = book.put(query);
+      // Now, or thousands of new queries would all have their members looked up at one beat.
+      live.terms().forEach(term -> term.scope(catalog().rosters().latest()));
+      rounds.onQueryChanged(live, clock.monotonicUs());
     } else if (book.remove(id)) {
       bulletin.delete(id);
     }

@@ -12,11 +12,13 @@ import org.jspecify.annotations.Nullable;
  * The cluster as one coordinator sees it, for operators. Unlike an answer it promises nothing.
  *
  * @param problem why clients should turn to another coordinator, or null if they need not
+ * @param joiningSources how many more the roster will have, once the changes so far count
  * @param answers how many queries now have each status
  */
 public record Overview(
     String coordinator,
     @Nullable String problem,
+    int joiningSources,
     Map<Status, Integer> answers,
     List<Colleague> coordinators,
     List<ZoneState> zones) {

@@ -40,7 +40,8 @@ final class Meters implements Audience {
   private final Timer answerAge;
 
   /** As of the scrape that is being served. */
-  private Overview overview = new Overview("", "not scraped yet", Map.of(), List.of(), List.of());
+  private Overview overview =
+      new Overview("", "not scraped yet", 0, Map.of(), List.of(), List.of());
 
   private int openStreams;
 

@@ -17,6 +17,7 @@ record StatusJson(
     long nowUs,
     int sources,
     int silentSources,
+    int joiningSources,
     int queries,
     Answers answers,
     List<CoordinatorJson> coordinators,
@@ -45,6 +46,7 @@ record StatusJson(
         nowUs,
         zones.stream().mapToInt(ZoneJson::sources).sum(),
         zones.stream().mapToInt(ZoneJson::silent).sum(),
+        overview.joiningSources(),
         answers.values().stream().mapToInt(Integer::intValue).sum(),
         new Answers(
             answers.getOrDefault(Status.BOUNDED, 0),

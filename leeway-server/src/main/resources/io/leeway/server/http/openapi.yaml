@@ -867,8 +867,8 @@ components:
 
     ClusterStatus:
       type: object
-      required: [coordinator, healthy, now_us, sources, silent_sources, queries, answers,
-                 coordinators, zones]
+      required: [coordinator, healthy, now_us, sources, silent_sources, joining_sources, queries,
+                 answers, coordinators, zones]
       properties:
         coordinator: {type: string}
         healthy: {type: boolean}
@@ -876,6 +876,9 @@ components:
         now_us: {type: integer, format: int64}
         sources: {type: integer}
         silent_sources: {type: integer}
+        joining_sources:
+          type: integer
+          description: How many more sources there will be once the enrolments so far count.
         queries: {type: integer}
         answers:
           type: object
