@@ -42,6 +42,15 @@ public final class Bench {
   /** After the end, the clients may still be retrying a write or listing the queries. */
   private static final long WIND_DOWN_US = 90_000_000;
 
+  /** A run whose processes have all been launched, though they may not be ready yet. */
+  private record Opening(Timeline timeline, List<Child> roles, Background<ColdStart.Launch> launch)
+      implements AutoCloseable {
+    @Override
+    public void close() {
+      launch.close();
+    }
+  }
+
   private final Path workloadFolder;
   private final Workload workload;
   private final RecordFolder record;
@@ -51,6 +60,7 @@ public final class Bench {
   private final Sizing sizing;
   private final Parts parts;
   private boolean rollingRestart;
+  private boolean fromCold;
 
   /**
    * Prepares a run.
@@ -87,10 +97,19 @@ public final class Bench {
     rollingRestart = true;
   }
 
+  /**
+   * Launches the cluster and the clients all at once, at the workload's first step, and times the
+   * {@link ColdStart}. Otherwise the first step waits until all is ready.
+   */
+  public void startFromCold() {
+    fromCold = true;
+  }
+
   public Outcome run(Launcher.Program program) throws IOException, InterruptedException {
     Path scratch = record.path().resolve(SCRATCH);
     Folders.delete(scratch);
     List<Usage> usage;
+    ColdStart.Launch launch;
     try (Launcher launcher = new Launcher(program, sizing, record.path().resolve(LOGS))) {
       LocalCluster cluster = new LocalCluster(shape, secrets, workload, sizing, launcher, scratch);
       progress.accept(
@@ -101,22 +120,53 @@ public final class Bench {
                   workload.fleet().size(),
                   cluster.relays().zones().size(),
                   secrets.folder().isPresent() ? "on" : "off"));
-      cluster.start(workloadFolder);
-      usage = replay(cluster, launcher);
+      try (Opening opening = fromCold ? openCold(cluster, launcher) : open(cluster, launcher)) {
+        usage = replay(cluster, launcher, opening);
+        launch = opening.launch().await();
+      }
     }
     progress.accept("Checking every answer");
     new Merger(workload, parts, record).merge();
     Folders.delete(scratch);
-    return Outcome.of(Judge.judge(workload, record), usage);
+    ColdStart coldStart = fromCold ? ColdStart.measure(launch, workload, record) : null;
+    return Outcome.of(Judge.judge(workload, record), usage, coldStart);
   }
 
-  private List<Usage> replay(LocalCluster cluster, Launcher launcher)
+  private Opening open(LocalCluster cluster, Launcher launcher)
       throws IOException, InterruptedException {
+    Background<ColdStart.Launch> launch = launchCore(cluster);
+    launch.await();
+    cluster.startRelays(workloadFolder);
     long firstPuts =
         workload.operations().stream().filter(operation -> operation.step() == 0).count();
     Timeline timeline =
         new Timeline(Timeline.nowUs() + sizing.leadUs(firstPuts), workload.outline());
-    List<Child> roles = startRoles(cluster, launcher, timeline);
+    List<Child> roles = startFleet(cluster, launcher, timeline);
+    roles.add(startClients(cluster, launcher, timeline));
+    return new Opening(timeline, roles, launch);
+  }
+
+  /** The fleet stands for servers that are running anyway, so it alone has a head start. */
+  private Opening openCold(LocalCluster cluster, Launcher launcher)
+      throws IOException, InterruptedException {
+    Timeline timeline = new Timeline(Timeline.nowUs() + sizing.fleetStartUs(), workload.outline());
+    List<Child> roles = startFleet(cluster, launcher, timeline);
+    superviseUntil(timeline.startUs(), launcher);
+    Background<ColdStart.Launch> launch = launchCore(cluster);
+    cluster.startRelays(workloadFolder);
+    roles.add(startClients(cluster, launcher, timeline));
+    return new Opening(timeline, roles, launch);
+  }
+
+  private static Background<ColdStart.Launch> launchCore(LocalCluster cluster) throws IOException {
+    long launchedUs = Timeline.nowUs();
+    cluster.startCore();
+    return Background.start("start", () -> ColdStart.Launch.watch(launchedUs, cluster));
+  }
+
+  private List<Usage> replay(LocalCluster cluster, Launcher launcher, Opening opening)
+      throws IOException, InterruptedException {
+    Timeline timeline = opening.timeline();
     MeterRole meter = new MeterRole(timeline, cluster.trafficFiles(), parts, "local");
     Progress teller = new Progress(timeline, workload.faults(), cluster, progress);
     Background.Chore restarts =
@@ -132,7 +182,7 @@ public final class Bench {
       restarting.await();
       metering.await();
       telling.await();
-      for (Child role : roles) {
+      for (Child role : opening.roles()) {
         awaitExit(role, timeline.endUs() + WIND_DOWN_US);
       }
       launcher.check();
@@ -140,7 +190,7 @@ public final class Bench {
     }
   }
 
-  private List<Child> startRoles(LocalCluster cluster, Launcher launcher, Timeline timeline)
+  private List<Child> startFleet(LocalCluster cluster, Launcher launcher, Timeline timeline)
       throws IOException {
     List<Child> roles = new ArrayList<>();
     for (int index = 0; index < sizing.fleetProcesses(); index++) {
@@ -155,9 +205,13 @@ public final class Bench {
       int heap = sizing.heapMegabytes(shard.size(workload.fleet().size()));
       roles.add(launcher.start(Duty.FLEET, "fleet-" + index, heap, arguments));
     }
-    Arguments arguments = roleArguments("clients", timeline).with("--server", cluster.urls());
-    roles.add(launcher.start(Duty.CLIENTS, "clients", CLIENTS_HEAP_MEGABYTES, arguments));
     return roles;
+  }
+
+  private Child startClients(LocalCluster cluster, Launcher launcher, Timeline timeline)
+      throws IOException {
+    Arguments arguments = roleArguments("clients", timeline).with("--server", cluster.urls());
+    return launcher.start(Duty.CLIENTS, "clients", CLIENTS_HEAP_MEGABYTES, arguments);
   }
 
   private Arguments roleArguments(String role, Timeline timeline) {

@@ -20,6 +20,7 @@ public final class OutcomeText {
     table.traffic(figures.traffic());
     table.faults(figures.faults());
     table.usage(outcome.usage());
+    table.coldStart(outcome.coldStart());
     table.line("");
     outcome.verdict().examples().forEach(example -> table.line("%s", example));
     table.line(
@@ -102,6 +103,17 @@ public final class OutcomeText {
       line(
           "  %-18s %9d %15.2f %19d MB",
           role.role().text(), role.processes(), role.cores(), role.peakMegabytes());
+    }
+  }
+
+  private void coldStart(@Nullable ColdStart start) {
+    if (start != null) {
+      line("%nCold start, from the launch of the cluster's first process");
+      pair("catalog up", seconds(start.catalogUpS()));
+      pair("coordinators healthy", seconds(start.coordinatorsHealthyS()));
+      pair("fleet enrolled", seconds(start.fleetEnrolledS()));
+      pair("queries acknowledged", seconds(start.queriesAcknowledgedS()));
+      pair("all bounded", seconds(start.allBoundedS()));
     }
   }
 

@@ -66,11 +66,15 @@ public record Playground(int port, int sources, Consumer<String> out) {
       LocalCluster cluster =
           new LocalCluster(shape(), Secrets.NONE, workload, sizing, launcher, folder.path());
       out.accept("Starting a catalog, %d coordinators and the relays".formatted(COORDINATORS));
-      cluster.start(workloadFolder);
+      cluster.startCore();
+      cluster.awaitHealthy();
+      cluster.startRelays(workloadFolder);
       out.accept("Enrolling %,d simulated servers".formatted(sources));
       try (Background<?> fleet = Background.run("fleet", () -> playForEver(workload, cluster));
           LeewayClient client = LeewayClient.builder(cluster.urls()).build()) {
-        Setup.prepare(client, workload, Timeline.nowUs() + STARTUP_US);
+        Setup setup = new Setup(client, workload, Timeline.nowUs() + STARTUP_US);
+        setup.declareMetrics();
+        setup.awaitFleet();
         EXAMPLES.forEach(client::putQuery);
         launcher.check();
         out.accept(welcome(cluster, folder.path()));

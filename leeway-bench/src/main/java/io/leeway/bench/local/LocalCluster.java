@@ -23,10 +23,13 @@ import java.util.stream.IntStream;
 
 /** A catalog, coordinators and relays for one workload's fleet, each in processes of their own. */
 public final class LocalCluster {
+  /** What a catalog member logs once it serves. */
+  static final String MEMBER_READY = "is up to date";
+
   private static final int PORTS_PER_CATALOG_MEMBER = 4;
   private static final int CATALOG_HEAP_MEGABYTES = 512;
   private static final long STARTUP_US = 90_000_000;
-  private static final long POLL_US = 200_000;
+  private static final long POLL_US = 100_000;
 
   /**
    * The cluster's make-up.
@@ -65,7 +68,7 @@ public final class LocalCluster {
   private final RelayLayout relays;
   private final List<Path> trafficFiles = new ArrayList<>();
 
-  /** Chooses the ports, and starts nothing yet. */
+  /** Chooses the ports and makes the keys, and starts nothing yet. */
   public LocalCluster(
       Shape shape, Secrets secrets, Workload workload, Sizing sizing, Launcher launcher, Path data)
       throws IOException {
@@ -84,25 +87,45 @@ public final class LocalCluster {
     List<Zone> zones = Zone.group(workload.fleet(), shape.zoneSize());
     int hosts = sizing.relayProcesses();
     relays = new RelayLayout(zones, ports.blocks(hosts, RelayLayout.portsPerHost(zones, hosts)));
+    secrets.issue(
+        httpAddresses.stream().map(InetSocketAddress::getHostString).distinct().toList(), zones);
   }
 
-  /** Starts every process, and returns when each coordinator is healthy. */
-  public void start(Path workloadFolder) throws IOException, InterruptedException {
-    secrets.issue(
-        httpAddresses.stream().map(InetSocketAddress::getHostString).distinct().toList(),
-        relays.zones());
+  /** Starts the catalog and the coordinators, and does not wait for them. */
+  public void startCore() throws IOException {
     for (int member = 0; member < shape.catalogMembers(); member++) {
       catalog.add(startCatalogMember(member));
     }
     for (int index = 0; index < shape.coordinators(); index++) {
       coordinators.add(startCoordinator(index));
     }
+  }
+
+  public void startRelays(Path workloadFolder) throws IOException {
+    for (int host = 0; host < relays.hosts().size(); host++) {
+      relayHosts.add(startRelayHost(host, workloadFolder));
+    }
+  }
+
+  /** Returns when every member of the catalog has said that it serves. */
+  public void awaitCatalog() throws IOException, InterruptedException {
+    long deadlineUs = Timeline.nowUs() + STARTUP_US;
+    for (Child member : catalog) {
+      while (member.linesLoggedWith(MEMBER_READY) == 0) {
+        launcher.check();
+        if (Timeline.nowUs() > deadlineUs) {
+          throw new IOException(member.name() + " did not start: see its log");
+        }
+        Timeline.sleepUntil(Timeline.nowUs() + POLL_US);
+      }
+    }
+  }
+
+  /** Returns when every coordinator has said that it is healthy. */
+  public void awaitHealthy() throws IOException, InterruptedException {
     long deadlineUs = Timeline.nowUs() + STARTUP_US;
     for (URI coordinator : urls()) {
       awaitHealthy(coordinator, deadlineUs);
-    }
-    for (int host = 0; host < relays.hosts().size(); host++) {
-      relayHosts.add(startRelayHost(host, workloadFolder));
     }
   }
 

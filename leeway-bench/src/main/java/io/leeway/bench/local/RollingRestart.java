@@ -31,7 +31,7 @@ public final class RollingRestart {
   public void run() throws IOException, InterruptedException {
     Timeline.sleepUntil(timeline.warmUs());
     for (Child member : cluster.catalog) {
-      restart(member, "is up to date");
+      restart(member, LocalCluster.MEMBER_READY);
     }
     try (LeewayClient client = cluster.secrets().client(cluster.urls()).build()) {
       for (Child coordinator : cluster.coordinators) {

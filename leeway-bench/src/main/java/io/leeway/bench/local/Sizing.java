@@ -42,6 +42,11 @@ public record Sizing(int cores, int sources, int metrics) {
     return (int) (256 + (long) sourcesHeld * (20 + 10L * metrics) / 1_024);
   }
 
+  /** How long the fleet's processes need until they can hand values to their agents. */
+  public long fleetStartUs() {
+    return 4_000_000 + sources * 1_000_000L / Math.min(30_000, 1_000 * cores);
+  }
+
   /** How long the fleet needs to start and enrol, and the first queries to be put. */
   public long leadUs(long firstPuts) {
     return 8_000_000 + sources * 1_000_000L / Math.min(6_000, 500 * cores) + firstPuts * 700;

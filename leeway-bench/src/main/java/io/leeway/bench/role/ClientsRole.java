@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -63,15 +62,13 @@ public record ClientsRole(
     Recorder recorder = new Recorder();
     try (Background<?> writing =
         Background.run("recorder", () -> recorder.write(part, timeline.endUs() + LINGER_US))) {
-      Setup.prepare(clients.get(0), workload, timeline.endUs());
+      Setup setup = new Setup(clients.get(0), workload, timeline.endUs());
+      setup.declareMetrics();
       clientByQuery.keySet().stream()
           .collect(Collectors.groupingBy(clientByQuery::get))
           .forEach((client, ids) -> clients.get(client).watch(ids, recorder.listenerFor(client)));
-      Operator operator =
-          new Operator(
-              workload.operations(),
-              timeline,
-              id -> clients.get(Objects.requireNonNull(clientByQuery.get(id))));
+      setup.awaitFleet();
+      Operator operator = new Operator(workload, timeline, clients, socketThreads());
       part.operations().write(operator.sendAll());
       writing.await();
     } finally {
@@ -87,7 +84,7 @@ public record ClientsRole(
 
   /** Real clients do not queue behind each other, so these share several socket threads. */
   private List<LeewayClient> clients() {
-    int threads = Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_SOCKET_THREAD);
+    int threads = socketThreads();
     List<HttpClient> transports = Stream.generate(secrets::newHttpClient).limit(threads).toList();
     return IntStream.range(0, Workload.CLIENTS)
         .mapToObj(
@@ -98,6 +95,10 @@ public record ClientsRole(
                     .timeout(PATIENCE)
                     .build())
         .toList();
+  }
+
+  private static int socketThreads() {
+    return Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_SOCKET_THREAD);
   }
 
   /** Clients are spread evenly over the coordinators, and so are their second choices. */

@@ -4,41 +4,48 @@ import io.leeway.bench.fleet.Timeline;
 import io.leeway.client.LeewayClient;
 import io.leeway.client.LeewayException;
 import io.leeway.workload.Operation;
+import io.leeway.workload.Workload;
 import io.leeway.workload.record.OperationRow;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /** Sends a workload's operations, each at its time. Those on one query go one after another. */
 final class Operator {
   private static final System.Logger LOG = System.getLogger(Operator.class.getName());
 
-  /** How many operations may be in flight. Each query keeps to one lane. */
-  private static final int LANES = 64;
+  /** A lane has one operation in flight, on a connection whose handshake takes that thread. */
+  private static final int LANES_PER_SOCKET_THREAD = 64;
 
   private final List<Operation> operations;
+  private final Map<String, Integer> clientByQuery;
   private final Timeline timeline;
-  private final Function<String, LeewayClient> clientOfQuery;
+  private final List<LeewayClient> clients;
 
-  Operator(
-      List<Operation> operations, Timeline timeline, Function<String, LeewayClient> clientOfQuery) {
-    this.operations = operations;
+  /** Each client keeps to one lane, and has it to itself on a large machine. */
+  private final int lanes;
+
+  Operator(Workload workload, Timeline timeline, List<LeewayClient> clients, int socketThreads) {
+    this.operations = workload.operations();
+    this.clientByQuery = workload.clientByQuery();
     this.timeline = timeline;
-    this.clientOfQuery = clientOfQuery;
+    this.clients = clients;
+    this.lanes = Math.min(clients.size(), LANES_PER_SOCKET_THREAD * socketThreads);
   }
 
   /** Blocks until every operation is acknowledged or given up. Those of step 0 go at once. */
   List<OperationRow> sendAll() throws IOException, InterruptedException {
-    List<Background<List<OperationRow>>> lanes =
-        IntStream.range(0, LANES)
+    List<Background<List<OperationRow>>> senders =
+        IntStream.range(0, lanes)
             .mapToObj(lane -> Background.start("operations-" + lane, () -> sendLane(lane)))
             .toList();
     List<OperationRow> rows = new ArrayList<>();
-    for (Background<List<OperationRow>> lane : lanes) {
-      rows.addAll(lane.await());
+    for (Background<List<OperationRow>> sender : senders) {
+      rows.addAll(sender.await());
     }
     return rows;
   }
@@ -47,7 +54,7 @@ final class Operator {
     List<OperationRow> rows = new ArrayList<>();
     for (int line = 0; line < operations.size(); line++) {
       Operation operation = operations.get(line);
-      if (Math.floorMod(operation.id().hashCode(), LANES) == lane) {
+      if (clientOf(operation) % lanes == lane) {
         if (operation.step() > 0) {
           Timeline.sleepUntil(timeline.stepAtUs(operation.step()));
         }
@@ -57,8 +64,12 @@ final class Operator {
     return rows;
   }
 
+  private int clientOf(Operation operation) {
+    return Objects.requireNonNull(clientByQuery.get(operation.id()));
+  }
+
   private OperationRow send(int line, Operation operation) {
-    LeewayClient client = clientOfQuery.apply(operation.id());
+    LeewayClient client = clients.get(clientOf(operation));
     long sentUs = Timeline.nowUs();
     try {
       long revision =

@@ -1,54 +1,71 @@
 package io.leeway.bench.role;
 
 import io.leeway.bench.fleet.Timeline;
+import io.leeway.client.ClusterStatus;
 import io.leeway.client.LeewayClient;
 import io.leeway.client.LeewayException;
 import io.leeway.client.Metric;
 import io.leeway.workload.Workload;
 import java.io.IOException;
+import java.util.Optional;
+import java.util.function.Supplier;
 
-/** What must be done to a new cluster before the first query is put. */
-public final class Setup {
-  /** An enrolment counts from a beat up to 2.3 s after it is saved. */
-  private static final long TAKE_EFFECT_US = 3_000_000;
+/** What must be done to a new cluster before the first query is put. Each step blocks. */
+public record Setup(LeewayClient cluster, Workload workload, long deadlineUs) {
+  /**
+   * An enrolment counts from the first beat that is half a second away. After that long, and a
+   * little for the clocks, no beat is left at which a new query could be answered without it.
+   */
+  private static final long NOTICE_US = 550_000;
 
-  private static final long POLL_US = 250_000;
+  private static final long POLL_US = 100_000;
 
-  private Setup() {}
+  public void declareMetrics() throws IOException, InterruptedException {
+    persist(
+        () -> {
+          workload
+              .outline()
+              .metrics()
+              .forEach(
+                  m ->
+                      cluster.putMetric(
+                          new Metric(m.name(), "", m.min(), m.max(), m.resolution())));
+          return Optional.empty();
+        });
+  }
 
-  /** Declares the metrics, and waits until every source is a member of the fleet. */
-  public static void prepare(LeewayClient cluster, Workload workload, long deadlineUs)
+  /** Returns when a query that is put will count every source. */
+  public void awaitFleet() throws IOException, InterruptedException {
+    int size = workload.fleet().size();
+    persist(
+        () -> {
+          ClusterStatus status = cluster.status();
+          int enrolled = status.sources() + status.joiningSources();
+          return enrolled >= size
+              ? Optional.empty()
+              : Optional.of("only %d of %d sources enrolled".formatted(enrolled, size));
+        });
+    Timeline.sleepUntil(Timeline.nowUs() + NOTICE_US);
+  }
+
+  /** Repeats an attempt for as long as it names an obstacle, or finds no coordinator. */
+  private void persist(Supplier<Optional<String>> attempt)
       throws IOException, InterruptedException {
-    String obstacle = "no time was left";
-    boolean declared = false;
+    Optional<String> obstacle = Optional.of("no time was left");
     while (Timeline.nowUs() < deadlineUs) {
       try {
-        if (!declared) {
-          declareMetrics(cluster, workload);
-          declared = true;
-        }
-        int enrolled = cluster.status().sources();
-        if (enrolled >= workload.fleet().size()) {
-          Timeline.sleepUntil(Timeline.nowUs() + TAKE_EFFECT_US);
-          return;
-        }
-        obstacle = "only %d of %d sources enrolled".formatted(enrolled, workload.fleet().size());
+        obstacle = attempt.get();
       } catch (LeewayException e) {
         if (e.kind() != LeewayException.Kind.UNAVAILABLE) {
           throw e;
         }
-        obstacle = String.valueOf(e.getMessage());
+        obstacle = Optional.of(String.valueOf(e.getMessage()));
+      }
+      if (obstacle.isEmpty()) {
+        return;
       }
       Timeline.sleepUntil(Timeline.nowUs() + POLL_US);
     }
-    throw new IOException("the cluster was not ready for queries: " + obstacle);
-  }
-
-  private static void declareMetrics(LeewayClient cluster, Workload workload) {
-    workload
-        .outline()
-        .metrics()
-        .forEach(
-            m -> cluster.putMetric(new Metric(m.name(), "", m.min(), m.max(), m.resolution())));
+    throw new IOException("the cluster was not ready for queries: " + obstacle.get());
   }
 }

@@ -96,6 +96,11 @@ public final class BenchCommand implements Callable<Integer> {
           "Restart every catalog member, coordinator and relay in turn, as for an upgrade.")
   boolean rollingRestart;
 
+  @Option(
+      names = "--cold-start",
+      description = "Launch the cluster at the first step, and time how soon all is bounded.")
+  boolean coldStart;
+
   @Mixin FleetOptions fleet;
   @Mixin OutputOption output;
 
@@ -121,6 +126,9 @@ public final class BenchCommand implements Callable<Integer> {
               workloadFolder(recordFolder), recordFolder, shape, !noSecurity, progress::println);
       if (rollingRestart) {
         bench.addRollingRestart();
+      }
+      if (coldStart) {
+        bench.startFromCold();
       }
       return output.print(
           bench.run(new Launcher.Program(spec.root().userObject().getClass(), javaOptions)));

@@ -53,6 +53,6 @@ final class JudgeCommand implements Callable<Integer> {
       long slackUs = Math.min(run.clockSlackUs(), MICROSECONDS.convert(clockSlack));
       record.writeRun(new Run(run.startUs(), run.endUs(), slackUs));
     }
-    return output.print(Outcome.of(Judge.judge(workload, record), List.of()));
+    return output.print(Outcome.of(Judge.judge(workload, record), List.of(), null));
   }
 }
