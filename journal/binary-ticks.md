@@ -10,10 +10,10 @@ for as long as a server was at exactly 500. A tick was the resolution over 256, 
   mark has to pass through samples, evidence and fences, all for one kind of query.
 - *Let tick n stand for the double nearest to n decimal steps.* Then a sum of ticks is no longer the sum of the values,
   and every sum needs an allowance for rounding, even a sum of zeros.
-- *Make the tick a power of two* wherever binary cannot hold the resolution. One method changes, and sums stay exact.
+- *Make the tick a power of two* wherever the resolution is not a whole number. One method changes, and sums stay exact.
 
-We took the last. Whole numbers, halves and quarters are now exact at any fractional resolution, in counts, alerts and
-sums. What was exact only by luck no longer is: a value of 0.1, 0.2 or 0.4 at a resolution of 0.1.
+We took the last. Whole numbers, halves and quarters are now exact at any resolution under 1, in counts, alerts and
+sums, unless the range is so vast that a tick cannot be made finer. What was exact only by luck no longer is: a value of 0.1, 0.2 or 0.4 at a resolution of 0.1.
 
 Relays and coordinators each work the tick out, and a mixture of old and new would be silently wrong by a large factor.
 So frames got a new version.

@@ -76,12 +76,12 @@ public record Metric(String name, String unit, double min, double max, double re
   }
 
   /**
-   * The resolution or, if binary cannot hold it, the power of two below it. No multiple of the
+   * The resolution if it is whole, or else rounded down to a power of two. No multiple of the
    * double nearest to 0.1 is 500, so in such ticks a value of 500 could not be told from a
    * threshold of 500.
    */
   private double binaryStep() {
-    return (float) resolution == resolution
+    return resolution == Math.rint(resolution)
         ? resolution
         : Math.scalb(1.0, Math.getExponent(resolution));
   }

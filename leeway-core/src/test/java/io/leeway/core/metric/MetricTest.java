@@ -60,7 +60,7 @@ class MetricTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 42", "0.1, 500", "0.01, 99.5", "0.001, 3", "1e6, 7e6"})
+  @CsvSource({"1, 42", "0.1, 500", "0.01, 99.5", "0.001, 3", "0.75, 500", "1e6, 7e6"})
   void wholeNumbersAndHalvesStayExact(double resolution, double value) {
     Metric metric = new Metric("m", "", 0, 1e7, resolution);
 
