@@ -1,6 +1,9 @@
 package io.leeway.security.authority;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.DSYNC;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.stream.Collectors.joining;
 
 import io.leeway.protocol.seal.KeyRing;
@@ -11,7 +14,9 @@ import io.leeway.security.Identity;
 import io.leeway.security.Pem;
 import io.leeway.security.Tokens;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,8 +43,8 @@ public final class Authority {
     authority.issueServers(hosts);
     String secret = Tokens.newSecret();
     Tokens tokens = Tokens.NONE.with(new Tokens.Holder("admin", Access.ADMIN), secret);
-    write(folder.tokens(), tokens.text());
-    write(folder.adminToken(), secret + "\n");
+    writeDurably(folder.tokens(), tokens.text());
+    writeDurably(folder.adminToken(), secret + "\n");
     authority.save();
     return authority;
   }
@@ -63,7 +68,7 @@ public final class Authority {
   /** Issues the certificate of a zone's relays, and the zone's key if it has none yet. */
   public Path issueRelay(String zone, List<Identity.Pin> pins) throws IOException {
     if (!Files.exists(folder.zoneKey(zone))) {
-      write(folder.zoneKey(zone), KeyRing.random().text());
+      writeDurably(folder.zoneKey(zone), KeyRing.random().text());
     }
     return issue(folder.relay(zone), Identity.relay(zone, pins));
   }
@@ -77,12 +82,12 @@ public final class Authority {
   /** Returns the token, which is kept nowhere. */
   public String issueToken(Tokens.Holder holder) throws IOException {
     String secret = Tokens.newSecret();
-    write(folder.tokens(), tokens().with(holder, secret).text());
+    writeDurably(folder.tokens(), tokens().with(holder, secret).text());
     return secret;
   }
 
   public void revokeToken(String name) throws IOException {
-    write(folder.tokens(), tokens().without(name).text());
+    writeDurably(folder.tokens(), tokens().without(name).text());
   }
 
   public Tokens tokens() throws IOException {
@@ -93,7 +98,7 @@ public final class Authority {
   public void rotateZone(String zone, Rotation step) throws IOException {
     List<KeyRing.Key> keys =
         step.apply(zoneKeys(zone).keys(), KeyRing.Key::generation, KeyRing.Key::random);
-    write(folder.zoneKey(zone), new KeyRing(keys).text());
+    writeDurably(folder.zoneKey(zone), new KeyRing(keys).text());
     for (String source : folder.sources(zone)) {
       issueSource(zone, source);
     }
@@ -130,7 +135,8 @@ public final class Authority {
   }
 
   private void save() throws IOException {
-    write(folder.authorityKey(), generations.stream().map(CertifiedKey::pem).collect(joining()));
+    writeDurably(
+        folder.authorityKey(), generations.stream().map(CertifiedKey::pem).collect(joining()));
     write(folder.authorityCertificate(), trusted());
   }
 
@@ -138,9 +144,18 @@ public final class Authority {
     return generations.stream().map(key -> Pem.of(key.certificate())).collect(joining());
   }
 
+  /** For what could not be made again from the other files, and so must outlast a loss of power. */
+  private static void writeDurably(Path file, String text) throws IOException {
+    write(file, text, WRITE, DSYNC);
+    try (FileChannel entries = FileChannel.open(file.toAbsolutePath().getParent(), READ)) {
+      entries.force(true);
+    }
+  }
+
   /** A temporary file is readable by its owner alone, and a reader sees all of it or none. */
-  private static void write(Path file, String text) throws IOException {
+  private static void write(Path file, String text, OpenOption... options) throws IOException {
     Path parent = Files.createDirectories(file.toAbsolutePath().getParent());
-    Files.move(Files.writeString(Files.createTempFile(parent, ".", ""), text), file, ATOMIC_MOVE);
+    Path draft = Files.createTempFile(parent, ".", "");
+    Files.move(Files.writeString(draft, text, options), file, ATOMIC_MOVE);
   }
 }
