@@ -23,6 +23,9 @@ final class AnswerText {
   /** An interval is shown to as many places as give its width this many digits. */
   private static final int WIDTH_DIGITS = 3;
 
+  /** A spike is shown to this many digits, or to the unit if that takes more. */
+  private static final int SPIKE_DIGITS = 5;
+
   private static final DateTimeFormatter TIME_OF_DAY =
       DateTimeFormatter.ofPattern("HH:mm:ss.SSS").withZone(ZoneId.systemDefault());
 
@@ -79,8 +82,8 @@ final class AnswerText {
     Double atLeast = notice.lo();
     String value =
         atLeast != null
-            ? "at least " + number(atLeast)
-            : "at most " + number(Objects.requireNonNull(notice.hi()));
+            ? "at least " + rounded(atLeast, RoundingMode.FLOOR)
+            : "at most " + rounded(Objects.requireNonNull(notice.hi()), RoundingMode.CEILING);
     return words(labels(notice.labels()), value, "on", notice.source());
   }
 
@@ -112,6 +115,13 @@ final class AnswerText {
       tables.add(ranking);
     }
     return tables;
+  }
+
+  private static String rounded(double value, RoundingMode direction) {
+    BigDecimal exact = BigDecimal.valueOf(value);
+    int wholeDigits = exact.precision() - exact.scale();
+    int places = Math.max(0, SPIKE_DIGITS - wholeDigits);
+    return exact.setScale(places, direction).stripTrailingZeros().toPlainString();
   }
 
   private static void addRanking(Table table, Estimate estimate, String labels) {

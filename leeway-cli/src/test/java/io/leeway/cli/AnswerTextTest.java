@@ -2,10 +2,13 @@ package io.leeway.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.client.Notice;
+import java.util.Map;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.DoubleRange;
 import net.jqwik.api.constraints.Scale;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class AnswerTextTest {
@@ -16,6 +19,13 @@ class AnswerTextTest {
     assertThat(AnswerText.interval(40, 40)).isEqualTo("[40, 40]");
   }
 
+  @Test
+  void aSpikeIsShortenedTowardsWhatIsCertain() {
+    assertThat(spike(5.015999794006348, null)).isEqualTo("at least 5.0159 on s1");
+    assertThat(spike(null, 5.015000794006348)).isEqualTo("at most 5.0151 on s1");
+    assertThat(spike(1_234_567.8, null)).isEqualTo("at least 1234567 on s1");
+  }
+
   @Property
   void thePrintedIntervalHoldsTheRealOne(
       @ForAll @DoubleRange(min = -1e9, max = 1e9) @Scale(9) double lo,
@@ -24,5 +34,9 @@ class AnswerTextTest {
 
     assertThat(Double.parseDouble(ends[0])).isLessThanOrEqualTo(lo);
     assertThat(Double.parseDouble(ends[1])).isGreaterThanOrEqualTo(lo + width);
+  }
+
+  private static String spike(@Nullable Double lo, @Nullable Double hi) {
+    return AnswerText.spike(new Notice("q", "s1", 0, 0, lo, hi, Map.of(), null));
   }
 }
