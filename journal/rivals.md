@@ -8,9 +8,9 @@ than equal widths. So each rival was given every advantage we could think of.
 Traffic is in percent of streaming, after 40 s of warm-up. Unless said otherwise a workload is 60,000 sources for 120 s.
 Replays are deterministic, so each was run once.
 
-    python3 ../shared/workloads/make.py kestrel /tmp/kestrel --seed 11   # or noisy
-    ./leeway rivals --workload /tmp/kestrel                              # 2 to 3 minutes on 3 threads
-    ./leeway replay --workload /tmp/kestrel --allocator olston           # or uniform, priced, pooled
+    python3 ../shared/workloads/make.py kestrel w --seed 11   # or noisy
+    ./leeway rivals --workload w                              # 2 to 3 minutes on 3 threads
+    ./leeway replay --workload w --allocator olston           # or uniform, priced, pooled
 
 ## Offline: `leeway rivals`
 
@@ -108,8 +108,8 @@ So tuned Olston is now the best of the three, and prices, which send three times
 
 ## Prometheus 2.42
 
-    python3 ../shared/workloads/make.py kestrel /tmp/kestrel-150 --seconds 150 --seed 31
-    python3 ../shared/prometheus/run.py /tmp/kestrel-150 --interval 2s
+    python3 ../shared/workloads/make.py kestrel w150 --seconds 150 --seed 31
+    python3 ../shared/prometheus/run.py w150 --interval 2s
 
 One run of 90 measured seconds, alone in a virtual machine of 32 cores (AMD EPYC): 4 shards and a server that combines them.
 
@@ -126,4 +126,4 @@ One run of 90 measured seconds, alone in a virtual machine of 32 cores (AMD EPYC
 | a site cut off for 6 s (two sites) | each region's sum read up to 8.2% low, and the reply said `"status": "success"` |
 
 The host took about a tenth of the machine's CPU time away, which may explain the missed runs. Two earlier runs
-(../shared/prometheus/RESULTS.md) missed none, on 15 to 16 cores, with 8.1 to 8.2% outside and 16 to 17% of spikes unseen.
+missed none, on 15 to 16 cores, with 8.1 to 8.2% outside and 16 to 17% of spikes unseen.
