@@ -43,6 +43,11 @@ host that sleeps, which no list of faults had asked for.
 The fix for the two accounts has a price: a coordinator whose clock is stepped and at once put right now stands down for
 30 s, where it used to return at once. A step and its correction look just like a sleep and a wrong step.
 
+That fix missed the other order: a wall clock that is set back, on a host that then sleeps. Both accounts are then too early.
+`TimekeeperTest` met it by chance, in 89 of 1,200,000 runs; the simulation cannot, since it gives a clock one fault at a
+time. Now a leap forwards also moves the end of every earlier account, and none of those runs fails. Our first guess, a
+question asked at the very reading at which the host fell asleep, was wrong.
+
 With all of these fixed, seeds 1 to 50,000 passed at commit d6fcff4, in four minutes on 12 threads: 920,762 faults, and
 25.4 million bounded, 8.1 million widened and 11.9 million unavailable answers. The two rarest bugs each took a run of that
 size to find, so a clean run does not show that none is left.

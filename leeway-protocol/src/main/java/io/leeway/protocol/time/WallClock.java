@@ -33,10 +33,12 @@ public final class WallClock {
   public TimeFix read() {
     TimeFix reading = takeReading();
     long nowUs = reading.monotonicUs();
-    if (!lastReading.at(nowUs).overlaps(reading.time())) {
+    Bracket expected = lastReading.at(nowUs);
+    if (!expected.overlaps(reading.time())) {
       steps++;
       lastStepAtUs = nowUs;
-      beforeStep = withEarlierAccounts(withDeclaredError(lastReading));
+      long leapUs = Math.max(0, reading.time().latestUs() - expected.earliestUs());
+      beforeStep = withSleep(withEarlierAccounts(withDeclaredError(lastReading)), leapUs);
     } else if (nowUs - lastStepAtUs > PROBATION_US) {
       beforeStep = null;
     }
@@ -68,6 +70,15 @@ public final class WallClock {
   private TimeFix withEarlierAccounts(TimeFix fix) {
     long atUs = fix.monotonicUs();
     return beforeStep == null ? fix : new TimeFix(atUs, fix.time().hull(beforeStep.at(atUs)));
+  }
+
+  /**
+   * A leap forwards may be a sleep, and then every earlier account has fallen behind by as much.
+   */
+  private static TimeFix withSleep(TimeFix fix, long sleepUs) {
+    Bracket time = fix.time();
+    return new TimeFix(
+        fix.monotonicUs(), new Bracket(time.earliestUs(), time.latestUs() + sleepUs));
   }
 
   private TimeFix withDeclaredError(TimeFix reading) {

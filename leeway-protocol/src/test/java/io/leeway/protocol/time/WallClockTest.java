@@ -30,6 +30,19 @@ class WallClockTest {
   }
 
   @Example
+  void holdsTheTrueTimeWhenItIsSetBackAndItsHostThenSleeps() {
+    DriftingClock host = new DriftingClock();
+    WallClock wall = new WallClock(host, ERROR_US);
+    host.wallErrorUs = -10_000;
+    wall.read();
+
+    host.sleep(20_000);
+
+    Bracket time = wall.read().time();
+    assertThat(host.trueUs()).isBetween(time.earliestUs(), time.latestUs());
+  }
+
+  @Example
   void driftIsNotAStep() {
     DriftingClock host = new DriftingClock();
     host.driftPpm = DriftingClock.MAX_DRIFT_PPM;
