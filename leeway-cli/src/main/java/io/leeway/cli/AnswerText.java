@@ -23,8 +23,8 @@ final class AnswerText {
   /** An interval is shown to as many places as give its width this many digits. */
   private static final int WIDTH_DIGITS = 3;
 
-  /** A spike is shown to this many digits, or to the unit if that takes more. */
-  private static final int SPIKE_DIGITS = 5;
+  /** A spike or an exact value is shown to this many digits, or to the unit if that takes more. */
+  private static final int VALUE_DIGITS = 7;
 
   private static final DateTimeFormatter TIME_OF_DAY =
       DateTimeFormatter.ofPattern("HH:mm:ss.SSS").withZone(ZoneId.systemDefault());
@@ -39,8 +39,11 @@ final class AnswerText {
 
   /** Rounds outwards, so the printed interval still holds the true value. */
   static String interval(double lo, double hi) {
-    if (lo == hi || !Double.isFinite(hi - lo)) {
+    if (!Double.isFinite(hi - lo)) {
       return "[" + number(lo) + ", " + number(hi) + "]";
+    } else if (lo == hi) {
+      return "[%s, %s]"
+          .formatted(rounded(lo, RoundingMode.FLOOR), rounded(hi, RoundingMode.CEILING));
     }
     int places = Math.max(0, WIDTH_DIGITS - 1 - (int) Math.floor(Math.log10(hi - lo)));
     return "[%s, %s]"
@@ -120,7 +123,7 @@ final class AnswerText {
   private static String rounded(double value, RoundingMode direction) {
     BigDecimal exact = BigDecimal.valueOf(value);
     int wholeDigits = exact.precision() - exact.scale();
-    int places = Math.max(0, SPIKE_DIGITS - wholeDigits);
+    int places = Math.max(0, VALUE_DIGITS - wholeDigits);
     return exact.setScale(places, direction).stripTrailingZeros().toPlainString();
   }
 

@@ -17,12 +17,14 @@ class AnswerTextTest {
     assertThat(AnswerText.interval(1_234_567.89, 1_259_000.01)).isEqualTo("[1234567, 1259001]");
     assertThat(AnswerText.interval(0.123456, 0.623456)).isEqualTo("[0.123, 0.624]");
     assertThat(AnswerText.interval(40, 40)).isEqualTo("[40, 40]");
+    assertThat(AnswerText.interval(8810.6396484375, 8810.6396484375))
+        .isEqualTo("[8810.639, 8810.64]");
   }
 
   @Test
   void aSpikeIsShortenedTowardsWhatIsCertain() {
-    assertThat(spike(5.015999794006348, null)).isEqualTo("at least 5.0159 on s1");
-    assertThat(spike(null, 5.015000794006348)).isEqualTo("at most 5.0151 on s1");
+    assertThat(spike(5.015999794006348, null)).isEqualTo("at least 5.015999 on s1");
+    assertThat(spike(null, 5.015000794006348)).isEqualTo("at most 5.015001 on s1");
     assertThat(spike(1_234_567.8, null)).isEqualTo("at least 1234567 on s1");
   }
 
