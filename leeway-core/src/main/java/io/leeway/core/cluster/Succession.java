@@ -104,7 +104,8 @@ public final class Succession {
         suspectSinceUs.remove(seat.id());
         continue;
       }
-      long waitUs = !isLost ? Fitness.UNFIT_GRACE_US : minority ? MINORITY_WAIT_US : 0;
+      boolean urgent = isLost && !isNothingAtStake();
+      long waitUs = !urgent ? Fitness.UNFIT_GRACE_US : minority ? MINORITY_WAIT_US : 0;
       if (nowUs - suspectSinceUs.computeIfAbsent(seat.id(), id -> nowUs) >= waitUs) {
         propose(new Evict(self, seat.id(), seat.seenAt(), false), nowUs);
       }
@@ -135,7 +136,7 @@ public final class Succession {
             .filter(seat -> peers.isInTouch(seat.id(), nowUs) && peers.isFit(seat.id()))
             .toList();
     if (sound.size() == active.size()) {
-      if (active.isEmpty() || isQuiet(now)) {
+      if (active.isEmpty() || isQuiet(now) || isNothingAtStake()) {
         balancedBeatUs =
             replica.catalog().settings().rhythm().beatAtOrBefore(now.time().earliestUs());
         propose(new Activate(self), nowUs);
@@ -155,6 +156,14 @@ public final class Succession {
         && active.stream().allMatch(seat -> seat.seenAt() <= knockedAtRevision)) {
       active.forEach(seat -> propose(new Evict(self, seat.id(), seat.seenAt(), true), nowUs));
     }
+  }
+
+  /**
+   * With no query, no answer can be lost. That is how a new cluster starts: its coordinators should
+   * all join before the zones are dealt out, and be borne with while a whole fleet enrols.
+   */
+  private boolean isNothingAtStake() {
+    return replica.catalog().queries().isEmpty();
   }
 
   private boolean isQuiet(TimeFix now) {
