@@ -62,7 +62,8 @@ final class Guard {
   void awaitEvidence() throws IOException, InterruptedException {
     long calledAtNs = System.nanoTime();
     while (!suffices(callRoll(config.id()))) {
-      long restMs = REST_PER_ROLL_CALL * TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - calledAtNs);
+      long restMs =
+          REST_PER_ROLL_CALL * TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - calledAtNs);
       Thread.sleep(Math.max(MIN_REST_MS, Math.min(MAX_REST_MS, restMs)));
       calledAtNs = System.nanoTime();
     }

@@ -1,5 +1,7 @@
 package io.leeway.catalog;
 
+import static java.util.Map.entry;
+
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
@@ -33,23 +35,26 @@ final class PeerSettings {
 
   /** Sets what ZooKeeper reads only from system properties, and once, unless the user has. */
   static void applyToProcess() {
-    Map.of(
+    Map.ofEntries(
             // It would need Jetty, and a port that is the same for every member.
-            "zookeeper.admin.enableServer", "false",
+            entry("zookeeper.admin.enableServer", "false"),
             // Members without a quorum would back off until they tried only once a minute.
-            "zookeeper.fastleader.maxNotificationInterval", "400",
+            entry("zookeeper.fastleader.maxNotificationInterval", "400"),
             // A follower is often a moment quicker than its new leader.
-            "zookeeper.leaderConnectDelayDuringRetryMs", "40",
+            entry("zookeeper.leaderConnectDelayDuringRetryMs", "40"),
             // Closing a TLS socket waits for the other end, here one that was just given up on.
-            "zookeeper.learner.closeSocketAsync", "true",
-            "zookeeper.leader.closeSocketAsync", "true",
+            entry("zookeeper.learner.closeSocketAsync", "true"),
+            entry("zookeeper.leader.closeSocketAsync", "true"),
             // A snapshot lets files be deleted. By default up to 4 GiB are logged between two.
-            "zookeeper.snapCount", "20000",
-            "zookeeper.snapSizeLimitInKb", "65536",
+            entry("zookeeper.snapCount", "20000"),
+            entry("zookeeper.snapSizeLimitInKb", "65536"),
+            // Room set aside counts as logged, so the default of 64 MiB makes every write a
+            // snapshot.
+            entry("zookeeper.preAllocSize", "4096"),
             // The default of several threads a core is meant for thousands of clients.
-            "zookeeper.nio.numSelectorThreads", "1",
-            "zookeeper.nio.numWorkerThreads", "2",
-            "zookeeper.commitProcessor.numWorkerThreads", "2")
+            entry("zookeeper.nio.numSelectorThreads", "1"),
+            entry("zookeeper.nio.numWorkerThreads", "2"),
+            entry("zookeeper.commitProcessor.numWorkerThreads", "2"))
         .forEach(System.getProperties()::putIfAbsent);
   }
 

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.util.ZxidUtils;
 import org.junit.jupiter.api.AfterEach;
@@ -71,6 +72,20 @@ class CatalogMemberTest {
       Files.writeString(dir.resolve("member1/version-2/currentEpoch"), "0");
       start(1, addresses, false);
       assertThat(client.read()).contains("kept");
+    }
+  }
+
+  @Test
+  void savesNoSnapshotForAFewWrites() throws IOException {
+    List<InetSocketAddress> addresses = Ports.forMembers(1);
+    start(1, addresses, true);
+    try (Client client = new Client(Addresses.format(addresses.get(0)))) {
+      client.write("first");
+      String[] files = dir.resolve("member1/version-2").toFile().list();
+
+      IntStream.range(0, 20).forEach(entry -> client.write("entry" + entry));
+
+      assertThat(dir.resolve("member1/version-2").toFile().list()).containsOnly(files);
     }
   }
 
