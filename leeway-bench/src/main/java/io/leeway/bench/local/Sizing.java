@@ -64,7 +64,10 @@ public record Sizing(int cores, int sources, int metrics) {
     return switch (duty) {
       case FLEET, RELAYS, CLIENTS -> List.of("-XX:+UseZGC", "-XX:ConcGCThreads=2");
       case CATALOG, COORDINATORS ->
-          List.of("-XX:+UseG1GC", "-XX:ParallelGCThreads=" + Math.min(8, cores / 2));
+          List.of(
+              "-XX:+UseG1GC",
+              "-XX:+UseTransparentHugePages",
+              "-XX:ParallelGCThreads=" + Math.min(8, cores / 2));
     };
   }
 

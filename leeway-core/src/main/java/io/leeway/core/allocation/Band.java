@@ -1,7 +1,5 @@
 package io.leeway.core.allocation;
 
-import static java.util.Objects.requireNonNull;
-
 import io.leeway.core.metric.Interval;
 import io.leeway.core.metric.Metric;
 import io.leeway.core.reduction.Allowance;
@@ -11,7 +9,6 @@ import io.leeway.core.roster.Scope.Slice;
 import io.leeway.core.terms.LiveTerm;
 import io.leeway.protocol.datagram.Reach;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 
 /**
@@ -50,20 +47,22 @@ final class Band {
     this.alarm = Reach.of(ALARM * width * tick, bottom * tick, allowance.relative());
   }
 
-  static void allocate(LiveTerm term, Roster roster, Map<Integer, ZoneDraft> zones) {
+  static void allocate(LiveTerm term, ZoneDrafts zones) {
+    List<Slice> own = zones.slicesOf(term);
+    if (own.isEmpty()) {
+      return;
+    }
+    Roster roster = zones.roster();
     int direction = term.reduction() == Reduction.MAX ? 1 : -1;
-    int index = roster.metricIndex(term.term().metric());
+    int index = term.metricIn(roster);
     Metric metric = roster.metrics().get(index);
-    List<Slice> own =
-        term.scope(roster).slices().stream()
-            .filter(slice -> zones.containsKey(slice.zone().number()))
-            .toList();
+
     OptionalLong bottom =
-        term.experience().recent().stream()
-            .map(finding -> finding.summary().value())
+        term.experience()
+            .recent()
             .mapToLong(value -> direction > 0 ? value.lo() : -value.hi())
             .min();
-    if (bottom.isEmpty() || own.isEmpty()) {
+    if (bottom.isEmpty()) {
       return;
     }
     long level = direction * bottom.getAsLong();
@@ -74,12 +73,12 @@ final class Band {
     band.apply(own, zones, needsWitness);
   }
 
-  private void apply(List<Slice> slices, Map<Integer, ZoneDraft> zones, boolean needsWitness) {
+  private void apply(List<Slice> slices, ZoneDrafts zones, boolean needsWitness) {
     double top = bottom + HEIGHT * width;
     Limits witness = null;
     double witnessAt = bottom;
     for (Slice slice : slices) {
-      ZoneDraft zone = requireNonNull(zones.get(slice.zone().number()));
+      ZoneDraft zone = zones.of(slice);
       for (int i = 0; i < slice.positions().size(); i++) {
         int source = slice.positions().get(i);
         Limits limits = zone.limits(source, metric);
@@ -89,7 +88,7 @@ final class Band {
         limits.side(direction).stopAt(top, TOLERANCE * width);
         limits.side(direction).alarmWithin(alarm);
         limits.closeReachAtMost(close);
-        double position = direction * (double) requireNonNull(zone.sample(source, metric)).centre();
+        double position = limits.side(direction).position();
         if (witnessAt <= position && position <= top) {
           witness = limits;
           witnessAt = position;

@@ -1,7 +1,5 @@
 package io.leeway.core.allocation;
 
-import static java.util.Objects.requireNonNull;
-
 import io.leeway.core.metric.Interval;
 import io.leeway.core.metric.Metric;
 import io.leeway.core.reduction.Fence;
@@ -11,9 +9,8 @@ import io.leeway.core.roster.Scope;
 import io.leeway.core.roster.Scope.Slice;
 import io.leeway.core.terms.Experience;
 import io.leeway.core.terms.LiveTerm;
-import io.leeway.protocol.datagram.FilterRule;
+import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,21 +20,25 @@ import org.jspecify.annotations.Nullable;
 final class Fences {
   private Fences() {}
 
-  static void allocate(
-      LiveTerm term, Fenced reduction, Roster roster, Map<Integer, ZoneDraft> zones) {
-    int index = roster.metricIndex(term.term().metric());
+  static void allocate(LiveTerm term, Fenced reduction, ZoneDrafts zones) {
+    Roster roster = zones.roster();
+    List<Slice> own = zones.slicesOf(term);
+    int index = term.metricIn(roster);
     Metric metric = roster.metrics().get(index);
     Scope scope = term.scope(roster);
     Interval lately = lately(term.experience());
-    if (lately == null) {
+    if (lately == null || own.isEmpty()) {
       return;
     }
     Interval level = new Interval(lately.middle(), lately.middle());
     Fence fence = reduction.fence(lately, term.allowance(level, metric, scope.members()), metric);
-    for (Slice slice : scope.slices()) {
-      ZoneDraft zone = zones.get(slice.zone().number());
-      for (int i = 0; zone != null && i < slice.positions().size(); i++) {
-        apply(fence, zone, slice.positions().get(i), index);
+    for (Slice slice : own) {
+      ZoneDraft zone = zones.of(slice);
+      for (int i = 0; i < slice.positions().size(); i++) {
+        Limits limits = zone.limits(slice.positions().get(i), index);
+        if (limits != null) {
+          apply(fence, limits);
+        }
       }
     }
   }
@@ -45,18 +46,12 @@ final class Fences {
   /** From the least to the greatest of the recent results' middles; null if there are none. */
   private static @Nullable Interval lately(Experience experience) {
     LongSummaryStatistics middles =
-        experience.recent().stream()
-            .mapToLong(finding -> finding.summary().value().middle())
-            .summaryStatistics();
+        experience.recent().mapToLong(Interval::middle).summaryStatistics();
     return middles.getCount() == 0 ? null : new Interval(middles.getMin(), middles.getMax());
   }
 
-  private static void apply(Fence fence, ZoneDraft zone, int source, int metric) {
-    Limits limits = zone.limits(source, metric);
-    if (limits == null) {
-      return;
-    }
-    if (belongsBelow(fence, zone, source, metric)) {
+  private static void apply(Fence fence, Limits limits) {
+    if (belongsBelow(fence, limits)) {
       limits.side(1).stopAt(fence.bottom(), fence.tolerance());
     } else {
       limits.side(-1).stopAt(-fence.top(), fence.tolerance());
@@ -65,13 +60,11 @@ final class Fences {
   }
 
   /** Within the fence either side will do, so a member keeps the one that needs no order. */
-  private static boolean belongsBelow(Fence fence, ZoneDraft zone, int source, int metric) {
-    long position = requireNonNull(zone.sample(source, metric)).reading().middle();
+  private static boolean belongsBelow(Fence fence, Limits limits) {
+    long position = limits.reading();
     if (position <= fence.bottom() || position >= fence.top()) {
       return position <= fence.bottom();
     }
-    FilterRule rule = zone.rule(source, metric);
-    double tick = zone.mirror().metrics().get(metric).tick();
-    return rule.ceiling() / tick - fence.bottom() <= fence.top() - rule.floor() / tick;
+    return limits.side(1).inForce() - fence.bottom() <= fence.top() + limits.side(-1).inForce();
   }
 }

@@ -4,8 +4,6 @@ import io.leeway.core.link.Sample;
 import io.leeway.core.metric.Metric;
 import io.leeway.protocol.datagram.FilterRule;
 import io.leeway.protocol.datagram.Reach;
-import java.util.Comparator;
-import java.util.stream.Stream;
 
 /** What all the queries on one source's metric need of its filter, in ticks. */
 final class Limits {
@@ -31,19 +29,38 @@ final class Limits {
     USEFUL,
 
     /** Without it answers come out too wide, and are mended by probes. */
-    URGENT
+    URGENT;
+
+    /** The greater. */
+    Need or(Need other) {
+      return compareTo(other) >= 0 ? this : other;
+    }
   }
 
-  private final Sample sample;
+  // Copied out of the sample and the rule, since each of dozens of terms comes to look at them.
+  private final long centre;
+  private final long reading;
+  private final float noise;
   private final double tick;
+  private final FilterRule current;
   private Reach reach = Reach.UNLIMITED;
   private Reach closeReach = Reach.UNLIMITED;
-  private final Side above = new Side(1);
-  private final Side below = new Side(-1);
+  private final Side above;
+  private final Side below;
 
-  Limits(Sample sample, Metric metric) {
-    this.sample = sample;
+  Limits(Sample sample, FilterRule current, Metric metric) {
+    this.centre = sample.centre();
+    this.reading = sample.reading().middle();
+    this.noise = sample.noise();
     this.tick = metric.tick();
+    this.current = current;
+    this.above = new Side(1, current.ceiling() / tick);
+    this.below = new Side(-1, -current.floor() / tick);
+  }
+
+  /** The last one passed on. */
+  long reading() {
+    return reading;
   }
 
   /** Upwards, for a direction of 1, or downwards for -1. */
@@ -69,18 +86,15 @@ final class Limits {
         below.alarm);
   }
 
-  Need need(FilterRule current) {
-    return Stream.of(
-            need(current.reach(), reach, TOO_WIDE),
-            need(current.closeReach(), closeReach, TOO_WIDE_IF_CLOSE),
-            above.need(current.ceiling() / tick, current.alarmAbove()),
-            below.need(-current.floor() / tick, current.alarmBelow()))
-        .max(Comparator.naturalOrder())
-        .orElseThrow();
+  Need need() {
+    return need(current.reach(), reach, TOO_WIDE)
+        .or(need(current.closeReach(), closeReach, TOO_WIDE_IF_CLOSE))
+        .or(above.need(current.alarmAbove()))
+        .or(below.need(current.alarmBelow()));
   }
 
-  private Need need(Reach current, Reach wanted, double tooWide) {
-    double has = current.at(value());
+  private Need need(Reach ordered, Reach wanted, double tooWide) {
+    double has = ordered.at(value());
     double wants = wanted.at(value());
     return has > tooWide * wants ? Need.URGENT : has < TOO_NARROW * wants ? Need.USEFUL : Need.NONE;
   }
@@ -90,18 +104,25 @@ final class Limits {
   }
 
   private double value() {
-    return sample.centre() * tick;
+    return centre * tick;
   }
 
   /** One direction, with signs turned so that further out is always greater. */
   final class Side {
     private final int direction;
+    private final double inForce;
     private double edge = Double.POSITIVE_INFINITY;
     private double furthestSafe = Double.POSITIVE_INFINITY;
     private Reach alarm = Reach.UNLIMITED;
 
-    private Side(int direction) {
+    private Side(int direction, double inForce) {
       this.direction = direction;
+      this.inForce = inForce;
+    }
+
+    /** The edge that the rule in force has. */
+    double inForce() {
+      return inForce;
     }
 
     /**
@@ -118,21 +139,21 @@ final class Limits {
       alarm = tighter(alarm, margin);
     }
 
-    private double position() {
-      return (double) direction * sample.centre();
+    double position() {
+      return (double) direction * centre;
     }
 
     private double wanted() {
       double gap = edge - position();
-      double clearance = Float.isNaN(sample.noise()) ? 0 : CLEARANCE * sample.noise();
+      double clearance = Float.isNaN(noise) ? 0 : CLEARANCE * noise;
       return gap <= 0 ? edge : Math.min(edge, position() + Math.max(PARTWAY * gap, clearance));
     }
 
-    private Need need(double current, Reach currentAlarm) {
-      if (current > furthestSafe || currentAlarm.at(value()) > 2 * alarm.at(value())) {
+    private Need need(Reach currentAlarm) {
+      if (inForce > furthestSafe || currentAlarm.at(value()) > 2 * alarm.at(value())) {
         return Need.URGENT;
       }
-      boolean cramped = current - position() < (wanted() - position()) / 3 && position() < edge;
+      boolean cramped = inForce - position() < (wanted() - position()) / 3 && position() < edge;
       boolean jumpy = currentAlarm.at(value()) < alarm.at(value()) / 3;
       return cramped || jumpy ? Need.USEFUL : Need.NONE;
     }

@@ -15,7 +15,6 @@ import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TokenBucket;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -87,31 +86,23 @@ public final class Planner {
     plansSinceChange = changed ? 0 : plansSinceChange + 1;
     plannedVersion = book.version();
     sessionsChanged = false;
-    Map<Integer, ZoneDraft> zones = new LinkedHashMap<>();
-    for (Post post : posts) {
-      Mirror mirror = post.mirror();
-      if (mirror != null && mirror.matches(roster)) {
-        zones.put(mirror.zone().number(), new ZoneDraft(post, mirror));
-      }
-    }
+    ZoneDrafts zones = new ZoneDrafts(roster, posts);
     Map<Boolean, List<LiveTerm>> byBeingSum =
         book.terms().stream()
-            .filter(term -> roster.metricIndex(term.term().metric()) >= 0)
+            .filter(term -> term.metricIn(roster) >= 0)
             .collect(Collectors.partitioningBy(term -> term.reduction() == Reduction.SUM));
     chores.forEach(
-        requireNonNull(byBeingSum.get(false)),
-        TERMS_PER_CHORE,
-        term -> constrain(term, roster, zones));
+        requireNonNull(byBeingSum.get(false)), TERMS_PER_CHORE, term -> constrain(term, zones));
     if (!sums.isPooled()
         || plansSinceChange < POOL_PLAN_BEATS
         || plansSinceChange % POOL_PLAN_BEATS == 0) {
-      sums.allocate(requireNonNull(byBeingSum.get(true)), roster, zones, chores);
+      sums.allocate(requireNonNull(byBeingSum.get(true)), zones, chores);
     }
     orderBudgets
         .keySet()
-        .retainAll(zones.values().stream().map(ZoneDraft::mirror).collect(Collectors.toSet()));
+        .retainAll(zones.all().stream().map(ZoneDraft::mirror).collect(Collectors.toSet()));
     chores.forEach(
-        List.copyOf(zones.values()),
+        zones.all(),
         ZONES_PER_CHORE,
         zone ->
             zone.sendOrders(
@@ -120,14 +111,14 @@ public final class Planner {
                 nowUs));
   }
 
-  private static void constrain(LiveTerm term, Roster roster, Map<Integer, ZoneDraft> zones) {
+  private static void constrain(LiveTerm term, ZoneDrafts zones) {
     if (term.groups().isEmpty()) {
       return;
     }
     if (term.reduction() instanceof Fenced fenced) {
-      Fences.allocate(term, fenced, roster, zones);
+      Fences.allocate(term, fenced, zones);
     } else {
-      Band.allocate(term, roster, zones);
+      Band.allocate(term, zones);
     }
   }
 

@@ -14,7 +14,6 @@ import io.leeway.core.terms.Experience;
 import io.leeway.core.terms.LiveTerm;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the sums' bounds into budgets, has a policy share them, and writes down the result. */
@@ -36,14 +35,14 @@ final class SumAllocation {
     return pooled;
   }
 
-  void allocate(List<LiveTerm> sums, Roster roster, Map<Integer, ZoneDraft> zones, Chores chores) {
+  void allocate(List<LiveTerm> sums, ZoneDrafts zones, Chores chores) {
     List<Budget> budgets = new ArrayList<>();
-    List<ZoneDraft> drafts = List.copyOf(zones.values());
+    List<ZoneDraft> drafts = zones.all();
     chores.forEach(
         sums,
         Planner.TERMS_PER_CHORE,
         term -> {
-          Budget budget = term.groups().isEmpty() ? null : budget(term, roster, zones);
+          Budget budget = term.groups().isEmpty() ? null : budget(term, zones);
           if (budget != null) {
             budgets.add(budget);
           }
@@ -55,15 +54,13 @@ final class SumAllocation {
     chores.forEach(drafts, Planner.ZONES_PER_CHORE, this::grant);
   }
 
-  private @Nullable Budget budget(LiveTerm term, Roster roster, Map<Integer, ZoneDraft> zones) {
-    int metric = roster.metricIndex(term.term().metric());
+  private @Nullable Budget budget(LiveTerm term, ZoneDrafts zones) {
+    Roster roster = zones.roster();
+    int metric = term.metricIn(roster);
     Scope scope = term.scope(roster);
     List<Unit> units = new ArrayList<>();
-    for (Slice slice : scope.slices()) {
-      ZoneDraft zone = zones.get(slice.zone().number());
-      if (zone != null) {
-        addUnits(zone, new Group(metric, slice.positions()), units);
-      }
+    for (Slice slice : zones.slicesOf(term)) {
+      addUnits(zones.of(slice), new Group(metric, slice.positions()), units);
     }
     if (units.isEmpty()) {
       return null;

@@ -27,7 +27,10 @@ final class ZoneDraft {
 
   private final Post post;
   private final Mirror mirror;
+
+  /** By metric and source, the order in which a term visits them. */
   private final @Nullable Limits[][] limits;
+
   private final Map<Group, Unit> units = new LinkedHashMap<>();
 
   /** By source. Both are copied at the start, since digests go on arriving while a plan is made. */
@@ -38,7 +41,7 @@ final class ZoneDraft {
   ZoneDraft(Post post, Mirror mirror) {
     this.post = post;
     this.mirror = mirror;
-    this.limits = new Limits[mirror.zone().size()][mirror.metrics().size()];
+    this.limits = new Limits[mirror.metrics().size()][mirror.zone().size()];
     this.samples = mirror.lastSamples();
     for (int source = 0; source < samples.length; source++) {
       rules.add(post.rulesOf(source));
@@ -46,7 +49,7 @@ final class ZoneDraft {
   }
 
   /** The last one passed on, or null if nothing is known of the value. */
-  @Nullable Sample sample(int source, int metric) {
+  private @Nullable Sample sample(int source, int metric) {
     return samples[source] == null ? null : samples[source][metric];
   }
 
@@ -60,15 +63,18 @@ final class ZoneDraft {
 
   /** Null if nothing is known of the value. */
   @Nullable Limits limits(int source, int metric) {
-    Sample sample = sample(source, metric);
-    if (limits[source][metric] == null && sample != null) {
-      limits[source][metric] = new Limits(sample, mirror.metrics().get(metric));
+    if (limits[metric][source] == null) {
+      Sample sample = sample(source, metric);
+      if (sample != null) {
+        limits[metric][source] =
+            new Limits(sample, rule(source, metric), mirror.metrics().get(metric));
+      }
     }
-    return limits[source][metric];
+    return limits[metric][source];
   }
 
   /** The rule in force, as far as is known. */
-  FilterRule rule(int source, int metric) {
+  private FilterRule rule(int source, int metric) {
     return metric < rules.get(source).size() ? rules.get(source).get(metric) : FilterRule.EXACT;
   }
 
@@ -90,7 +96,7 @@ final class ZoneDraft {
   void sendOrders(TokenBucket orderBudget, long nowUs) {
     List<Integer> useful = new ArrayList<>();
     List<Integer> chosen = new ArrayList<>();
-    for (int source = 0; source < limits.length; source++) {
+    for (int source = 0; source < samples.length; source++) {
       Need need = need(source);
       if (need != Need.NONE) {
         (need == Need.URGENT ? chosen : useful).add(source);
@@ -109,15 +115,14 @@ final class ZoneDraft {
   private Need need(int source) {
     Need most = Need.NONE;
     for (int metric = 0; metric < mirror.metrics().size(); metric++) {
-      Need need = need(source, metric);
-      most = need.compareTo(most) > 0 ? need : most;
+      most = most.or(need(source, metric));
     }
     return most;
   }
 
   private Need need(int source, int metric) {
     Limits wanted = limits(source, metric);
-    return wanted == null ? Need.NONE : wanted.need(rule(source, metric));
+    return wanted == null ? Need.NONE : wanted.need();
   }
 
   /** A rule that will do is left alone, since a changed filter costs a report. */

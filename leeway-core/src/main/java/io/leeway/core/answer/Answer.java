@@ -39,14 +39,15 @@ public record Answer(
   /** A query without {@code by} must have one group, which becomes its whole answer. */
   public static Answer of(
       StandingQuery query, long timestampUs, long expiresUs, List<Group> groups) {
-    List<Estimate> estimates = groups.stream().map(Group::estimate).toList();
     boolean grouped = query.query().expression().isGrouped();
     return new Answer(
         query.id(),
         query.revision(),
         timestampUs,
         expiresUs,
-        grouped ? sumUp(query.query(), estimates) : estimates.get(0),
+        grouped
+            ? sumUp(query.query(), groups.stream().map(Group::estimate).toList())
+            : groups.get(0).estimate(),
         grouped ? groups : List.of());
   }
 
@@ -80,7 +81,11 @@ public record Answer(
 
   /** How much it leaves open. Of two that are otherwise alike, the one with less is the better. */
   public int doubts() {
-    return estimate.doubts() + groups.stream().mapToInt(group -> group.estimate().doubts()).sum();
+    int doubts = estimate.doubts();
+    for (Group group : groups) {
+      doubts += group.estimate().doubts();
+    }
+    return doubts;
   }
 
   /** An alert with groups is firing if any of them is, and clear if all are. */

@@ -3,40 +3,35 @@ package io.leeway.core.evidence;
 import io.leeway.core.answer.Absence;
 import io.leeway.core.link.Group;
 import io.leeway.core.metric.Interval;
+import io.leeway.core.reduction.Extreme;
+import io.leeway.core.reduction.Gist.Peaked;
 import io.leeway.core.reduction.Readings;
-import java.util.Objects;
+import io.leeway.core.reduction.Reduction;
+import io.leeway.core.roster.Positions;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A zone's evidence for one group: the values of those that have one, and why the rest have not.
+ * Many terms read one extract, so it keeps what they have asked of it. It is only a view, and is
+ * void after the zone's next digest.
  */
 public final class Extract implements Readings {
   private final ZoneEvidence zone;
   private final Group group;
-  private final int[] sources;
-  private final long[] los;
-  private final long[] his;
-  private final Interval sum;
-  private int size;
-  private Absence absence = Absence.NONE;
+  private final Positions known;
+  private final int size;
+  private final Absence absence;
+  private @Nullable Interval sum;
+  private @Nullable Peaked highest;
+  private @Nullable Peaked lowest;
+  private boolean asked;
 
   Extract(ZoneEvidence zone, Group group) {
     this.zone = zone;
     this.group = group;
-    this.sources = new int[group.sources().size()];
-    this.los = new long[sources.length];
-    this.his = new long[sources.length];
-    for (int i = 0; i < sources.length; i++) {
-      int source = group.sources().get(i);
-      Interval value = zone.value(source, group.metric());
-      if (value == null) {
-        absence = absence.plus(zone.absenceOf(source));
-      } else {
-        sources[size] = source;
-        los[size] = value.lo();
-        his[size++] = value.hi();
-      }
-    }
-    this.sum = addUp();
+    this.known = group.sources().within(zone.withValues(group.metric()));
+    this.size = known.size();
+    this.absence = size == group.sources().size() ? Absence.NONE : findAbsence();
   }
 
   public Absence absence() {
@@ -50,32 +45,81 @@ public final class Extract implements Readings {
 
   @Override
   public String id(int member) {
-    return zone.mirror().zone().members().get(sources[member]).id();
+    return zone.mirror().zone().members().get(known.get(member)).id();
   }
 
   @Override
   public Interval value(int member) {
-    return new Interval(los[member], his[member]);
+    return zone.knownValue(known.get(member), group.metric());
   }
 
   @Override
   public Interval extremes(int member) {
-    return Objects.requireNonNullElse(
-        zone.extremes(sources[member], group.metric()), value(member));
+    Interval spiked = zone.extremes(known.get(member), group.metric());
+    return spiked == null ? value(member) : spiked;
   }
 
   @Override
   public Interval sum() {
+    if (sum == null) {
+      sum = addUp();
+    }
     return sum;
+  }
+
+  @Override
+  public Peaked furthest(Extreme extreme) {
+    if (extreme.direction() > 0) {
+      highest = highest == null ? extreme.of(this) : highest;
+      return highest;
+    }
+    lowest = lowest == null ? extreme.of(this) : lowest;
+    return lowest;
+  }
+
+  Group group() {
+    return group;
+  }
+
+  /** True only the first time. */
+  boolean markAsked() {
+    boolean first = !asked;
+    asked = true;
+    return first;
+  }
+
+  /** Works out now what was asked of the same group at an earlier instant. */
+  void anticipate(Extract earlier) {
+    if (size > 0 && earlier.sum != null) {
+      sum();
+    }
+    if (size > 0 && earlier.highest != null) {
+      furthest(Reduction.MAX);
+    }
+    if (size > 0 && earlier.lowest != null) {
+      furthest(Reduction.MIN);
+    }
+  }
+
+  private Absence findAbsence() {
+    Absence found = Absence.NONE;
+    for (int i = 0; i < group.sources().size(); i++) {
+      int source = group.sources().get(i);
+      if (!zone.withValues(group.metric()).get(source)) {
+        found = found.plus(zone.absenceOf(source));
+      }
+    }
+    return found;
   }
 
   private Interval addUp() {
     long lo = 0;
     long hi = 0;
     for (int member = 0; member < size; member++) {
-      lo += los[member];
-      hi += his[member];
+      Interval value = value(member);
+      lo += value.lo();
+      hi += value.hi();
     }
-    return zone.sum(group, new Interval(lo, hi), size == sources.length);
+    return zone.sum(group, new Interval(lo, hi), size == group.sources().size());
   }
 }

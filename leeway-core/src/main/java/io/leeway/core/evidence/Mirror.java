@@ -12,11 +12,9 @@ import io.leeway.core.roster.Roster;
 import io.leeway.core.roster.Zone;
 import io.leeway.protocol.wire.WireReader;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +26,7 @@ public final class Mirror {
   /** A relay follows the last plan that it was sent, so only plans in flight need be kept. */
   private static final int PLANS_KEPT = 8;
 
-  private static final int GROUPS_KEPT = 10_000;
+  private static final int EXTRACTS_KEPT = 10_000;
 
   private final long session;
   private final Zone zone;
@@ -41,7 +39,7 @@ public final class Mirror {
 
   private final Centres centres;
   private final int[] escapes;
-  private List<Group> groupsAsked = new ArrayList<>();
+  private List<Extract> extractsAsked = new ArrayList<>();
 
   public Mirror(long session, Zone zone, List<Metric> metrics) {
     this.session = session;
@@ -132,16 +130,16 @@ public final class Mirror {
   }
 
   /** What one beat's terms ask of the zone, the next beat's will mostly ask again. */
-  void noteAsked(Group group) {
-    if (groupsAsked.size() < GROUPS_KEPT) {
-      groupsAsked.add(group);
+  void noteAsked(Extract extract) {
+    if (extractsAsked.size() < EXTRACTS_KEPT) {
+      extractsAsked.add(extract);
     }
   }
 
-  Set<Group> takeGroupsAsked() {
-    Set<Group> distinct = new HashSet<>(groupsAsked);
-    groupsAsked = new ArrayList<>();
-    return distinct;
+  List<Extract> takeExtractsAsked() {
+    List<Extract> taken = extractsAsked;
+    extractsAsked = new ArrayList<>();
+    return taken;
   }
 
   /** No pools, for a plan that has been forgotten. */

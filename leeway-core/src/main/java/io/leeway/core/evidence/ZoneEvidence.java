@@ -9,7 +9,9 @@ import io.leeway.core.link.Group;
 import io.leeway.core.link.Plan.Pool;
 import io.leeway.core.link.Sample;
 import io.leeway.core.metric.Interval;
+import io.leeway.core.roster.Positions;
 import io.leeway.protocol.wire.WireReader;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -23,10 +25,13 @@ public final class ZoneEvidence {
   private final int sources;
 
   /**
-   * Where each value was, by metric and then source, with lo above hi for no evidence. Flat, since
-   * every term reads its members' in the short time between the last digest and the answer.
+   * Where each value was, by metric and then source. Flat, since every term reads its members' in
+   * the short time between the last digest and the answer.
    */
   private final long[] bounds;
+
+  /** By metric, the sources whose bounds mean something. */
+  private final BitSet[] withValues;
 
   /** Of the few values that spiked, by the same index. */
   private final Map<Integer, Interval> spiked = new HashMap<>();
@@ -35,7 +40,10 @@ public final class ZoneEvidence {
   private final BitSet updated = new BitSet();
   private final Map<Group, Interval> pooled = new HashMap<>();
   private final Map<Group, Interval> probed = new HashMap<>();
-  private final Map<Group, Extract> extracts = new HashMap<>();
+
+  /** By metric. */
+  private final List<Map<Positions, Extract>> extracts = new ArrayList<>();
+
   private BitSet twins = new BitSet();
   private boolean complete;
 
@@ -43,8 +51,10 @@ public final class ZoneEvidence {
     this.mirror = mirror;
     this.sources = mirror.zone().size();
     this.bounds = new long[2 * sources * mirror.metrics().size()];
-    for (int index = 0; index < bounds.length; index += 2) {
-      bounds[index] = 1;
+    this.withValues = new BitSet[mirror.metrics().size()];
+    for (int metric = 0; metric < withValues.length; metric++) {
+      withValues[metric] = new BitSet(sources);
+      extracts.add(new HashMap<>());
     }
   }
 
@@ -74,6 +84,7 @@ public final class ZoneEvidence {
       updated.set(update.position());
     }
     twins = digest.twins();
+    boolean completes = digest.complete() && !complete;
     complete = digest.complete();
     pooled.clear();
     List<Pool> pools = mirror.plan(digest.plan()).pools();
@@ -85,10 +96,12 @@ public final class ZoneEvidence {
     for (Sum sum : digest.sums()) {
       probed.put(sum.group(), sum.value());
     }
-    extracts.clear();
-    if (digest.first() && complete) {
+    extracts.forEach(Map::clear);
+    if (completes) {
       // Now there is time to spare, and after the last zone's digest there will be none.
-      mirror.takeGroupsAsked().forEach(group -> extracts.put(group, new Extract(this, group)));
+      for (Extract earlier : mirror.takeExtractsAsked()) {
+        findExtract(earlier.group().metric(), earlier.group().sources()).anticipate(earlier);
+      }
     }
   }
 
@@ -104,10 +117,7 @@ public final class ZoneEvidence {
 
   /** Where a source's value was, or null if there is no evidence. */
   public @Nullable Interval value(int source, int metric) {
-    int index = index(source, metric);
-    return bounds[index] > bounds[index + 1]
-        ? null
-        : new Interval(bounds[index], bounds[index + 1]);
+    return withValues[metric].get(source) ? knownValue(source, metric) : null;
   }
 
   /** Whether a probe could add nothing. */
@@ -119,9 +129,21 @@ public final class ZoneEvidence {
     return probed.containsKey(group) || group.sources().allIn(updated);
   }
 
-  public Extract extract(Group group) {
-    mirror.noteAsked(group);
-    return extracts.computeIfAbsent(group, absent -> new Extract(this, group));
+  public Extract extract(int metric, Positions sources) {
+    Extract extract = findExtract(metric, sources);
+    if (extract.markAsked()) {
+      mirror.noteAsked(extract);
+    }
+    return extract;
+  }
+
+  BitSet withValues(int metric) {
+    return withValues[metric];
+  }
+
+  Interval knownValue(int source, int metric) {
+    int index = index(source, metric);
+    return new Interval(bounds[index], bounds[index + 1]);
   }
 
   /** The sharpest that is known of the sum of a group's members that have values. */
@@ -131,7 +153,16 @@ public final class ZoneEvidence {
 
   /** Null unless the value spiked since the last beat. */
   @Nullable Interval extremes(int source, int metric) {
-    return updated.get(source) ? spiked.get(index(source, metric)) : null;
+    return !spiked.isEmpty() && updated.get(source) ? spiked.get(index(source, metric)) : null;
+  }
+
+  private Extract findExtract(int metric, Positions group) {
+    Extract extract = extracts.get(metric).get(group);
+    if (extract == null) {
+      extract = new Extract(this, new Group(metric, group));
+      extracts.get(metric).put(group, extract);
+    }
+    return extract;
   }
 
   /** Centres are the mirror's, not the instant's: the relay checked the pool against those. */
@@ -142,11 +173,12 @@ public final class ZoneEvidence {
     boolean anyCentre = false;
     for (int i = 0; i < group.sources().size(); i++) {
       int source = group.sources().get(i);
-      Interval value = value(source, group.metric());
-      if (value != null && updated.get(source)) {
+      boolean known = withValues[group.metric()].get(source);
+      if (known && updated.get(source)) {
+        Interval value = knownValue(source, group.metric());
         total += value.lo();
         readingWidths += value.width();
-      } else if (value != null) {
+      } else if (known) {
         total += mirror.centre(source, group.metric());
         anyCentre = true;
       }
@@ -171,7 +203,8 @@ public final class ZoneEvidence {
       Sample sample = mirror.last(source, metric);
       Interval value = sample == null ? null : exactly ? sample.reading() : sample.filter();
       int index = index(source, metric);
-      bounds[index] = value == null ? 1 : value.lo();
+      withValues[metric].set(source, value != null);
+      bounds[index] = value == null ? 0 : value.lo();
       bounds[index + 1] = value == null ? 0 : value.hi();
       if (exactly && sample != null && !sample.extremes().equals(value)) {
         spiked.put(index, sample.extremes());

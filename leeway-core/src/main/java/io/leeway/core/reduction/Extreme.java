@@ -14,16 +14,23 @@ import java.util.function.Predicate;
 public record Extreme(int direction) implements Selective {
   @Override
   public Gist reduce(List<Readings> zones, Metric metric, Interval focus) {
+    Gist furthest = zones.get(0).furthest(this);
+    for (int zone = 1; zone < zones.size(); zone++) {
+      furthest = merge(furthest, zones.get(zone).furthest(this));
+    }
+    return furthest;
+  }
+
+  /** Reduces one zone's members. */
+  public Peaked of(Readings zone) {
     long lo = -direction * Long.MAX_VALUE;
     long hi = lo;
     long peak = lo;
-    for (Readings zone : zones) {
-      for (int member = 0; member < zone.size(); member++) {
-        Interval value = zone.value(member);
-        lo = further(lo, value.lo());
-        hi = further(hi, value.hi());
-        peak = further(peak, reached(value, zone.extremes(member)));
-      }
+    for (int member = 0; member < zone.size(); member++) {
+      Interval value = zone.value(member);
+      lo = further(lo, value.lo());
+      hi = further(hi, value.hi());
+      peak = further(peak, reached(value, zone.extremes(member)));
     }
     return new Peaked(new Interval(lo, hi), peak);
   }

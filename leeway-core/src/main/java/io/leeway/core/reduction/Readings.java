@@ -1,6 +1,7 @@
 package io.leeway.core.reduction;
 
 import io.leeway.core.metric.Interval;
+import io.leeway.core.reduction.Gist.Peaked;
 
 /** What is known, for one instant, of those members in one zone that have a value. */
 public interface Readings {
@@ -16,4 +17,9 @@ public interface Readings {
 
   /** Their sum, which a relay may have vouched for more sharply than the values add up. */
   Interval sum();
+
+  /** How far they go in one direction. There must be some. */
+  default Peaked furthest(Extreme extreme) {
+    return extreme.of(this);
+  }
 }

@@ -10,8 +10,8 @@ import java.util.List;
  */
 public sealed interface Reduction permits Sum, Selective {
   Reduction SUM = new Sum();
-  Reduction MIN = new Extreme(-1);
-  Reduction MAX = new Extreme(1);
+  Extreme MIN = new Extreme(-1);
+  Extreme MAX = new Extreme(1);
 
   /**
    * Reduces some members.

@@ -25,6 +25,14 @@ final class RollCall {
   /** Then stragglers are asked for, and the rest digested, even if reports are still coming. */
   private static final long PATIENCE_US = 120_000;
 
+  /**
+   * If more than one in so many is overdue, they are more likely slow than lost, and asking would
+   * double the work of whatever is slow. So they get as long again as they have lately needed.
+   */
+  private static final int CROWD_SHARE = 8;
+
+  private static final int SMALLEST_CROWD = 8;
+
   /** Late reports are passed on in batches this far apart. */
   private static final long SUPPLEMENT_US = 40_000;
 
@@ -48,7 +56,11 @@ final class RollCall {
   private long askAtUs = NEVER;
   private long digestAtUs = NEVER;
   private long digestedAtUs;
+  private long patientUntilUs;
   private boolean askedOnce;
+
+  /** When the crowd had come. */
+  private long gatheredAtUs = NEVER;
 
   /**
    * Starts collecting.
@@ -64,15 +76,25 @@ final class RollCall {
     return atUs;
   }
 
-  /** At a beat, every source reports without being asked. */
-  void expectAll(Session current, long nowUs) {
+  /**
+   * At a beat, every source reports without being asked.
+   *
+   * @param lagUs how much later than their slots they came at the last beat
+   */
+  void expectAll(Session current, long lagUs, long nowUs) {
     BitSet all = new BitSet();
     all.set(0, current.roster().size());
-    expect(current, all, nowUs);
+    expect(current, all, lagUs, nowUs);
     askAtUs = Math.max(nowUs, atUs + Rhythm.SPREAD_US + LULL_US);
     if (page.present().equals(all)) {
       digestAtUs = nowUs;
     }
+  }
+
+  /** How much later than their slots most reports came; zero if they never did. */
+  long lagUs() {
+    long lagUs = gatheredAtUs == NEVER ? 0 : gatheredAtUs - atUs - Rhythm.SPREAD_US;
+    return Math.max(0, Math.min(GIVE_UP_US - PATIENCE_US - ASK_AGAIN_US, lagUs));
   }
 
   void poll(Session current, BitSet sources, long nowUs, Asker asker) {
@@ -80,7 +102,7 @@ final class RollCall {
     if (session == current) {
       added.andNot(page.expected());
     }
-    expect(current, sources, nowUs);
+    expect(current, sources, 0, nowUs);
     added.and(outstanding);
     added.stream().forEach(source -> asker.ask(current.roster().get(source), instantUs, true));
     askedOnce = true;
@@ -92,7 +114,7 @@ final class RollCall {
    * Digests what was heard and asks for nothing, since any report would now be too late to count.
    */
   void retell(Session current, BitSet sources, long nowUs) {
-    expect(current, sources, nowUs);
+    expect(current, sources, 0, nowUs);
     outstanding.clear();
     askedOnce = true;
     askAtUs = NEVER;
@@ -111,12 +133,14 @@ final class RollCall {
       return;
     }
     enter(session, source, nowUs);
-    long patienceUs = openedAtUs + PATIENCE_US;
+    if (gatheredAtUs == NEVER && !isCrowdOverdue()) {
+      gatheredAtUs = nowUs;
+    }
     if (!askedOnce && askAtUs != NEVER) {
-      askAtUs = Math.max(askAtUs, Math.min(nowUs + LULL_US, patienceUs));
+      askAtUs = Math.max(askAtUs, Math.min(nowUs + LULL_US, patientUntilUs));
     }
     boolean last = outstanding.isEmpty() && (askedOnce || page.present().equals(page.expected()));
-    long batchUs = Math.max(digestedAtUs + SUPPLEMENT_US, last ? nowUs : patienceUs);
+    long batchUs = Math.max(digestedAtUs + SUPPLEMENT_US, last ? nowUs : patientUntilUs);
     digestAtUs = Math.min(digestAtUs, last && wasAwaited(nowUs) ? nowUs : batchUs);
   }
 
@@ -143,6 +167,9 @@ final class RollCall {
 
   /** Asks and digests what is due, and returns when something next will be. */
   long advance(long nowUs, Asker asker, Consumer<Digest> uplink) {
+    if (nowUs >= askAtUs && !askedOnce && nowUs < patientUntilUs && isCrowdOverdue()) {
+      askAtUs = Math.min(nowUs + LULL_US, patientUntilUs);
+    }
     if (session != null && nowUs >= askAtUs) {
       askAgain(session, nowUs, asker);
     }
@@ -156,7 +183,12 @@ final class RollCall {
     return nowUs < openedAtUs + GIVE_UP_US;
   }
 
-  private void expect(Session current, BitSet sources, long nowUs) {
+  private boolean isCrowdOverdue() {
+    return outstanding.cardinality()
+        > Math.max(SMALLEST_CROWD, page.expected().cardinality() / CROWD_SHARE);
+  }
+
+  private void expect(Session current, BitSet sources, long lagUs, long nowUs) {
     if (session != current) {
       session = current;
       page = new Page(current.roster().size());
@@ -165,6 +197,7 @@ final class RollCall {
       digestedAtUs = nowUs - SUPPLEMENT_US;
     }
     openedAtUs = Math.max(nowUs, atUs);
+    patientUntilUs = Math.max(openedAtUs, atUs + lagUs) + PATIENCE_US;
     page.expected().or(sources);
     for (int source = sources.nextSetBit(0); source >= 0; source = sources.nextSetBit(source + 1)) {
       Tenant tenant = current.roster().get(source);
@@ -174,7 +207,7 @@ final class RollCall {
         outstanding.set(source);
       }
     }
-    digestAtUs = Math.min(digestAtUs, openedAtUs + PATIENCE_US);
+    digestAtUs = Math.min(digestAtUs, patientUntilUs);
   }
 
   private void enter(Session current, int source, long nowUs) {

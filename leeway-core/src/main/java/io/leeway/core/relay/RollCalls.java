@@ -32,6 +32,7 @@ final class RollCalls implements RollCall.Asker {
   private Rhythm rhythm = Rhythm.DEFAULT;
   private TokenBucket askBudget = new TokenBucket(0, 0, 0);
   private long beatUs = Long.MIN_VALUE;
+  private long lagUs;
 
   RollCalls(Clock clock, DatagramPort port) {
     this.clock = clock;
@@ -51,7 +52,7 @@ final class RollCalls implements RollCall.Asker {
     askBudget = new TokenBucket(2.0 * perBeat, perBeat * 1e6 / rhythm.beatUs(), nowUs);
     RollCall beat = calls.get(beatUs);
     if (beat != null && nowUs < beat.atUs() + Rhythm.VERDICT_US) {
-      beat.expectAll(next, nowUs);
+      beat.expectAll(next, lagUs, nowUs);
     }
   }
 
@@ -127,10 +128,12 @@ final class RollCalls implements RollCall.Asker {
     long latestBeatUs = rhythm.beatAtOrBefore(passedUs);
     boolean timeWasWrong = beatUs > now.time().latestUs() + rhythm.beatUs();
     if (latestBeatUs > beatUs || timeWasWrong) {
+      RollCall last = calls.get(beatUs);
+      lagUs = last == null ? 0 : last.lagUs();
       beatUs = latestBeatUs;
       RollCall call = call(beatUs, now);
       if (session != null && now.monotonicUs() < call.atUs() + Rhythm.VERDICT_US) {
-        call.expectAll(session, now.monotonicUs());
+        call.expectAll(session, lagUs, now.monotonicUs());
       }
     }
   }

@@ -49,6 +49,11 @@ public final class Positions {
     return true;
   }
 
+  /** Those that are in a set. */
+  public Positions within(BitSet set) {
+    return allIn(set) ? this : new Positions(Arrays.stream(positions).filter(set::get).toArray());
+  }
+
   public void addTo(BitSet set) {
     for (int position : positions) {
       set.set(position);

@@ -5,7 +5,11 @@ import io.leeway.core.query.Selector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The members of a selector in one roster, zone by zone. */
@@ -23,10 +27,18 @@ public final class Scope {
   private final int[] zoneNumbers;
 
   private Scope(Roster roster, List<Slice> slices) {
+    this(
+        roster,
+        List.copyOf(slices),
+        slices.stream().mapToInt(slice -> slice.positions().size()).sum(),
+        slices.stream().mapToInt(slice -> slice.zone().number()).toArray());
+  }
+
+  private Scope(Roster roster, List<Slice> slices, int members, int[] zoneNumbers) {
     this.roster = roster;
     this.slices = slices;
-    this.members = slices.stream().mapToInt(slice -> slice.positions().size()).sum();
-    this.zoneNumbers = slices.stream().mapToInt(slice -> slice.zone().number()).toArray();
+    this.members = members;
+    this.zoneNumbers = zoneNumbers;
   }
 
   public Roster roster() {
@@ -63,21 +75,33 @@ public final class Scope {
 
   /** The same selector in another roster. Only the zones that differ are searched. */
   public Scope in(Roster other, Selector selector) {
-    List<Slice> found = new ArrayList<>();
-
-    for (Zone zone : other.zones()) {
-      Slice slice =
-          zone == roster.zone(zone.number()) ? slice(zone.number()) : pick(zone, selector);
-      if (slice != null) {
-        found.add(slice);
+    Map<Integer, @Nullable Slice> changes = new HashMap<>();
+    for (int number = 0; number < Math.max(roster.zones().size(), other.zones().size()); number++) {
+      Zone zone = other.zone(number);
+      if (zone != roster.zone(number)) {
+        Slice slice = zone == null ? null : pick(zone, selector);
+        if (slice != null || slice(number) != null) {
+          changes.put(number, slice);
+        }
       }
     }
-    return new Scope(other, found);
+    return changes.isEmpty()
+        ? new Scope(other, slices, members, zoneNumbers)
+        : new Scope(other, with(changes));
   }
 
   public @Nullable Slice slice(int zoneNumber) {
     int index = Arrays.binarySearch(zoneNumbers, zoneNumber);
     return index < 0 ? null : slices.get(index);
+  }
+
+  /** Where a change is null, the zone no longer has a slice. */
+  private List<Slice> with(Map<Integer, @Nullable Slice> changes) {
+    List<Slice> changed = new ArrayList<>(slices);
+    changed.removeIf(slice -> changes.containsKey(slice.zone().number()));
+    changes.values().stream().filter(Objects::nonNull).forEach(changed::add);
+    changed.sort(Comparator.comparingInt(slice -> slice.zone().number()));
+    return changed;
   }
 
   private static @Nullable Slice pick(Zone zone, Selector selector) {
@@ -89,11 +113,11 @@ public final class Scope {
         if (having == null) {
           return null;
         } else if (selector.matchers().size() == 1) {
-          return new Slice(zone, having);
+          return zone.sliceOf(having);
         }
       }
     }
     BitSet chosen = zone.select(selector);
-    return chosen.isEmpty() ? null : new Slice(zone, Positions.of(chosen));
+    return chosen.isEmpty() ? null : zone.sliceOf(Positions.of(chosen));
   }
 }

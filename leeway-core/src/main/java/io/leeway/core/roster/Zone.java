@@ -2,6 +2,7 @@ package io.leeway.core.roster;
 
 import io.leeway.core.query.Matcher;
 import io.leeway.core.query.Selector;
+import io.leeway.core.roster.Scope.Slice;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.BitSet;
@@ -21,11 +22,15 @@ import java.util.TreeMap;
 public final class Zone {
   public static final int MAX_SOURCES = 20_000;
 
+  /** Far more than the labels can pick out. Only lists of ids can go on making new ones. */
+  private static final int SLICES_KEPT = 10_000;
+
   private final int number;
   private final String name;
   private final long version;
   private final List<Member> members;
   private final Map<String, Map<String, Positions>> byLabel = new HashMap<>();
+  private final Map<Positions, Slice> slices = new HashMap<>();
 
   Zone(int number, String name, long version, Collection<Member> members) {
     this.number = number;
@@ -65,6 +70,14 @@ public final class Zone {
   /** The members that have each value of a label. */
   public Map<String, Positions> byValueOf(String label) {
     return byLabel.computeIfAbsent(label, this::index);
+  }
+
+  /** Selectors that pick the same members here share one slice, and so the work done on it. */
+  Slice sliceOf(Positions positions) {
+    if (slices.size() >= SLICES_KEPT) {
+      slices.clear();
+    }
+    return slices.computeIfAbsent(positions, absent -> new Slice(this, positions));
   }
 
   BitSet select(Selector selector) {

@@ -47,16 +47,17 @@ final class Drafts {
 
   Draft of(StandingQuery standing, List<LiveGroup> groups) {
     Query query = standing.query();
-    List<Answer.Group> estimates = new ArrayList<>();
+    List<Answer.Group> estimates = new ArrayList<>(groups.size());
     boolean ripe = true;
     boolean narrowable = false;
     for (LiveGroup group : groups) {
-      List<Finding> found =
-          group.terms().stream().map(term -> findings.computeIfAbsent(term, finder)).toList();
-      Estimate estimate = estimate(query, group, found);
+      // The same, unless the query is a ratio.
+      Finding first = find(group.terms().get(0));
+      Finding last = find(group.terms().get(group.terms().size() - 1));
+      Estimate estimate = estimate(query, group, first, last);
       estimates.add(new Answer.Group(group.labels(), estimate));
-      if (found.stream().anyMatch(finding -> finding.missing() > 0)) {
-        ripe &= found.stream().allMatch(Finding::isSettled);
+      if (first.missing() > 0 || last.missing() > 0) {
+        ripe &= first.isSettled() && last.isSettled();
       } else if (estimate.reason() != Reason.NO_MEMBERS) {
         narrowable |= blame(query, group, estimate);
       }
@@ -80,11 +81,13 @@ final class Drafts {
     return undecided.contains(term);
   }
 
-  private Estimate estimate(Query query, LiveGroup group, List<Finding> found) {
+  private Finding find(LiveTerm term) {
+    return findings.computeIfAbsent(term, finder);
+  }
+
+  private Estimate estimate(Query query, LiveGroup group, Finding first, Finding last) {
     Estimate estimate =
-        query.expression().isRatio()
-            ? found.get(0).estimateOver(found.get(1), query.bound())
-            : found.get(0).estimate(query);
+        group.terms().size() > 1 ? first.estimateOver(last, query.bound()) : first.estimate(query);
     Alert alert = query.alert();
     return alert == null
         ? estimate

@@ -11,9 +11,7 @@ import io.leeway.core.query.Aggregate;
 import io.leeway.core.query.Alert;
 import io.leeway.core.reduction.Extreme;
 import io.leeway.core.reduction.Reduction;
-import io.leeway.core.roster.Positions;
 import io.leeway.core.roster.Roster;
-import io.leeway.core.roster.Scope.Slice;
 import io.leeway.core.roster.Zone;
 import io.leeway.core.terms.LiveGroup;
 import io.leeway.core.terms.LiveTerm;
@@ -28,18 +26,18 @@ public final class Lookout {
   /** Within this long of a notice, only a more extreme spike makes another. */
   private static final long QUIET_US = 150_000;
 
-  /** Under a stream of changes to the queries, the index is rebuilt no more often than this. */
+  /** Under a stream of changes to the queries, they are looked through no more often than this. */
   private static final long REINDEX_US = 900_000;
 
   private record Told(double value, long atUs) {}
 
-  private record Watcher(LiveTerm term, Positions members) {}
-
   private final TermBook book;
   private final Audience audience;
-  private final Map<Integer, List<Watcher>> byZone = new HashMap<>();
+
+  private final Map<Integer, Watchlist> byZone = new HashMap<>();
+
   private final Map<LiveTerm, Told> told = new HashMap<>();
-  private Roster indexedRoster = Roster.EMPTY;
+  private List<LiveTerm> extremes = List.of();
   private long indexedVersion = -1;
   private long indexedAtUs = Long.MIN_VALUE / 2;
 
@@ -62,8 +60,7 @@ public final class Lookout {
       Zone zone = roster.versionOf(home);
       int position = zone.positionOf(spike.source());
       if (position >= 0 && later.versionOf(home) == zone) {
-        index(roster, nowUs);
-        if (tell(spike, zone.number(), position, nowUs)) {
+        if (tell(spike, watchlist(zone, roster, nowUs).watching(spike.metric(), position), nowUs)) {
           noticed.add(spike);
         }
       }
@@ -77,11 +74,10 @@ public final class Lookout {
     return metric >= 0 && roster.metrics().get(metric).admits(spike.value(), spike.value());
   }
 
-  private boolean tell(Spike spike, int zone, int position, long nowUs) {
+  private boolean tell(Spike spike, List<LiveTerm> watching, long nowUs) {
     boolean any = false;
-    for (Watcher watcher : byZone.getOrDefault(zone, List.of())) {
-      LiveTerm term = watcher.term();
-      if (watcher.members().contains(position) && isNews(term, spike, nowUs)) {
+    for (LiveTerm term : watching) {
+      if (isNews(term, spike, nowUs)) {
         any = true;
         told.put(term, new Told(spike.value(), nowUs));
         term.groups().forEach(group -> tell(spike, group));
@@ -111,7 +107,7 @@ public final class Lookout {
 
   private boolean isNews(LiveTerm term, Spike spike, long nowUs) {
     Finding latest = term.experience().latest();
-    if (latest == null || !latest.metric().name().equals(spike.metric())) {
+    if (latest == null) {
       return false;
     }
     Range known = latest.metric().range(latest.summary().value());
@@ -123,24 +119,18 @@ public final class Lookout {
         : spike.value() < known.lo() && !(spike.value() >= toldValue);
   }
 
-  private void index(Roster roster, long nowUs) {
-    boolean termsChanged = book.version() != indexedVersion && nowUs - indexedAtUs > REINDEX_US;
-    if (roster == indexedRoster && !termsChanged) {
-      return;
+  private Watchlist watchlist(Zone zone, Roster roster, long nowUs) {
+    if (book.version() != indexedVersion && nowUs - indexedAtUs > REINDEX_US) {
+      indexedVersion = book.version();
+      indexedAtUs = nowUs;
+      extremes = book.terms().stream().filter(term -> term.reduction() instanceof Extreme).toList();
+      told.keySet().removeIf(term -> term.groups().isEmpty());
     }
-    indexedRoster = roster;
-    indexedVersion = book.version();
-    indexedAtUs = nowUs;
-    told.keySet().removeIf(term -> term.groups().isEmpty());
-    byZone.clear();
-    for (LiveTerm term : book.terms()) {
-      if (term.reduction() instanceof Extreme) {
-        for (Slice slice : term.scope(roster).slices()) {
-          byZone
-              .computeIfAbsent(slice.zone().number(), zone -> new ArrayList<>())
-              .add(new Watcher(term, slice.positions()));
-        }
-      }
-    }
+    Watchlist watchlist =
+        byZone.compute(
+            zone.number(),
+            (number, old) -> old != null && old.isOf(zone) ? old : new Watchlist(zone));
+    watchlist.catchUp(extremes, roster);
+    return watchlist;
   }
 }

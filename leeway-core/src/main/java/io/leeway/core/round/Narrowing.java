@@ -81,7 +81,7 @@ final class Narrowing {
     // Each pass aims lower, and the last asks for everything that could help.
     double aim = allowed * AIM * (MAX_PASSES - 1 - last.passes()) / (MAX_PASSES - 1);
     if (term.reduction() instanceof Selective selective) {
-      Metric metric = roster.metrics().get(roster.metricIndex(term.term().metric()));
+      Metric metric = roster.metrics().get(term.metricIn(roster));
       probeEach(term, selective.blurring(merged, aim / AIM, metric));
       own.refocus(term, merged, nowUs);
     } else {
@@ -125,7 +125,8 @@ final class Narrowing {
 
   private static void addPiece(List<Piece> pieces, ZoneEvidence zone, Group group) {
     if (!zone.isSharp(group)) {
-      pieces.add(new Piece(zone, group, zone.extract(group).sum().width()));
+      pieces.add(
+          new Piece(zone, group, zone.extract(group.metric(), group.sources()).sum().width()));
     }
   }
 
@@ -155,7 +156,7 @@ final class Narrowing {
   }
 
   private void forEachGroup(LiveTerm term, BiConsumer<ZoneEvidence, Group> action) {
-    int metric = roster.metricIndex(term.term().metric());
+    int metric = term.metricIn(roster);
     for (Slice slice : term.scope(roster).slices()) {
       ZoneEvidence zone = own.evidence(slice.zone().number());
       if (zone != null) {

@@ -8,7 +8,6 @@ import io.leeway.core.evidence.Extract;
 import io.leeway.core.evidence.Mirror;
 import io.leeway.core.evidence.ZoneEvidence;
 import io.leeway.core.link.Digest;
-import io.leeway.core.link.Group;
 import io.leeway.core.link.Partial;
 import io.leeway.core.link.Partial.Covered;
 import io.leeway.core.link.Partial.Entry;
@@ -18,18 +17,16 @@ import io.leeway.core.reduction.Readings;
 import io.leeway.core.roster.Roster;
 import io.leeway.core.roster.Scope.Slice;
 import io.leeway.core.terms.LiveTerm;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** This coordinator's evidence for one instant, and the partial that it has made of it so far. */
@@ -37,63 +34,70 @@ final class OwnPart {
   /** Then the zones that have answered are summarised without waiting for the rest. */
   private static final long PATIENCE_US = 150_000;
 
+  /** But not while others are still coming this close together, since it would be done twice. */
+  private static final long LULL_US = 40_000;
+
+  private static final long LONGEST_PATIENCE_US = 400_000;
+
   /** Later evidence is gathered for this long into one amendment. */
   private static final long AMENDMENT_US = 15_000;
 
   private final long instantUs;
   private final Roster roster;
-  private final SortedMap<Integer, ZoneEvidence> evidence = new TreeMap<>();
-  private final Map<Long, Entry> entries = new LinkedHashMap<>();
+  private final @Nullable ZoneEvidence[] byZone;
+  private final Long2ObjectMap<Entry> entries = new Long2ObjectOpenHashMap<>();
   private final BitSet heardZones = new BitSet();
   private final BitSet awaitedZones = new BitSet();
   private final BitSet changedZones = new BitSet();
   private final BitSet sharpenedZones = new BitSet();
-  private final Set<LiveTerm> probedTerms = new HashSet<>();
-  private final Set<LiveTerm> addedTerms = new HashSet<>();
+  private final Set<LiveTerm> probedTerms = new LinkedHashSet<>();
+  private final Set<LiveTerm> addedTerms = new LinkedHashSet<>();
   private final Map<LiveTerm, Interval> focuses = new HashMap<>();
   private List<Covered> covered = List.of();
   private boolean published;
   private long dueAtUs = Long.MAX_VALUE;
   private long quietUntilUs = Long.MIN_VALUE;
+  private long patientUntilUs = Long.MIN_VALUE;
 
   OwnPart(long instantUs, Roster roster) {
     this.instantUs = instantUs;
     this.roster = roster;
+    this.byZone = new ZoneEvidence[roster.zones().size()];
   }
 
   @Nullable ZoneEvidence evidence(int zone) {
-    return evidence.get(zone);
+    return zone < byZone.length ? byZone[zone] : null;
   }
 
   /** The same evidence, as far as it still applies, under a roster that has come to light late. */
   OwnPart movedTo(Roster other) {
     OwnPart moved = new OwnPart(instantUs, other);
-    evidence.forEach(
-        (zone, known) -> {
-          if (known.mirror().matches(other)) {
-            moved.evidence.put(zone, known);
-            moved.heardZones.set(zone);
-            moved.changedZones.set(zone);
-          }
-        });
+    for (int zone : heardZones.stream().toArray()) {
+      if (heard(zone).mirror().matches(other)) {
+        moved.byZone[zone] = heard(zone);
+        moved.heardZones.set(zone);
+        moved.changedZones.set(zone);
+      }
+    }
     moved.dueAtUs = Long.MIN_VALUE;
     return moved;
   }
 
   /** A digest is on its way, and is worth a short wait. */
   void await(int zone, long nowUs) {
-    if (!evidence.containsKey(zone)) {
+    if (!heardZones.get(zone)) {
       awaitedZones.set(zone);
       quietUntilUs = published ? quietUntilUs : nowUs + PATIENCE_US;
+      patientUntilUs = nowUs + LONGEST_PATIENCE_US;
     }
   }
 
   void add(Mirror mirror, Digest digest, long nowUs) {
     int zone = mirror.zone().number();
-    ZoneEvidence known = evidence.get(zone);
+    ZoneEvidence known = byZone[zone];
     if (digest.first()) {
       known = new ZoneEvidence(mirror);
-      evidence.put(zone, known);
+      byZone[zone] = known;
       heardZones.set(zone);
     } else if (known == null || known.mirror() != mirror) {
       // The first came when it was of no use, and the mirror may since have moved to other
@@ -103,11 +107,14 @@ final class OwnPart {
     (digest.first() || known.changesAttendance(digest) ? changedZones : sharpenedZones).set(zone);
     known.add(digest);
     awaitedZones.clear(zone);
+    if (digest.first() && !published) {
+      quietUntilUs = Math.max(quietUntilUs, Math.min(nowUs + LULL_US, patientUntilUs));
+    }
     changeAt(nowUs);
   }
 
   void add(LiveTerm term, long nowUs) {
-    if (!evidence.isEmpty() && !entries.containsKey(term.key())) {
+    if (!heardZones.isEmpty() && !entries.containsKey(term.key())) {
       addedTerms.add(term);
       changeAt(nowUs);
     }
@@ -143,8 +150,8 @@ final class OwnPart {
    */
   Partial amend(Collection<LiveTerm> terms, long nowUs) {
     List<Entry> changed = new ArrayList<>();
-    for (LiveTerm term : terms) {
-      int metric = roster.metricIndex(term.term().metric());
+    for (LiveTerm term : changedZones.isEmpty() ? singledOut() : terms) {
+      int metric = term.metricIn(roster);
       if (metric >= 0 && isStale(term)) {
         Entry entry =
             new Entry(term.key(), summarise(term, metric), (float) term.experience().ownDemand());
@@ -155,9 +162,7 @@ final class OwnPart {
       }
     }
     covered =
-        evidence.entrySet().stream()
-            .map(zone -> new Covered(zone.getKey(), zone.getValue().silent()))
-            .toList();
+        heardZones.stream().mapToObj(zone -> new Covered(zone, heard(zone).silent())).toList();
     Partial partial = new Partial(instantUs, roster.version(), !published, covered, changed);
     published = true;
     changedZones.clear();
@@ -184,9 +189,19 @@ final class OwnPart {
     dueAtUs = allIn ? nowUs : Math.max(nowUs, quietUntilUs);
   }
 
+  private Set<LiveTerm> singledOut() {
+    Set<LiveTerm> terms = new LinkedHashSet<>(addedTerms);
+    terms.addAll(probedTerms);
+    return terms;
+  }
+
+  private ZoneEvidence heard(int zone) {
+    return requireNonNull(byZone[zone]);
+  }
+
   private boolean isStale(LiveTerm term) {
-    return addedTerms.contains(term)
-        || touches(term, changedZones)
+    return touches(term, changedZones)
+        || addedTerms.contains(term)
         || (probedTerms.contains(term) && touches(term, sharpenedZones));
   }
 
@@ -199,8 +214,7 @@ final class OwnPart {
     int reporting = 0;
     Absence absence = Absence.NONE;
     for (Slice slice : term.scope(roster).slicesIn(heardZones)) {
-      ZoneEvidence zone = requireNonNull(evidence.get(slice.zone().number()));
-      Extract extract = zone.extract(new Group(metric, slice.positions()));
+      Extract extract = heard(slice.zone().number()).extract(metric, slice.positions());
       absence = absence.plus(extract.absence());
       reporting += extract.size();
       if (extract.size() > 0) {
@@ -210,7 +224,7 @@ final class OwnPart {
     if (reporting == 0) {
       return Summary.ofAbsent(absence);
     }
-    Interval focus = Objects.requireNonNullElse(focuses.get(term), term.experience().focus());
+    Interval focus = focuses.getOrDefault(term, term.experience().focus());
     Gist gist = term.reduction().reduce(known, roster.metrics().get(metric), focus);
     return new Summary(reporting, gist, absence);
   }

@@ -13,6 +13,8 @@ import io.leeway.core.link.Partial.Entry;
 import io.leeway.core.link.Poll;
 import io.leeway.core.metric.Interval;
 import io.leeway.core.metric.Metric;
+import io.leeway.core.reduction.Gist;
+import io.leeway.core.reduction.Reduction;
 import io.leeway.core.roster.Roster;
 import io.leeway.core.roster.Scope;
 import io.leeway.core.roster.Scope.Slice;
@@ -24,7 +26,6 @@ import io.leeway.protocol.time.Rhythm;
 import io.leeway.protocol.time.TimeFix;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,6 +33,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,10 +56,7 @@ final class Round {
   /** Between beats, the queries that this instant is for. */
   private final Set<String> wanted = new LinkedHashSet<>();
 
-  private final Set<LiveQuery> changed = new LinkedHashSet<>();
-  private final Set<LiveQuery> tooWide = new LinkedHashSet<>();
-  private final Set<LiveQuery> finished = new HashSet<>();
-  private final Set<LiveTerm> measured = new HashSet<>();
+  private final Agenda agenda = new Agenda();
   private long expiresUs;
   private Roster roster;
   private OwnPart own;
@@ -141,9 +140,8 @@ final class Round {
     recount(sender);
     for (Entry entry : partial.entries()) {
       LiveTerm term = book.withKey(entry.term());
-      if (term != null
-          && (verdictGiven || tally.accountsFor(term) >= term.scope(roster).members())) {
-        term.groups().forEach(group -> changed.add(group.query()));
+      if (term != null && isWorthDrafting(term)) {
+        term.groups().forEach(group -> agenda.add(group.query().number()));
       }
     }
   }
@@ -151,8 +149,8 @@ final class Round {
   void onQueryChanged(LiveQuery query, long nowUs) {
     if (!verdictGiven && (beat || isDue(query))) {
       query.terms().forEach(term -> own.add(term, nowUs));
-      finished.remove(query);
-      changed.add(query);
+      agenda.reopen(query.number());
+      agenda.add(query.number());
     }
   }
 
@@ -172,20 +170,23 @@ final class Round {
     }
     if (nowUs >= narrowAgainAtUs) {
       narrowAgainAtUs = Long.MAX_VALUE;
-      changed.addAll(tooWide);
+      agenda.addTooWide();
     }
     if (beat && !verdictGiven && now.time().earliestUs() >= instantUs + Rhythm.VERDICT_US) {
       verdictGiven = true;
-      changed.addAll(book.queries());
+      agenda.addAll(dueQueries());
     }
     if (awaitsCatalog() && now.time().earliestUs() >= catalogDueUs()) {
       catalogOverdue = true;
-      changed.addAll(book.queries());
+      agenda.addAll(dueQueries());
     }
     boolean mayAnswer = around.trustsClock() && now.time().latestUs() < expiresUs;
-    if (mayAnswer && (confirmed || verdictGiven) && !changed.isEmpty()) {
+    if (mayAnswer && (confirmed || verdictGiven) && !agenda.isEmpty()) {
       conclude(nowUs);
       narrowing.flush(instantUs, around::sendToRelay);
+      if (!agenda.isEmpty()) {
+        return nowUs + 1;
+      }
     }
     long nextUs = Math.min(own.dueAtUs(), narrowAgainAtUs);
     if (awaitsCatalog()) {
@@ -214,10 +215,8 @@ final class Round {
 
   private void begin(long nowUs) {
     begun = true;
-    // The others are drafted when partials account for their members, but these have none.
-    dueQueries().stream()
-        .filter(query -> query.terms().stream().allMatch(term -> term.scope(roster).members() == 0))
-        .forEach(changed::add);
+    // Most are drafted when partials account for their members, but some may have none.
+    agenda.addAll(dueQueries());
     // If the clock is wrong the instant may not have come, and a confirmation would prove nothing.
     if (around.trustsClock()) {
       around.whenCurrent(this::onConfirmed);
@@ -240,7 +239,7 @@ final class Round {
     // The lease that was known when the round opened may have been out of date too.
     expiresUs = instantUs + around.catalog().settings().rhythm().shelfLifeUs();
     if (verdictGiven || latest.version() != roster.version()) {
-      changed.addAll(dueQueries());
+      agenda.addAll(dueQueries());
     }
     if (latest.version() != roster.version()) {
       roster = latest;
@@ -253,7 +252,7 @@ final class Round {
 
   private void recount(@Nullable String newcomer) {
     if (tally.choose(roster.version(), around.catalog().placement()::owns, newcomer)) {
-      changed.addAll(dueQueries());
+      agenda.addAll(dueQueries());
     }
   }
 
@@ -275,13 +274,11 @@ final class Round {
     book.admit(roster);
     Drafts drafts =
         new Drafts(instantUs, expiresUs, around.catalog().settings().rhythm(), this::find);
-    for (LiveQuery query : changed) {
-      tooWide.remove(query);
-      if (!finished.contains(query) && isDue(query) && book.query(query.standing().id()) == query) {
+    for (LiveQuery query : agenda.takeSome(book)) {
+      if (isDue(query)) {
         answer(query, drafts);
       }
     }
-    changed.clear();
     // All are remembered first, since what a ratio allows one sum depends on the other.
     drafts.findings().forEach(this::remember);
     drafts.findings().forEach((term, finding) -> narrow(term, finding, drafts, nowUs));
@@ -296,22 +293,36 @@ final class Round {
     if (!confirmed || groups.isEmpty()) {
       Reason reason = confirmed ? Reason.TOO_MANY_GROUPS : Reason.CATALOG_UNCONFIRMED;
       bulletin.offer(Answer.unavailable(standing, instantUs, expiresUs, reason));
-    } else if (standing.query().expression().terms().stream()
-        .allMatch(term -> roster.metricIndex(term.metric()) >= 0)) {
+    } else if (isWorthDrafting(query)) {
       Drafts.Draft draft = drafts.of(standing, groups.get());
       if (verdictGiven || draft.ripe()) {
         bulletin.offer(draft.answer());
       }
       if (draft.narrowable()) {
-        tooWide.add(query);
+        agenda.markTooWide(query.number());
       } else if (draft.answer().status() == Status.BOUNDED) {
-        finished.add(query);
+        agenda.markFinished(query.number());
       }
     }
   }
 
+  private boolean isWorthDrafting(LiveQuery query) {
+    boolean any = query.terms().isEmpty();
+    for (LiveTerm term : query.terms()) {
+      if (term.metricIn(roster) < 0) {
+        return false;
+      }
+      any = any || isWorthDrafting(term);
+    }
+    return any;
+  }
+
+  private boolean isWorthDrafting(LiveTerm term) {
+    return verdictGiven || tally.accountsFor(term) >= term.scope(roster).members();
+  }
+
   private Finding find(LiveTerm term) {
-    Metric metric = roster.metrics().get(roster.metricIndex(term.term().metric()));
+    Metric metric = roster.metrics().get(term.metricIn(roster));
     Scope scope = term.scope(roster);
     Summary summary = tally.merge(term);
     if (verdictGiven && summary.reporting() < scope.members()) {
@@ -323,7 +334,9 @@ final class Round {
   private void remember(LiveTerm term, Finding finding) {
     if (beat && finding.isSettled()) {
       term.experience().remember(finding);
-      term.experience().onOthersDemand(tally.demandOfOthers(around.self(), term));
+      if (term.reduction() == Reduction.SUM) {
+        term.experience().onOthersDemand(tally.demandOfOthers(around.self(), term));
+      }
     }
   }
 
@@ -332,27 +345,36 @@ final class Round {
       return;
     }
     Interval value = finding.summary().value();
-    double allowed = term.allowance(value, finding.metric(), finding.members()).ticks();
-    term.experience().expectNear(value, allowed);
-    if (beat && measured.add(term)) {
-      term.experience().onFirstWidth(!drafts.isTooWide(term));
+    if (finding.summary().gist() instanceof Gist.Spread) {
+      term.experience().expectNear(value, allowedTicks(term, finding));
+    }
+    if (beat) {
+      term.experience().onWidth(instantUs, !drafts.isTooWide(term));
     }
     if (drafts.isTooWide(term) || drafts.isUndecided(term)) {
-      double aim = drafts.isUndecided(term) ? 0 : allowed;
+      double aim = drafts.isUndecided(term) ? 0 : allowedTicks(term, finding);
       narrowAgainAtUs = Math.min(narrowAgainAtUs, narrowing.narrow(term, value, aim, nowUs));
     }
   }
 
-  private Collection<LiveQuery> dueQueries() {
+  private static double allowedTicks(LiveTerm term, Finding finding) {
+    return term.allowance(finding.summary().value(), finding.metric(), finding.members()).ticks();
+  }
+
+  private BitSet dueQueries() {
     return beat
-        ? book.queries()
-        : wanted.stream().map(book::query).filter(Objects::nonNull).toList();
+        ? book.numbers()
+        : wantedQueries().mapToInt(LiveQuery::number).collect(BitSet::new, BitSet::set, BitSet::or);
   }
 
   private Collection<LiveTerm> dueTerms() {
     return beat
         ? book.terms()
-        : dueQueries().stream().flatMap(query -> query.terms().stream()).distinct().toList();
+        : wantedQueries().flatMap(query -> query.terms().stream()).distinct().toList();
+  }
+
+  private Stream<LiveQuery> wantedQueries() {
+    return wanted.stream().map(book::query).filter(Objects::nonNull);
   }
 
   private boolean isDue(LiveQuery query) {

@@ -11,6 +11,8 @@ import io.leeway.core.roster.Scope;
 import io.leeway.core.roster.Scope.Slice;
 import io.leeway.core.terms.LiveTerm;
 import io.leeway.protocol.wire.WireReader;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -28,12 +30,13 @@ import org.jspecify.annotations.Nullable;
 final class Tally {
   private static final class Sheet {
     final long rosterVersion;
-    final Map<Long, Entry> entries = new HashMap<>();
+    final Long2ObjectMap<Entry> entries;
     final BitSet zones = new BitSet();
     List<Covered> covered = List.of();
 
-    Sheet(long rosterVersion) {
-      this.rosterVersion = rosterVersion;
+    Sheet(Partial first) {
+      this.rosterVersion = first.rosterVersion();
+      this.entries = new Long2ObjectOpenHashMap<>(first.entries().size());
     }
   }
 
@@ -41,10 +44,13 @@ final class Tally {
   private final BitSet countedZones = new BitSet();
   private SortedMap<String, Sheet> counted = new TreeMap<>();
 
+  /** The same, in a form that is quick to go through for every term. */
+  private Sheet[] countedSheets = {};
+
   /** Call {@link #choose} afterwards. An amendment to something never received is useless. */
   void add(String sender, Partial partial) {
     if (partial.first()) {
-      sheets.put(sender, new Sheet(partial.rosterVersion()));
+      sheets.put(sender, new Sheet(partial));
     }
     Sheet sheet = sheets.get(sender);
     if (sheet != null) {
@@ -82,6 +88,7 @@ final class Tally {
       expected.putIfAbsent(newcomer, chosen.get(newcomer));
     }
     counted = chosen;
+    countedSheets = chosen.values().toArray(Sheet[]::new);
     return !chosen.equals(expected);
   }
 
@@ -94,7 +101,7 @@ final class Tally {
    */
   int accountsFor(LiveTerm term) {
     int members = 0;
-    for (Sheet sheet : counted.values()) {
+    for (Sheet sheet : countedSheets) {
       Entry entry = sheet.entries.get(term.key());
       members +=
           entry == null ? 0 : entry.summary().reporting() + entry.summary().absence().count();
@@ -104,7 +111,7 @@ final class Tally {
 
   Summary merge(LiveTerm term) {
     Summary merged = Summary.NOTHING;
-    for (Sheet sheet : counted.values()) {
+    for (Sheet sheet : countedSheets) {
       Entry entry = sheet.entries.get(term.key());
       if (entry != null) {
         merged = merged.with(entry.summary(), term.reduction());
@@ -115,6 +122,9 @@ final class Tally {
 
   /** The members that are in zones for which nobody has spoken. */
   Absence uncovered(Scope scope) {
+    if (countedZones.nextClearBit(0) >= scope.roster().zones().size()) {
+      return Absence.NONE;
+    }
     BitSet zones = new BitSet();
     zones.set(0, scope.roster().zones().size());
     zones.andNot(countedZones);
@@ -132,9 +142,10 @@ final class Tally {
   /** NaN if another coordinator has members but has made no claim yet. */
   double demandOfOthers(String self, LiveTerm term) {
     double demand = 0;
-    for (Map.Entry<String, Sheet> sheet : counted.entrySet()) {
-      Entry entry = sheet.getValue().entries.get(term.key());
-      if (entry != null && entry.summary().reporting() > 0 && !sheet.getKey().equals(self)) {
+    Sheet own = counted.get(self);
+    for (Sheet sheet : countedSheets) {
+      Entry entry = sheet == own ? null : sheet.entries.get(term.key());
+      if (entry != null && entry.summary().reporting() > 0) {
         demand += entry.demand() > 0 ? entry.demand() : Double.NaN;
       }
     }
@@ -144,7 +155,7 @@ final class Tally {
   /** For each zone that somebody has spoken for. */
   Map<Integer, BitSet> silentByZone() {
     Map<Integer, BitSet> silent = new HashMap<>();
-    for (Sheet sheet : counted.values()) {
+    for (Sheet sheet : countedSheets) {
       sheet.covered.forEach(covered -> silent.put(covered.zone(), covered.silent()));
     }
     return silent;

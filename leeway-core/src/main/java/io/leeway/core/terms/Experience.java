@@ -2,10 +2,8 @@ package io.leeway.core.terms;
 
 import io.leeway.core.answer.Finding;
 import io.leeway.core.metric.Interval;
-import java.util.ArrayDeque;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.Deque;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What recent beats showed of a term. It guides allocation and notices, and never an answer. */
@@ -20,37 +18,45 @@ public final class Experience {
   /** More ticks than any metric has, and too few to overflow. */
   private static final double FURTHEST_FOCUS = 0x1p42;
 
-  private final Deque<Finding> newestFirst = new ArrayDeque<>();
+  /**
+   * A ring of the recent results' ends. Whole findings would live long enough to be costly to
+   * collect.
+   */
+  private final long[] ends = new long[2 * BEATS_KEPT];
+
+  private long beats;
+  private @Nullable Finding latest;
+  private long measuredUs = Long.MIN_VALUE;
   private double trust = MOST_TRUST;
   private Interval focus = Interval.ZERO;
   private double ownDemand;
   private double othersDemand = Double.NaN;
 
-  /** The findings of the last few beats at which some member reported, newest first. */
-  public Collection<Finding> recent() {
-    return Collections.unmodifiableCollection(newestFirst);
+  /** The results of the last few beats at which some member reported, in no order. */
+  public Stream<Interval> recent() {
+    return IntStream.range(0, (int) Math.min(beats, BEATS_KEPT))
+        .mapToObj(slot -> new Interval(ends[2 * slot], ends[2 * slot + 1]));
   }
 
   public @Nullable Finding latest() {
-    return newestFirst.peekFirst();
+    return latest;
   }
 
   /** A later finding for the same instant replaces the earlier. */
   public void remember(Finding finding) {
-    Finding latest = latest();
     if (finding.summary().reporting() == 0
         || (latest != null && latest.instantUs() > finding.instantUs())) {
       return;
     }
-    if (latest != null && !latest.metric().equals(finding.metric())) {
-      newestFirst.clear();
-    } else if (latest != null && latest.instantUs() == finding.instantUs()) {
-      newestFirst.removeFirst();
+    if (latest == null || !latest.metric().equals(finding.metric())) {
+      beats = 1;
+    } else if (latest.instantUs() != finding.instantUs()) {
+      beats++;
     }
-    newestFirst.addFirst(finding);
-    if (newestFirst.size() > BEATS_KEPT) {
-      newestFirst.removeLast();
-    }
+    latest = finding;
+    int slot = (int) ((beats - 1) % BEATS_KEPT);
+    ends[2 * slot] = finding.summary().value().lo();
+    ends[2 * slot + 1] = finding.summary().value().hi();
   }
 
   /** Where the next result is expected. */
@@ -72,10 +78,17 @@ public final class Experience {
     return trust;
   }
 
-  /** Whether a beat's evidence, before any probe, was sharp enough. */
-  public void onFirstWidth(boolean fitted) {
-    trust =
-        Math.max(LEAST_TRUST, Math.min(MOST_TRUST, trust * (fitted ? TRUST_REGAINED : TRUST_LOST)));
+  /**
+   * Whether a beat's evidence was sharp enough. Only the first word counts, which is before any
+   * probe.
+   */
+  public void onWidth(long beatUs, boolean fitted) {
+    if (beatUs > measuredUs) {
+      measuredUs = beatUs;
+      trust =
+          Math.max(
+              LEAST_TRUST, Math.min(MOST_TRUST, trust * (fitted ? TRUST_REGAINED : TRUST_LOST)));
+    }
   }
 
   /** This coordinator's claim on the width; zero until it has made a plan. */

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /** A standing query, and its groups in the rosters that are in use. */
 public final class LiveQuery {
@@ -23,21 +24,29 @@ public final class LiveQuery {
   private static final SortedMap<String, String> EVERYONE = Collections.emptySortedMap();
 
   private final TermBook book;
+  private final int number;
   private final Grouping grouping;
   private final Map<SortedMap<String, String>, LiveGroup> groups = new LinkedHashMap<>();
 
   /** By the roster's version. Empty where there are too many. */
   private final Map<Long, Optional<List<LiveGroup>>> byRoster = new HashMap<>();
 
+  private final @Nullable List<LiveGroup> ungrouped;
+  private List<LiveTerm> terms = List.of();
   private StandingQuery standing;
 
-  LiveQuery(StandingQuery standing, TermBook book) {
+  LiveQuery(StandingQuery standing, int number, TermBook book) {
+    this.number = number;
     this.standing = standing;
     this.book = book;
     this.grouping = new Grouping(expression());
-    if (!expression().isGrouped()) {
-      group(EVERYONE);
-    }
+    this.ungrouped = expression().isGrouped() ? null : List.of(group(EVERYONE));
+    listTerms();
+  }
+
+  /** Small, and no other query's while this one is in the book. */
+  public int number() {
+    return number;
   }
 
   public StandingQuery standing() {
@@ -46,14 +55,14 @@ public final class LiveQuery {
 
   /** In a roster that the book has admitted, in order; nothing if there are too many. */
   public Optional<List<LiveGroup>> groupsIn(Roster roster) {
-    return expression().isGrouped()
+    return ungrouped == null
         ? requireNonNull(byRoster.get(roster.version()), "the roster was not admitted")
-        : Optional.of(List.copyOf(groups.values()));
+        : Optional.of(ungrouped);
   }
 
   /** Of all its groups. */
   public List<LiveTerm> terms() {
-    return groups.values().stream().flatMap(group -> group.terms().stream()).toList();
+    return terms;
   }
 
   /** One that is in both sums of a ratio counts twice, up to the size of the fleet. */
@@ -69,7 +78,7 @@ public final class LiveQuery {
 
   /** Keeps the groups that have members in any of these rosters, and no others. */
   void regroup(Collection<Roster> rosters) {
-    if (!expression().isGrouped()) {
+    if (ungrouped != null) {
       return;
     }
     byRoster.keySet().retainAll(rosters.stream().map(Roster::version).toList());
@@ -80,10 +89,15 @@ public final class LiveQuery {
           .ifPresent(present -> present.forEach(vanished::remove));
     }
     vanished.forEach(this::drop);
+    listTerms();
   }
 
   void close() {
     List.copyOf(groups.values()).forEach(this::drop);
+  }
+
+  private void listTerms() {
+    terms = List.copyOf(groups.values().stream().flatMap(group -> group.terms().stream()).toList());
   }
 
   private Optional<List<LiveGroup>> expand(Roster roster) {
@@ -93,10 +107,11 @@ public final class LiveQuery {
   private LiveGroup group(SortedMap<String, String> labels) {
     LiveGroup group = groups.get(labels);
     if (group == null) {
-      List<LiveTerm> terms = expression().ofGroup(labels).terms().stream().map(book::open).toList();
-      group = new LiveGroup(this, labels, terms);
+      List<LiveTerm> needed =
+          expression().ofGroup(labels).terms().stream().map(book::open).toList();
+      group = new LiveGroup(this, labels, List.copyOf(needed));
       groups.put(labels, group);
-      for (LiveTerm term : terms) {
+      for (LiveTerm term : needed) {
         term.join(group);
       }
     }

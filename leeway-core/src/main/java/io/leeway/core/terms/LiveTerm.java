@@ -7,20 +7,29 @@ import io.leeway.core.reduction.Allowance;
 import io.leeway.core.reduction.Reduction;
 import io.leeway.core.roster.Roster;
 import io.leeway.core.roster.Scope;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A term that at least one standing query needs. */
 public final class LiveTerm {
   private final Term term;
   private final long key;
+  private final long serial;
   private final Membership membership;
-  private final Set<LiveGroup> groups = new LinkedHashSet<>();
+  private final Reduction reduction;
+  private final List<LiveGroup> groups = new ArrayList<>(1);
   private final Experience experience = new Experience();
 
-  LiveTerm(Term term, Membership membership) {
+  // Of the roster last asked about. A beat asks many times, and each look-up would miss the cache.
+  private @Nullable Roster roster;
+  private Scope scope = Scope.NONE;
+  private int metric;
+
+  LiveTerm(Term term, long serial, Membership membership) {
+    this.serial = serial;
+    this.reduction = term.reduction();
     this.term = term;
     this.key = term.key();
     this.membership = membership;
@@ -34,12 +43,24 @@ public final class LiveTerm {
     return key;
   }
 
-  public Reduction reduction() {
-    return term.reduction();
+  /** Greater for a term that came into the book later. */
+  public long serial() {
+    return serial;
   }
 
-  public Scope scope(Roster roster) {
-    return membership.in(roster);
+  public Reduction reduction() {
+    return reduction;
+  }
+
+  public Scope scope(Roster in) {
+    turnTo(in);
+    return scope;
+  }
+
+  /** The index of its metric; negative if the roster has none of that name. */
+  public int metricIn(Roster in) {
+    turnTo(in);
+    return metric;
   }
 
   /** The values that it goes into. Empty once the last of them has gone. */
@@ -61,8 +82,11 @@ public final class LiveTerm {
     return strictest;
   }
 
+  /** A ratio may have the same term above and below. */
   void join(LiveGroup group) {
-    groups.add(group);
+    if (groups.isEmpty() || groups.get(groups.size() - 1) != group) {
+      groups.add(group);
+    }
   }
 
   void leave(LiveGroup group) {
@@ -71,6 +95,14 @@ public final class LiveTerm {
 
   Membership membership() {
     return membership;
+  }
+
+  private void turnTo(Roster other) {
+    if (other != roster) {
+      roster = other;
+      scope = membership.in(other);
+      metric = other.metricIndex(term.metric());
+    }
   }
 
   @Override

@@ -5,9 +5,14 @@ import io.leeway.core.query.Query;
 import io.leeway.core.query.Selector;
 import io.leeway.core.query.Term;
 import io.leeway.core.roster.Roster;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
@@ -20,8 +25,10 @@ public final class TermBook {
   private static final int ROSTERS_KEPT = 4;
 
   private final Map<Term, LiveTerm> terms = new LinkedHashMap<>();
-  private final Map<Long, LiveTerm> byKey = new HashMap<>();
+  private final Long2ObjectMap<LiveTerm> byKey = new Long2ObjectOpenHashMap<>();
   private final Map<String, LiveQuery> queries = new LinkedHashMap<>();
+  private final List<@Nullable LiveQuery> byNumber = new ArrayList<>();
+  private final BitSet numbers = new BitSet();
   private final Map<Selector, Membership> memberships = new HashMap<>();
   private final SortedMap<String, StandingQuery> frequent = new TreeMap<>();
 
@@ -30,6 +37,7 @@ public final class TermBook {
 
   private long version;
 
+  /** The oldest first. */
   public Collection<LiveTerm> terms() {
     return terms.values();
   }
@@ -38,8 +46,13 @@ public final class TermBook {
     return byKey.get(key);
   }
 
-  public Collection<LiveQuery> queries() {
-    return queries.values();
+  /** Those of all the queries. Not to be changed. */
+  public BitSet numbers() {
+    return numbers;
+  }
+
+  public @Nullable LiveQuery withNumber(int number) {
+    return byNumber.get(number);
   }
 
   public @Nullable LiveQuery query(String id) {
@@ -76,9 +89,10 @@ public final class TermBook {
       query.revise(standing);
     } else {
       LiveQuery old = query;
-      query = new LiveQuery(standing, this);
+      query = new LiveQuery(standing, old == null ? takeNumber() : old.number(), this);
       query.regroup(rosters.values());
       queries.put(standing.id(), query);
+      byNumber.set(query.number(), query);
       // Only now, so that a term that both need keeps its experience.
       if (old != null) {
         old.close();
@@ -99,6 +113,8 @@ public final class TermBook {
       return false;
     }
     query.close();
+    byNumber.set(query.number(), null);
+    numbers.clear(query.number());
     frequent.remove(id);
     version++;
     return true;
@@ -120,12 +136,20 @@ public final class TermBook {
     }
   }
 
+  private int takeNumber() {
+    int number = numbers.nextClearBit(0);
+    numbers.set(number);
+    if (number == byNumber.size()) {
+      byNumber.add(null);
+    }
+    return number;
+  }
+
   private LiveTerm create(Term term) {
     Membership membership = memberships.computeIfAbsent(term.selector(), Membership::new);
     membership.retain();
-    LiveTerm live = new LiveTerm(term, membership);
+    LiveTerm live = new LiveTerm(term, ++version, membership);
     byKey.put(live.key(), live);
-    version++;
     return live;
   }
 }

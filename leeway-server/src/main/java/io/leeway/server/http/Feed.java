@@ -8,12 +8,12 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
-/** Carries the coordinator's news to the API's loop, where the work on it is done. */
+/** Carries the coordinator's news to another thread, where the work on it is done. */
 final class Feed implements Audience {
   /** Four beats of 50,000 answers, by when the first of them have long expired. */
   static final int MAX_BACKLOG = 200_000;
 
-  private final Executor apiLoop;
+  private final Executor loop;
   private final List<Audience> followers;
   private final Runnable onGap;
   private final AtomicInteger backlog = new AtomicInteger();
@@ -24,8 +24,8 @@ final class Feed implements Audience {
    *
    * @param onGap runs on the loop in place of news that was dropped because the loop fell behind
    */
-  Feed(Executor apiLoop, List<Audience> followers, Runnable onGap) {
-    this.apiLoop = apiLoop;
+  Feed(Executor loop, List<Audience> followers, Runnable onGap) {
+    this.loop = loop;
     this.followers = followers;
     this.onGap = onGap;
   }
@@ -51,11 +51,11 @@ final class Feed implements Audience {
     dropping = backlog.get() >= MAX_BACKLOG;
     // Both ends of a gap are marked, for the sake of a stream that opens in between.
     if (dropping != wasDropping) {
-      apiLoop.execute(onGap);
+      loop.execute(onGap);
     }
     if (!dropping) {
       backlog.addAndGet(items);
-      apiLoop.execute(
+      loop.execute(
           () -> {
             backlog.addAndGet(-items);
             followers.forEach(news);

@@ -9,6 +9,7 @@ import io.leeway.server.http.Routes.Reply;
 import io.leeway.server.net.Addresses;
 import io.leeway.server.series.History;
 import io.micrometer.core.instrument.binder.MeterBinder;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
@@ -27,6 +28,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,6 +68,8 @@ public final class HttpApi implements AutoCloseable {
   private final Streams streams = new Streams();
   private final FreshReads freshReads = new FreshReads(vertx);
   private final History history = new History(HISTORY_BYTES);
+  private final ExecutorService historian =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("history", true));
   private final Connections connections = new Connections(HELD_BYTES);
   private final Meters meters;
   private final Feed feed;
@@ -78,7 +83,9 @@ public final class HttpApi implements AutoCloseable {
    */
   public HttpApi(MeterBinder moreMetrics) {
     meters = new Meters(clock, moreMetrics);
-    feed = new Feed(loop, List.of(streams, freshReads, history, meters), streams::closeAll);
+    // On the loop, writing one batch into the history would hold up sending the next.
+    Feed toHistory = new Feed(historian, List.of(history), () -> {});
+    feed = new Feed(loop, List.of(streams, freshReads, toHistory, meters), streams::closeAll);
   }
 
   /** Binds a port and returns its number. Requests are turned away until {@link #serve}. */
@@ -155,6 +162,7 @@ public final class HttpApi implements AutoCloseable {
   @Override
   public void close() {
     vertx.close().await();
+    historian.shutdownNow();
   }
 
   private void handle(HttpServerRequest request) {

@@ -1,0 +1,84 @@
+package io.leeway.core.round;
+
+import io.leeway.core.terms.LiveQuery;
+import io.leeway.core.terms.TermBook;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/** How far each query has got in one round, by the queries' numbers. */
+final class Agenda {
+  /**
+   * A few milliseconds' work. Between turns the coordinator reads and sends heartbeats, so one that
+   * has too much to do is only late, and is not taken for dead. And answers are on their way to
+   * clients while others are being drafted.
+   */
+  private static final int QUERIES_PER_TURN = 1_500;
+
+  private final BitSet waiting = new BitSet();
+  private final BitSet tooWide = new BitSet();
+  private final BitSet finished = new BitSet();
+
+  /** Where the last turn left off, so that a query that is put back does not jump the queue. */
+  private int cursor;
+
+  /** Has a query looked at again, unless it is finished. */
+  void add(int query) {
+    if (!finished.get(query)) {
+      waiting.set(query);
+    }
+  }
+
+  void addAll(BitSet queries) {
+    waiting.or(queries);
+    waiting.andNot(finished);
+  }
+
+  void addTooWide() {
+    addAll(tooWide);
+  }
+
+  /** The query has been revised, or its number has gone to another. */
+  void reopen(int query) {
+    finished.clear(query);
+  }
+
+  boolean isEmpty() {
+    return waiting.isEmpty();
+  }
+
+  /** One turn's queries. Those that share a term come together, so that it is merged only once. */
+  List<LiveQuery> takeSome(TermBook book) {
+    List<LiveQuery> taken = new ArrayList<>();
+    while (taken.size() < QUERIES_PER_TURN && !waiting.isEmpty()) {
+      int next = waiting.nextSetBit(cursor);
+      cursor = next >= 0 ? next : waiting.nextSetBit(0);
+      LiveQuery query = book.withNumber(cursor);
+      if (query == null) {
+        waiting.clear(cursor);
+      } else {
+        take(query, taken);
+        if (query.terms().size() == 1) {
+          query.terms().get(0).groups().forEach(group -> take(group.query(), taken));
+        }
+      }
+    }
+    return taken;
+  }
+
+  void markTooWide(int query) {
+    tooWide.set(query);
+  }
+
+  void markFinished(int query) {
+    finished.set(query);
+  }
+
+  private void take(LiveQuery query, List<LiveQuery> taken) {
+    if (waiting.get(query.number())) {
+      waiting.clear(query.number());
+      tooWide.clear(query.number());
+      taken.add(query);
+    }
+  }
+}
