@@ -105,12 +105,16 @@ public final class ZoneEvidence {
     }
   }
 
-  /** The sources that are known not to be coming. Meaningful at a beat, when all are expected. */
+  /**
+   * The sources that are known to have said nothing in time. Meaningful at a beat, when all are
+   * expected. Twins are missing but not silent, and must not be retired as dead.
+   */
   public BitSet silent() {
     BitSet silent = new BitSet();
     if (complete) {
       silent.set(0, sources);
       silent.andNot(present);
+      silent.andNot(twins);
     }
     return silent;
   }

@@ -90,10 +90,14 @@ final class Tenants {
     List<String> leaving = new ArrayList<>();
     for (Tenant tenant : byId.values()) {
       Incarnation run = tenant.incarnation();
-      if (run == null || tenant.heardAtUs() < sinceUs || tenant.isTwinned(nowUs)) {
+      if (run == null || tenant.heardAtUs() < sinceUs) {
         continue;
       }
       int position = tenant.position();
+      // Neither twin may retire or relabel the id. But off the roster, nobody would miss it.
+      if (position >= 0 && tenant.isTwinned(nowUs)) {
+        continue;
+      }
       if (tenant.isLeaving()) {
         if (position >= 0) {
           leaving.add(tenant.id());

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leeway.core.answer.Reason;
 import io.leeway.core.answer.Status;
 import io.leeway.core.catalog.Command;
+import io.leeway.core.catalog.Settings;
 import io.leeway.protocol.time.Rhythm;
 import io.leeway.simulation.scenario.Scene.Told;
 import io.leeway.simulation.world.Conditions;
@@ -75,6 +76,28 @@ class ScenariosTest {
         .extracting(one -> one.answer().members())
         .contains(7)
         .endsWith(8);
+  }
+
+  @Test
+  void onlyTheSilentAreRetiredAutomatically() {
+    scene.submit(new Command.Configure(new Settings(Rhythm.DEFAULT, 4 * SECOND_US)));
+    scene.source("a1").kill();
+    scene.addTwin("b1");
+    scene.run(6 * BEAT_US);
+
+    List<Told> told = scene.run(6 * BEAT_US);
+    assertAllMiss("b1", told);
+    assertThat(told).filteredOn(one -> isOf(one, "a")).allMatch(this::isBounded);
+  }
+
+  @Test
+  void anIdThatIsRetiredWhileItHasTwinsIsEnrolledAgain() {
+    scene.addTwin("b1");
+    scene.run(2 * BEAT_US);
+    scene.submit(new Command.Retire(List.of("b1")));
+    scene.run(4 * BEAT_US);
+
+    assertAllMiss("b1", scene.run(2 * BEAT_US));
   }
 
   @Test
@@ -230,6 +253,13 @@ class ScenariosTest {
     assertThat(scene.run(25 * BEAT_US)).noneMatch(one -> one.by() == wrong);
     assertThat(wrong.coordinator().problem()).contains("clock");
     assertAllBounded(scene.run(BEAT_US));
+  }
+
+  private void assertAllMiss(String source, List<Told> told) {
+    assertThat(told)
+        .filteredOn(one -> isOf(one, "all"))
+        .isNotEmpty()
+        .allMatch(one -> one.answer().missingSources().equals(List.of(source)));
   }
 
   private void assertAllBounded(List<Told> told) {

@@ -131,6 +131,15 @@ final class Scene {
     addSource(site + 2, site);
   }
 
+  /** A second agent with the id of another. */
+  void addTwin(String id) {
+
+    SourceHost twin = world.addSource(id, source(id).config());
+    twin.start();
+    twin.set(0, 100);
+    truth.values().open(id, nowUs()).add(LOAD.name(), nowUs(), 100);
+  }
+
   private void addSource(String id, String site) {
     SourceConfig.Builder config = SourceConfig.builder(id).label("site", site).gauges(LOAD.name());
     world.relaysOf(site).forEach(relay -> config.relay(relay.address()));
