@@ -35,11 +35,17 @@ public final class Source implements Machine {
   /** The time is checked about this often even if nothing suggests that it is needed. */
   private static final long TIME_CHECK_US = 55_000_000;
 
-  /** And sooner if drift has added this much to the doubt about it. */
+  /** And sooner if the doubt about it is this much more than a round trip usually leaves. */
   private static final long TOLERABLE_DRIFT_US = 8_000;
 
   /** And sooner in proportion if the doubt is more than this, as after one slow round trip. */
-  private static final long USUAL_DOUBT_US = 25_000;
+  private static final long GREAT_DOUBT_US = 25_000;
+
+  /**
+   * One slow round trip must not pass for the usual, or the agent would settle for it. So at each,
+   * the usual doubt may rise only by this and by a quarter of itself.
+   */
+  private static final long USUAL_DOUBT_STEP_US = 2_000;
 
   /** After this many unanswered requests for the time, the other relays are tried too. */
   private static final int PATIENCE_BEATS = 3;
@@ -72,7 +78,7 @@ public final class Source implements Machine {
   private long nextHelloAtUs;
   private long helloRetryUs = FIRST_HELLO_RETRY_US;
   private long timeCheckAtUs;
-  private long doubtAtTimeCheckUs;
+  private long usualDoubtUs;
   private int unansweredBeats;
   private volatile boolean leaving;
   private volatile boolean enrolled;
@@ -176,10 +182,10 @@ public final class Source implements Machine {
     if (now != null) {
       // Spread out, so that sources which started together do not all ask together.
       long delayUs = random.nextLong(TIME_CHECK_US / 2, TIME_CHECK_US * 3 / 2);
-      doubtAtTimeCheckUs = now.time().widthUs();
+      long doubtUs = now.time().widthUs();
+      usualDoubtUs = Math.min(doubtUs, usualDoubtUs * 5 / 4 + USUAL_DOUBT_STEP_US);
       timeCheckAtUs =
-          now.monotonicUs()
-              + delayUs * USUAL_DOUBT_US / Math.max(USUAL_DOUBT_US, doubtAtTimeCheckUs);
+          now.monotonicUs() + delayUs * GREAT_DOUBT_US / Math.max(GREAT_DOUBT_US, doubtUs);
       helloRetryUs = FIRST_HELLO_RETRY_US;
       nextHelloAtUs = now.monotonicUs();
       unansweredBeats = 0;
@@ -252,7 +258,7 @@ public final class Source implements Machine {
     return leaving
         || !enrolled
         || now.monotonicUs() >= timeCheckAtUs
-        || now.time().widthUs() > doubtAtTimeCheckUs + TOLERABLE_DRIFT_US;
+        || now.time().widthUs() > usualDoubtUs + TOLERABLE_DRIFT_US;
   }
 
   private void report(TimeFix now, long instantUs, boolean wantsTime) {

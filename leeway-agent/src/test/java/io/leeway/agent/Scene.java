@@ -28,6 +28,7 @@ final class Scene {
   final Gauge errors;
   Rhythm rhythm = Rhythm.DEFAULT;
   boolean enrolled = true;
+  long roundTripUs = 2 * MS;
 
   private final List<Sent> sent = new ArrayList<>();
   private long incarnation;
@@ -65,15 +66,16 @@ final class Scene {
     pass(nextBeatUs() + 100 * MS - clock.trueUs);
   }
 
-  /** Answers the source's last hello or report. A round trip takes 2 ms. */
+  /** Answers the source's last hello or report. */
   void order(long id, FilterRule... rules) {
     deliver(RELAY, writeOrder(id, rules));
   }
 
   Order writeOrder(long id, FilterRule... rules) {
-    pass(2 * MS);
-    Bracket time = new Bracket(clock.trueUs - MS, clock.trueUs - MS);
-    Echo echo = new Echo(askedAtUs, clock.monotonicUs - heardAtUs - 2 * MS, time);
+    pass(roundTripUs);
+    long halfWayUs = clock.trueUs - roundTripUs / 2;
+    Bracket time = new Bracket(halfWayUs, halfWayUs);
+    Echo echo = new Echo(askedAtUs, clock.monotonicUs - heardAtUs - roundTripUs, time);
     return new Order(
         "s1", incarnation, echo, rhythm, Rhythm.SPREAD_US / 2, enrolled, id, List.of(rules));
   }

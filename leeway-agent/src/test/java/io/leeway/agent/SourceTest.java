@@ -189,6 +189,18 @@ class SourceTest {
   }
 
   @Test
+  void aSlowRoundTripIsNotSettledFor() {
+    scene.pass(21 * SECOND);
+    scene.take();
+    assertThat(nextReport().wantsTime()).isTrue();
+    scene.roundTripUs = 40 * MS;
+    scene.order(1);
+
+    scene.pass(6 * SECOND);
+    assertThat(scene.take(Report.class)).anyMatch(Report::wantsTime);
+  }
+
+  @Test
   void afterAStepOfTheClockItVouchesForNothingUntilItIsToldTheTime() {
     scene.clock.wallErrorUs = 700 * MS;
     scene.passBeat();
