@@ -54,7 +54,6 @@ import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.Machine;
 import io.leeway.protocol.time.Rhythm;
 import io.leeway.protocol.time.TimeFix;
-import io.leeway.protocol.time.TokenBucket;
 import io.leeway.protocol.time.WallClock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -78,10 +77,7 @@ import org.jspecify.annotations.Nullable;
  * relays, and changing filters ({@link Planner}).
  */
 public final class Coordinator implements Machine, Link.Listener {
-  /** Fresh answers may poll this share of the fleet each second, after a first whole fleet. */
-  private static final double FRESH_SHARE_PER_SECOND = 0.05;
 
-  private static final int FRESH_SPARE_SOURCES = 1_000;
   private static final int MAX_DEFERRED = 100;
 
   private final CoordinatorConfig config;
@@ -100,8 +96,7 @@ public final class Coordinator implements Machine, Link.Listener {
   private final Planner planner;
   private final Inquiries inquiries;
   private final Deque<Runnable> whenQuiet = new ArrayDeque<>();
-  private TokenBucket freshBudget = new TokenBucket(0, 0, 0);
-  private int freshBudgetSources = -1;
+  private final FreshBudget freshBudget;
   private long tidiedBeatUs = Long.MIN_VALUE;
 
   public Coordinator(
@@ -126,6 +121,7 @@ public final class Coordinator implements Machine, Link.Listener {
     this.rounds = new Rounds(wiring, book, bulletin);
     this.lookout = new Lookout(book, audience);
     this.planner = new Planner(config.allocator(), book);
+    this.freshBudget = new FreshBudget(clock.monotonicUs());
     this.inquiries = new Inquiries(wiring, peers, random);
   }
 
@@ -155,7 +151,7 @@ public final class Coordinator implements Machine, Link.Listener {
    * @param key the same for each retry of one write, so that it takes effect only once
    */
   public void submit(String key, Command command, Consumer<Outcome> done) {
-    if (!fitness.trustsClock() || whenQuiet.size() >= MAX_DEFERRED) {
+    if (!fitness.trustsClock() || (command instanceof Drain && whenQuiet.size() >= MAX_DEFERRED)) {
       String problem = Objects.requireNonNullElse(fitness.problem(), "it is busy");
       done.accept(Outcome.failed(Outcome.Kind.UNCERTAIN, "try another coordinator: " + problem));
     } else if (command instanceof Drain) {
@@ -194,7 +190,9 @@ public final class Coordinator implements Machine, Link.Listener {
     TimeFix now = wallClock.read();
     LiveQuery query = book.query(queryId);
     Roster roster = rounds.rosterInFocus(now);
-    if (query == null || !fitness.isFit() || !mayPoll(query.membersIn(roster), roster, now)) {
+    if (query == null
+        || !fitness.isFit()
+        || !freshBudget.tryTake(query.membersIn(roster), roster, now.monotonicUs())) {
       return OptionalLong.empty();
     }
     Refresh refresh = new Refresh(rounds.freshInstantUs(now), queryId);
@@ -210,7 +208,12 @@ public final class Coordinator implements Machine, Link.Listener {
   public void canvass(Query query, Consumer<Optional<Canvass>> done) {
     TimeFix now = wallClock.read();
     Roster roster = rounds.rosterInFocus(now);
-    inquiries.ask(query, roster, members -> mayPoll(members, roster, now), now, done);
+    inquiries.ask(
+        query,
+        roster,
+        members -> freshBudget.tryTake(members, roster, now.monotonicUs()),
+        now,
+        done);
   }
 
   public Overview overview() {
@@ -310,15 +313,6 @@ public final class Coordinator implements Machine, Link.Listener {
               .toList();
       registrar.retireTheDead(owned, attendance, now.monotonicUs());
     }
-  }
-
-  private boolean mayPoll(int sources, Roster roster, TimeFix now) {
-    int fleet = roster.sources() + FRESH_SPARE_SOURCES;
-    if (fleet != freshBudgetSources) {
-      freshBudgetSources = fleet;
-      freshBudget = new TokenBucket(fleet, fleet * FRESH_SHARE_PER_SECOND, now.monotonicUs());
-    }
-    return freshBudget.tryTake(sources, now.monotonicUs());
   }
 
   private Attendance attendance() {
