@@ -33,6 +33,7 @@ public final class Launcher implements AutoCloseable {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(sizing.collectorOptions(duty));
+    command.addAll(sizing.compilerOptions());
     command.addAll(List.of("-Xms" + heapMegabytes + "m", "-Xmx" + heapMegabytes + "m"));
     // The JVM's statistics file is memory-mapped, and a busy disk can stall a pause on it.
     command.addAll(List.of("-XX:+PerfDisableSharedMem", "-XX:+ExitOnOutOfMemoryError"));

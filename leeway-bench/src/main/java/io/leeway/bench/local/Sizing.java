@@ -59,7 +59,7 @@ public record Sizing(int cores, int sources, int metrics) {
    */
   List<String> collectorOptions(Duty duty) {
     if (cores < ROOMY_CORES) {
-      return List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
+      return List.of("-XX:+UseSerialGC");
     }
     return switch (duty) {
       case FLEET, RELAYS, CLIENTS -> List.of("-XX:+UseZGC", "-XX:ConcGCThreads=2");
@@ -69,6 +69,14 @@ public record Sizing(int cores, int sources, int metrics) {
               "-XX:+UseTransparentHugePages",
               "-XX:ParallelGCThreads=" + Math.min(8, cores / 2));
     };
+  }
+
+  /**
+   * Left alone, each JVM would take a dozen threads for compiling, as if the machine were its own.
+   * When all start together, those crowd out the threads that do the work.
+   */
+  List<String> compilerOptions() {
+    return List.of(cores < ROOMY_CORES ? "-XX:TieredStopAtLevel=1" : "-XX:CICompilerCount=2");
   }
 
   /** For the agents; the relays get as many again. */
