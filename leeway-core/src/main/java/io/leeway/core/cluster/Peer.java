@@ -65,6 +65,10 @@ final class Peer {
     return !isInTouch(nowUs) && (everInTouch || nowUs - knownSinceUs > 2 * SILENCE_US);
   }
 
+  boolean isConnected() {
+    return incoming != null;
+  }
+
   boolean isFit() {
     return heartbeat != null && heartbeat.fit();
   }

@@ -22,11 +22,15 @@ import org.jspecify.annotations.Nullable;
 public final class Peers {
   private static final long HEARTBEAT_US = 200_000;
 
+  /** How long it counts as strained after it has been a whole heartbeat late. */
+  private static final long STRAIN_LASTS_US = 2_000_000;
+
   private final String self;
   private final Link.Dialer dialer;
   private final SortedMap<String, Peer> peers = new TreeMap<>();
   private final Map<Link, String> senders = new IdentityHashMap<>();
   private long heartbeatAtUs = Long.MIN_VALUE;
+  private long strainedUntilUs = Long.MIN_VALUE;
 
   public Peers(String self, Link.Dialer dialer) {
     this.self = self;
@@ -99,6 +103,14 @@ public final class Peers {
     return peers.containsKey(id) && peer(id).isLost(nowUs);
   }
 
+  /**
+   * Whether its silence may be no more than the rush that is making this coordinator late too, as
+   * when thousands of queries are put at once. To move its zones would add to everyone's work.
+   */
+  boolean mayOnlyBeBusy(String id, long nowUs) {
+    return nowUs < strainedUntilUs && peers.containsKey(id) && peer(id).isConnected();
+  }
+
   boolean isFit(String id) {
     return peers.containsKey(id) && peer(id).isFit();
   }
@@ -134,6 +146,9 @@ public final class Peers {
   public long poll(TimeFix now, boolean fit, Supplier<List<? extends Frame>> greeting) {
     long nowUs = now.monotonicUs();
     boolean heartbeatDue = nowUs >= heartbeatAtUs;
+    if (heartbeatAtUs != Long.MIN_VALUE && nowUs - heartbeatAtUs >= HEARTBEAT_US) {
+      strainedUntilUs = nowUs + STRAIN_LASTS_US;
+    }
     if (heartbeatDue) {
       heartbeatAtUs = nowUs + HEARTBEAT_US;
     }

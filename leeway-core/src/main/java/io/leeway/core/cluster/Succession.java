@@ -104,7 +104,7 @@ public final class Succession {
         suspectSinceUs.remove(seat.id());
         continue;
       }
-      boolean urgent = isLost && !isNothingAtStake();
+      boolean urgent = isLost && !isNothingAtStake() && !peers.mayOnlyBeBusy(seat.id(), nowUs);
       long waitUs = !urgent ? Fitness.UNFIT_GRACE_US : minority ? MINORITY_WAIT_US : 0;
       if (nowUs - suspectSinceUs.computeIfAbsent(seat.id(), id -> nowUs) >= waitUs) {
         propose(new Evict(self, seat.id(), seat.seenAt(), false), nowUs);

@@ -128,6 +128,23 @@ class ScenariosTest {
   }
 
   @Test
+  void coordinatorsThatAreAllHeldUpDoNotEvictTheSlowest() {
+    CoordinatorHost slowest = scene.ownerOf("a");
+    Runnable wakeSlowest = slowest.pause();
+    List<Runnable> wakeOthers =
+        scene.world.coordinators().stream().filter(one -> one != slowest).map(Host::pause).toList();
+    scene.run(SECOND_US / 2);
+    wakeOthers.forEach(Runnable::run);
+
+    scene.run(SECOND_US / 2);
+
+    assertThat(scene.ownerOf("a")).isSameAs(slowest);
+    wakeSlowest.run();
+    scene.run(2 * BEAT_US);
+    assertAllBounded(scene.run(BEAT_US));
+  }
+
+  @Test
   void aReturningCoordinatorIsGivenSitesUntilItHasItsShare() {
     CoordinatorHost returning = scene.world.coordinators().get(1);
     scene.world.coordinators().get(2).kill();
