@@ -57,6 +57,32 @@ const visit = (route) => page.goto(`${origin}/#/${route}`);
 const press = (name) => page.getByRole("button", { name, exact: true }).last().click();
 const see = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
 
+/**
+ * Waits until a mark shows in a picture of its chart. An exact answer makes a band of no height,
+ * which is drawn as a line, but which `see` would call hidden.
+ */
+async function seeInk(chart, mark) {
+  const allElse = `${chart} :not(${mark}, ${mark} *, :has(${mark}))`;
+  const inked = async () =>
+    !(await pictureOf(chart, allElse)).equals(await pictureOf(chart, `${chart} *`));
+  const deadlineMs = Date.now() + PATIENCE_MS;
+  while (!(await inked())) {
+    assert.ok(Date.now() < deadlineMs, `no ${mark} can be seen in ${chart}`);
+  }
+}
+
+/** The page's security policy forbids a style element, but not a sheet that a script makes. */
+async function pictureOf(chart, hidden) {
+  await page.evaluate((selector) => {
+    document.adoptedStyleSheets = [new CSSStyleSheet()];
+    document.adoptedStyleSheets[0].replaceSync(`${selector} { display: none }`);
+  }, hidden);
+  const clip = await page.locator(chart).boundingBox();
+  const picture = await page.screenshot({ clip });
+  await page.evaluate(() => (document.adoptedStyleSheets = []));
+  return picture;
+}
+
 /** Changes an agent's value until the test ends, and then gives it that of the first tick. */
 function keepSetting(t, agent, valueAt) {
   let tick = 0;
@@ -76,8 +102,7 @@ test("a bounded answer holds the true value and is drawn as a band", async () =>
 
   assert.ok(lo <= 60 + 1e-9 && hi >= 60 - 1e-9 && shown.endsWith(" jobs"), shown);
   assert.match(response.headers()["content-security-policy"], /default-src 'none'/);
-  // An exact answer makes a band of no height, which does not count as visible.
-  await page.locator("#band .band.bounded").first().waitFor({ state: "attached" });
+  await seeInk("#band", ".band.bounded");
 });
 
 test("a sum shows its pool, and the filter of a server that has been seen to move", async (t) => {
