@@ -20,10 +20,11 @@ import java.util.Random;
  * and logs "id what before_us after_us value" for all that it does to an agent.
  */
 public final class Fleet {
-  private static final String[] METRICS = {"load", "errors", "temperature"};
+  private static final String[] METRICS = {"load", "errors", "temperature", "phase"};
   private static final long STEP_US = 200_000;
   private static final long BEAT_US = 1_800_000;
   private static final long CLEARANCE_US = 25_000;
+  private static final String TWIN = "+twin";
   private static final double[] BAD_VALUES = {Double.NaN, 1e9, -1e9};
 
   private final Map<String, Server> servers = new HashMap<>();
@@ -72,6 +73,8 @@ public final class Fleet {
     switch (words[0]) {
       case "start" -> servers.put(id, new Server(id, configure(id, id, words)));
       case "stop" -> servers.remove(id).loop.close();
+      case "twin" -> servers.put(id + TWIN, new Server(id + TWIN, configure(id, id, words)));
+      case "untwin" -> servers.remove(id + TWIN).loop.close();
       case "cut" -> server.connected = false;
       case "mend" -> server.connected = true;
       case "spoil" -> server.spoilt = true;
@@ -134,14 +137,20 @@ public final class Fleet {
 
     void step() {
       long nowUs = nowUs();
-      if (source.isEnrolled() != enrolled) {
+      if (source.isEnrolled() != enrolled && !id.endsWith(TWIN)) {
         enrolled = !enrolled;
         note(id, enrolled ? "enrolled" : "unenrolled", nowUs, 0);
       }
-      boolean nearBeat = (nowUs + CLEARANCE_US) % BEAT_US < 2 * CLEARANCE_US;
-      if (nowUs < dueUs || (avoidsBeats && nearBeat)) {
-        return;
+      long sinceBeatUs = (nowUs + CLEARANCE_US) % BEAT_US - CLEARANCE_US;
+      if (avoidsBeats && sinceBeatUs < CLEARANCE_US) {
+        // The agent reports all that this held while it might have been the beat: its doubt.
+        set("phase", sinceBeatUs / 1000.0);
+      } else if (nowUs >= dueUs) {
+        move(nowUs);
       }
+    }
+
+    void move(long nowUs) {
       dueUs = nowUs + STEP_US / 2 + random.nextLong(STEP_US);
       double jump = random.nextInt(300) == 0 ? 100 : 1;
       load = Math.max(100, Math.min(9_000, load + random.nextGaussian() * noise * jump));

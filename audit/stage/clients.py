@@ -50,6 +50,15 @@ class Actor:
         self.journal.note("write", id=id, query=query, sent_us=sent_us, reply=reply)
         return *request, key
 
+    def restore(self, coordinator, backup, id):
+        """Makes one attempt to restore a backup with one more query, and notes a refusal."""
+        added = {"id": id, "query": "max(load) within 100", "revision": 1, "owner": ""}
+        body = {**backup, "queries": [*backup["queries"], added]}
+        call = self.api.call(coordinator, "PUT", "/v1/backup", body, timeout_s=5)
+        code = call.get("reply", {}).get("error", {}).get("code")
+        if code in ("unavailable", "conflict"):
+            self.journal.note("refusal", id=id, code=code)
+
 
 def write(actor, over):
     """Each id has one writer, so its writes have one order. Old ones are sent again at times."""
@@ -75,6 +84,15 @@ def read(actor, over):
         paths = ["/v1/queries", one, f"{one}/answer", f"{one}/answer?fresh=true"]
         path = actor.dice.choices(paths, [3, 2, 6, 1])[0]
         actor.api.call(coordinator, "GET", path, timeout_s=8)
+
+
+def restore_in_vain(actor, over):
+    """A cluster in use refuses a restore: as a conflict, or as unavailable if it cannot tell."""
+    backup = actor.api.insist(actor.dice, "GET", "/v1/backup") | {"zones": [], "queries": []}
+    for attempt in itertools.count():
+        if over.wait(0.5):
+            return
+        actor.restore(actor.dice.choice(COORDINATORS), backup, f"restored{attempt}")
 
 
 def watch_one(actor, over):
@@ -160,7 +178,7 @@ class Load:
         cast += [(watch_one, f"watcher-{c}", "read") for c in COORDINATORS]
         cast += [(watch_roaming, "roamer", "read"), (use_library, "library", "read")]
         cast += [(trespass, f"trespasser-{role}", role) for role in ("forged", "read", "write")]
-        cast += [(watch_machine, "machine", "read")]
+        cast += [(restore_in_vain, "restorer", "admin"), (watch_machine, "machine", "read")]
         context = multiprocessing.get_context("fork")
         self._over = context.Event()
         self._processes = [

@@ -3,8 +3,10 @@
 import shutil
 import signal
 import subprocess
+import threading
 import time
 import zlib
+from contextlib import contextmanager, suppress
 
 from . import workload
 from .network import Network
@@ -35,6 +37,7 @@ class Cluster:
         self.labels = workload.servers() | workload.servers(spare=True)
         self._processes = {}
         self._log_start = {}
+        self._telling = threading.Lock()
         self._java = [*_JVM, "-cp", self._install(repository)]
         self._make_keys()
 
@@ -48,6 +51,9 @@ class Cluster:
                 stderr=log,
                 text=True,
                 bufsize=1,
+                # If the shell that began the run ends while one process of a group is paused, the
+                # kernel hangs up on all of that group.
+                start_new_session=True,
             )
 
     def kill(self, host):
@@ -65,7 +71,8 @@ class Cluster:
         """Gives an order about a server to its Fleet."""
         labels = self.labels[server]
         line = [order, server, *(f"{name}={value}" for name, value in labels.items()), *words]
-        self._processes[labels["site"]].stdin.write(" ".join(line) + "\n")
+        with self._telling:
+            self._processes[labels["site"]].stdin.write(" ".join(line) + "\n")
 
     def stop(self):
         for zone in workload.ZONES:
@@ -75,6 +82,35 @@ class Cluster:
 
     def disk(self, member):
         return self.folder / "disks" / member
+
+    @contextmanager
+    def small_disk(self, member):
+        """Moves a stopped member's folder to a disk of its own, and afterwards back again."""
+        disk, aside = self.disk(member), self.disk(f"{member}-aside")
+        disk.rename(aside)
+        disk.mkdir()
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64m", "none", disk], check=True)
+        subprocess.run(["cp", "-a", "--sparse=always", f"{aside}/.", disk], check=True)
+        shutil.rmtree(aside)
+        yield
+        (disk / "filler").unlink()
+        subprocess.run(["cp", "-a", disk, aside], check=True)
+        subprocess.run(["umount", disk], check=True)
+        aside.replace(disk)
+
+    def fill_disk(self, member):
+        with open(self.disk(member) / "filler", "wb", buffering=0) as filler, suppress(OSError):
+            while True:
+                filler.write(bytes(1 << 16))
+
+    def await_exit(self, host, limit_s):
+        """Returns its exit status and its log. One that outstays the limit is killed, with None."""
+        try:
+            status = self._processes[host].wait(limit_s)
+        except subprocess.TimeoutExpired:
+            status = None
+            self.kill(host)
+        return status, self._log_since_start(host)
 
     def await_catalog(self):
         """Until a member says this its disk counts as bad, and only one may be bad at a time."""
@@ -92,6 +128,9 @@ class Cluster:
 
     def _said(self, host):
         self._running(host)
+        return self._log_since_start(host)
+
+    def _log_since_start(self, host):
         return self._log(host).read_bytes()[self._log_start[host] :].decode(errors="replace")
 
     def _log(self, host):

@@ -2,7 +2,7 @@
 
 import shutil
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from functools import partial
 
 from . import workload
@@ -10,8 +10,6 @@ from .clients import Actor
 from .cluster import ALL_RELAYS, COORDINATORS, MEMBERS, RELAYS
 from .journal import now_us
 from .network import CLIENTS
-
-BEAT_S = 1.8
 
 
 class Lane(Actor):
@@ -30,18 +28,19 @@ class Lane(Actor):
 
     def hold(self, name, fault, hosts, seconds=None, **certain):
         """Records a span that lies wholly within the fault, and what is certain during it."""
+        began_us = now_us()
         with fault:
             time.sleep(0.05)
-            from_us = now_us()
+            times = {"began_us": began_us, "from_us": now_us()}
             time.sleep(seconds or self.dice.uniform(1.5, 4.5))
-            self.journal.note("fault", name=name, hosts=hosts, from_us=from_us, **certain)
-        print(f"  {name}: {' '.join(hosts)}", flush=True)
+            self.journal.note("fault", name=name, hosts=hosts, **times, **certain)
+        print(f"  {name}: {' '.join(hosts)}\n", end="", flush=True)  # One write: lanes share it.
 
     def kill(self, hosts, **certain):
-        self.hold("kill", _each(hosts, self.cluster.kill, self.cluster.start), hosts, **certain)
+        self.hold("kill", each(hosts, self.cluster.kill, self.cluster.start), hosts, **certain)
 
     def pause(self, hosts, **certain):
-        self.hold("pause", _each(hosts, self.cluster.pause, self.cluster.resume), hosts, **certain)
+        self.hold("pause", each(hosts, self.cluster.pause, self.cluster.resume), hosts, **certain)
 
     def cut(self, hosts, others, **certain):
         name = "cut from " + " ".join(others)
@@ -52,43 +51,16 @@ class Lane(Actor):
         self.hold(name, self.network.dropping(hosts, others), hosts, **certain)
 
     def ordering(self, servers, order, undo):
-        return _each(servers, partial(self.cluster.tell, order), partial(self.cluster.tell, undo))
+        return each(servers, partial(self.cluster.tell, order), partial(self.cluster.tell, undo))
 
 
 @contextmanager
-def _each(victims, do, undo):
+def each(victims, do, undo):
     for victim in victims:
         do(victim)
     yield
     for victim in victims:
         undo(victim)
-
-
-class Prelude(Lane):
-    """Faults that must harm nobody else, and so are made alone."""
-
-    def run(self):
-        victims = self.dice.sample(sorted(workload.servers()), 2)
-        self.hold("cut", self.ordering(victims, "cut", "mend"), victims, 5, harms_only=victims)
-        time.sleep(2.5)
-        self._outlast_lease()
-        spoilt = self.dice.sample(sorted(workload.servers()), 2)
-        self.hold("spoil", self.ordering(spoilt, "spoil", "restore"), spoilt, 2, harms_only=spoilt)
-        time.sleep(0.5)
-        drained = [self.dice.choice(COORDINATORS)]
-        drain = _each(drained, partial(self._drain, "PUT"), partial(self._drain, "DELETE"))
-        self.hold("drain", drain, drained, 5, harms_only=[])
-        time.sleep(BEAT_S)  # So that the next fault cannot fall on the drain's last beat.
-
-    def _outlast_lease(self):
-        """Silences servers across one beat. They are back before its verdict, but too late."""
-        victims = self.dice.sample(sorted(workload.servers()), 2)
-        time.sleep(BEAT_S - time.time() % BEAT_S + 0.15)
-        self.hold("cut", self.ordering(victims, "cut", "mend"), victims, 2.07, harms_only=victims)
-        time.sleep(2.5)
-
-    def _drain(self, method, coordinator):
-        self.api.insist(self.dice, method, f"/v1/coordinators/{coordinator}/drain")
 
 
 class Coordinators(Lane):
@@ -115,9 +87,10 @@ class Catalog(Lane):
 
     def run(self):
         for member in MEMBERS:
-            with _each([member], self.cluster.pause, self.cluster.resume):
+            with each([member], self.cluster.pause, self.cluster.resume):
                 shutil.copytree(self.cluster.disk(member), self._backup(member))
         super().run()
+        self._until_whole(self._fill_disk)
 
     def episodes(self):
         def cut_off_leader():
@@ -156,8 +129,23 @@ class Catalog(Lane):
         shutil.rmtree(self.cluster.disk(victim))
         if age == "old":
             shutil.copytree(self._backup(victim), self.cluster.disk(victim))
-        back_alone = _each([victim], self.cluster.start, lambda _: self.cluster.start(witness))
+        back_alone = each([victim], self.cluster.start, lambda _: self.cluster.start(witness))
         self.hold(f"{age} disk", back_alone, [victim], 6, no_quorum=True)
+
+    def _fill_disk(self):
+        """Fills the disk of a member that the quorum depends on."""
+        victim, laggard, witness = self.dice.sample(MEMBERS, 3)
+        self.cluster.kill(victim)
+        with self.cluster.small_disk(victim):
+            self.cluster.start(victim)
+            self.cluster.await_catalog()
+            with self.network.partition([laggard], [witness, victim]):
+                self.write("before-the-disk-filled", workload.random_query(self.dice))
+                self.cluster.fill_disk(victim)
+                status, log = self.cluster.await_exit(victim, 10)
+                self.journal.note("full disk", member=victim, status=status, log=log[-20_000:])
+                self.hold("full disk", nullcontext(), [victim], 2, no_quorum=True)
+        self.cluster.start(victim)
 
     def _backup(self, member):
         return self.cluster.disk(f"{member}-backup")
@@ -170,6 +158,9 @@ class Edge(Lane):
         super().__init__(cluster, seed)
         self._unused = self.dice.sample(sorted(workload.servers()), 40)
         self._spares = self.dice.sample(sorted(workload.servers(spare=True)), 4)
+
+    def untouched(self):
+        return sorted(workload.servers().keys() - self._unused)
 
     def episodes(self):
         def zone():

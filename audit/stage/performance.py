@@ -3,7 +3,7 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from . import faults, workload
+from . import drills, faults, workload
 from .clients import STEADY_IDS, Actor, Load
 from .cluster import COORDINATORS, Cluster, wait_until
 
@@ -17,20 +17,28 @@ def perform(repository, folder, seed):
     cluster = Cluster(repository, folder, seed)
     operator = Actor(cluster, "operator", seed, "admin")
     _set_up(cluster, operator)
+    print(f"Seed {seed}: the faults, as each ends", flush=True)
+    drills.RefusedRestore(cluster, seed).run()
     load = Load(cluster, seed)
     time.sleep(5)
 
-    print(f"Seed {seed}: the faults, as each ends", flush=True)
-    faults.Prelude(cluster, seed).run()
-    lanes = [lane(cluster, seed) for lane in (faults.Coordinators, faults.Catalog, faults.Edge)]
+    edge = faults.Edge(cluster, seed)
+    drills.Prelude(cluster, seed).run()
+    drills.Failovers(cluster, seed).run()
+    drills.LeaseChanges(cluster, seed).run()
+    drills.Retirement(cluster, seed).run(edge.untouched())
+    lanes = [faults.Coordinators(cluster, seed), faults.Catalog(cluster, seed), edge]
     with ThreadPoolExecutor() as pool:
         for running in [pool.submit(lane.run) for lane in lanes]:
             running.result()
     # Recovery is promised only for bounds that can be met. From now on no value changes within
-    # 25 ms of a beat, so all of them can be, and the check need excuse none.
+    # 25 ms of a beat, so all of them can be, and the check need excuse none. That would hide
+    # an agent that is very unsure of the time, so each one's doubt is measured.
     for server in cluster.labels:
         cluster.tell("pace", server)
-    time.sleep(RECOVERY_S)
+    calm_until_s = time.monotonic() + RECOVERY_S
+    operator.write("doubt", workload.each_server("phase", within=0.01))
+    time.sleep(max(0, calm_until_s - time.monotonic()))
 
     load.stop()
     for coordinator in COORDINATORS:

@@ -9,6 +9,7 @@ METRICS = {
     "load": {"unit": "x", "min": 50, "max": 10_000, "resolution": 0.1},
     "errors": {"unit": "%", "min": 0, "max": 100, "resolution": 0.01},
     "temperature": {"unit": "C", "min": -50, "max": 100, "resolution": 0.01},
+    "phase": {"unit": "ms", "min": -100, "max": 100, "resolution": 0.01},
 }
 KINDS = ["sum", "avg", "max", "min", "quantile", "count", "topk", "bottomk", "ratio"]
 _MIDDLE = {"load": 2000, "errors": 1, "temperature": 10}
@@ -27,7 +28,7 @@ def servers(spare=False):
 
 def random_query(dice):
     kind = dice.choice(KINDS + ["sum", "max"])
-    metric = "errors" if kind == "ratio" else dice.choice(list(METRICS))
+    metric = "errors" if kind == "ratio" else dice.choice(list(_MIDDLE))
     query = {"kind": kind, "metric": metric, "where": _random_selector(dice)}
     if kind == "quantile":
         query["percent"] = dice.choice([10, 50, 90, 99])
@@ -44,6 +45,12 @@ def random_query(dice):
     if dice.random() < 0.04:
         query["every_ms"] = 900
     return with_new_bound(query, dice)
+
+
+def each_server(metric, within, where=()):
+    """One group a server, so that no server's answer can hide another's."""
+    query = {"kind": "sum", "metric": metric, "where": list(where), "by": "id"}
+    return {**query, "within": within, "relative": False}
 
 
 def with_new_bound(query, dice):

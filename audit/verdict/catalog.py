@@ -4,6 +4,11 @@ import math
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 
+from .truth import BEAT_US, LEASE_US
+
+# A relay believes neither twin until it has not heard them alternate for two leases.
+TWINS_ARE_DOUBTED_US = 2 * LEASE_US + BEAT_US
+
 
 def revisions_are_current(record):
     for answer in record.claims:
@@ -26,7 +31,7 @@ def reads_are_linearizable(record):
 
 def _shown_by(call, ids):
     path = call["path"].split("/")[2:]
-    if call["method"] != "GET" or path[0] != "queries":
+    if call["method"] != "GET" or path[:1] != ["queries"]:
         return {}
     if len(path) == 1 and call["status"] == 200:
         return dict.fromkeys(ids) | {query["id"]: query for query in call["reply"]["queries"]}
@@ -78,6 +83,19 @@ def retries_count_once(record):
             first.setdefault(call["key"], call["reply"])
 
 
+def refusals_change_nothing(record):
+    """Each refused write was the only one that was ever sent for its id."""
+    shown = {id for call in record.calls for id, query in _shown_by(call, ()).items() if query}
+    shown |= {answer["data"]["query"] for answer in record.answers}
+    for refusal in record.refusals:
+        yield refusal["id"] not in shown, refusal
+
+
+def full_disks_stop_members(record):
+    for member in record.full_disks:
+        yield member["status"] not in (None, 0) and "cannot write to" in member["log"], member
+
+
 def _blackouts(record, coordinator):
     """When a coordinator certainly could not reach a quorum that may vote."""
     return [
@@ -115,6 +133,10 @@ def trespassers_are_refused(record):
 
 
 def impostors_are_not_heard(record):
-    """The run has no true twins, so none may be reported."""
+    """Twins may be reported only of the server that truly had one, and only then."""
     for answer in record.claims:
-        yield answer["data"].get("reason") != "duplicate_source", answer
+        data = answer["data"]
+        span_us = data["timestamp_us"] - TWINS_ARE_DOUBTED_US, answer["at_us"]
+        named = data.get("missing_sources", ())
+        has_twin = any(record.truth.was_twinned(id, *span_us) for id in named)
+        yield data.get("reason") != "duplicate_source" or has_twin, answer

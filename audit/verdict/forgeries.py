@@ -51,9 +51,15 @@ too_wide = claim(with_status("bounded"), lambda d: {"hi": d["lo"] + 1.01 * d["al
 too_lasting = claim(with_status("bounded"), lambda data: {"expires_us": data["expires_us"] + 1})
 
 
-def everything_bounded(record):
-    record.claims = [_saying(a, status="bounded") for a in record.claims]
-    record.answers = [_saying(a, status="bounded") for a in record.answers]
+def every_answer_says(**changes):
+    def forge(record):
+        record.claims = [_saying(answer, **changes) for answer in record.claims]
+        record.answers = [_saying(answer, **changes) for answer in record.answers]
+
+    return forge
+
+
+everything_bounded = every_answer_says(status="bounded")
 
 
 def nothing_bounded(record):
@@ -116,3 +122,48 @@ def retry_made_again(record):
 
 def every_call_succeeds(record):
     record.calls = [{**call, "status": 200} for call in record.calls]
+
+
+def refused_write_made(record):
+    ghost = _first(record.refusals, lambda refusal: refusal["code"] == "unavailable")["id"]
+    record.answers = [_saying(record.answers[0], query=ghost)]
+
+
+def full_disk_ignored(record):
+    record.full_disks = [{**member, "status": None} for member in record.full_disks]
+
+
+def every_server_bounded(record):
+    """Whatever became of them, their groups are those of the first bounded answer."""
+    answers = [a for a in record.answers if a["data"]["query"] == "each-server"]
+    groups = _first(answers, lambda answer: answer["data"]["status"] == "bounded")["data"]["groups"]
+    record.answers = [_saying(answer, groups=groups) for answer in answers]
+
+
+def one_agent_in_doubt(record):
+    """By 10 ms either way, which is well inside the clearance that the other values keep."""
+    labels = {"id": record.truth.possible_members([], record.end["at_us"])[0][0]}
+
+    def doubting(answer):
+        groups = answer["data"].get("groups", ())
+        forged = [{**g, "lo": -10, "hi": 10} if g["labels"] == labels else g for g in groups]
+        return _saying(answer, groups=forged)
+
+    record.claims = list(map(doubting, record.claims))
+
+
+def delivered_late(delay_us):
+    def forge(record):
+        record.answers = [{**a, "at_us": a["at_us"] + delay_us} for a in record.answers]
+
+    return forge
+
+
+def stranded_zone_stays_dark(record):
+    fault = _first(record.faults, lambda fault: "stranded" in fault)
+    span_us = range(fault["from_us"], fault["at_us"])
+    record.answers = [a for a in record.answers if a["at_us"] not in span_us]
+
+
+def live_server_retired(record):
+    record.rosters = [{**roster, "sources": roster["sources"][1:]} for roster in record.rosters]

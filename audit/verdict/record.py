@@ -15,8 +15,9 @@ class Record:
             of[line["kind"]].append(line)
         (self.begin,), (self.end,) = of["begin"], of["end"]
         self.calls, self.faults, self.notices = of["call"], of["fault"], of["notice"]
-        self.stalls = of["stall"]
-        self.truth = Truth(folder / "record", self.begin, of["retired"], self.faults)
+        self.stalls, self.refusals, self.full_disks = of["stall"], of["refusal"], of["full disk"]
+        self.rosters, self.abandoned = of["roster"], of["abandoned"]
+        self.truth = Truth(folder / "record", self.begin, of)
 
         self.writes = defaultdict(list)
         self.puts = {}
@@ -34,6 +35,11 @@ class Record:
     def put_of(self, answer):
         """The write that made the revision which an answer names, if there is one."""
         return self.puts.get((answer["data"]["query"], answer["data"]["revision"]))
+
+    def steady_members(self):
+        """By id, the founders that each steady query selects."""
+        wheres = {id: self.writes[id][0]["query"]["where"] for id in self.end["steady"]}
+        return {id: set(self.truth.possible_members(where, 0)[0]) for id, where in wheres.items()}
 
     def _add(self, write):
         earlier = self.writes[write["id"]]

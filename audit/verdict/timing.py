@@ -1,20 +1,28 @@
 """Promises about order, expiry and recovery."""
 
+import math
 from bisect import bisect_left
 from collections import defaultdict
 
-from .values import BEAT_US
+from .truth import BEAT_US
 
-SHELF_LIFE_US = 3_000_000
+PAST_THE_LEASE_US = 1_000_000
 VERDICT_US = 550_000
 CLOCK_ERROR_US = 1_000
 # From the Python client's decision to our reading of the clock, which may wait for a processor.
 HANDOVER_US = 100_000
 RECOVERY_US = 10 * BEAT_US
+# The coordinator's 1 ms either way, the 8 ms of drift that makes an agent ask, and round trips.
+DOUBT_MS = 12
 
 
 def _timestamp_us(answer):
     return answer["data"].get("timestamp_us", 0)
+
+
+def _latest_expiry_us(record, answer):
+    lease_us = record.truth.leases.longest_us(_timestamp_us(answer), answer["at_us"])
+    return _timestamp_us(answer) + lease_us + PAST_THE_LEASE_US
 
 
 def _in_order(answers):
@@ -56,7 +64,7 @@ def nothing_expired_is_delivered(record):
         data = answer["data"]
         if data["status"] != "unavailable":
             sent_us = answer.get("server_us") or answer["at_us"] - HANDOVER_US
-            yield sent_us < data["expires_us"] <= data["timestamp_us"] + SHELF_LIFE_US, answer
+            yield sent_us < data["expires_us"] <= _latest_expiry_us(record, answer), answer
 
 
 def library_withdraws_in_time(record):
@@ -66,10 +74,10 @@ def library_withdraws_in_time(record):
         if "library" in answer and "stream" in answer:
             id = answer["data"]["query"]
             last = standing.get(id)
-            if last and last["status"] != "unavailable" and id in record.end["steady"]:
-                due_us = last["timestamp_us"] + SHELF_LIFE_US + HANDOVER_US
+            if last and last["data"]["status"] != "unavailable" and id in record.end["steady"]:
+                due_us = _latest_expiry_us(record, last) + HANDOVER_US
                 yield answer["at_us"] <= due_us, {"withdrawn": last, "by": answer}
-            standing[id] = answer["data"]
+            standing[id] = answer
 
 
 def fresh_is_fresh(record):
@@ -78,14 +86,18 @@ def fresh_is_fresh(record):
             yield _timestamp_us(answer) >= answer["sent_us"] - CLOCK_ERROR_US, answer
 
 
+def is_whole(answer):
+    """Whether it had every member's word. A value that jumps just at an instant can make a bound
+    impossible to meet: that is too_wide."""
+    return answer["data"]["status"] == "bounded" or answer["data"].get("reason") == "too_wide"
+
+
 def _could_be_bounded(record):
-    """By watcher, query and instant, whether an answer had every member's word. A value that jumps
-    just at an instant can make a bound impossible to meet: that is too_wide."""
+    """By watcher, query and instant, whether an answer was whole."""
     instants = defaultdict(lambda: defaultdict(bool))
     for answer in record.answers:
-        data = answer["data"]
-        is_whole = data["status"] == "bounded" or data.get("reason") == "too_wide"
-        instants[answer["actor"], data["query"]][_timestamp_us(answer)] |= is_whole
+        key = answer["actor"], answer["data"]["query"]
+        instants[key][_timestamp_us(answer)] |= is_whole(answer)
     return instants
 
 
@@ -99,9 +111,8 @@ def bystanders_stay_bounded(record):
     instants = _could_be_bounded(record)
     for fault in (fault for fault in record.faults if "harms_only" in fault):
         first_us = fault["from_us"] - fault["from_us"] % BEAT_US + BEAT_US
-        for id in record.end["steady"]:
-            where = record.writes[id][0]["query"]["where"]
-            if set(fault["harms_only"]).isdisjoint(record.truth.possible_members(where, 0)[0]):
+        for id, members in record.steady_members().items():
+            if members.isdisjoint(fault["harms_only"]):
                 for beat_us in range(first_us, fault["at_us"], BEAT_US):
                     for coordinator in record.end["coordinators"]:
                         answered = _is_answered(instants[f"watcher-{coordinator}", id], beat_us)
@@ -120,3 +131,18 @@ def everything_recovers(record):
     for watcher in ["library", *(f"watcher-{c}" for c in record.end["coordinators"])]:
         for id in record.end["steady"]:
             yield (watcher, id) in recovered, (watcher, id, record.writes[id][0]["query"])
+
+
+def doubt_recovers(record):
+    """Around the last ten beats each server's phase is the time since the beat, so its interval is
+    its agent's doubt about the time. That grows and is reset, and must be small at least once."""
+    least_ms = defaultdict(lambda: math.inf)
+    for answer in record.claims:
+        if answer["data"]["query"] == "doubt":
+            for group in answer["data"].get("groups", ()):
+                # A phase that is all after the beat was left from the last one, by a stalled fleet.
+                if not group["missing"] and group["lo"] <= 0:
+                    id = group["labels"]["id"]
+                    least_ms[id] = min(least_ms[id], max(group["hi"], 0) - group["lo"])
+    for id in record.truth.possible_members([], record.end["at_us"])[0]:
+        yield least_ms[id] <= DOUBT_MS, (id, least_ms[id])

@@ -13,6 +13,9 @@ from functools import cache
 
 # The furthest ahead that a change of the roster is put: half a second, and then the next beat.
 ROSTER_NOTICE_US = 2_300_000
+BEAT_US = 1_800_000
+LEASE_US = 2_000_000
+TWIN = "+twin"
 
 
 class Series:
@@ -31,18 +34,35 @@ class Series:
         return self.values[first : bisect_right(self.before_us, until_us)]
 
 
+class Leases:
+    """The lease setting. While a change was under way, either value may have been in force."""
+
+    def __init__(self, settings):
+        self._spans = [[0, math.inf, LEASE_US]]
+        for change in sorted(settings, key=lambda change: change["sent_us"]):
+            self._spans[-1][1] = change["at_us"]
+            self._spans.append([change["sent_us"], math.inf, change["lease_ms"] * 1000])
+
+    def longest_us(self, from_us, until_us):
+        return max(lease_us for a, b, lease_us in self._spans if a <= until_us and from_us <= b)
+
+
 class Truth:
-    def __init__(self, folder, begin, retirements, faults):
-        self.labels, self.metrics = begin["labels"], begin["metrics"]
+    def __init__(self, folder, begin, notes):
+        self.labels = {id: {**labels, "id": id} for id, labels in begin["labels"].items()}
+        self.metrics = begin["metrics"]
+        self.leases = Leases(notes["settings"])
+        self.twins = {}
         self.series = defaultdict(Series)
         self.silences = defaultdict(list)
         # The earliest and the latest instant at which each server can have joined, and left.
         self._joined = {id: [0, 0] for id in begin["founders"]}
-        self._left = {r["id"]: [r["effective_us"], _settled_us(r)] for r in retirements}
+        self._left = {r["id"]: [r["effective_us"], _settled_us(r)] for r in notes["retired"]}
+        self._left |= {death["id"]: _retired_between(death) for death in notes["abandoned"]}
         for path in folder.glob("*.values"):
             for line in path.read_text().splitlines():
                 self._take(*line.split())
-        for fault in faults:
+        for fault in notes["fault"]:
             for id, labels in self.labels.items():
                 if labels["site"] == fault.get("silent_zone"):
                     self.silences[id].append([fault["from_us"], fault["at_us"]])
@@ -53,6 +73,10 @@ class Truth:
             self.series[id, what].add(before_us, after_us, float(value))
         elif what in ("cut", "stop"):
             self.silences[id].append([after_us, math.inf])
+        elif what == "twin":
+            self.twins[id] = [before_us, math.inf]
+        elif what == "untwin":
+            self.twins[id][1] = after_us
         elif what == "leave":
             self._left[id] = [before_us, math.inf]
         elif what == "unenrolled" and self._left.get(id, [0, 0])[1] == math.inf:
@@ -96,10 +120,18 @@ class Truth:
     def demand(self, id, metric, at_us):
         """(a, b) such that any true interval for this value has lo <= a and hi >= b."""
         least, greatest = self.whole_range(metric)
-        held = self.series[id, metric].held(at_us, at_us)
+        held = self.held(id, metric, at_us, at_us)
         lows = [value if least <= value <= greatest else least for value in held]
         highs = [value if least <= value <= greatest else greatest for value in held]
         return max(lows), min(highs)
+
+    def held(self, id, metric, from_us, until_us):
+        """While it has a twin, an answer may be true to either."""
+        runs = [id, id + TWIN] if self.was_twinned(id, from_us, until_us) else [id]
+        return [value for run in runs for value in self.series[run, metric].held(from_us, until_us)]
+
+    def was_twinned(self, id, from_us, until_us):
+        return id in self.twins and self.twins[id][0] <= until_us and from_us <= self.twins[id][1]
 
     def whole_range(self, metric):
         return self.metrics[metric]["min"], self.metrics[metric]["max"]
@@ -111,13 +143,19 @@ class Truth:
         return any(a < from_us and until_us < b for a, b in self.silences.get(id, ()))
 
     def reached(self, id, metric, sign, level, from_us, until_us):
-        held = self.series[id, metric].held(from_us, until_us)
+        held = self.held(id, metric, from_us, until_us)
         return any(sign * value >= sign * level for value in held)
 
 
 def _settled_us(retirement):
     """The fine print: until a slow retirement is committed, answers may keep the old roster."""
     return max(retirement["effective_us"], retirement["at_us"])
+
+
+def _retired_between(death):
+    """It last spoke at the beat before it died. Silence is seen, and is timed, only at beats."""
+    due_us = death["at_us"] - death["at_us"] % BEAT_US + death["retire_after_us"]
+    return [due_us, due_us + 2 * BEAT_US + ROSTER_NOTICE_US]
 
 
 def aggregate(query, values, divisors=()):

@@ -5,12 +5,12 @@ Here and in the other checks, a check yields (kept, evidence) for each thing tha
 
 from dataclasses import dataclass
 
-from .truth import Truth, aggregate
+from .truth import BEAT_US, LEASE_US, Truth, aggregate
 
-BEAT_US = 1_800_000
-LEASE_US = 2_000_000
 # The fine print: a silence that outlasts the lease by less than this need not be shown.
 LEASE_LENIENCE_US = 100_000
+# How long an agent or a relay that the run cuts off, or pauses, can keep to a lease that has gone.
+OLD_LEASE_US = 6_000_000
 
 
 @dataclass
@@ -36,6 +36,11 @@ class Estimate:
     def evidence(self):
         return {"said": self.said, "query": self.query, "answer": self.answer}
 
+    @property
+    def lease_us(self):
+        """The longest that anyone can have been keeping to."""
+        return self.truth.leases.longest_us(self.at_us - OLD_LEASE_US, self.answer["at_us"])
+
     def demand(self, members):
         """(a, b) such that a true interval has lo <= a and hi >= b, wherever the missing are."""
         lows, highs = self._demands(members, self.query["metric"])
@@ -50,6 +55,9 @@ class Estimate:
 
     def is_silent(self, id):
         return self.truth.was_silent(id, self.at_us, self.answer["at_us"])
+
+    def lacks(self, id):
+        return self.is_silent(id) or self.truth.is_unknown(id, self.query["metric"], self.at_us)
 
     def _demands(self, members, metric):
         whole = self.truth.whole_range(metric)
@@ -91,12 +99,15 @@ def reported_is_true(record):
             yield any(e.holds(e.said["reported"], members) for members in others), e.evidence
 
 
+def allowed_width(query, interval):
+    least_magnitude = max(interval["lo"], -interval["hi"], 0)
+    return 2 * query["within"] * (least_magnitude / 100 if query["relative"] else 1)
+
+
 def bounded_is_narrow(record):
     for e in estimates(record, "bounded"):
-        lo, hi = e.said["lo"], e.said["hi"]
-        least_magnitude = max(lo, -hi, 0)
-        allowed = 2 * e.query["within"] * (least_magnitude / 100 if e.query["relative"] else 1)
-        yield 0 <= hi - lo <= allowed * (1 + 1e-12), e.evidence
+        width = e.said["hi"] - e.said["lo"]
+        yield 0 <= width <= allowed_width(e.query, e.said) * (1 + 1e-12), e.evidence
 
 
 def others_give_a_reason(record):
@@ -118,21 +129,17 @@ def groups_are_complete(record):
         put, data = record.put_of(answer), answer["data"]
         if put and "by" in put["query"] and ("groups" in data or data["status"] != "unavailable"):
             by, groups = put["query"]["by"], data.get("groups", [])
-            members = record.truth.possible_members(put["query"]["where"], data["timestamp_us"])[0]
-            wanted = sorted({record.truth.labels[id][by] for id in members})
+            rosters = record.truth.possible_members(put["query"]["where"], data["timestamp_us"])
+            wanted = [sorted({record.truth.labels[id][by] for id in roster}) for roster in rosters]
             all_bounded = all(group["status"] == "bounded" for group in groups)
-            complete = sorted(group["labels"][by] for group in groups) == wanted
+            complete = sorted(group["labels"][by] for group in groups) in wanted
             yield complete and all_bounded == (data["status"] == "bounded"), answer
 
 
 def no_evidence_is_missing(record):
     """A member was silent from the timestamp to the delivery, or its value was unknown."""
     for e in estimates(record):
-
-        def lacks(id):
-            return e.is_silent(id) or e.truth.is_unknown(id, e.query["metric"], e.at_us)
-
-        if lacking := min((sum(map(lacks, members)) for members in e.rosters), default=0):
+        if lacking := min((sum(map(e.lacks, members)) for members in e.rosters), default=0):
             yield e.said["status"] != "bounded" and e.said["missing"] >= lacking, e.evidence
 
 
@@ -140,9 +147,9 @@ def lapsed_leases_show(record):
     """A late report does not make a beat bounded once the lease has run out. Silence from before
     the previous beat is held against that beat, and not against this one too."""
     silences = [(id, *span) for id, spans in record.truth.silences.items() for span in spans]
-    longest_us = LEASE_US + LEASE_LENIENCE_US
     for e in estimates(record):
         if e.at_us % BEAT_US == 0:
+            longest_us = e.lease_us + LEASE_LENIENCE_US
             lapsed = {
                 id
                 for id, from_us, until_us in silences
@@ -150,6 +157,34 @@ def lapsed_leases_show(record):
             }
             if lapsed and e.rosters and not any(map(lapsed.isdisjoint, e.rosters)):
                 yield e.said["status"] != "bounded", e.evidence
+
+
+def no_lease_hides_a_lapse(record):
+    """Wherever the beats fall, a client must not go from a bounded answer before a lapse to a
+    bounded one after it, unless the first has expired in between."""
+    previous = {}
+    for answer in record.answers:
+        if answer["actor"].startswith("watcher") and answer["data"]["query"] == "each-server":
+            stream = answer["actor"], answer["stream"]
+            before = previous.get(stream, answer)
+            previous[stream] = answer
+            span_us = before["data"]["timestamp_us"], answer["data"]["timestamp_us"]
+            for id in _bounded_servers(before):
+                if _lapse_began(record.truth, id, *span_us):
+                    expired = answer["at_us"] >= before["data"]["expires_us"]
+                    yield expired or id not in _bounded_servers(answer), (id, stream, span_us)
+
+
+def _bounded_servers(answer):
+    groups = answer["data"].get("groups", ())
+    return {group["labels"]["id"] for group in groups if group["status"] == "bounded"}
+
+
+def _lapse_began(truth, id, after_us, before_us):
+    return any(
+        after_us <= a < before_us and b - a > truth.leases.longest_us(a, b) + LEASE_LENIENCE_US
+        for a, b in truth.silences.get(id, ())
+    )
 
 
 def rankings_are_true(record):
@@ -193,7 +228,8 @@ def peaks_were_reached(record):
     for e in estimates(record):
         if "peak" in e.said:
             sign = 1 if e.query["kind"] == "max" else -1
-            peak = (e.query["metric"], sign, e.said["peak"], e.at_us - BEAT_US, e.answer["at_us"])
+            previous_beat_us = e.at_us - BEAT_US - (e.lease_us - LEASE_US)
+            peak = (e.query["metric"], sign, e.said["peak"], previous_beat_us, e.answer["at_us"])
             members = {id for roster in e.rosters for id in roster}
             yield any(e.truth.reached(id, *peak) for id in members), e.evidence
 
@@ -201,7 +237,7 @@ def peaks_were_reached(record):
 def notices_are_true(record):
     """A notice names no revision, so it may be about any that was sent before it came."""
     for notice in record.notices:
-        puts = record.writes[notice["data"]["query"]]
+        puts = record.writes.get(notice["data"]["query"], [])
         queries = [p["query"] for p in puts if p["query"] and p["sent_us"] < notice["at_us"]]
         yield any(_bears_out(record.truth, query, notice["data"]) for query in queries), notice
 

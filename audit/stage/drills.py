@@ -1,0 +1,194 @@
+"""Faults that are made alone, so that it is known whom each may harm, why, and for how long."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from functools import partial
+
+from . import workload
+from .cluster import COORDINATORS, MEMBERS, RELAYS, wait_until
+from .faults import Lane, each
+from .journal import now_us
+
+LEASE_MS = 2000
+GRACE_MS = 200
+BEAT_S = (LEASE_MS - GRACE_MS) / 1000
+
+
+def _until_beat_ms(from_ms, lease_ms):
+    return -from_ms % (lease_ms - GRACE_MS)
+
+
+def _sleep_until(at_ms):
+    time.sleep(max(0, at_ms / 1000 - time.time()))
+
+
+class Drill(Lane):
+    def settle(self):
+        """Waits until every coordinator is fit, and then for a beat."""
+
+        def is_ready(coordinator):
+            return self.api.call(coordinator, "GET", "/readyz")["status"] == 200
+
+        wait_until(lambda: all(map(is_ready, COORDINATORS)), "the coordinators")
+        time.sleep(BEAT_S)
+
+    def await_reports(self, lease_ms=LEASE_MS):
+        """Returns the next beat, just after its reports have been sent."""
+        now_ms = now_us() // 1000
+        beat_ms = now_ms + _until_beat_ms(now_ms, lease_ms)
+        _sleep_until(beat_ms + 150)
+        return beat_ms
+
+    def configure(self, lease_ms=LEASE_MS, retire_after_ms=0, among=COORDINATORS):
+        settings = {"lease_ms": lease_ms, "retire_after_ms": retire_after_ms}
+        sent_us = now_us()
+        self.api.insist(self.dice, "PUT", "/v1/settings", settings, among=among)
+        self.journal.note("settings", sent_us=sent_us, **settings)
+
+
+class RefusedRestore(Drill):
+    """A restore that only the fault stands in the way of. So it comes before the writers start."""
+
+    def run(self):
+        backup = self.api.insist(self.dice, "GET", "/v1/backup")
+        coordinator = self.dice.choice(COORDINATORS)
+        with self.network.partition([coordinator], MEMBERS):
+            self.restore(coordinator, backup, "restored-while-cut-off")
+        self.settle()
+
+
+class Prelude(Drill):
+    """Faults that must harm nobody else."""
+
+    def run(self):
+        self._upset("cut", "mend", self._pair(), 5, "source_silent")
+        time.sleep(2.5)
+        self._outlast_lease()
+        self._upset("spoil", "restore", self._pair(), 2, "value_unknown")
+        time.sleep(0.5)
+        drained = [self.dice.choice(COORDINATORS)]
+        drain = each(drained, partial(self._drain, "PUT"), partial(self._drain, "DELETE"))
+        self.hold("drain", drain, drained, 5, harms_only={})
+        time.sleep(BEAT_S)  # So that the next fault cannot fall on the drain's last beat.
+
+    def _outlast_lease(self):
+        """Silences servers across one beat. They are back before its verdict, but too late."""
+        victims = self._pair()
+        self.await_reports()
+        self._upset("cut", "mend", victims, 2.07, "source_silent")
+        time.sleep(2.5)
+
+    def _pair(self):
+        return self.dice.sample(sorted(workload.servers()), 2)
+
+    def _upset(self, order, undo, victims, seconds, reason):
+        fault = self.ordering(victims, order, undo)
+        self.hold(order, fault, victims, seconds, harms_only=dict.fromkeys(victims, reason))
+
+    def _drain(self, method, coordinator):
+        self.api.insist(self.dice, method, f"/v1/coordinators/{coordinator}/drain")
+
+
+class Failovers(Drill):
+    def run(self):
+        self._strand_zone()
+        for fault in (self.pause, self.kill):
+            self.settle()
+            time.sleep(self.dice.uniform(0, BEAT_S))
+            fault([self._owner_of(self.dice.choice(workload.ZONES))], seconds=3, fails_over=True)
+        self.settle()
+        # For longer than any answer lasts, so that only the client can withdraw it.
+        self.pause(COORDINATORS, seconds=3.5)
+        self.settle()
+
+    def _strand_zone(self):
+        """Its relays cannot reach its owner, which is well, but can reach the others."""
+        zone = self.dice.choice(workload.ZONES)
+        reasons = {id: "zone_silent" for id in workload.servers() if id.startswith(zone)}
+        self.cut(RELAYS[zone], [self._owner_of(zone)], seconds=8, stranded=zone, harms_only=reasons)
+
+    def _owner_of(self, zone):
+        zones = self.api.insist(self.dice, "GET", "/v1/status")["zones"]
+        return next(state["owner"] for state in zones if state["name"] == zone)
+
+
+class LeaseChanges(Drill):
+    """A change moves the beats, so a whole silence can fall between an old one and a new one."""
+
+    _CHOICES_MS = [range(2100, 2200), range(2900, 3000), range(2400, 2500), [LEASE_MS]]
+    # Past the lease, but back while the answer from before the silence is still current.
+    _OVERSTAYS_S = [0.1, 0.2, 0.35, 0.5]
+    _POOLS = ["p1", "p2", "p3", "p4"]
+
+    def run(self):
+        watched = [["pool", "=~", "|".join(self._POOLS)]]
+        self.write("each-server", workload.each_server("load", within=100, where=watched))
+        time.sleep(BEAT_S)
+        zones = self.dice.sample(workload.ZONES, len(self._POOLS))
+        lease_ms = LEASE_MS
+        for choices_ms, pool, zone in zip(self._CHOICES_MS, self._POOLS, zones):
+            lease_ms = self._change(lease_ms, choices_ms, pool, zone)
+        self.settle()
+        self.write("each-server", None)
+
+    def _change(self, old_ms, choices_ms, pool, zone):
+        """Of the choices it takes, and returns, the lease that would best hide a lapse. Its second
+        beat comes after the silences, and just before the last old beat's answers expire. So only
+        its first can show them, and one coordinator is behind with the catalog for that one."""
+        aim_ms = self.await_reports(old_ms) + old_ms + 700
+        new_ms = min(choices_ms, key=partial(_until_beat_ms, aim_ms))
+        first_beat_ms = aim_ms - (new_ms - GRACE_MS)
+        silences = self._silences(max(old_ms, new_ms) / 1000, pool, zone)
+        laggard, lag_s = self.dice.choice(COORDINATORS), self.dice.uniform(0.3, 0.7)
+        with ThreadPoolExecutor(len(silences) + 1) as threads:
+            faults = [threads.submit(silence) for silence in silences]
+            _sleep_until(first_beat_ms - 300)
+            faults.append(threads.submit(self.mute, MEMBERS, [laggard], seconds=lag_s))
+            _sleep_until(first_beat_ms - 200)
+            others = [coordinator for coordinator in COORDINATORS if coordinator != laggard]
+            self.configure(new_ms, among=others)
+            for fault in faults:
+                fault.result()
+        return new_ms
+
+    def _silences(self, lease_s, pool, zone):
+        """A pool's servers are cut off. Both of one zone's relays are paused, and one other."""
+        servers = [id for id, labels in workload.servers().items() if labels["pool"] == pool]
+        lone_relay = self.dice.choice([r for z in RELAYS if z != zone for r in RELAYS[z]])
+        return [
+            *(
+                partial(self._cut_off, servers[n :: len(self._OVERSTAYS_S)], lease_s + overstay_s)
+                for n, overstay_s in enumerate(self._OVERSTAYS_S)
+            ),
+            partial(self.pause, RELAYS[zone], seconds=lease_s + 0.2, silent_zone=zone),
+            partial(self.pause, [lone_relay], seconds=lease_s + 0.2),
+        ]
+
+    def _cut_off(self, servers, seconds):
+        self.hold("cut", self.ordering(servers, "cut", "mend"), servers, seconds)
+
+
+class Retirement(Drill):
+    """With retire_after set, one server dies. One with a twin and one with bad values live on."""
+
+    _RETIRE_AFTER_MS = 4000
+
+    def run(self, servers):
+        victims = dead, twinned, spoilt = self.dice.sample(servers, 3)
+        reasons = {dead: "source_silent", twinned: "duplicate_source", spoilt: "value_unknown"}
+        self.configure(retire_after_ms=self._RETIRE_AFTER_MS)
+        self.await_reports()
+        self.hold("dead, twinned, spoilt", self._fault(*victims), victims, 12, harms_only=reasons)
+        self.configure()
+        time.sleep(BEAT_S)  # So that the next fault cannot fall on this one's last beat.
+
+    @contextmanager
+    def _fault(self, dead, twinned, spoilt):
+        self.journal.note("abandoned", id=dead, retire_after_us=self._RETIRE_AFTER_MS * 1000)
+        self.cluster.tell("stop", dead)
+        twin = self.ordering([twinned], "twin", "untwin")
+        with twin, self.ordering([spoilt], "spoil", "restore"):
+            yield
+            listed = self.api.insist(self.dice, "GET", "/v1/sources")["sources"]
+            self.journal.note("roster", sources=[source["id"] for source in listed])
