@@ -75,7 +75,7 @@ public final class Peers {
     boolean wasInTouch = peer.isInTouch(now.monotonicUs());
     peer.onHeartbeat(heartbeat, now);
     if (!wasInTouch && peer.isInTouch(now.monotonicUs())) {
-      heartbeatAtUs = now.monotonicUs();
+      heartbeatAtUs = Math.min(heartbeatAtUs, now.monotonicUs());
     }
   }
 

@@ -17,7 +17,12 @@ public final class Positions {
   }
 
   public static Positions of(BitSet chosen) {
-    return new Positions(chosen.stream().toArray());
+    int[] positions = new int[chosen.cardinality()];
+    for (int i = 0, next = -1; i < positions.length; i++) {
+      next = chosen.nextSetBit(next + 1);
+      positions[i] = next;
+    }
+    return new Positions(positions);
   }
 
   public static Positions only(int position) {

@@ -133,7 +133,7 @@ class ScenariosTest {
     Runnable wakeSlowest = slowest.pause();
     List<Runnable> wakeOthers =
         scene.world.coordinators().stream().filter(one -> one != slowest).map(Host::pause).toList();
-    scene.run(SECOND_US / 2);
+    scene.run(SECOND_US);
     wakeOthers.forEach(Runnable::run);
 
     scene.run(SECOND_US / 2);
