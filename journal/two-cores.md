@@ -29,3 +29,11 @@ other work, and both left writes unacknowledged. Members that are starved for 0.
 **The ten minutes.** `mvn verify` took over 11 minutes on those cores, and now takes 8 min 19 s; the load around them differed.
 Maven and most tests do without the optimising compiler, which had been taking a core. The planted bugs (85 s) moved to `.ci/run`.
 Some 200 s are fault tests that wait in real time.
+
+**One core, looked at again.** `CatalogDiskLossIT` still fails there, and the elections are not why. The bench allows 8.7 s between
+launching the relays, fleet and clients and the first step, and on one core those four JVMs need 12 to 17 s. So the faults fall on a
+system that is still being set up. The first member to be restarted needs some 3 s of the processor, and has not had them when the
+second is killed 8 s later. The guard then keeps it out, as it must, and the catalog is down for about 30 s, which is longer than a
+client retries. Nothing acknowledged was lost. As an experiment we waited for the relays and then 20 s more before the first step. The same
+workload on the same core then had every write acknowledged and was 99.7% bounded. We have left the test as it is. A member now rests
+between roll calls, and [no longer saves a snapshot at each write](catalog-stalls.md); those were not enough.
