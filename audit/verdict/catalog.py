@@ -4,6 +4,7 @@ import math
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 
+from .reasons import MAX_NAMES
 from .truth import BEAT_US, LEASE_US
 
 # A relay believes neither twin until it has not heard them alternate for two leases.
@@ -137,6 +138,15 @@ def impostors_are_not_heard(record):
     for answer in record.claims:
         data = answer["data"]
         span_us = data["timestamp_us"] - TWINS_ARE_DOUBTED_US, answer["at_us"]
-        named = data.get("missing_sources", ())
-        has_twin = any(record.truth.was_twinned(id, *span_us) for id in named)
+        suspects = _may_be_missing(record, answer) if record.put_of(answer) else ()
+        has_twin = any(record.truth.was_twinned(id, *span_us) for id in suspects)
         yield data.get("reason") != "duplicate_source" or has_twin, answer
+
+
+def _may_be_missing(record, answer):
+    """Those that it names or, if it has no room to name them all, any of its members."""
+    data, where = answer["data"], record.put_of(answer)["query"]["where"]
+    named = data.get("missing_sources", ())
+    if len(named) == MAX_NAMES < data["missing"]:
+        return record.truth.possible_members(where, data["timestamp_us"])[-1]
+    return named
