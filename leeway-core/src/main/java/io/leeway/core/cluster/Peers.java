@@ -111,6 +111,11 @@ public final class Peers {
     return nowUs < strainedUntilUs && peers.containsKey(id) && peer(id).isConnected();
   }
 
+  /** Every coordinator may be in a rush until then, whether or not this one is made late by it. */
+  void expectStrainUntil(long untilUs) {
+    strainedUntilUs = Math.max(strainedUntilUs, untilUs);
+  }
+
   boolean isFit(String id) {
     return peers.containsKey(id) && peer(id).isFit();
   }
@@ -147,7 +152,7 @@ public final class Peers {
     long nowUs = now.monotonicUs();
     boolean heartbeatDue = nowUs >= heartbeatAtUs;
     if (heartbeatAtUs != Long.MIN_VALUE && nowUs - heartbeatAtUs >= HEARTBEAT_US) {
-      strainedUntilUs = nowUs + STRAIN_LASTS_US;
+      expectStrainUntil(nowUs + STRAIN_LASTS_US);
     }
     if (heartbeatDue) {
       heartbeatAtUs = nowUs + HEARTBEAT_US;

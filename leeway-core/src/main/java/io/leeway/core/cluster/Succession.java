@@ -34,6 +34,9 @@ public final class Succession {
   /** Zones that move within this long after a verdict have settled well before the next beat. */
   private static final long QUIET_WINDOW_US = 400_000;
 
+  /** A new cluster's first queries come all together, and run code that is not yet compiled. */
+  private static final long FIRST_QUERIES_US = 4_000_000;
+
   private final Announce announcement;
   private final String self;
   private final CatalogReplica replica;
@@ -77,6 +80,9 @@ public final class Succession {
     long nowUs = now.monotonicUs();
     if (!fitness.isLoaded() || nowUs < quietUntilUs) {
       return;
+    }
+    if (isNothingAtStake()) {
+      peers.expectStrainUntil(nowUs + FIRST_QUERIES_US);
     }
     Seat seat = replica.catalog().placement().seat(self);
     if (seat == null || !announced) {
