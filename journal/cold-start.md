@@ -1,0 +1,59 @@
+# The cold start
+
+The target: 60,000 sources and 5,000 queries are fully bounded within 15 s. **It is still missed.** It took 30 to 35 s. Six runs of
+e88bcb8 took 14.0, 14.6, 16.3, 16.7, 17.8 and 18.3 s, so the median is 16.5 s. None had an offence.
+
+## What is measured
+
+`leeway bench --cold-start --workload W`, with security on, where W is the first 24 s of a kestrel workload (seeds 71 and 72). The clock
+starts when the catalog, coordinators, relays and clients are launched together. It stops when every query is bounded at its client at
+the same moment. The agents are already running, as a fleet's would be: their processes take 6 s to start here, and the old figure
+included that. All sixteen JVMs share 32 cores, and fill them. Other work took between none and 13 cores in these runs.
+
+| seconds, in those six runs | catalog up | coordinators healthy | fleet enrolled | queries acknowledged | all bounded |
+| --- | --- | --- | --- | --- | --- |
+| least | 2.0 | 3.5 | 9.3 | 12.4 | 14.0 |
+| most | 2.9 | 5.8 | 13.9 | 16.5 | 18.3 |
+
+**A restart of everything** but the fleet and the clients, with a full catalog on disk, was all bounded after 11.9 s. That is one run,
+a commit earlier, with a temporary change to the bench that killed and relaunched every process.
+
+## The steps
+
+Runs of one version differ by 4 s or more, so no single row proves much. The first two include the start of the fleet.
+
+| change | enrolled | acknowledged | all bounded |
+| --- | --- | --- | --- |
+| The bench launches everything at once, with no fixed lead. | 20.8, 16.2 | 30.8, 24.2 | not by 29, 25.5 |
+| Clients connect during enrolment, and do not wait 3 s after it. Each JVM has two compiling threads. | 12.7 | 18.4 | 19.5 |
+| The fleet is already running. Each client writes for itself, and starts once the enrolments are saved. The command line describes only the command that is run. | 10.0, 10.1 | 13.6, 15.2 | 19.2, 18.3 |
+| A query's members are found when it is put. With no queries, coordinators join at once and bear with a silent one. (Two more runs, with the machine much busier, were not bounded by 24 s.) | 16.0, 20.5, 9.0 | 22.9, 28.2, 11.7 | 12.3 in the third |
+| The catalog [no longer saves a snapshot at each write](catalog-stalls.md). | 9.8 | 15.2 | 19.6 |
+| The same with the JVM's own dozen compiling threads. | 15.4, 16.3 | 20.5, 22.2 | not by 24 |
+| A beat is cheaper, and a coordinator that is running late bears with a silent one. | 10.1 to 12.5 | 13.6 to 15.4 | 15.1 to 18.9 in five runs |
+| It no longer overlooks its own lateness. | 9.4 to 10.1 | 12.3 to 13.2 | 13.3, 13.7, 14.9, 15.6 |
+| Strain is expected for 4 s after the first query. | 9.3 to 13.9 | 12.4 to 16.5 | 14.0 to 18.3 |
+
+The last change acts only after enrolment. From there to the end took 3.8 to 5.8 s before it, and 4.5 to 8.4 s with it. We kept it
+because the runs with an eviction at the first queries fell from three of three to one of six, and not for its times.
+
+## What is slow
+
+Code that is not yet compiled, on cores that are full. Compiling was some 40% of all processor time, and a coordinator's one thread
+got under half a core. A coordinator that then paused for 0.7 s was evicted, and moving its zones spoilt two or three beats.
+
+Enrolment now takes most of the time, and varies most. The bench's relays need 5 to 6 s to start. Then come 554 handshakes, most
+repeated after a redirect, and 120,000 challenges, and an agent that has been waiting says hello only every 1 to 1.5 s. An application
+that is dropped waits a beat. We have not found why one run took 13.9 s. Next to try: a relay that becomes active could call the
+agents that it has already heard.
+
+**The price of patience.** A coordinator that has been 0.2 s late in the last 2 s waits up to 2 s more before it evicts one that is
+silent but still connected. So on a strained cluster a paused coordinator is replaced later. A killed one is not.
+
+## Wrong guesses
+
+- That appends needed batching. They were batched already. Puts were slow because 64 at a time waited on busy threads.
+- That slow appends, being sent again, were swelling the log. Each source was in it 1.02 to 1.07 times.
+- That putting the queries during enrolment would hide their time. Both slowed down, and the whole took 20.2 s against 19.5.
+- That doing without the optimising compiler would help. Enrolment took 10.6 s, but the beats were then too slow: 21.5 s.
+- That new agents should say hello less often. We saw no gain, and took it out.
