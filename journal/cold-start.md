@@ -1,7 +1,7 @@
 # The cold start
 
 The target: 60,000 sources and 5,000 queries are fully bounded within 15 s. **It is still missed.** It took 30 to 35 s. Six runs of
-e88bcb8 took 14.0, 14.6, 16.3, 16.7, 17.8 and 18.3 s, so the median is 16.5 s. None had an offence.
+the change that became e88bcb8, before it was rebased, took 14.0, 14.6, 16.3, 16.7, 17.8 and 18.3 s, so the median is 16.5 s. None had an offence.
 
 ## What is measured
 
