@@ -49,6 +49,9 @@ final class Tenant {
   private int position = -1;
   private List<FilterRule> rules = List.of();
 
+  /** Every report is checked against it, and the rules themselves are seldom in the cache. */
+  private int rulesHash = rules.hashCode();
+
   Tenant(String id, long nowUs) {
     this.id = id;
     this.heardAtUs = nowUs;
@@ -161,11 +164,12 @@ final class Tenant {
 
   void follow(List<FilterRule> newRules) {
     rules = newRules;
+    rulesHash = newRules.hashCode();
   }
 
   /** The same at any relay, so that a takeover sends no order that an agent already has. */
   long orderId(Rhythm rhythm) {
-    return Integer.toUnsignedLong(Objects.hash(rules, rhythm.leaseUs(), position >= 0));
+    return Integer.toUnsignedLong(Objects.hash(rulesHash, rhythm.leaseUs(), position >= 0));
   }
 
   /**
