@@ -192,9 +192,7 @@ public final class Source implements Machine {
     }
     rhythm = order.rhythm();
     enrolled = order.enrolled();
-    if (enrolled) {
-      offsetUs = order.offsetUs();
-    }
+    offsetUs = order.offsetUs();
     if (order.id() != orderId && order.rules().size() == trackers.size()) {
       for (int i = 0; i < trackers.size(); i++) {
         trackers.get(i).obey(order.rules().get(i));

@@ -73,6 +73,15 @@ final class CoordinatorCommand implements Callable<Integer> {
   Duration clockError;
 
   @Option(
+      names = "--spread",
+      defaultValue = "50ms",
+      paramLabel = "DURATION",
+      description =
+          "Over how long after each beat the sources report, up to 350ms. Longer makes answers"
+              + " older, and eases the burst for relays that are short of processors. Default: ${DEFAULT-VALUE}.")
+  Duration spread;
+
+  @Option(
       names = "--allocator",
       defaultValue = "pooled",
       paramLabel = "NAME",
@@ -118,6 +127,7 @@ final class CoordinatorCommand implements Callable<Integer> {
             catalog,
             externalZooKeeper,
             clockError,
+            spread,
             allocator,
             relay(),
             credentials);

@@ -139,6 +139,7 @@ public final class CoordinatorHost implements AutoCloseable {
         Addresses.format(advertised),
         Addresses.format(InetSocketAddress.createUnresolved(httpHost.getHostString(), httpPort)),
         MICROSECONDS.convert(options.clockError()),
+        MICROSECONDS.convert(options.spread()),
         options.allocator());
   }
 }

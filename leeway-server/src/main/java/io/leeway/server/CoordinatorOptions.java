@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param catalog the catalog's members, as {@code host:port,host:port,...}
  * @param externalZooKeeper they are the operator's own, and know nothing of the credentials
  * @param clockError how far this host's clock is trusted to be from true time
+ * @param spread over how long after a beat the sources report
  * @param relay null for none
  * @param credentials null to run without security
  */
@@ -26,6 +27,7 @@ public record CoordinatorOptions(
     String catalog,
     boolean externalZooKeeper,
     Duration clockError,
+    Duration spread,
     Allocator allocator,
     @Nullable BuiltInRelay relay,
     @Nullable Credentials credentials) {

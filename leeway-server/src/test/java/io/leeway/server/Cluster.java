@@ -55,6 +55,7 @@ final class Cluster implements AutoCloseable {
         catalogConfig.connectString(),
         false,
         Duration.ofMillis(1),
+        Duration.ofMillis(50),
         Allocator.POOLED,
         relay,
         null);

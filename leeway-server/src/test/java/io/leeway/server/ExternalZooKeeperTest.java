@@ -69,6 +69,7 @@ class ExternalZooKeeperTest {
             catalog,
             true,
             Duration.ofMillis(1),
+            Duration.ofMillis(50),
             Allocator.POOLED,
             null,
             Credentials.open(keys.coordinator(), Role.COORDINATOR));

@@ -67,6 +67,7 @@ final class SecureCluster implements AutoCloseable {
             catalog.connectString(),
             false,
             Duration.ofMillis(1),
+            Duration.ofMillis(50),
             Allocator.POOLED,
             null,
             Credentials.open(keys.coordinator(), Role.COORDINATOR));

@@ -185,6 +185,7 @@ public final class LocalCluster {
             .with("--id", name)
             .with("--listen", coordinatorAddresses.get(index))
             .with("--http", httpAddresses.get(index))
+            .with("--spread", sizing.spread())
             .with("--catalog", catalogAddresses)
             .with("--credentials", secrets.folder().map(KeyFolder::coordinator))
             .with("--clock-error", shape.clockError())

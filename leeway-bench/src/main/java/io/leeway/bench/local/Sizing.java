@@ -1,16 +1,31 @@
 package io.leeway.bench.local;
 
+import io.leeway.protocol.time.Rhythm;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 
 /**
- * How many processes and threads a fleet gets on this machine. The load is all in the 50 ms after
- * each beat, so these follow from that burst and not from the mean.
+ * How many processes and threads a fleet gets on this machine. The load is all just after each
+ * beat, so these follow from that burst and not from the mean.
  */
 public record Sizing(int cores, int sources, int metrics) {
   /** What one thread can send, or take in, within the burst. */
   private static final int SOURCES_PER_THREAD = 4_000;
 
   private static final int THREADS_PER_PROCESS = 4;
+
+  /**
+   * One thread of each process hands values to its agents. A source costs it as much as two values.
+   */
+  private static final int FEEDS_PER_PROCESS = 150_000;
+
+  /**
+   * The processor time that an agent and its relay spend on a report, and on each of its values.
+   */
+  private static final int REPORT_US = 32;
+
+  private static final int READING_US = 4;
 
   /** With fewer cores than this, parallel collectors and the optimising compiler only compete. */
   private static final int ROOMY_CORES = 4;
@@ -20,7 +35,21 @@ public record Sizing(int cores, int sources, int metrics) {
   }
 
   public int fleetProcesses() {
-    return divideUp(threads(), THREADS_PER_PROCESS);
+    int toFeed = divideUp(sources * (2 + metrics), FEEDS_PER_PROCESS);
+    return Math.min(threads(), Math.max(toFeed, divideUp(threads(), THREADS_PER_PROCESS)));
+  }
+
+  /**
+   * Real agents and relays have processors of their own. Where these cannot all report in the usual
+   * time, they are given longer, since reports that queue come in no steady order and lose leases.
+   */
+  Duration spread() {
+    long burstUs = (long) sources * (REPORT_US + metrics * READING_US) / cores;
+    return Duration.of(
+        burstUs < 2 * Rhythm.SPREAD_US
+            ? Rhythm.SPREAD_US
+            : Math.min(Rhythm.WIDEST_SPREAD_US, burstUs),
+        ChronoUnit.MICROS);
   }
 
   public int threadsPerFleetProcess() {
@@ -29,7 +58,7 @@ public record Sizing(int cores, int sources, int metrics) {
 
   /** Whole pairs, so that a zone's relays do not fail together. */
   int relayProcesses() {
-    return 2 * divideUp(fleetProcesses(), 2);
+    return 2 * divideUp(threads(), 2 * THREADS_PER_PROCESS);
   }
 
   /** Twice the even share, since a process may hold the active relay of every zone that it has. */

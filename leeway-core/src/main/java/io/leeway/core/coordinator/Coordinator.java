@@ -116,7 +116,8 @@ public final class Coordinator implements Machine, Link.Listener {
     this.fitness = new Fitness(replica, peers, config.clockErrorUs());
     this.succession = new Succession(announcement, replica, peers, fitness);
     this.registrar = new Registrar(replica, clock.monotonicUs());
-    this.switchboard = new Switchboard(config.id(), replica, peers, fitness, registrar, wiring);
+    this.switchboard =
+        new Switchboard(config.id(), config.spreadUs(), replica, peers, fitness, registrar, wiring);
     this.bulletin = new Bulletin(audience);
     this.rounds = new Rounds(wiring, book, bulletin);
     this.lookout = new Lookout(book, audience);
@@ -429,6 +430,11 @@ public final class Coordinator implements Machine, Link.Listener {
     @Override
     public void sendToPeers(Frame frame) {
       peers.broadcast(frame);
+    }
+
+    @Override
+    public long spreadUs() {
+      return config.spreadUs();
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.leeway.core.coordinator;
 
 import io.leeway.core.allocation.Allocator;
 import io.leeway.protocol.datagram.Names;
+import io.leeway.protocol.time.Rhythm;
 
 /**
  * Who a coordinator is.
@@ -9,13 +10,22 @@ import io.leeway.protocol.datagram.Names;
  * @param address where relays and other coordinators reach it, as host:port
  * @param httpAddress where clients reach it
  * @param clockErrorUs how far its wall clock is trusted to be from true time
+ * @param spreadUs over how long after a beat the sources of its zones report
  */
 public record CoordinatorConfig(
-    String id, String address, String httpAddress, long clockErrorUs, Allocator allocator) {
+    String id,
+    String address,
+    String httpAddress,
+    long clockErrorUs,
+    long spreadUs,
+    Allocator allocator) {
   public CoordinatorConfig {
     Names.checkText("coordinator id", id);
     if (clockErrorUs < 0) {
       throw new IllegalArgumentException("the clock error cannot be negative");
+    }
+    if (spreadUs < Rhythm.SPREAD_US || spreadUs > Rhythm.WIDEST_SPREAD_US) {
+      throw new IllegalArgumentException("the spread must be between 50 ms and 350 ms");
     }
   }
 }

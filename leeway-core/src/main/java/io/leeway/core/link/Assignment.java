@@ -11,9 +11,15 @@ import java.util.List;
  * frames of the session name sources and metrics by their positions here.
  *
  * @param active false for the relay that stands by
+ * @param spreadUs over how long after a beat the whole fleet reports
  */
 public record Assignment(
-    long session, boolean active, Rhythm rhythm, List<Metric> metrics, List<Enrolled> sources)
+    long session,
+    boolean active,
+    Rhythm rhythm,
+    long spreadUs,
+    List<Metric> metrics,
+    List<Enrolled> sources)
     implements Frame {
 
   /** A source, with {@link io.leeway.core.roster.Member#fingerprint} of its labels. */
@@ -21,7 +27,11 @@ public record Assignment(
 
   @Override
   public void write(WireWriter out) {
-    out.unsigned(session).flag(active).unsigned(rhythm.leaseUs()).list(metrics, Metric::write);
+    out.unsigned(session)
+        .flag(active)
+        .unsigned(rhythm.leaseUs())
+        .unsigned(spreadUs)
+        .list(metrics, Metric::write);
     out.list(sources, (source, o) -> o.text(source.id()).unsigned(source.fingerprint()));
   }
 
@@ -30,6 +40,7 @@ public record Assignment(
         in.unsigned(),
         in.flag(),
         new Rhythm(in.unsigned()),
+        Math.max(Rhythm.SPREAD_US, Math.min(Rhythm.WIDEST_SPREAD_US, in.unsigned())),
         in.list(Metric::read),
         in.list(i -> new Enrolled(i.text(), i.unsigned())));
   }

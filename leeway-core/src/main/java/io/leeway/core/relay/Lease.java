@@ -34,12 +34,16 @@ final class Lease {
   private long missedBeatUs = NEVER;
   private @Nullable Lapse lapse;
 
-  /** Renews it with a report for an instant, and returns whether that report may count. */
-  boolean renew(long instantUs, TimeFix now, Rhythm rhythm) {
+  /**
+   * Renews it with a report for an instant, and returns whether that report may count.
+   *
+   * @param delayUs the zone's {@link Slots#delayUs}
+   */
+  boolean renew(long instantUs, TimeFix now, Rhythm rhythm, long delayUs) {
     long beatUs = rhythm.beatAtOrBefore(instantUs);
-    noteIfMissed(beatUs, now, rhythm);
+    noteIfMissed(beatUs, now, rhythm, delayUs);
     // A late report for an earlier beat renews the lease too, and must not hide a lapse from this.
-    noteIfMissed(rhythm.beatAtOrBefore(now.time().earliestUs()), now, rhythm);
+    noteIfMissed(rhythm.beatAtOrBefore(now.time().earliestUs()), now, rhythm, delayUs);
     long silenceUs = now.monotonicUs() - renewedAtUs;
     if (renewedUnder != null && silenceUs > renewedUnder.leaseUs()) {
       lapse = new Lapse(vouchedUntilUs, silenceUs, renewedUnder);
@@ -60,7 +64,7 @@ final class Lease {
     }
   }
 
-  private void noteIfMissed(long beatUs, TimeFix now, Rhythm rhythm) {
+  private void noteIfMissed(long beatUs, TimeFix now, Rhythm rhythm, long delayUs) {
     // Silence from before the previous beat has been answered for already, at that beat. A relay
     // that is unsure when that was must take it to be as long ago as it may be.
     // But if the lease has been changed since, that beat may never have been kept at all.
@@ -68,7 +72,7 @@ final class Lease {
     long silentSinceUs =
         rhythmChanged
             ? renewedAtUs
-            : Math.max(renewedAtUs, now.monotonicBefore(beatUs) - rhythm.beatUs());
+            : Math.max(renewedAtUs, now.monotonicBefore(beatUs) - rhythm.beatUs() + delayUs);
     if (now.monotonicUs() - silentSinceUs > rhythm.leaseUs()) {
       missedBeatUs = Math.max(missedBeatUs, beatUs);
     }

@@ -187,7 +187,7 @@ public final class Relay implements Machine, Link.Listener {
     tenant.onHeard(report.sentAtUs(), nowUs);
     tenant.lease().forgetRenewalBefore(time.soundSinceUs());
     boolean inStep = rollCalls.onReport(tenant, new Testimony(run, report.readings()), report, now);
-    if (!inStep || report.wantsTime() || report.orderId() != tenant.orderId(terms.rhythm())) {
+    if (!inStep || report.wantsTime() || report.orderId() != tenant.orderId(terms)) {
       order(tenant, terms, now);
     }
     schedulePaperwork(nowUs);
@@ -223,7 +223,8 @@ public final class Relay implements Machine, Link.Listener {
     if (takingOver) {
       tenants.roster().forEach(tenant -> tenant.await(nowUs, next.rhythm()));
     }
-    session = next.active() ? new Session(next, tenants.roster(), new Sieve(next)) : null;
+    session =
+        next.active() ? new Session(next, tenants.roster(), slots(next), new Sieve(next)) : null;
     rollCalls.attach(session);
     if (!assignedOnThisLink) {
       assignedOnThisLink = true;
@@ -274,10 +275,14 @@ public final class Relay implements Machine, Link.Listener {
   /** An order that is lost is sent again when the next report does not confirm it. */
   private void order(Tenant tenant, Assignment terms, TimeFix now) {
     InetSocketAddress address = tenant.address();
-    Order order = tenant.order(zone, terms, now);
+    Order order = tenant.order(slots(terms), terms, now);
     if (address != null && order != null) {
       port.send(address, order);
     }
+  }
+
+  private Slots slots(Assignment terms) {
+    return Slots.of(zone, terms.sources().size(), terms.spreadUs());
   }
 
   private void endSession() {

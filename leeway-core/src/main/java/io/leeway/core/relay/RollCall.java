@@ -39,6 +39,9 @@ final class RollCall {
   /** Soon enough for the news that a source is missing to arrive before the verdict. */
   private static final long GIVE_UP_US = 350_000;
 
+  /** But a zone with a late slot gets this long after it. */
+  private static final long SHORTEST_WAIT_US = 130_000;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   /** The way to ask a source. Only the first request that a coordinator polls for is free. */
@@ -52,7 +55,8 @@ final class RollCall {
   private final BitSet outstanding = new BitSet();
   private @Nullable Session session;
   private Page page = new Page(0);
-  private long openedAtUs;
+  private long slotsEndAtUs;
+  private long giveUpAtUs;
   private long askAtUs = NEVER;
   private long digestAtUs = NEVER;
   private long digestedAtUs;
@@ -70,6 +74,7 @@ final class RollCall {
   RollCall(long instantUs, long atUs) {
     this.instantUs = instantUs;
     this.atUs = atUs;
+    this.slotsEndAtUs = atUs;
   }
 
   long atUs() {
@@ -84,8 +89,10 @@ final class RollCall {
   void expectAll(Session current, long lagUs, long nowUs) {
     BitSet all = new BitSet();
     all.set(0, current.roster().size());
-    expect(current, all, lagUs, nowUs);
-    askAtUs = Math.max(nowUs, atUs + Rhythm.SPREAD_US + LULL_US);
+    long delayUs = current.slots().delayUs();
+    slotsEndAtUs = atUs + delayUs + Rhythm.SPREAD_US;
+    expect(current, all, delayUs + lagUs, nowUs);
+    askAtUs = Math.max(nowUs, slotsEndAtUs + LULL_US);
     if (page.present().equals(all)) {
       digestAtUs = nowUs;
     }
@@ -93,8 +100,7 @@ final class RollCall {
 
   /** How much later than their slots most reports came; zero if they never did. */
   long lagUs() {
-    long lagUs = gatheredAtUs == NEVER ? 0 : gatheredAtUs - atUs - Rhythm.SPREAD_US;
-    return Math.max(0, Math.min(GIVE_UP_US - PATIENCE_US - ASK_AGAIN_US, lagUs));
+    return gatheredAtUs == NEVER ? 0 : Math.max(0, gatheredAtUs - slotsEndAtUs);
   }
 
   void poll(Session current, BitSet sources, long nowUs, Asker asker) {
@@ -180,7 +186,7 @@ final class RollCall {
   }
 
   private boolean wasAwaited(long nowUs) {
-    return nowUs < openedAtUs + GIVE_UP_US;
+    return nowUs < giveUpAtUs;
   }
 
   private boolean isCrowdOverdue() {
@@ -188,7 +194,7 @@ final class RollCall {
         > Math.max(SMALLEST_CROWD, page.expected().cardinality() / CROWD_SHARE);
   }
 
-  private void expect(Session current, BitSet sources, long lagUs, long nowUs) {
+  private void expect(Session current, BitSet sources, long lateByUs, long nowUs) {
     if (session != current) {
       session = current;
       page = new Page(current.roster().size());
@@ -196,8 +202,10 @@ final class RollCall {
       askedOnce = false;
       digestedAtUs = nowUs - SUPPLEMENT_US;
     }
-    openedAtUs = Math.max(nowUs, atUs);
-    patientUntilUs = Math.max(openedAtUs, atUs + lagUs) + PATIENCE_US;
+    long openedAtUs = Math.max(nowUs, atUs);
+    giveUpAtUs = Math.max(openedAtUs + GIVE_UP_US, slotsEndAtUs + SHORTEST_WAIT_US);
+    patientUntilUs =
+        Math.min(giveUpAtUs - ASK_AGAIN_US, Math.max(openedAtUs, atUs + lateByUs) + PATIENCE_US);
     page.expected().or(sources);
     for (int source = sources.nextSetBit(0); source >= 0; source = sources.nextSetBit(source + 1)) {
       Tenant tenant = current.roster().get(source);

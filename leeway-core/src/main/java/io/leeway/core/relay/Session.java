@@ -8,4 +8,4 @@ import java.util.List;
  *
  * @param roster the assignment's sources, by position
  */
-record Session(Assignment assignment, List<Tenant> roster, Sieve sieve) {}
+record Session(Assignment assignment, List<Tenant> roster, Slots slots, Sieve sieve) {}

@@ -7,18 +7,32 @@ import io.leeway.protocol.time.Rhythm;
  * faster than a relay can take them, and different zones' at different times. So digests are made
  * and taken in while other zones are still reporting, and not all at once at the end.
  */
-final class Slots {
+record Slots(long startUs, long windowUs) {
   private static final long GAP_US = 50;
+
+  /** A zone that is still filling up gets room for the sources to come. */
+  private static final int FEWEST_SLOTS = 100;
 
   /** Spreads names that differ in one digit, such as those of numbered sites. */
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
-  private Slots() {}
+  static Slots of(String zone, int size, long spreadUs) {
+    long windowUs = Math.min(Rhythm.SPREAD_US, Math.max(FEWEST_SLOTS, size) * GAP_US);
+    return new Slots(scatter(zone, spreadUs - windowUs + 1), windowUs);
+  }
 
-  static long offsetUs(String zone, int position, int size) {
-    long windowUs = Math.min(Rhythm.SPREAD_US, size * GAP_US);
-    long startUs =
-        Math.floorMod((zone.hashCode() * GOLDEN_RATIO) >>> 32, Rhythm.SPREAD_US - windowUs + 1);
-    return startUs + position * windowUs / size;
+  /** By id and not by position, so that a slot stays where it is while the roster changes. */
+  long offsetUs(String source) {
+    return startUs + scatter(source, windowUs);
+  }
+
+  /** How much later the zone's timetable runs than it would with the usual spread. */
+  long delayUs() {
+    return Math.max(0, startUs + windowUs - Rhythm.SPREAD_US);
+  }
+
+  /** In proportion, so that a name keeps its place among the others when the length changes. */
+  private static long scatter(String name, long lengthUs) {
+    return ((name.hashCode() * GOLDEN_RATIO) >>> 32) * lengthUs >>> 32;
   }
 }

@@ -129,10 +129,10 @@ final class Tenant {
   }
 
   /** Renews the lease, and returns whether the report may count. */
-  boolean renew(Report report, TimeFix now, Rhythm rhythm) {
+  boolean renew(Report report, TimeFix now, Rhythm rhythm, long delayUs) {
     noteLeaving(report.leaving());
     await(now.monotonicUs(), rhythm);
-    return lease.renew(report.instantUs(), now, rhythm);
+    return lease.renew(report.instantUs(), now, rhythm, delayUs);
   }
 
   Lease lease() {
@@ -168,14 +168,15 @@ final class Tenant {
   }
 
   /** The same at any relay, so that a takeover sends no order that an agent already has. */
-  long orderId(Rhythm rhythm) {
-    return Integer.toUnsignedLong(Objects.hash(rulesHash, rhythm.leaseUs(), position >= 0));
+  long orderId(Assignment terms) {
+    return Integer.toUnsignedLong(
+        Objects.hash(rulesHash, terms.rhythm().leaseUs(), terms.spreadUs(), position >= 0));
   }
 
   /**
    * Null until the current run has been heard, since an echo of another's clock would mislead it.
    */
-  @Nullable Order order(String zone, Assignment assignment, TimeFix now) {
+  @Nullable Order order(Slots slots, Assignment assignment, TimeFix now) {
     Incarnation run = current;
     if (run == null || !canEcho) {
       return null;
@@ -185,9 +186,15 @@ final class Tenant {
       run.gauges().forEach(gauge -> byGauge.add(ruleFor(gauge, assignment.metrics())));
     }
     Echo echo = new Echo(agentClockUs, now.monotonicUs() - heardAtUs, now.time());
-    Rhythm rhythm = assignment.rhythm();
-    long offsetUs = position < 0 ? 0 : Slots.offsetUs(zone, position, assignment.sources().size());
-    return new Order(id, run.id(), echo, rhythm, offsetUs, position >= 0, orderId(rhythm), byGauge);
+    return new Order(
+        id,
+        run.id(),
+        echo,
+        assignment.rhythm(),
+        slots.offsetUs(id),
+        position >= 0,
+        orderId(assignment),
+        byGauge);
   }
 
   private FilterRule ruleFor(String gauge, List<Metric> metrics) {

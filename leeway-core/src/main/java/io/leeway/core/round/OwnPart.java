@@ -83,12 +83,12 @@ final class OwnPart {
     return moved;
   }
 
-  /** A digest is on its way, and is worth a short wait. */
-  void await(int zone, long nowUs) {
+  /** A digest is on its way, and is worth a short wait from the time given. */
+  void await(int zone, long fromUs) {
     if (!heardZones.get(zone)) {
       awaitedZones.set(zone);
-      quietUntilUs = published ? quietUntilUs : nowUs + PATIENCE_US;
-      patientUntilUs = nowUs + LONGEST_PATIENCE_US;
+      quietUntilUs = published ? quietUntilUs : fromUs + PATIENCE_US;
+      patientUntilUs = fromUs + LONGEST_PATIENCE_US;
     }
   }
 

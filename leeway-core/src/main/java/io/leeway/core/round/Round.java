@@ -222,9 +222,10 @@ final class Round {
       around.whenCurrent(this::onConfirmed);
     }
     if (beat) {
+      long delayedUs = nowUs + around.spreadUs() - Rhythm.SPREAD_US;
       around.mirrors().values().stream()
           .filter(mirror -> mirror.matches(roster))
-          .forEach(mirror -> own.await(mirror.zone().number(), nowUs));
+          .forEach(mirror -> own.await(mirror.zone().number(), delayedUs));
     } else {
       poll(dueTerms(), nowUs);
     }

@@ -26,6 +26,9 @@ public interface Surroundings {
 
   void sendToPeers(Frame frame);
 
+  /** Over how long after a beat its zones report. */
+  long spreadUs();
+
   /** Whether relays may be probed for the sums of groups. */
   boolean poolsSums();
 }

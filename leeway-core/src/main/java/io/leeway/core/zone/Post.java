@@ -34,6 +34,7 @@ public final class Post {
   private static final long INCUMBENT_WAIT_US = 300_000;
 
   private final int number;
+  private final long spreadUs;
   private final LongSupplier sessionNumbers;
   private final List<Caller> relays = new ArrayList<>();
   private final Set<Caller> assigned = new HashSet<>();
@@ -51,8 +52,9 @@ public final class Post {
   private boolean everActive;
 
   /** A link can outlive a post, so session numbers come from outside and are never used twice. */
-  Post(int number, LongSupplier sessionNumbers) {
+  Post(int number, long spreadUs, LongSupplier sessionNumbers) {
     this.number = number;
+    this.spreadUs = spreadUs;
     this.sessionNumbers = sessionNumbers;
   }
 
@@ -209,7 +211,8 @@ public final class Post {
         zone.members().stream()
             .map(member -> new Enrolled(member.id(), member.fingerprint()))
             .toList();
-    return new Assignment(requireNonNull(mirror).session(), isActive, rhythm, metrics, sources);
+    return new Assignment(
+        requireNonNull(mirror).session(), isActive, rhythm, spreadUs, metrics, sources);
   }
 
   /** The relay may be new to them. It passes on only those that an agent does not have. */

@@ -61,6 +61,7 @@ public final class Switchboard {
   }
 
   private final String self;
+  private final long spreadUs;
   private final CatalogReplica replica;
   private final Peers peers;
   private final Fitness fitness;
@@ -78,12 +79,14 @@ public final class Switchboard {
 
   public Switchboard(
       String self,
+      long spreadUs,
       CatalogReplica replica,
       Peers peers,
       Fitness fitness,
       Registrar registrar,
       Listener listener) {
     this.self = self;
+    this.spreadUs = spreadUs;
     this.replica = replica;
     this.peers = peers;
     this.fitness = fitness;
@@ -228,7 +231,9 @@ public final class Switchboard {
     if (zone == null && fitness.isFit()) {
       registrar.open(name);
     } else if (zone != null && owner != null && owner.id().equals(self)) {
-      Post post = posts.computeIfAbsent(name, absent -> new Post(zone.number(), () -> ++sessions));
+      Post post =
+          posts.computeIfAbsent(
+              name, absent -> new Post(zone.number(), spreadUs, () -> ++sessions));
       // A relay that lost power left its old link open.
       List.copyOf(post.relays()).stream()
           .filter(other -> other.hello().relay().equals(caller.hello().relay()))

@@ -10,7 +10,7 @@ import java.util.List;
  * All that a relay has to tell an agent: the time, the lease and how to filter.
  *
  * @param id names its terms; reports repeat it, so the relay sees an order lost or overtaken
- * @param offsetUs how long after each beat an enrolled source is to report
+ * @param offsetUs how long after each beat the source is to report
  * @param enrolled whether the source is on the roster; one that is leaving may go once it is not
  * @param rules one for each gauge, or none to leave the agent's rules as they are
  */
@@ -39,7 +39,7 @@ public record Order(
         in.fixed64(),
         Echo.read(in),
         new Rhythm(in.unsigned()),
-        Math.min(in.unsigned(), Rhythm.SPREAD_US),
+        Math.min(in.unsigned(), Rhythm.WIDEST_SPREAD_US),
         in.flag(),
         in.unsigned(),
         in.list(FilterRule::read));

@@ -12,8 +12,13 @@ package io.leeway.protocol.time;
 public record Rhythm(long leaseUs) {
   public static final Rhythm DEFAULT = new Rhythm(2_000_000);
 
-  /** Sources spread their reports over this long, so that a relay's socket is not overrun. */
+  /**
+   * Sources usually spread their reports over this long, so that a relay's socket is not overrun.
+   */
   public static final long SPREAD_US = 50_000;
+
+  /** A fleet that shares its processors may be given longer, but must still make the verdict. */
+  public static final long WIDEST_SPREAD_US = 350_000;
 
   /** An instant that has no bounded answer this long afterwards gets a widened one. */
   public static final long VERDICT_US = 550_000;

@@ -2,6 +2,7 @@ package io.leeway.simulation.trial;
 
 import io.leeway.core.allocation.Allocator;
 import io.leeway.core.answer.Audience;
+import io.leeway.protocol.time.Rhythm;
 import io.leeway.simulation.invariant.Witness;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
@@ -38,10 +39,17 @@ final class Cluster {
     return Collections.unmodifiableMap(witnesses);
   }
 
+  /**
+   * One trial in four has the widest. Not drawn by chance, so that older seeds keep their faults.
+   */
+  private long spreadUs() {
+    return stage.calmFromUs() % 4 == 0 ? Rhythm.WIDEST_SPREAD_US : Rhythm.SPREAD_US;
+  }
+
   void grow() {
     if (stage.world().coordinators().size() < MAX_COORDINATORS) {
       CoordinatorHost host =
-          stage.world().addCoordinator(clockErrorUs, allocator, this::newWitness);
+          stage.world().addCoordinator(clockErrorUs, spreadUs(), allocator, this::newWitness);
       Clocks.detune(host, chance);
       stage.trace().note("adds", host.config());
       stage.timeline().after(chance.between(0, 500_000), host::start);

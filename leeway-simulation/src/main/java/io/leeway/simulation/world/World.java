@@ -5,6 +5,7 @@ import io.leeway.core.allocation.Allocator;
 import io.leeway.core.answer.Audience;
 import io.leeway.core.coordinator.CoordinatorConfig;
 import io.leeway.core.relay.RelayConfig;
+import io.leeway.protocol.time.Rhythm;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -58,10 +59,23 @@ public final class World {
 
   public CoordinatorHost addCoordinator(
       long clockErrorUs, Allocator allocator, Function<CoordinatorHost, Audience> audience) {
+    return addCoordinator(clockErrorUs, Rhythm.SPREAD_US, allocator, audience);
+  }
+
+  public CoordinatorHost addCoordinator(
+      long clockErrorUs,
+      long spreadUs,
+      Allocator allocator,
+      Function<CoordinatorHost, Audience> audience) {
     String id = "c" + (coordinators.size() + 1);
     CoordinatorConfig config =
         new CoordinatorConfig(
-            id, id + ":" + COORDINATOR_PORT, id + ":" + HTTP_PORT, clockErrorUs, allocator);
+            id,
+            id + ":" + COORDINATOR_PORT,
+            id + ":" + HTTP_PORT,
+            clockErrorUs,
+            spreadUs,
+            allocator);
     CoordinatorHost host = new CoordinatorHost(this, config, audience);
     coordinators.add(host);
     return host;
