@@ -87,7 +87,7 @@ public record Playground(int port, int sources, Consumer<String> out) {
     return new LocalCluster.Shape(
         1,
         COORDINATORS,
-        COORDINATOR_HEAP_MEGABYTES,
+        OptionalInt.of(COORDINATOR_HEAP_MEGABYTES),
         OptionalInt.of(port),
         Optional.empty(),
         CLOCK_ERROR,

@@ -34,13 +34,14 @@ public final class LocalCluster {
   /**
    * The cluster's make-up.
    *
+   * @param coordinatorHeapMegabytes if empty, it follows from the workload
    * @param firstHttpPort the coordinators' ports count up from it; if empty, any free ones do
    * @param zoneSize sites with fewer sources share a zone
    */
   public record Shape(
       int catalogMembers,
       int coordinators,
-      int coordinatorHeapMegabytes,
+      OptionalInt coordinatorHeapMegabytes,
       OptionalInt firstHttpPort,
       Optional<String> allocator,
       Duration clockError,
@@ -62,6 +63,7 @@ public final class LocalCluster {
   private final Sizing sizing;
   private final Launcher launcher;
   private final Path data;
+  private final int coordinatorHeapMegabytes;
   private final List<InetSocketAddress> catalogAddresses;
   private final List<InetSocketAddress> coordinatorAddresses;
   private final List<InetSocketAddress> httpAddresses;
@@ -77,6 +79,12 @@ public final class LocalCluster {
     this.sizing = sizing;
     this.launcher = launcher;
     this.data = Files.createDirectories(data);
+    this.coordinatorHeapMegabytes =
+        shape
+            .coordinatorHeapMegabytes()
+            .orElse(
+                sizing.coordinatorHeapMegabytes(
+                    shape.coordinators(), workload.clientByQuery().size()));
     Ports ports = new Ports();
     httpAddresses =
         shape.firstHttpPort().isPresent()
@@ -191,7 +199,7 @@ public final class LocalCluster {
             .with("--clock-error", shape.clockError())
             .with("--traffic-file", newTrafficFile(name));
     shape.allocator().ifPresent(allocator -> arguments.with("--allocator", allocator));
-    return launcher.start(Duty.COORDINATORS, name, shape.coordinatorHeapMegabytes(), arguments);
+    return launcher.start(Duty.COORDINATORS, name, coordinatorHeapMegabytes, arguments);
   }
 
   private Child startRelayHost(int host, Path workloadFolder) throws IOException {

@@ -71,6 +71,13 @@ public record Sizing(int cores, int sources, int metrics) {
     return (int) (256 + (long) sourcesHeld * (20 + 10L * metrics) / 1_024);
   }
 
+  /** Four times what was found live: the whole roster, a share of the values, and every query. */
+  int coordinatorHeapMegabytes(int coordinators, int queries) {
+    long liveBytes =
+        30_000_000 + 600L * sources + 800L * sources * metrics / coordinators + 3_000L * queries;
+    return (int) Math.max(512, 4 * liveBytes >> 20);
+  }
+
   /** How long the fleet's processes need until they can hand values to their agents. */
   public long fleetStartUs() {
     return 4_000_000 + sources * 1_000_000L / Math.min(30_000, 1_000 * cores);

@@ -70,8 +70,8 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--coordinator-heap",
       paramLabel = "MB",
-      description = "Each coordinator's heap. Default: ${DEFAULT-VALUE}.")
-  int coordinatorHeapMegabytes = 512;
+      description = "Each coordinator's heap. Default: 512, or more for a larger workload.")
+  @Nullable Integer coordinatorHeapMegabytes;
 
   @Option(
       names = "--allocator",
@@ -113,7 +113,9 @@ public final class BenchCommand implements Callable<Integer> {
         new LocalCluster.Shape(
             catalogMembers,
             coordinators,
-            coordinatorHeapMegabytes,
+            coordinatorHeapMegabytes == null
+                ? OptionalInt.empty()
+                : OptionalInt.of(coordinatorHeapMegabytes),
             OptionalInt.empty(),
             Optional.ofNullable(allocator),
             fleet.clockError,

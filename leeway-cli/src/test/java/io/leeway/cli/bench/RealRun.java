@@ -30,7 +30,13 @@ record RealRun(Workload workload, RecordFolder record, Verdict verdict) {
     Workload workload = Generator.write(recipe, faults, workloadFolder);
     LocalCluster.Shape shape =
         new LocalCluster.Shape(
-            catalogMembers, 3, 256, OptionalInt.empty(), Optional.empty(), Duration.ofMillis(1), 1);
+            catalogMembers,
+            3,
+            OptionalInt.of(256),
+            OptionalInt.empty(),
+            Optional.empty(),
+            Duration.ofMillis(1),
+            1);
     Bench bench = new Bench(workloadFolder, folder, shape, true, progress -> {});
     Verdict verdict = bench.run(new Launcher.Program(Leeway.class, List.of())).verdict();
     return new RealRun(workload, new RecordFolder(folder), verdict);

@@ -89,6 +89,8 @@ final class OwnPart {
       awaitedZones.set(zone);
       quietUntilUs = published ? quietUntilUs : fromUs + PATIENCE_US;
       patientUntilUs = fromUs + LONGEST_PATIENCE_US;
+      // After a stall, a digest is read before its round begins, and looks like the only one.
+      dueAtUs = Math.max(dueAtUs, quietUntilUs);
     }
   }
 
