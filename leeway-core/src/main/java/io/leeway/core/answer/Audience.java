@@ -7,6 +7,11 @@ public interface Audience {
   /** No query's timestamp ever decreases from one of its answers to the next. */
   void onAnswers(List<Answer> answers);
 
+  /** Whether a client is waiting for the query's answers. It decides only which are made first. */
+  default boolean isWatching(String query) {
+    return false;
+  }
+
   void onNotice(Notice notice);
 
   void onDeleted(String query);

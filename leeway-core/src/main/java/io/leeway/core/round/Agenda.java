@@ -1,9 +1,11 @@
 package io.leeway.core.round;
 
+import io.leeway.core.terms.LiveGroup;
 import io.leeway.core.terms.LiveQuery;
 import io.leeway.core.terms.TermBook;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 
 /** How far each query has got in one round, by the queries' numbers. */
@@ -16,6 +18,7 @@ final class Agenda {
   private static final int QUERIES_PER_TURN = 1_500;
 
   private final BitSet waiting = new BitSet();
+  private final BitSet watched = new BitSet();
   private final BitSet tooWide = new BitSet();
   private final BitSet finished = new BitSet();
 
@@ -34,6 +37,11 @@ final class Agenda {
     waiting.andNot(finished);
   }
 
+  /** Every coordinator has every answer, but its own clients wait for only a few. */
+  void markWatched(int query) {
+    watched.set(query);
+  }
+
   void addTooWide() {
     addAll(tooWide);
   }
@@ -49,17 +57,22 @@ final class Agenda {
 
   /** One turn's queries. Those that share a term come together, so that it is merged only once. */
   List<LiveQuery> takeSome(TermBook book) {
+    BitSet candidates = (BitSet) waiting.clone();
+    if (candidates.intersects(watched)) {
+      candidates.and(watched);
+    }
     List<LiveQuery> taken = new ArrayList<>();
-    while (taken.size() < QUERIES_PER_TURN && !waiting.isEmpty()) {
-      int next = waiting.nextSetBit(cursor);
-      cursor = next >= 0 ? next : waiting.nextSetBit(0);
+    while (taken.size() < QUERIES_PER_TURN && !candidates.isEmpty()) {
+      int next = candidates.nextSetBit(cursor);
+      cursor = next >= 0 ? next : candidates.nextSetBit(0);
       LiveQuery query = book.withNumber(cursor);
-      if (query == null) {
-        waiting.clear(cursor);
-      } else {
-        take(query, taken);
-        if (query.terms().size() == 1) {
-          query.terms().get(0).groups().forEach(group -> take(group.query(), taken));
+      take(cursor, candidates);
+      if (query != null) {
+        taken.add(query);
+        for (LiveGroup sharer : sharers(query)) {
+          if (take(sharer.query().number(), candidates)) {
+            taken.add(sharer.query());
+          }
         }
       }
     }
@@ -74,11 +87,18 @@ final class Agenda {
     finished.set(query);
   }
 
-  private void take(LiveQuery query, List<LiveQuery> taken) {
-    if (waiting.get(query.number())) {
-      waiting.clear(query.number());
-      tooWide.clear(query.number());
-      taken.add(query);
+  private static Collection<LiveGroup> sharers(LiveQuery query) {
+    return query.terms().size() == 1 ? query.terms().get(0).groups() : List.of();
+  }
+
+  /** Returns whether it was among the candidates. */
+  private boolean take(int query, BitSet candidates) {
+    if (!candidates.get(query)) {
+      return false;
     }
+    candidates.clear(query);
+    waiting.clear(query);
+    tooWide.clear(query);
+    return true;
   }
 }

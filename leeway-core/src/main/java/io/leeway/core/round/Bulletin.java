@@ -42,6 +42,10 @@ public final class Bulletin {
     audience.onDeleted(query);
   }
 
+  boolean isWatched(String query) {
+    return audience.isWatching(query);
+  }
+
   void offer(Answer answer) {
     Answer last = latest.get(answer.query());
     if (last == null ? answer.timestampUs() >= floorUs : supersedes(answer, last)) {

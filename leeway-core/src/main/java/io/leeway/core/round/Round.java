@@ -1,5 +1,7 @@
 package io.leeway.core.round;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.core.answer.Answer;
 import io.leeway.core.answer.Finding;
 import io.leeway.core.answer.Reason;
@@ -222,6 +224,11 @@ final class Round {
       around.whenCurrent(this::onConfirmed);
     }
     if (beat) {
+      for (String id : book.queryIds()) {
+        if (bulletin.isWatched(id)) {
+          agenda.markWatched(requireNonNull(book.query(id)).number());
+        }
+      }
       long delayedUs = nowUs + around.spreadUs() - Rhythm.SPREAD_US;
       around.mirrors().values().stream()
           .filter(mirror -> mirror.matches(roster))

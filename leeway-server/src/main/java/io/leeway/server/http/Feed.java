@@ -37,6 +37,16 @@ final class Feed implements Audience {
   }
 
   @Override
+  public boolean isWatching(String query) {
+    for (Audience follower : followers) {
+      if (follower.isWatching(query)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
   public void onNotice(Notice notice) {
     pass(1, follower -> follower.onNotice(notice));
   }

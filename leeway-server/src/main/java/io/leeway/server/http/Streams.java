@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
@@ -21,7 +22,10 @@ final class Streams implements Audience {
   static final int MAX_SUBSCRIPTIONS = 500_000;
 
   private final Map<Stream, Set<String>> subscriptions = new HashMap<>();
-  private final Map<String, List<Stream>> byQuery = new HashMap<>();
+
+  /** Its keys are read on the coordinator's thread too. */
+  private final Map<String, List<Stream>> byQuery = new ConcurrentHashMap<>();
+
   private final List<Stream> watchingAll = new ArrayList<>();
   private final Set<Stream> unflushed = new HashSet<>();
   private int namedQueries;
@@ -75,10 +79,18 @@ final class Streams implements Audience {
     flush();
   }
 
+  /** Any thread may ask. A watch of all queries favours none. */
+  @Override
+  public boolean isWatching(String query) {
+    return byQuery.containsKey(query);
+  }
+
   @Override
   public void onAnswers(List<Answer> answers) {
     for (Answer answer : answers) {
-      offerState(answer.query(), () -> Event.answer(answer));
+      if (!watchingAll.isEmpty() || isWatching(answer.query())) {
+        offerState(answer.query(), () -> Event.answer(answer));
+      }
     }
     flush();
   }
