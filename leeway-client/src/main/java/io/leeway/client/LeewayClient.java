@@ -223,12 +223,19 @@ public final class LeewayClient implements AutoCloseable {
   public static final class Builder {
     private final List<URI> coordinators;
     private Duration timeout = Duration.ofSeconds(10);
+    private long absenceUs = 10_000_000;
     private Supplier<String> token = () -> "";
     private @Nullable HttpClient http;
     private @Nullable ScheduledExecutorService scheduler;
 
     private Builder(List<URI> coordinators) {
       this.coordinators = List.copyOf(coordinators);
+    }
+
+    /** For tests, which cannot wait so long for a watch to return to its favourite. */
+    Builder absenceUs(long shorterUs) {
+      absenceUs = shorterUs;
+      return this;
     }
 
     /** How long a request may take over all its attempts; 10 s by default. */
@@ -278,7 +285,7 @@ public final class LeewayClient implements AutoCloseable {
               Objects.requireNonNullElseGet(http, Transport::sharedHttp),
               Objects.requireNonNullElseGet(scheduler, Transport::sharedScheduler),
               token);
-      return new LeewayClient(new Coordinators(coordinators), transport, timeout);
+      return new LeewayClient(new Coordinators(coordinators, absenceUs), transport, timeout);
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.leeway.client;
 
 import java.net.URI;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
@@ -44,6 +45,7 @@ final class Subscription implements EventStream.Owner {
 
   private int failuresInARow;
   private long nextAttemptUs;
+  private long returnAtUs;
 
   /** The current stream's coordinator while it is healthy, so that only changes are told. */
   private @Nullable URI serving;
@@ -72,7 +74,8 @@ final class Subscription implements EventStream.Owner {
       drop(current, "no heartbeat");
     }
     if (candidate != null
-        && (!needsCandidate(wanted) || isNoBetter(candidate.coordinator(), wanted))) {
+        && (!(needsCandidate(wanted) || isReturn(candidate))
+            || isNoBetter(candidate.coordinator(), wanted))) {
       closeCandidate();
     }
     if (candidate != null && nowUs >= candidate.heardUs() + openingLimitUs()) {
@@ -84,6 +87,9 @@ final class Subscription implements EventStream.Owner {
         return Math.min(dueUs, nextAttemptUs);
       }
       nextCoordinator(wanted).ifPresent(coordinator -> openCandidate(coordinator, wanted));
+    } else if (candidate == null && isAway() && nowUs >= returnAtUs) {
+      returnAtUs = nowUs + coordinators.drawAbsenceUs();
+      openCandidate(coordinators.favourite(), wanted);
     }
     return candidate == null ? dueUs : Math.min(dueUs, candidate.heardUs() + openingLimitUs());
   }
@@ -121,6 +127,17 @@ final class Subscription implements EventStream.Owner {
             && clock.nowUs() > current.openedUs() + RENEWAL_GAP_US);
   }
 
+  /** Whether it is well served, but not by its favourite. */
+  private boolean isAway() {
+    return current != null
+        && current.healthy()
+        && !current.coordinator().equals(coordinators.favourite());
+  }
+
+  private boolean isReturn(EventStream stream) {
+    return isAway() && stream.coordinator().equals(coordinators.favourite());
+  }
+
   /** If there is none, the question comes up again at the current stream's next heartbeat. */
   private Optional<URI> nextCoordinator(Selection wanted) {
     return current != null && current.healthy() && failuresInARow == 0
@@ -147,6 +164,9 @@ final class Subscription implements EventStream.Owner {
   private void consider(EventStream stream) {
     candidate = null;
     if (stream.healthy()) {
+      if (isReturn(stream)) {
+        coordinators.favouriteIsBack();
+      }
       failuresInARow = 0;
       nextAttemptUs = 0;
       adopt(stream);
@@ -169,6 +189,7 @@ final class Subscription implements EventStream.Owner {
   private void noteHealth(EventStream stream) {
     if (stream.healthy() && !stream.coordinator().equals(serving)) {
       serving = stream.coordinator();
+      returnAtUs = clock.nowUs() + coordinators.drawAbsenceUs();
       failuresInARow = 0;
       nextAttemptUs = 0;
       display.connected(serving);
@@ -195,6 +216,12 @@ final class Subscription implements EventStream.Owner {
   }
 
   private void failedAttempt(EventStream stream, String why) {
+    // A favourite that is still gone is no news to anyone.
+    if (isReturn(stream)
+        && stream.selection() == Objects.requireNonNull(current).selection()
+        && failuresInARow == 0) {
+      return;
+    }
     coordinators.failed(stream.coordinator());
     failuresInARow++;
     if (failuresInARow >= coordinators.count()) {

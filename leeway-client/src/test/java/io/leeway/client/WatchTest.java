@@ -84,6 +84,26 @@ class WatchTest {
   }
 
   @Test
+  void returnsToItsFirstCoordinatorOnceThatIsHealthyAgain() throws InterruptedException {
+    first.healthy = false;
+    second.opening.add(answered("a", "bounded", 200));
+    try (LeewayClient homing =
+        LeewayClient.builder(List.of(first.address(), second.address()))
+            .absenceUs(200_000)
+            .build()) {
+      homing.watch(List.of("a"), listener);
+      expect("a bounded 200");
+      assertThat(heard.poll(1, TimeUnit.SECONDS)).isNull();
+
+      first.opening.add(answered("a", "bounded", 300));
+      first.healthy = true;
+
+      expect("a bounded 300");
+      await(() -> second.openStreams() == 0);
+    }
+  }
+
+  @Test
   void showsWhatUnhealthyCoordinatorsSayWhenThereIsNoOther() throws InterruptedException {
     for (FakeCoordinator coordinator : List.of(first, second)) {
       coordinator.healthy = false;
