@@ -10,7 +10,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TrialTest {
-  private static final int SEEDS = 300;
+  /** So that over 300 have the usual spread. The others have the widest. */
+  private static final int SEEDS = 410;
 
   @Test
   void everyPromiseHoldsAndTheClusterRecovers() throws InterruptedException {
