@@ -125,7 +125,8 @@ def every_call_succeeds(record):
 
 
 def refused_write_made(record):
-    ghost = _first(record.refusals, lambda refusal: refusal["code"] == "unavailable")["id"]
+    """Only the drill's restore could have been made, so without it the check has shown nothing."""
+    ghost = _first(record.refusals, lambda refusal: refusal["actor"] == "RefusedRestore")["id"]
     record.answers = [_saying(record.answers[0], query=ghost)]
 
 
