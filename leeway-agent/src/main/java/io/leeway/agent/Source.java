@@ -238,6 +238,10 @@ public final class Source implements Machine {
   }
 
   private long pollAsk(TimeFix now) {
+    // Asked before it knew the time, for what turns out to be the next beat.
+    if (askedForUs == nextBeatUs) {
+      askedForUs = NEVER;
+    }
     if (askedForUs == NEVER) {
       return NEVER;
     }

@@ -95,6 +95,13 @@ public final class Relay implements Machine, Link.Listener {
       // The active relay asks only those on the roster, and so would never find any other.
       port.send(from, new StandingBy(datagram.source()));
     }
+    if (assignment == null && datagram instanceof Hello hello) {
+      // It would not say hello again for a second or more, so it is called when there is a roster.
+      Tenant early = tenants.admit(hello.source(), clock.monotonicUs());
+      if (early != null) {
+        tenants.locate(early, from);
+      }
+    }
     if (now == null || assignment == null || !assignment.active()) {
       return;
     }
@@ -234,7 +241,7 @@ public final class Relay implements Machine, Link.Listener {
     if (takingOver && now != null) {
       // For the next beat, at which they report anyway: this only calls them over.
       long beatUs = next.rhythm().beatAfter(now.time().earliestUs());
-      tenants.roster().forEach(tenant -> rollCalls.ask(tenant, beatUs, true));
+      tenants.all().forEach(tenant -> rollCalls.ask(tenant, beatUs, true));
     }
   }
 

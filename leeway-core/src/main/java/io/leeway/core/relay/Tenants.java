@@ -10,6 +10,7 @@ import io.leeway.core.roster.Zone;
 import io.leeway.protocol.time.Rhythm;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -35,6 +36,10 @@ final class Tenants {
 
   @Nullable Tenant find(String id) {
     return byId.get(id);
+  }
+
+  Collection<Tenant> all() {
+    return byId.values();
   }
 
   /** By position. */
