@@ -78,7 +78,7 @@ final class CoordinatorCommand implements Callable<Integer> {
       paramLabel = "DURATION",
       description =
           "Over how long after each beat the sources report, up to 350ms. Longer makes answers"
-              + " older, and eases the burst for relays that are short of processors. Default: ${DEFAULT-VALUE}.")
+              + " older, and eases the burst for relays that are short of processors. Give every coordinator the same. Default: ${DEFAULT-VALUE}.")
   Duration spread;
 
   @Option(

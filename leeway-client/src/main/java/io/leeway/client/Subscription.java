@@ -204,6 +204,10 @@ final class Subscription implements EventStream.Owner {
       candidate = null;
       failedAttempt(stream, why);
     } else if (stream == current) {
+      // A favourite that is still gone must not hold up the search.
+      if (candidate != null && isReturn(candidate)) {
+        closeCandidate();
+      }
       current = null;
       lost(stream, why);
     }

@@ -77,6 +77,10 @@ public final class Extract implements Readings {
     return lowest;
   }
 
+  ZoneEvidence zone() {
+    return zone;
+  }
+
   Group group() {
     return group;
   }

@@ -129,9 +129,13 @@ public final class Mirror {
         "a source is vouched for that was never passed on");
   }
 
-  /** What one beat's terms ask of the zone, the next beat's will mostly ask again. */
+  /**
+   * What one beat's terms ask of the zone, the next beat's will mostly ask again. Only one
+   * instant's are kept, since they hold on to all its evidence.
+   */
   void noteAsked(Extract extract) {
-    if (extractsAsked.size() < EXTRACTS_KEPT) {
+    boolean sameInstant = extractsAsked.isEmpty() || extractsAsked.get(0).zone() == extract.zone();
+    if (sameInstant && extractsAsked.size() < EXTRACTS_KEPT) {
       extractsAsked.add(extract);
     }
   }

@@ -34,16 +34,12 @@ final class Lease {
   private long missedBeatUs = NEVER;
   private @Nullable Lapse lapse;
 
-  /**
-   * Renews it with a report for an instant, and returns whether that report may count.
-   *
-   * @param delayUs the zone's {@link Slots#delayUs}
-   */
-  boolean renew(long instantUs, TimeFix now, Rhythm rhythm, long delayUs) {
+  /** Renews it with a report for an instant, and returns whether that report may count. */
+  boolean renew(long instantUs, TimeFix now, Rhythm rhythm) {
     long beatUs = rhythm.beatAtOrBefore(instantUs);
-    noteIfMissed(beatUs, now, rhythm, delayUs);
+    noteIfMissed(beatUs, now, rhythm);
     // A late report for an earlier beat renews the lease too, and must not hide a lapse from this.
-    noteIfMissed(rhythm.beatAtOrBefore(now.time().earliestUs()), now, rhythm, delayUs);
+    noteIfMissed(rhythm.beatAtOrBefore(now.time().earliestUs()), now, rhythm);
     long silenceUs = now.monotonicUs() - renewedAtUs;
     if (renewedUnder != null && silenceUs > renewedUnder.leaseUs()) {
       lapse = new Lapse(vouchedUntilUs, silenceUs, renewedUnder);
@@ -64,7 +60,7 @@ final class Lease {
     }
   }
 
-  private void noteIfMissed(long beatUs, TimeFix now, Rhythm rhythm, long delayUs) {
+  private void noteIfMissed(long beatUs, TimeFix now, Rhythm rhythm) {
     // Silence from before the previous beat has been answered for already, at that beat. A relay
     // that is unsure when that was must take it to be as long ago as it may be.
     // But if the lease has been changed since, that beat may never have been kept at all.
@@ -72,7 +68,7 @@ final class Lease {
     long silentSinceUs =
         rhythmChanged
             ? renewedAtUs
-            : Math.max(renewedAtUs, now.monotonicBefore(beatUs) - rhythm.beatUs() + delayUs);
+            : Math.max(renewedAtUs, now.monotonicBefore(beatUs) - rhythm.beatUs());
     if (now.monotonicUs() - silentSinceUs > rhythm.leaseUs()) {
       missedBeatUs = Math.max(missedBeatUs, beatUs);
     }

@@ -112,7 +112,7 @@ final class RollCall {
     added.and(outstanding);
     added.stream().forEach(source -> asker.ask(current.roster().get(source), instantUs, true));
     askedOnce = true;
-    askAtUs = outstanding.isEmpty() ? NEVER : Math.max(nowUs, atUs) + ASK_AGAIN_US;
+    askAtUs = outstanding.isEmpty() ? NEVER : Math.max(nowUs, slotsEndAtUs) + ASK_AGAIN_US;
     digestAtUs = outstanding.isEmpty() ? nowUs : digestAtUs;
   }
 

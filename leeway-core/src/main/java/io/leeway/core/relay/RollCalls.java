@@ -32,7 +32,7 @@ final class RollCalls implements RollCall.Asker {
   private Rhythm rhythm = Rhythm.DEFAULT;
   private TokenBucket askBudget = new TokenBucket(0, 0, 0);
   private long beatUs = Long.MIN_VALUE;
-  private long delayUs;
+
   private long lagUs;
 
   RollCalls(Clock clock, DatagramPort port) {
@@ -49,7 +49,7 @@ final class RollCalls implements RollCall.Asker {
     }
     long nowUs = clock.monotonicUs();
     rhythm = next.assignment().rhythm();
-    delayUs = next.slots().delayUs();
+
     int perBeat = next.roster().size() + SPARE_ASKS;
     askBudget = new TokenBucket(2.0 * perBeat, perBeat * 1e6 / rhythm.beatUs(), nowUs);
     RollCall beat = calls.get(beatUs);
@@ -67,7 +67,7 @@ final class RollCalls implements RollCall.Asker {
     if (call == null) {
       return false;
     }
-    if (!tenant.renew(report, now, rhythm, delayUs)) {
+    if (!tenant.renew(report, now, rhythm)) {
       call.giveUpOn(tenant);
     } else if (!call.hasHeard(tenant)) {
       if (instantUs == beatUs) {
@@ -91,7 +91,7 @@ final class RollCalls implements RollCall.Asker {
     boolean leasesRanOut =
         rhythm.isBeat(poll.instantUs())
             && now.monotonicUs() - call.atUs()
-                > rhythm.leaseUs() - rhythm.beatUs() + Rhythm.SPREAD_US + delayUs;
+                > rhythm.leaseUs() - rhythm.beatUs() + Rhythm.SPREAD_US + session.slots().delayUs();
     if (leasesRanOut) {
       call.retell(session, poll.sources(), now.monotonicUs());
     } else {

@@ -129,10 +129,10 @@ final class Tenant {
   }
 
   /** Renews the lease, and returns whether the report may count. */
-  boolean renew(Report report, TimeFix now, Rhythm rhythm, long delayUs) {
+  boolean renew(Report report, TimeFix now, Rhythm rhythm) {
     noteLeaving(report.leaving());
     await(now.monotonicUs(), rhythm);
-    return lease.renew(report.instantUs(), now, rhythm, delayUs);
+    return lease.renew(report.instantUs(), now, rhythm);
   }
 
   Lease lease() {

@@ -83,12 +83,16 @@ final class OwnPart {
     return moved;
   }
 
-  /** A digest is on its way, and is worth a short wait from the time given. */
-  void await(int zone, long fromUs) {
+  /**
+   * A digest is on its way, and is worth a short wait.
+   *
+   * @param delayUs how much longer than usual its sources have yet to wait for their slots
+   */
+  void await(int zone, long delayUs, long nowUs) {
     if (!heardZones.get(zone)) {
       awaitedZones.set(zone);
-      quietUntilUs = published ? quietUntilUs : fromUs + PATIENCE_US;
-      patientUntilUs = fromUs + LONGEST_PATIENCE_US;
+      quietUntilUs = published ? quietUntilUs : nowUs + delayUs + PATIENCE_US;
+      patientUntilUs = nowUs + LONGEST_PATIENCE_US;
       // After a stall, a digest is read before its round begins, and looks like the only one.
       dueAtUs = Math.max(dueAtUs, quietUntilUs);
     }

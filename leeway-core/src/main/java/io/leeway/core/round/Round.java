@@ -125,7 +125,7 @@ final class Round {
       BitSet all = new BitSet();
       all.set(0, mirror.zone().size());
       around.sendToRelay(mirror, new Poll(instantUs, all));
-      own.await(zone, nowUs);
+      own.await(zone, 0, nowUs);
     }
   }
 
@@ -163,7 +163,7 @@ final class Round {
       if (now.time().earliestUs() < instantUs) {
         return now.monotonicAfter(instantUs);
       }
-      begin(nowUs);
+      begin(now);
     }
     if (nowUs >= own.dueAtUs()) {
       Partial partial = own.amend(dueTerms(), nowUs);
@@ -215,7 +215,8 @@ final class Round {
     return tally.merge(term).reporting() == term.scope(roster).members();
   }
 
-  private void begin(long nowUs) {
+  private void begin(TimeFix now) {
+    long nowUs = now.monotonicUs();
     begun = true;
     // Most are drafted when partials account for their members, but some may have none.
     agenda.addAll(dueQueries());
@@ -229,10 +230,11 @@ final class Round {
           agenda.markWatched(requireNonNull(book.query(id)).number());
         }
       }
-      long delayedUs = nowUs + around.spreadUs() - Rhythm.SPREAD_US;
+      long delayUs =
+          Math.max(0, now.monotonicAfter(instantUs + around.spreadUs() - Rhythm.SPREAD_US) - nowUs);
       around.mirrors().values().stream()
           .filter(mirror -> mirror.matches(roster))
-          .forEach(mirror -> own.await(mirror.zone().number(), delayedUs));
+          .forEach(mirror -> own.await(mirror.zone().number(), delayUs, nowUs));
     } else {
       poll(dueTerms(), nowUs);
     }
@@ -271,7 +273,7 @@ final class Round {
         Mirror mirror = around.mirrors().get(slice.zone().number());
         if (mirror != null && mirror.matches(roster)) {
           slice.positions().addTo(polls.computeIfAbsent(mirror, absent -> new BitSet()));
-          own.await(slice.zone().number(), nowUs);
+          own.await(slice.zone().number(), 0, nowUs);
         }
       }
     }

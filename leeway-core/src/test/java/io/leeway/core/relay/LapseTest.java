@@ -41,7 +41,7 @@ class LapseTest {
     Report report = new Report("s", 1, 0, 3_600_000, 0, false, false, List.of());
     TimeFix late = new TimeFix(3_930_000, new Bracket(3_790_000, 3_970_000));
 
-    assertThat(tenant.renew(report, late, Rhythm.DEFAULT, 0)).isFalse();
+    assertThat(tenant.renew(report, late, Rhythm.DEFAULT)).isFalse();
   }
 
   @Test
@@ -50,7 +50,7 @@ class LapseTest {
     Report report = new Report("s", 1, 0, 27_600_000, 0, false, false, List.of());
     TimeFix now = new TimeFix(27_610_000, new Bracket(27_610_000, 27_610_000));
 
-    assertThat(tenant.renew(report, now, new Rhythm(2_500_000), 0)).isFalse();
+    assertThat(tenant.renew(report, now, new Rhythm(2_500_000))).isFalse();
   }
 
   @Test
@@ -79,6 +79,6 @@ class LapseTest {
   private boolean counts(long instantMs, long arrivesMs, Rhythm rhythm) {
     long nowUs = arrivesMs * 1_000;
     Report report = new Report("s", 1, 0, instantMs * 1_000, 0, false, false, List.of());
-    return tenant.renew(report, new TimeFix(nowUs, new Bracket(nowUs, nowUs)), rhythm, 0);
+    return tenant.renew(report, new TimeFix(nowUs, new Bracket(nowUs, nowUs)), rhythm);
   }
 }
