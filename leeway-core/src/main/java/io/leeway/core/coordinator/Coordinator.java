@@ -306,7 +306,7 @@ public final class Coordinator implements Machine, Link.Listener {
       whenQuiet.remove().run();
     }
     if (fitness.isFit()) {
-      switchboard.afterVerdict(now.monotonicBefore(beatUs));
+      switchboard.afterVerdict(now.monotonicBefore(beatUs), now.monotonicUs());
       Attendance attendance = attendance();
       List<Zone> owned =
           attendance.roster().zones().stream()

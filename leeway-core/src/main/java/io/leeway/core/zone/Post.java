@@ -47,6 +47,7 @@ public final class Post {
   private @Nullable Mirror mirror;
   private Rhythm rhythm = Rhythm.DEFAULT;
 
+  private long activatedAtUs;
   private long sessionBeganAtUs;
   private long sourcesHeardAtUs = Long.MIN_VALUE;
   private boolean everActive;
@@ -135,18 +136,19 @@ public final class Post {
   }
 
   /** An active relay that heard no source at a beat is stalled or cut off: another gets a turn. */
-  void replaceIfUseless(long beatAtUs) {
+  void replaceIfUseless(long beatAtUs, long nowUs) {
     if (mirror == null
         || mirror.zone().size() == 0
         || sessionBeganAtUs >= beatAtUs
-        || sourcesHeardAtUs >= beatAtUs) {
+        || sourcesHeardAtUs >= beatAtUs
+        || isSettlingIn(beatAtUs)) {
       return;
     }
     for (Caller relay : relays) {
       if (relay != active && relay.heardAtUs() >= beatAtUs) {
         relays.remove(active);
         relays.add(active);
-        activate(relay);
+        activate(relay, nowUs);
         return;
       }
     }
@@ -162,7 +164,7 @@ public final class Post {
       relays.stream()
           .filter(relay -> isEligible(relay, nowUs))
           .max(Comparator.comparing(relay -> relay.hello().wasActive()))
-          .ifPresent(this::activate);
+          .ifPresent(relay -> activate(relay, nowUs));
     }
     if (active == null) {
       return false;
@@ -200,7 +202,17 @@ public final class Post {
         || nowUs - relay.arrivedAtUs() > INCUMBENT_WAIT_US;
   }
 
-  private void activate(Caller relay) {
+  /**
+   * A relay that has just taken over cannot tell a late slot from a lapsed lease, and so may count
+   * nobody at its first beat. Its replacement would fare no better.
+   */
+  private boolean isSettlingIn(long beatAtUs) {
+    return activatedAtUs >= beatAtUs - rhythm.beatUs()
+        && requireNonNull(active).heardAtUs() >= beatAtUs;
+  }
+
+  private void activate(Caller relay, long nowUs) {
+    activatedAtUs = nowUs;
     active = relay;
     everActive = true;
     mirror = null;

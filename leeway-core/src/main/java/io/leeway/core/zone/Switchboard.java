@@ -147,8 +147,8 @@ public final class Switchboard {
     posts.values().forEach(post -> post.forget(sources));
   }
 
-  public void afterVerdict(long beatAtUs) {
-    posts.values().forEach(post -> post.replaceIfUseless(beatAtUs));
+  public void afterVerdict(long beatAtUs, long nowUs) {
+    posts.values().forEach(post -> post.replaceIfUseless(beatAtUs, nowUs));
     unsettled = true;
   }
 
