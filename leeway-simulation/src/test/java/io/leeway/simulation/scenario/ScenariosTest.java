@@ -160,6 +160,21 @@ class ScenariosTest {
   }
 
   @Test
+  void queriesTooManyForOneTurnAreEachAnsweredOnceABeat() {
+    int queries = 3_500;
+    for (int query = 0; query < queries; query++) {
+      scene.put("q" + query, "max(load) within " + (1 + query));
+      scene.run(1_000);
+    }
+    scene.run(BEAT_US);
+    scene.runPastBeat(SECOND_US);
+
+    List<Told> told = scene.run(BEAT_US);
+    assertAllBounded(told);
+    assertThat(told).filteredOn(one -> one.answer().query().startsWith("q")).hasSize(3 * queries);
+  }
+
+  @Test
   void eitherRelayOfASiteIsEnough() {
     for (RelayHost relay : scene.world.relaysOf("a")) {
       Runnable wake = relay.pause();
