@@ -1,0 +1,53 @@
+# A beat with 50,000 queries
+
+## The problem
+
+One run with 50,000 queries had been 99.98% bounded, only too old. The next, on a busier machine, **never recovered from its
+first beats**: between 0 and 37% of the queries were bounded for all its 75 s. So it was not slow but unstable.
+
+A coordinator drafted all its answers in one poll, and sent no heartbeats meanwhile. So relays hung up and
+peers evicted it. Every new link cost a handshake and a full digest, every missed verdict a second draft of each query, and so the
+next poll was longer. A profile of a replay put a beat at about 870 ms for each coordinator, against 160 ms for Kestrel's 5,000. Its top
+lines were trivial getters: the time went in cache misses. Counting pointers gave some 25 for each query and 7 for each term in each zone.
+
+## Options
+
+1. **Heartbeats from another thread.** They would vouch for a coordinator that is stuck for good.
+2. **Draft on several threads.** It saves no processor time, and ends "one owner for each piece of state".
+3. **Have each coordinator draft only what its clients watch.** But each needs every term's result, to probe and to plan.
+4. **Do less, and do it in turns** (chosen).
+
+## What we did
+
+- **Turns.** `Agenda` hands out 1,500 queries at a time, those that this coordinator's own clients watch first. One with too much to do
+  is now late, and not dead.
+- **Selectors that pick the same members of a zone share one slice.** Its sum, highest and lowest are found once, as its digest comes in.
+- **Sets of queries are bitmaps, and maps of terms have primitive keys.** A term remembers its scope, and six numbers in place of six findings.
+- **The index for spikes is only added to.** It had been rebuilt every 0.9 s while queries were being put.
+- **The history is written on its own thread,** and the heap is in huge pages.
+- **A relay waits when a whole crowd is overdue.** That is slowness and not loss, and asking doubled the work of whatever was slow.
+
+| one run each, 60,000 sources, on a shared machine | bounded | age p50 | age p99 |
+| --- | --- | --- | --- |
+| before, 512 MB heaps | under 40% | | |
+| turns and shared slices, 1 GB, at a load of 60 | under 80% | | |
+| and the index for spikes; 22 cores; a profiler stalled it for 15 s, and it recovered | 78.1% | 0.51 s | 2.69 s |
+| the same with no profiler, on 32 cores | 99.98% | 0.42 s | 1.04 s |
+| and watched queries first | 100% | 0.38 s | 0.71 s |
+
+The load of the machine changed between rows by more than the code did, so they show the order of things and little more.
+[../docs/benchmarks.md](../docs/benchmarks.md) has the final version on a quiet machine. With Kestrel's queries, the time from the last
+digest to the last answer made is now about 45 ms, probes included.
+
+## Wrong guesses
+
+- **That the last row's age was the coordinators' drafting.** Two of the four had no clients at all. They had been evicted for a second at the
+  start, and clients never went back. A rolling restart would leave every client on one coordinator. A Java watch now returns to its first.
+- **That a profiler could be attached to look.** Starting a flight recording stops a JVM for long enough to be evicted.
+
+## What is left
+
+Every coordinator still merges every term and makes every answer, so that part of the cost is multiplied by their number, and the
+partials by its square. With 16 coordinators for Kestrel's fleet they took 2.9 cores, against 0.7 with one, and 2.2% of streaming reached them.
+Giving each term one coordinator that merges it would mend that, at the price of another hop in every answer and a second kind of
+ownership to fail over. We left it: one coordinator carries 60,000 sources, so 16 are for a million, where this cost is small.
