@@ -29,8 +29,14 @@ did not. In seed 12528 the lease went from 2 s to 2.5 s, which moves the beats, 
 Our first fix (63658e4) was a special case for a changed lease, and we wrongly took two seeds with one symptom to have one cause.
 The rule now has a second half that assumes nothing of anyone: **after a lapse a source does not count until every answer from
 before it has expired.** In a steady rhythm that is free, since they expire at 3 s and the next beat is at 3.6 s. It can cost one
-more beat for a source that was polled between beats, and then was silent for between 2 and 3 s. A relay that has just taken
-over does not know when the silence began, and has only the first half; so the coordinator's mistake in step 2 is mended too.
+more beat for a source that was polled between beats, and then was silent for between 2 and 3 s. The coordinator's mistake in step 2 is
+mended too.
+
+That still left a relay that has just taken over, which does not know when the silence began. A hundred thousand seeds passed, and a
+review then found the story by reading: an answer between beats, every coordinator paused across the next beat, and a change of relay. What
+made it possible is that such an answer outlived the *second* beat after it. So **an answer between beats now expires with its beat's**. A source that
+misses a whole beat then always leaves a gap, even for a client that was changing coordinator, and nobody has to remember anything. Such an answer is
+still current for at least 1.2 s. A coordinator also answers a beat that it slept through, for the one case in which the lease changes as well.
 
 ## The length of the beat
 

@@ -72,7 +72,7 @@ final class Round {
   Round(long instantUs, Roster roster, Surroundings around, TermBook book, Bulletin bulletin) {
     Rhythm rhythm = around.catalog().settings().rhythm();
     this.instantUs = instantUs;
-    this.expiresUs = instantUs + rhythm.shelfLifeUs();
+    this.expiresUs = rhythm.expiryOf(instantUs);
     this.beat = rhythm.isBeat(instantUs);
     this.around = around;
     this.book = book;
@@ -247,7 +247,7 @@ final class Round {
     }
     confirmed = true;
     // The lease that was known when the round opened may have been out of date too.
-    expiresUs = instantUs + around.catalog().settings().rhythm().shelfLifeUs();
+    expiresUs = around.catalog().settings().rhythm().expiryOf(instantUs);
     if (verdictGiven || latest.version() != roster.version()) {
       agenda.addAll(dueQueries());
     }

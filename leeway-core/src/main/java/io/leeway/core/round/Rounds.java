@@ -107,7 +107,10 @@ public final class Rounds {
 
   public long poll(TimeFix now) {
     long earliestUs = now.time().earliestUs();
-    open(rhythm().beatAtOrBefore(earliestUs), now);
+    long beatUs = rhythm().beatAtOrBefore(earliestUs);
+    // The one before too, if it was slept through: a relay may count on it to show a lapsed lease.
+    open(beatUs - rhythm().beatUs(), now);
+    open(beatUs, now);
     long nextUs = now.monotonicAfter(scheduleFrequent(now));
     rounds.values().removeIf(round -> !isAlive(round.instantUs(), now));
     for (Round round : rounds.values()) {

@@ -42,9 +42,17 @@ public record Rhythm(long leaseUs) {
     return leaseUs - GRACE_US;
   }
 
-  /** How long after its timestamp an answer counts as current. */
+  /** How long after a beat its answers count as current. */
   public long shelfLifeUs() {
     return leaseUs + NOTICE_US;
+  }
+
+  /**
+   * An answer between beats expires with its beat's. So a source that misses a whole beat leaves a
+   * gap that clients must notice, whoever else has failed meanwhile.
+   */
+  public long expiryOf(long instantUs) {
+    return beatAtOrBefore(instantUs) + shelfLifeUs();
   }
 
   public long beatAtOrBefore(long instantUs) {

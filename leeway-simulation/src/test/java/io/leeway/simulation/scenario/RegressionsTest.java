@@ -33,6 +33,26 @@ class RegressionsTest {
 
   private final Scene scene = new Scene();
 
+  /** The new relay cannot know when the silence began, and no coordinator kept the beat in it. */
+  @Test
+  void aLapseIsShownAlthoughRelaysWereReplacedAndEveryCoordinatorSleptThroughIt() {
+    scene.put("fast", "max(load{site=\"a\"}) within 50 every 450ms");
+    scene.run(2 * BEAT_US);
+    scene.runPastBeat(SECOND_US);
+    Host cut = scene.source("a1");
+    Runnable mend =
+        scene.world.network().impair((from, to) -> from == cut || to == cut, Conditions.CUT);
+    List<Runnable> wakers = scene.world.coordinators().stream().map(Host::pause).toList();
+    scene.world.relaysOf("a").forEach(Host::kill);
+    scene.run(2_590_000);
+    mend.run();
+    scene.run(50_000);
+    wakers.forEach(Runnable::run);
+    scene.world.relaysOf("a").forEach(Host::start);
+
+    scene.run(5 * BEAT_US);
+  }
+
   @Test
   void aSourceThatSleptThroughABeatDoesNotVouchForAnOlderValue() {
     scene.run(700 * MILLISECOND_US);
