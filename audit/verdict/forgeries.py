@@ -3,6 +3,8 @@
 A forgery takes a shallow copy of the record, and replaces lists instead of changing them.
 """
 
+from .truth import BEAT_US
+
 
 def _first(items, test):
     return next(item for item in items if test(item))
@@ -48,7 +50,10 @@ misranked = claim(
 )
 false_alarm = claim(lambda data: data.get("alert") == "clear", lambda _: {"alert": "firing"})
 too_wide = claim(with_status("bounded"), lambda d: {"hi": d["lo"] + 1.01 * d["allowed_width"]})
-too_lasting = claim(with_status("bounded"), lambda data: {"expires_us": data["expires_us"] + 1})
+too_lasting = claim(
+    lambda data: with_status("bounded")(data) and data["timestamp_us"] % BEAT_US != 0,
+    lambda data: {"expires_us": data["expires_us"] + 1},
+)
 
 
 def every_answer_says(**changes):

@@ -7,6 +7,8 @@ from collections import defaultdict
 from .truth import BEAT_US
 
 PAST_THE_LEASE_US = 1_000_000
+# A beat is this much shorter than the lease.
+GRACE_US = 200_000
 VERDICT_US = 550_000
 CLOCK_ERROR_US = 1_000
 # From the Python client's decision to our reading of the clock, which may wait for a processor.
@@ -21,8 +23,12 @@ def _timestamp_us(answer):
 
 
 def _latest_expiry_us(record, answer):
-    lease_us = record.truth.leases.longest_us(_timestamp_us(answer), answer["at_us"])
-    return _timestamp_us(answer) + lease_us + PAST_THE_LEASE_US
+    """The lease and a second after its beat: for an answer between beats, the one before."""
+    instant_us = _timestamp_us(answer)
+    return max(
+        instant_us - instant_us % (lease_us - GRACE_US) + lease_us + PAST_THE_LEASE_US
+        for lease_us in record.truth.leases.possible_us(instant_us, answer["at_us"])
+    )
 
 
 def _in_order(answers):

@@ -43,8 +43,11 @@ class Leases:
             self._spans[-1][1] = change["at_us"]
             self._spans.append([change["sent_us"], math.inf, change["lease_ms"] * 1000])
 
+    def possible_us(self, from_us, until_us):
+        return [lease_us for a, b, lease_us in self._spans if a <= until_us and from_us <= b]
+
     def longest_us(self, from_us, until_us):
-        return max(lease_us for a, b, lease_us in self._spans if a <= until_us and from_us <= b)
+        return max(self.possible_us(from_us, until_us))
 
 
 class Truth:
