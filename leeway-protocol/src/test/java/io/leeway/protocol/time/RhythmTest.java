@@ -44,6 +44,16 @@ class RhythmTest {
     assertThat(rhythm.isBeat(instantUs)).isEqualTo(instantUs == beforeUs);
   }
 
+  @Property
+  void anAnswerOutlastsTheNextVerdictButNotTheBeatAfterThat(
+      @ForAll("rhythms") Rhythm rhythm,
+      @ForAll @LongRange(min = -FAR_US, max = FAR_US) long instantUs) {
+    long nextBeatUs = rhythm.beatAfter(instantUs);
+
+    assertThat(rhythm.expiryOf(instantUs))
+        .isStrictlyBetween(nextBeatUs + Rhythm.VERDICT_US, nextBeatUs + rhythm.beatUs());
+  }
+
   @Property(tries = 200)
   void subBeatsDivideABeatWithNoneSkippedOrRepeated(
       @ForAll("rhythms") Rhythm rhythm,
