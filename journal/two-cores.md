@@ -13,6 +13,9 @@ against the coordinator so long as others are getting through. Nobody leaves a s
 unhealthy in the last 0.5 s. Doubt is counted from when the request's body leaves. A coordinator also rests between probes of a
 catalog member for four times what a probe took, since those are handshakes too. The changes were measured only together.
 
+Four at a time turned out to be a bug 80 ms away, where an opening is mostly waiting: 125 watches took 5 s to move. The number now grows
+for as long as openings are slow but getting no slower.
+
 We did not try a pool for the handshakes, our first guess. On two cores it would add no capacity, and all would still finish late.
 
 | queries with a bounded answer in the 1.8 s from, of about 200 | 9 s | 14 s | 20 s | 25 s | 29 s | 34 s |

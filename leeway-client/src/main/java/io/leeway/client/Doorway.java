@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.function.LongSupplier;
 
 /**
  * The way to one coordinator, which watches share. It lets streams connect a few at a time, and
@@ -15,9 +16,20 @@ import java.util.WeakHashMap;
  * <p>A fault sends every watch of a process looking for a coordinator at the same moment, and their
  * TLS handshakes share the socket thread. Begun together, they would all be late and be given up,
  * and would hold up the heartbeats of good streams, whose watches would then join in.
+ *
+ * <p>But over a long path an opening is mostly waiting, and a few at a time would take seconds. So
+ * more are let in for as long as that makes them no slower.
  */
 final class Doorway {
   static final int AT_A_TIME = 4;
+
+  private static final int MOST_AT_A_TIME = 64;
+
+  /** Openings as quick as this clear any crowd in good time. */
+  private static final long QUICK_US = 30_000;
+
+  /** An opening that takes this much longer than the quickest has been queueing for a processor. */
+  private static final long QUEUEING_US = 80_000;
 
   /** So that a watch whose listener is stuck keeps no other out. */
   private static final long LONGEST_TURN_US = 1_000_000;
@@ -27,20 +39,26 @@ final class Doorway {
 
   private static final Map<HttpClient, Map<URI, Doorway>> ALL = new WeakHashMap<>();
 
-  private final LocalClock clock = new LocalClock();
+  private final LongSupplier clockUs;
   private final Map<Runnable, Long> turnEndsUs = new HashMap<>();
 
   /** In order of arrival. A watch has one place at most. */
   private final Set<Runnable> waiting = new LinkedHashSet<>();
 
+  private int atATime = AT_A_TIME;
+  private long quickestUs = Long.MAX_VALUE;
   private long lastPassedUs;
   private long unhealthyUntilUs;
+
+  Doorway(LongSupplier clockUs) {
+    this.clockUs = clockUs;
+  }
 
   /** The one that is shared by all who reach this coordinator through this socket thread. */
   static Doorway of(HttpClient http, URI coordinator) {
     synchronized (ALL) {
       return ALL.computeIfAbsent(http, any -> new HashMap<>())
-          .computeIfAbsent(coordinator, any -> new Doorway());
+          .computeIfAbsent(coordinator, any -> new Doorway(new LocalClock()::nowUs));
     }
   }
 
@@ -52,7 +70,11 @@ final class Doorway {
 
   /** The stream has its connection. */
   synchronized void pass(Runnable connect) {
-    lastPassedUs = clock.nowUs();
+    lastPassedUs = clockUs.getAsLong();
+    Long turnEndUs = turnEndsUs.get(connect);
+    if (turnEndUs != null) {
+      adjustTo(lastPassedUs - (turnEndUs - LONGEST_TURN_US));
+    }
     leave(connect);
   }
 
@@ -65,21 +87,30 @@ final class Doorway {
 
   /** For how long no stream has passed, which is all of a wait that is the coordinator's fault. */
   synchronized long stalledUs() {
-    return clock.nowUs() - lastPassedUs;
+    return clockUs.getAsLong() - lastPassedUs;
   }
 
   synchronized void onHeartbeat(boolean healthy) {
-    unhealthyUntilUs = healthy ? 0 : clock.nowUs() + NEWS_LASTS_US;
+    unhealthyUntilUs = healthy ? 0 : clockUs.getAsLong() + NEWS_LASTS_US;
   }
 
   synchronized boolean isKnownUnhealthy() {
-    return clock.nowUs() < unhealthyUntilUs;
+    return clockUs.getAsLong() < unhealthyUntilUs;
+  }
+
+  private void adjustTo(long tookUs) {
+    quickestUs = Math.min(quickestUs, tookUs);
+    if (waiting.isEmpty() || quickestUs < QUICK_US || tookUs > quickestUs + QUEUEING_US) {
+      atATime = Math.max(AT_A_TIME, atATime / 2);
+    } else {
+      atATime = Math.min(MOST_AT_A_TIME, atATime + 2);
+    }
   }
 
   private void admitNext() {
-    long nowUs = clock.nowUs();
+    long nowUs = clockUs.getAsLong();
     turnEndsUs.values().removeIf(endUs -> endUs <= nowUs);
-    while (turnEndsUs.size() < AT_A_TIME && !waiting.isEmpty()) {
+    while (turnEndsUs.size() < atATime && !waiting.isEmpty()) {
       Runnable next = waiting.iterator().next();
       waiting.remove(next);
       turnEndsUs.put(next, nowUs + LONGEST_TURN_US);

@@ -9,10 +9,33 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class DoorwayTest {
-  private final Doorway doorway = new Doorway();
+  private long nowUs;
+  private final Doorway doorway = new Doorway(() -> nowUs);
   private final List<Integer> admitted = new ArrayList<>();
   private final List<Runnable> streams =
       IntStream.range(0, AT_A_TIME + 3).<Runnable>mapToObj(i -> () -> admitted.add(i)).toList();
+
+  @Test
+  void overALongPathMoreAreLetInAtOnce() {
+    streams.forEach(doorway::join);
+    nowUs += 100_000;
+
+    doorway.pass(streams.get(0));
+
+    assertThat(admitted).hasSize(AT_A_TIME + 3);
+  }
+
+  @Test
+  void butNotWhenOpeningsAreGettingSlower() {
+    streams.forEach(doorway::join);
+    nowUs += 10_000;
+    doorway.pass(streams.get(0));
+    nowUs += 200_000;
+
+    doorway.pass(streams.get(1));
+
+    assertThat(admitted).hasSize(AT_A_TIME + 2);
+  }
 
   @Test
   void admitsAFewAtATimeInOrderAndSkipsThoseThatHaveLeft() {
@@ -26,9 +49,9 @@ class DoorwayTest {
   }
 
   @Test
-  void aTurnThatIsNeverGivenBackRunsOut() throws InterruptedException {
+  void aTurnThatIsNeverGivenBackRunsOut() {
     streams.subList(0, AT_A_TIME).forEach(doorway::join);
-    Thread.sleep(1_100);
+    nowUs += 1_100_000;
 
     doorway.join(streams.get(AT_A_TIME));
 
