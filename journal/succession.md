@@ -25,6 +25,10 @@ answer. A coordinator that is cut from the catalog cannot learn that it has been
 itself, once a fit peer has had time to evict it. At first it let go a second sooner than that. On separate machines
 its relays were then sent straight back to it, and a beat was lost, also after every slow election in the catalog.
 
+The wait for one that has lost most of its peers did not work on real machines. Their heartbeats stop at different moments, so at
+its first loss it still counted the others as heard, and evicted a healthy one at once. Random trials could not object, since no answer was wrong. A peer that is
+two heartbeats overdue, or says that we are, now counts towards "most", and `ScenariosTest` has the story.
+
 ## A zone that cannot reach its owner
 
 On 1,000 machines, some relays' links to one coordinator got no reply for 35 s. Its peers could hear it, so nobody evicted it, and

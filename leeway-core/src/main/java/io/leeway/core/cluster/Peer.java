@@ -17,6 +17,9 @@ final class Peer {
   /** Three heartbeats and a little more. */
   static final long SILENCE_US = 700_000;
 
+  /** Two heartbeats. The others' are this overdue when the first of a cut's silences is noticed. */
+  private static final long FADING_US = 400_000;
+
   private static final long REDIAL_US = 200_000;
 
   /** A link over which it has not heard us for this long may be stuck, and a new one is tried. */
@@ -67,6 +70,13 @@ final class Peer {
 
   boolean isConnected() {
     return incoming != null;
+  }
+
+  /** Lost, or on the way to it: it is overdue, or says that we are. */
+  boolean isFading(long nowUs) {
+    Echo echo = heartbeat == null ? null : heartbeat.echo();
+    return isLost(nowUs)
+        || (echo != null && Math.max(nowUs - heardAtUs, echo.heldUs()) > FADING_US);
   }
 
   boolean isFit() {

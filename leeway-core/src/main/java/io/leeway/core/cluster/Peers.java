@@ -116,6 +116,10 @@ public final class Peers {
     strainedUntilUs = Math.max(strainedUntilUs, untilUs);
   }
 
+  boolean isFading(String id, long nowUs) {
+    return peers.containsKey(id) && peer(id).isFading(nowUs);
+  }
+
   boolean isFit(String id) {
     return peers.containsKey(id) && peer(id).isFit();
   }

@@ -22,7 +22,7 @@ import java.util.Map;
  * on who is thought to own a zone.
  */
 public final class Succession {
-  /** One that has lost most of the others is probably the one cut off, and lets them act first. */
+  /** One that is losing most of the others is probably the one cut off, and lets them act first. */
   private static final long MINORITY_WAIT_US = 500_000;
 
   /** How long the active coordinators have to show a sign of life when an outsider knocks. */
@@ -101,8 +101,8 @@ public final class Succession {
 
   private void evictSuspects(long nowUs) {
     List<Seat> others = otherActiveSeats();
-    long lost = others.stream().filter(seat -> peers.isLost(seat.id(), nowUs)).count();
-    boolean minority = 2 * lost > others.size() + 1;
+    long fading = others.stream().filter(seat -> peers.isFading(seat.id(), nowUs)).count();
+    boolean minority = 2 * fading > others.size() + 1;
     suspectSinceUs.keySet().retainAll(others.stream().map(Seat::id).toList());
     for (Seat seat : others) {
       boolean isLost = peers.isLost(seat.id(), nowUs);

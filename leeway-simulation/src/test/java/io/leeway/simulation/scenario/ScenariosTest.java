@@ -18,6 +18,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What random trials cannot ask for: that one fault, on its own, costs no more than it must. */
 class ScenariosTest {
@@ -251,6 +253,39 @@ class ScenariosTest {
 
     assertAllBounded(told.stream().filter(one -> one.by() != cut).toList());
     assertThat(told).filteredOn(one -> one.by() != cut && isOf(one, "all")).hasSize(10);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true"})
+  void aCoordinatorThatIsCutFromItsPeersEvictsNoneOfThem(boolean unheard, boolean deaf) {
+    scene.addCoordinator();
+    scene
+        .world
+        .network()
+        .impair(
+            (from, to) -> from instanceof CoordinatorHost && to instanceof CoordinatorHost, FAR);
+    scene.run(4 * BEAT_US);
+    for (CoordinatorHost cut : scene.world.coordinators()) {
+      // The others' heartbeats stop at different moments, which differ from cut to cut.
+      scene.run(BEAT_US / 7);
+      Runnable mend =
+          scene
+              .world
+              .network()
+              .impair(
+                  (from, to) ->
+                      (unheard && from == cut && to instanceof CoordinatorHost)
+                          || (deaf && to == cut && from instanceof CoordinatorHost),
+                  Conditions.CUT);
+      for (int look = 0; look < 100; look++) {
+        scene.run(SECOND_US / 25);
+        assertThat(scene.world.coordinators())
+            .allMatch(
+                host -> host == cut || scene.catalog().placement().isActive(host.config().id()));
+      }
+      mend.run();
+      scene.run(5 * BEAT_US);
+    }
   }
 
   @Test
