@@ -26,19 +26,23 @@ public final class Scope {
   /** Of each slice, so that a coordinator finds its own without visiting everyone else's. */
   private final int[] zoneNumbers;
 
+  /** Of each slice too, so that the members of many zones are counted without visiting any. */
+  private final int[] sizes;
+
   private Scope(Roster roster, List<Slice> slices) {
-    this(
-        roster,
-        List.copyOf(slices),
-        slices.stream().mapToInt(slice -> slice.positions().size()).sum(),
-        slices.stream().mapToInt(slice -> slice.zone().number()).toArray());
+    this.roster = roster;
+    this.slices = List.copyOf(slices);
+    this.zoneNumbers = slices.stream().mapToInt(slice -> slice.zone().number()).toArray();
+    this.sizes = slices.stream().mapToInt(slice -> slice.positions().size()).toArray();
+    this.members = Arrays.stream(sizes).sum();
   }
 
-  private Scope(Roster roster, List<Slice> slices, int members, int[] zoneNumbers) {
+  private Scope(Roster roster, Scope same) {
     this.roster = roster;
-    this.slices = slices;
-    this.members = members;
-    this.zoneNumbers = zoneNumbers;
+    this.slices = same.slices;
+    this.zoneNumbers = same.zoneNumbers;
+    this.sizes = same.sizes;
+    this.members = same.members;
   }
 
   public Roster roster() {
@@ -63,6 +67,28 @@ public final class Scope {
     return false;
   }
 
+  public int membersOutside(BitSet zones) {
+    int outside = 0;
+    for (int index = 0; index < zoneNumbers.length; index++) {
+      outside += zones.get(zoneNumbers[index]) ? 0 : sizes[index];
+    }
+    return outside;
+  }
+
+  /** The ids of the first few of those. */
+  public List<String> namesOutside(BitSet zones, int limit) {
+    List<String> names = new ArrayList<>();
+    for (int index = 0; index < zoneNumbers.length && names.size() < limit; index++) {
+      if (!zones.get(zoneNumbers[index])) {
+        Slice slice = slices.get(index);
+        for (int i = 0; i < sizes[index] && names.size() < limit; i++) {
+          names.add(slice.zone().members().get(slice.positions().get(i)).id());
+        }
+      }
+    }
+    return List.copyOf(names);
+  }
+
   public List<Slice> slicesIn(BitSet zones) {
     List<Slice> found = new ArrayList<>();
     for (int index = 0; index < zoneNumbers.length; index++) {
@@ -85,9 +111,7 @@ public final class Scope {
         }
       }
     }
-    return changes.isEmpty()
-        ? new Scope(other, slices, members, zoneNumbers)
-        : new Scope(other, with(changes));
+    return changes.isEmpty() ? new Scope(other, this) : new Scope(other, with(changes));
   }
 
   public @Nullable Slice slice(int zoneNumber) {

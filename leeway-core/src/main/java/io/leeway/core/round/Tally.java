@@ -8,12 +8,10 @@ import io.leeway.core.link.Partial.Covered;
 import io.leeway.core.link.Partial.Entry;
 import io.leeway.core.roster.Roster;
 import io.leeway.core.roster.Scope;
-import io.leeway.core.roster.Scope.Slice;
 import io.leeway.core.terms.LiveTerm;
 import io.leeway.protocol.wire.WireReader;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -120,23 +118,16 @@ final class Tally {
     return merged;
   }
 
-  /** The members that are in zones for which nobody has spoken. */
+  /**
+   * The members that are in zones for which nobody has spoken. It must be cheap, since zones go
+   * missing just when coordinators have too much to do.
+   */
   Absence uncovered(Scope scope) {
-    if (countedZones.nextClearBit(0) >= scope.roster().zones().size()) {
-      return Absence.NONE;
-    }
-    BitSet zones = new BitSet();
-    zones.set(0, scope.roster().zones().size());
-    zones.andNot(countedZones);
-    int count = 0;
-    List<String> names = new ArrayList<>();
-    for (Slice slice : scope.slicesIn(zones)) {
-      count += slice.positions().size();
-      for (int i = 0; i < slice.positions().size() && names.size() < Absence.MAX_NAMES; i++) {
-        names.add(slice.zone().members().get(slice.positions().get(i)).id());
-      }
-    }
-    return count == 0 ? Absence.NONE : new Absence(count, Reason.ZONE_SILENT, List.copyOf(names));
+    int count = scope.membersOutside(countedZones);
+    return count == 0
+        ? Absence.NONE
+        : new Absence(
+            count, Reason.ZONE_SILENT, scope.namesOutside(countedZones, Absence.MAX_NAMES));
   }
 
   /** NaN if another coordinator has members but has made no claim yet. */
