@@ -41,5 +41,5 @@ computing is free, shows no such rise.
 
 ## What is left
 
-About half of the age is the burst itself: 60,000 agents and their relays on the same 32 cores. The rest is one thread in
-each coordinator. Summarising zones in parallel is the next step, and would end "one owner for each piece of state".
+About half of the age was then the burst itself: 60,000 agents and their relays on the same 32 cores. The rest was one thread in
+each coordinator. We meant to summarise zones in parallel next, but [made that thread's work cheaper](cost-of-a-beat.md) instead.

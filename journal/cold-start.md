@@ -1,7 +1,7 @@
 # The cold start
 
-The target: 60,000 sources and 5,000 queries are fully bounded within 15 s. **It is still missed.** It took 30 to 35 s. Six runs of
-the change that became e88bcb8, before it was rebased, took 14.0, 14.6, 16.3, 16.7, 17.8 and 18.3 s, so the median is 16.5 s. None had an offence.
+The target: 60,000 sources and 5,000 queries are fully bounded within 15 s. It took 30 to 35 s, and [now takes under 10](#in-the-end) on a quiet machine.
+On a busy one it was still missed: six runs of the change that became e88bcb8, before it was rebased, took 14.0, 14.6, 16.3, 16.7, 17.8 and 18.3 s, so the median is 16.5 s. None had an offence.
 
 ## What is measured
 
@@ -44,11 +44,16 @@ got under half a core. A coordinator that then paused for 0.7 s was evicted, and
 
 Enrolment now takes most of the time, and varies most. The bench's relays need 5 to 6 s to start. Then come 554 handshakes, most
 repeated after a redirect, and 120,000 challenges, and an agent that has been waiting says hello only every 1 to 1.5 s. An application
-that is dropped waits a beat. We have not found why one run took 13.9 s. Next to try: a relay that becomes active could call the
-agents that it has already heard.
+that is dropped waits a beat. We have not found why one run took 13.9 s. 
 
 **The price of patience.** A coordinator that has been 0.2 s late in the last 2 s waits up to 2 s more before it evicts one that is
 silent but still connected. So on a strained cluster a paused coordinator is replaced later. A killed one is not.
+
+## In the end
+
+A relay now notes who says hello before it has a roster, and calls them as soon as it is active. With that, and for the first time with the machine to
+itself, three runs at d276c20 took 9.2, 9.3 and 9.7 s, and the fleet was enrolled by 6.4 to 7.0 s. One run just before that change, with some
+other work on the machine, took 14.6 s. We did not measure the change and the quiet apart.
 
 ## Wrong guesses
 

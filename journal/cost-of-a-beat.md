@@ -44,10 +44,13 @@ digest to the last answer made is now about 45 ms, probes included.
 - **That the last row's age was the coordinators' drafting.** Two of the four had no clients at all. They had been evicted for a second at the
   start, and clients never went back. A rolling restart would leave every client on one coordinator. A Java watch now returns to its first.
 - **That a profiler could be attached to look.** Starting a flight recording stops a JVM for long enough to be evicted.
+- **That a missing zone costs little.** Counting its members visited every slice of every term. At a million sources in 4,252 zones that became 80% of each
+  coordinator's time once zones went missing, and so kept them missing. It had been in the very first profile, and we had left it as a cost of failure only.
+  It is now a pass over two arrays: 5 ms in place of 150 for 2,000 such terms, in a loop by itself.
 
 ## What is left
 
 Every coordinator still merges every term and makes every answer, so that part of the cost is multiplied by their number, and the
-partials by its square. With 16 coordinators for Kestrel's fleet they took 2.9 cores, against 0.7 with one, and 2.2% of streaming reached them.
+partials by its square. With 16 coordinators for Kestrel's fleet they took 2.9 cores on a busy machine, against 0.7 with one, and 2.2% of streaming reached them.
 Giving each term one coordinator that merges it would mend that, at the price of another hop in every answer and a second kind of
 ownership to fail over. We left it: one coordinator carries 60,000 sources, so 16 are for a million, where this cost is small.
