@@ -28,13 +28,15 @@ class DoorwayTest {
   @Test
   void butNotWhenOpeningsAreGettingSlower() {
     streams.forEach(doorway::join);
-    nowUs += 10_000;
+    IntStream.range(100, 120).forEach(more -> doorway.join(() -> admitted.add(more)));
+    nowUs += 100_000;
     doorway.pass(streams.get(0));
+    admitted.clear();
     nowUs += 200_000;
 
     doorway.pass(streams.get(1));
 
-    assertThat(admitted).hasSize(AT_A_TIME + 2);
+    assertThat(admitted).isEmpty();
   }
 
   @Test
