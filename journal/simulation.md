@@ -60,6 +60,9 @@ wrong. With the fix (63658e4) applied to that commit both seeds passed, and `Lap
 That fix cleared seed 97548 only. Seed 12528 showed that the rule itself was unsound, since it trusted every coordinator to have
 kept the beats between: see [lapsed-leases.md](lapsed-leases.md#a-rule-that-trusted-the-coordinators).
 
+**Seeds 1 to 100,000 pass at 03be191,** in 7.5 minutes on 21 threads: 1,837,528 faults, and 47.8 million bounded, 17.5 million widened and 25.2 million
+unavailable answers. They also passed at e47f986 and 82049ec, each of which had a bug that was then found by reading or on real machines.
+
 ## Wrong guesses
 
 - **That a failing seed could be kept as a regression test.** A seed tells another story as soon as anything draws one
