@@ -19,7 +19,7 @@ _SILENCE_S = 0.8  # Three heartbeats, and a little.
 _MAX_DOUBT_S = 0.4  # With more doubt about the time, answers would expire before the next came.
 _SHORTEST_STAY_S = 1.0  # How long a stream is kept that is poor, but the best to be had.
 _PAUSE_S = 0.2  # Between attempts, once every coordinator has failed.
-_MAX_LINE_BYTES = 1 << 22
+_MAX_LINE_BYTES = 64 << 20  # Above the largest answer: 1,000 groups that each rank 100 sources.
 
 
 class StreamReader(threading.Thread):

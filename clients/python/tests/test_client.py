@@ -161,6 +161,12 @@ class WatchTest(WithTwoCoordinators):
 
         self.assertEqual(next(watch), Deleted("a"))
 
+    def test_reads_a_ranking_of_a_whole_fleet_in_many_groups(self) -> None:
+        ranked = {"source": "s" * 30, "lo": 1234.5, "hi": 1240.5, "best_rank": 1, "worst_rank": 2}
+        group = {"labels": {}, "status": "bounded", "ranking": [ranked] * 60}
+        self.first.events.append(("answer", {**answer("a", 100), "groups": [group] * 1000}))
+        self.expect(self.watch(), "a bounded 100")
+
     def watch(self) -> Watch:
         watch = self.client.watch(["a", "b", "c"])
         watchdog = threading.Timer(20, watch.close)

@@ -8,7 +8,9 @@ import java.util.Arrays;
 
 /** Cuts the bytes of a Server-Sent Events stream into events, wherever its buffers may end. */
 final class EventParser {
-  private static final int MAX_EVENT_BYTES = 1 << 22;
+  /** Above the largest answer: 1,000 groups that each rank 100 sources take up to 40 MB. */
+  private static final int MAX_EVENT_BYTES = 64 << 20;
+
   private static final byte[] NAME = "event:".getBytes(UTF_8);
   private static final byte[] DATA = "data:".getBytes(UTF_8);
   private static final byte[] NOTHING = {};

@@ -29,8 +29,21 @@ class EventParserTest {
     }
   }
 
+  /** A topk(100) with 1,000 groups, whose sources have the longest ids. */
+  @Test
+  void readsTheLargestAnswerThatAQueryCanHave() throws IOException {
+    String ranked =
+        "{\"source\":\"%s\",\"lo\":1234.5625,\"hi\":1240.125,\"best_rank\":10,\"worst_rank\":12},"
+            .formatted("s".repeat(100));
+    String stream = "event: answer\ndata: " + ranked.repeat(100 * 1_000) + "\n\n";
+
+    parser.feed(ByteBuffer.wrap(stream.getBytes(UTF_8)));
+
+    assertThat(events.size()).isOne();
+  }
+
   @Test
   void refusesAnEndlessLine() {
-    assertThatIOException().isThrownBy(() -> parser.feed(ByteBuffer.allocate(5_000_000)));
+    assertThatIOException().isThrownBy(() -> parser.feed(ByteBuffer.allocate(70_000_000)));
   }
 }
