@@ -4,7 +4,6 @@ import io.leeway.client.LatestAnswers.Held;
 import java.lang.System.Logger.Level;
 import java.net.URI;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,8 +14,6 @@ import java.util.function.Supplier;
  * changes, drops repeats, and withdraws an answer that expires. Used only on the watch's executor.
  */
 final class Display {
-  /** Enough to recognise a notice that comes on both streams while one replaces the other. */
-  private static final int NOTICES_REMEMBERED = 1_024;
 
   private static final System.Logger LOG = System.getLogger(Watch.class.getName());
 
@@ -25,7 +22,7 @@ final class Display {
   private final LatestAnswers latest;
   private final LocalClock clock;
   private final Map<String, Held> shown = new HashMap<>();
-  private final Set<Notice> recentNotices = new LinkedHashSet<>();
+  private final RecentNotices recentNotices = new RecentNotices();
 
   /** No shown answer expires before this. */
   private long nextExpiryUs = Long.MAX_VALUE;
@@ -85,13 +82,9 @@ final class Display {
   }
 
   private void showNotice(Notice notice) {
-    if (!recentNotices.add(notice)) {
-      return;
+    if (recentNotices.add(notice, clock.nowUs())) {
+      tellOf(notice.query(), () -> listener.onNotice(notice));
     }
-    if (recentNotices.size() > NOTICES_REMEMBERED) {
-      recentNotices.remove(recentNotices.iterator().next());
-    }
-    tellOf(notice.query(), () -> listener.onNotice(notice));
   }
 
   private void tellOf(String query, Runnable call) {
