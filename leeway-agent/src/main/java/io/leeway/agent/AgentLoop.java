@@ -170,6 +170,8 @@ public final class AgentLoop implements AutoCloseable {
     Hosted entry = woken.getAndSet(null);
     while (entry != null) {
       Hosted next = entry.nextWoken;
+      // Left in place, the link would keep a source in memory after it has been removed.
+      entry.nextWoken = null;
       entry.isWoken.set(false);
       entry.poll();
       entry = next;
