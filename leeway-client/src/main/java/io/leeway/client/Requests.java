@@ -55,21 +55,12 @@ final class Requests {
   }
 
   <T> T put(String path, Object body, Class<T> type) {
-    HttpRequest.Builder request =
-        write()
-            .header("Content-Type", "application/json")
-            .PUT(BodyPublishers.ofString(Json.write(body)));
-    return send(request, path, type).body();
+    return send(withJson(write(), "PUT", Json.write(body)), path, type).body();
   }
 
   /** For a read that has a body, so it needs no idempotency key. */
   <T> T post(String path, Object body, Class<T> type) {
-    HttpRequest.Builder request =
-        transport
-            .newRequest()
-            .header("Content-Type", "application/json")
-            .POST(BodyPublishers.ofString(Json.write(body)));
-    return send(request, path, type).body();
+    return send(withJson(transport.newRequest(), "POST", Json.write(body)), path, type).body();
   }
 
   /** A document that grows with the cluster, so each attempt may take all the time that is left. */
@@ -79,13 +70,18 @@ final class Requests {
 
   /** Likewise. */
   <T> T upload(String path, String json, Class<T> type) {
-    HttpRequest.Builder request =
-        write().header("Content-Type", "application/json").PUT(BodyPublishers.ofString(json));
-    return send(request, path, type, timeoutUs).body();
+    return send(withJson(write(), "PUT", json), path, type, timeoutUs).body();
   }
 
   <T> T delete(String path, Class<T> type) {
     return send(write().DELETE(), path, type).body();
+  }
+
+  private static HttpRequest.Builder withJson(
+      HttpRequest.Builder request, String method, String json) {
+    return request
+        .header("Content-Type", "application/json")
+        .method(method, BodyPublishers.ofString(json));
   }
 
   private HttpRequest.Builder write() {

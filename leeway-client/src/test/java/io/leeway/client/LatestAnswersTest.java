@@ -51,7 +51,7 @@ class LatestAnswersTest {
   @Test
   void anAlertThatIsDecidedLaterReplacesTheUnknownOneAndIsUnknownOnceItExpires()
       throws IOException {
-    LatestAnswers latest = new LatestAnswers(10);
+
     latest.admit(alert("unknown"));
     latest.admit(alert("firing"));
 
