@@ -1,9 +1,5 @@
 package io.leeway.security.authority;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.DSYNC;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.stream.Collectors.joining;
 
 import io.leeway.protocol.seal.KeyRing;
@@ -13,10 +9,9 @@ import io.leeway.security.Credentials;
 import io.leeway.security.Identity;
 import io.leeway.security.Pem;
 import io.leeway.security.Tokens;
+import io.leeway.security.WholeFiles;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -146,16 +141,12 @@ public final class Authority {
 
   /** For what could not be made again from the other files, and so must outlast a loss of power. */
   private static void writeDurably(Path file, String text) throws IOException {
-    write(file, text, WRITE, DSYNC);
-    try (FileChannel entries = FileChannel.open(file.toAbsolutePath().getParent(), READ)) {
-      entries.force(true);
-    }
+    WholeFiles.makeWayFor(file);
+    WholeFiles.writeDurably(file, text);
   }
 
-  /** A temporary file is readable by its owner alone, and a reader sees all of it or none. */
-  private static void write(Path file, String text, OpenOption... options) throws IOException {
-    Path parent = Files.createDirectories(file.toAbsolutePath().getParent());
-    Path draft = Files.createTempFile(parent, ".", "");
-    Files.move(Files.writeString(draft, text, options), file, ATOMIC_MOVE);
+  private static void write(Path file, String text) throws IOException {
+    WholeFiles.makeWayFor(file);
+    WholeFiles.write(file, text);
   }
 }

@@ -1,0 +1,61 @@
+package io.leeway.security;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.READ;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * Writes files that their owner alone can read, and of which a reader sees all or nothing. Each is
+ * drafted as a temporary file beside its place, and then renamed.
+ */
+public final class WholeFiles {
+  private WholeFiles() {}
+
+  /** For what can be made again, and so need not wait for the disk. */
+  public static void write(Path file, String text) throws IOException {
+    replace(file, text, false);
+  }
+
+  /** Once this returns, the file outlasts a loss of power. */
+  public static void writeDurably(Path file, String text) throws IOException {
+    replace(file, text, true);
+    sync(folderOf(file));
+  }
+
+  /** Makes the folders above a file durably, or the file could be lost along with one of them. */
+  public static void makeWayFor(Path file) throws IOException {
+    Path folder = folderOf(file);
+    if (!Files.isDirectory(folder)) {
+      makeWayFor(folder);
+      Files.createDirectories(folder);
+      sync(folderOf(folder));
+    }
+  }
+
+  private static void replace(Path file, String text, boolean durably) throws IOException {
+    Path draft = Files.createTempFile(folderOf(file), ".leeway-", ".tmp");
+    try {
+      Files.writeString(draft, text);
+      if (durably) {
+        sync(draft);
+      }
+      Files.move(draft, file, ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(draft);
+    }
+  }
+
+  private static void sync(Path fileOrFolder) throws IOException {
+    try (FileChannel channel = FileChannel.open(fileOrFolder, READ)) {
+      channel.force(true);
+    }
+  }
+
+  private static Path folderOf(Path file) {
+    return file.toAbsolutePath().resolveSibling("");
+  }
+}
