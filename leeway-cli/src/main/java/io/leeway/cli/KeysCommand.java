@@ -100,12 +100,10 @@ final class KeysCommand {
                       + " every certificate.")
           @Nullable String zone)
       throws IOException {
-    Authority authority = authority();
     if (zone == null) {
-      authority.rotateCertificates(step);
-    }
-    for (String each : zone == null ? new KeyFolder(root).zones() : List.of(zone)) {
-      authority.rotateZone(each, step);
+      authority().rotateEverything(step);
+    } else {
+      authority().rotateZone(zone, step);
     }
     String holders = zone == null ? "every machine and client" : "the zone's relays and servers";
     String next =

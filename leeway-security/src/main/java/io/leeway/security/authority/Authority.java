@@ -89,6 +89,17 @@ public final class Authority {
     return Tokens.parse(Files.readString(folder.tokens()));
   }
 
+  /** Takes a step for every certificate and every zone. */
+  public void rotateEverything(Rotation step) throws IOException {
+    rotateCertificates(step);
+    for (String zone : folder.zones()) {
+      boolean madeSinceTheFirstStep = step == Rotation.SWITCH && zoneKeys(zone).keys().size() == 1;
+      if (!madeSinceTheFirstStep) {
+        rotateZone(zone, step);
+      }
+    }
+  }
+
   /** Takes a step for a zone's key, and so for the key of each of its sources. */
   public void rotateZone(String zone, Rotation step) throws IOException {
     List<KeyRing.Key> keys =

@@ -56,7 +56,7 @@ public record KeyFolder(Path root) {
     return sourcesOf(zone).resolve(escape("source id", source) + KEY_SUFFIX);
   }
 
-  public List<String> zones() throws IOException {
+  List<String> zones() throws IOException {
     return names(root.resolve("relays"), "");
   }
 

@@ -25,6 +25,10 @@ public enum Rotation {
     K inUse = keys.get(0);
     K newest = keys.stream().max(Comparator.comparingInt(generation)).orElseThrow();
     boolean added = inUse != newest;
+    if (this == SWITCH && keys.size() == 1) {
+      throw new IllegalArgumentException(
+          "there is no new key to switch to: the next step is 'add'");
+    }
     if (this == DROP && added) {
       throw new IllegalArgumentException("the old key is still in use: the next step is 'switch'");
     }

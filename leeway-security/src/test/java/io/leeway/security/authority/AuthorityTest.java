@@ -109,6 +109,34 @@ class AuthorityTest {
         .hasMessageContaining("'drop'");
   }
 
+  /** Otherwise "switch" and "drop" would both succeed, and leave a stolen key in use. */
+  @Test
+  void aRotationCannotSkipItsFirstStep() throws IOException {
+    Authority authority = found("ours");
+    authority.issueRelay("ams", List.of());
+
+    assertThatThrownBy(() -> authority.rotateCertificates(Rotation.SWITCH))
+        .hasMessageContaining("'add'");
+    assertThatThrownBy(() -> authority.rotateZone("ams", Rotation.SWITCH))
+        .hasMessageContaining("'add'");
+  }
+
+  @Test
+  void aZoneThatIsMadeDuringARotationKeepsItsKeyAndHoldsUpNoOther() throws IOException {
+    Authority authority = found("ours");
+    authority.issueRelay("old", List.of());
+    String oldKey = Files.readString(folder("ours").zoneKey("old"));
+    authority.rotateEverything(Rotation.ADD);
+    authority.issueRelay("new", List.of());
+    String newKey = Files.readString(folder("ours").zoneKey("new"));
+
+    authority.rotateEverything(Rotation.SWITCH);
+    authority.rotateEverything(Rotation.DROP);
+
+    assertThat(folder("ours").zoneKey("new")).hasContent(newKey);
+    assertThat(folder("ours").zoneKey("old")).content().doesNotContain(oldKey.strip());
+  }
+
   @Test
   void onlyTheHashOfATokenIsKept() throws IOException {
     Authority authority = found("ours");
