@@ -2,6 +2,7 @@ package io.leeway.daemon.input;
 
 import io.leeway.agent.Rate;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 
 /** The share of responses that failed, from a log in the combined or the common format. */
@@ -14,11 +15,11 @@ final class AccessLog implements AutoCloseable {
   private long failures;
   private long responses;
 
-  /** Requests for {@code ownPath} are the agent's, and are not counted. */
-  AccessLog(Path path, String ownPath, Sampling sampling) {
+  /** Requests for the status page are the agent's own, and are not counted. */
+  AccessLog(Path path, URI statusUrl, Sampling sampling) {
     this.path = path;
     this.tail = new LogTail(path);
-    this.ownRequest = "\"GET " + ownPath + " ";
+    this.ownRequest = "\"GET " + requestTarget(statusUrl) + " ";
     this.failureRate = sampling.newRate();
     this.responseRate = sampling.newRate();
   }
@@ -54,6 +55,11 @@ final class AccessLog implements AutoCloseable {
       responses++;
       failures += line.charAt(status) == '5' ? 1 : 0;
     }
+  }
+
+  private static String requestTarget(URI url) {
+    String path = url.getRawPath().isEmpty() ? "/" : url.getRawPath();
+    return url.getRawQuery() == null ? path : path + "?" + url.getRawQuery();
   }
 
   private static boolean isStatusAt(String line, int at) {

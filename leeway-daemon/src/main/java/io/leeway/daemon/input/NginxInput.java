@@ -32,8 +32,7 @@ public final class NginxInput implements Input {
     this.statusUrl = statusUrl;
     this.statusPage = new Page(statusUrl, sampling.interval());
     this.requests = sampling.newRate();
-    this.log =
-        accessLog == null ? null : new AccessLog(accessLog, statusUrl.getRawPath(), sampling);
+    this.log = accessLog == null ? null : new AccessLog(accessLog, statusUrl, sampling);
   }
 
   @Override

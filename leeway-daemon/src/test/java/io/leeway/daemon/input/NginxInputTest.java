@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.daemon.FakeEndpoint;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
@@ -46,6 +47,18 @@ class NginxInputTest {
     assertThat(sample.get("nginx_requests_per_second")).isEqualTo(4);
     assertThat(sample.get("nginx_connections")).isEqualTo(7);
     assertThat(sample.get("error_rate")).isEqualTo(25);
+  }
+
+  @Test
+  void knowsItsOwnRequestsByTheirParametersToo() throws IOException {
+    input.close();
+    input = new NginxInput(URI.create(status.url() + "?from=agent"), log, Sampling.DEFAULT);
+    reader = new Reader(input);
+    sampleAfter(0);
+    log("/a", 500);
+    log("/page?from=agent", 200);
+
+    assertThat(sampleAfter(1).get("error_rate")).isEqualTo(100);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.leeway.daemon.input;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.leeway.fuzz.Target;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
@@ -15,7 +16,8 @@ public final class InputTarget implements Target {
   @Override
   public void accept(byte[] input) {
     StatsdTotals statsd = new StatsdTotals(List.of("hits"), 1);
-    try (AccessLog log = new AccessLog(Path.of("unread"), "/status", Sampling.DEFAULT)) {
+    try (AccessLog log =
+        new AccessLog(Path.of("unread"), URI.create("http://localhost/status"), Sampling.DEFAULT)) {
       Consumer<String> readers =
           line -> {
             statsd.onLine(line, 0);
