@@ -264,13 +264,15 @@ test("a ranking names its servers, and an alert shows its state and threshold", 
 test("what is written of an interval holds all of it", async () => {
   await visit("queries");
   const written = await page.evaluate(async () => {
-    const { span, middleAndMargin } = await import("/console/ui/format.js");
+    const { claimOf, span, middleAndMargin } = await import("/console/ui/format.js");
     return [
       span({ lo: 0.12349, hi: 0.56701 }),
       span({ lo: -1234.5, hi: -0.5 }),
       span({ lo: 7, hi: 7 }),
       middleAndMargin({ lo: 0.71151, hi: 0.81049, allowed_width: 0.1 }),
       middleAndMargin({ lo: 1000.4, hi: 1400.6, allowed_width: 500 }),
+      claimOf({ lo: 5.0159 }),
+      claimOf({ hi: 5.0151 }),
     ];
   });
 
@@ -280,6 +282,8 @@ test("what is written of an interval holds all of it", async () => {
     "7",
     { middle: "0.7610", margin: "0.0495" },
     { middle: "1,201", margin: "201" },
+    "at least 5.015",
+    "at most 5.016",
   ]);
 });
 

@@ -6,7 +6,7 @@ const TOKEN_KEY = "leeway-token";
 const TIMEOUT_MS = 8000;
 
 /** The API's own refusal, as opposed to a failure to reach it. */
-export class Refusal extends Error {
+class Refusal extends Error {
   constructor(status, { message, column }) {
     super(message);
     this.status = status;

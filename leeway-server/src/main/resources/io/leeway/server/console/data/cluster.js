@@ -12,6 +12,11 @@ const QUIET_US = 900_000;
 /** A rate is taken over this many beats, to even out orders and probes. */
 const BEATS_IN_RATE = 3;
 
+/** The messages a second that leases alone cost the sources: one each for every beat. */
+export function floorOf(rate) {
+  return (rate.sources * 1e6) / rate.beatUs;
+}
+
 export class Cluster {
   /** The last status that was read, however long ago. */
   lastStatus = null;

@@ -13,6 +13,7 @@ function written(value, options) {
   if (!formats.has(key)) {
     formats.set(key, new Intl.NumberFormat("en", options));
   }
+  // Adding zero turns -0, which would be written with its sign, into 0.
   return formats.get(key).format(value + 0);
 }
 
@@ -41,6 +42,13 @@ export function withUnit(text, unit) {
 export function span(interval) {
   const { lo, hi, text } = outwards(interval);
   return lo === hi ? text(lo) : `${text(lo)} to ${text(hi)}`;
+}
+
+/** What a spike's notice proves, such as "at least 12.3". Its one end is rounded to stay true. */
+export function claimOf(notice) {
+  const level = notice.lo ?? notice.hi;
+  const { lo, hi, text } = outwards({ lo: level, hi: level });
+  return notice.lo === undefined ? `at most ${text(hi)}` : `at least ${text(lo)}`;
 }
 
 /** The texts of a middle, and of a margin that reaches both ends from it. */

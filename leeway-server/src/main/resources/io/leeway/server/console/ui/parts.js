@@ -7,6 +7,11 @@ export function badge(tone, text = tone) {
   return html(`span.badge.${tone}`, text);
 }
 
+/** A link to the same page of another coordinator's console. */
+export function consoleLink({ id, http }) {
+  return html("a", { href: `${location.protocol}//${http}/${location.hash}` }, id);
+}
+
 export function stat(label, value, note) {
   return html("div.stat", html("span.label", label), html("strong", value), html("small", note));
 }

@@ -4,10 +4,9 @@ import { call } from "../data/api.js";
 import { Poll } from "../data/poll.js";
 import { byId, html, show } from "../ui/dom.js";
 import { compareNames, fixed, labelsText } from "../ui/format.js";
-import { badge, empty, legend, table } from "../ui/parts.js";
+import { badge, consoleLink, empty, legend, table } from "../ui/parts.js";
 import { linkTo } from "../ui/route.js";
 import { confirm } from "./confirmation.js";
-import { consoleLink } from "./header.js";
 
 const SOURCES_EVERY_MS = 2000;
 const SOURCES_SHOWN = 100;

@@ -2,7 +2,7 @@
 
 import { token } from "../data/api.js";
 import { byId, html, show } from "../ui/dom.js";
-import { badge } from "../ui/parts.js";
+import { badge, consoleLink } from "../ui/parts.js";
 import { linkTo, PAGES } from "../ui/route.js";
 
 export function drawHeader({ cluster, watch }, page) {
@@ -28,11 +28,6 @@ export function drawBug(bug) {
       ` Please report it: ${bug}`,
     ),
   );
-}
-
-/** A link to the same page of another coordinator's console. */
-export function consoleLink({ id, http }) {
-  return html("a", { href: `${location.protocol}//${http}/${location.hash}` }, id);
 }
 
 function connection(state, status) {

@@ -1,7 +1,7 @@
 // The stretches that were not bounded, and the spikes, newest first.
 
 import { html } from "../ui/dom.js";
-import { duration, fixed, span, timeOfDay, withUnit } from "../ui/format.js";
+import { claimOf, duration, fixed, timeOfDay, withUnit } from "../ui/format.js";
 import { empty } from "../ui/parts.js";
 import { explain } from "../ui/reasons.js";
 
@@ -54,10 +54,8 @@ function ofStretch({ status, reason, fromUs, untilUs, answers }) {
   return { kind: status, fromUs, title: `${title} for ${length}`, note, advice };
 }
 
-/** The end of the rounded span that leaves "at least" or "at most" true. */
-function ofSpike({ source, from_us: fromUs, lo, hi, alert }, unit) {
-  const ends = span({ lo: lo ?? hi, hi: lo ?? hi }).split(" to ");
-  const claim = lo === undefined ? `at most ${ends.at(-1)}` : `at least ${ends[0]}`;
+function ofSpike(notice, unit) {
+  const { source, from_us: fromUs, alert } = notice;
   const note = `Announced by ${source} without waiting for the beat.${alert ? " It fired the alert." : ""}`;
-  return { kind: "spike", fromUs, title: `Spike to ${withUnit(claim, unit)}`, note };
+  return { kind: "spike", fromUs, title: `Spike to ${withUnit(claimOf(notice), unit)}`, note };
 }

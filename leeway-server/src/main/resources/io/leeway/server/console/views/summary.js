@@ -1,9 +1,9 @@
 // The four figures at the top of every page.
 
+import { floorOf } from "../data/cluster.js";
 import { byId, show } from "../ui/dom.js";
 import { counted, fixed, percent } from "../ui/format.js";
 import { stat } from "../ui/parts.js";
-import { floorOf } from "./traffic-page.js";
 
 export function drawSummary({ cluster, watch }) {
   const status = watch.state === "live" && cluster.status;

@@ -3,14 +3,10 @@
 import { Frame } from "../charts/frame.js";
 import { percentChart } from "../charts/lines.js";
 import { nowUs } from "../data/clock.js";
+import { floorOf } from "../data/cluster.js";
 import { byId, html, show } from "../ui/dom.js";
 import { brief, counted, duration, fixed, percent } from "../ui/format.js";
 import { empty, legend, table } from "../ui/parts.js";
-
-/** The messages a second that leases alone cost the sources: one each for every beat. */
-export function floorOf(rate) {
-  return (rate.sources * 1e6) / rate.beatUs;
-}
 
 export class TrafficPage {
   #data;
