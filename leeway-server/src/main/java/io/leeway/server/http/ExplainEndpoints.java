@@ -6,12 +6,10 @@ import io.leeway.core.explain.Canvass;
 import io.leeway.core.query.Query;
 import io.leeway.server.http.Routes.Reply;
 import io.vertx.core.Future;
-import java.util.Objects;
 import java.util.Optional;
 
 /** Estimates what a query would cost, without registering it. */
 final class ExplainEndpoints {
-  static final String PATH = "/v1/explain";
 
   private final Gateway gateway;
 
@@ -22,7 +20,7 @@ final class ExplainEndpoints {
   void addTo(Routes routes) {
     routes.add(
         POST,
-        PATH,
+        "/v1/explain",
         call ->
             call.body("query")
                 .map(body -> Query.parse(body.text("query")))
@@ -33,12 +31,12 @@ final class ExplainEndpoints {
   /** What could not be registered is refused in the same words. */
   private Future<Canvass> canvass(Query query) {
     return gateway
-        .read(catalog -> Objects.requireNonNullElse(catalog.problemWith(query.expression()), ""))
+        .read(catalog -> Optional.ofNullable(catalog.problemWith(query.expression())))
         .compose(
             problem ->
                 problem.isEmpty()
                     ? gateway.<Optional<Canvass>>visit((host, reply) -> host.canvass(query, reply))
-                    : Future.failedFuture(ApiException.badRequest(problem)))
+                    : Future.failedFuture(ApiException.badRequest(problem.get())))
         .map(
             canvass ->
                 canvass.orElseThrow(

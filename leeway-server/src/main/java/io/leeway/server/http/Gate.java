@@ -1,16 +1,12 @@
 package io.leeway.server.http;
 
 import io.leeway.security.Access;
-import io.leeway.security.Credentials;
 import io.leeway.security.Tokens;
 import io.leeway.server.http.ApiException.Code;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
-import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
-import io.vertx.core.net.KeyCertOptions;
-import io.vertx.core.net.OpenSSLEngineOptions;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
@@ -26,6 +22,9 @@ final class Gate {
   /** A load balancer's checks and the console's own files, which tell nothing of the fleet. */
   private static final Set<String> PUBLIC = Set.of("/healthz", "/readyz", "/");
 
+  /** These take a body, and change nothing. So does all of Prometheus's API. */
+  private static final Set<String> READS_BY_POST = Set.of("/v1/watch", "/v1/explain");
+
   private final Supplier<Tokens> tokens;
 
   /** The token last shown on each connection. A watch shows it once and may go on for months. */
@@ -37,16 +36,6 @@ final class Gate {
   Gate(Supplier<Tokens> tokens) {
     this.tokens = tokens;
     this.sweptFor = tokens.get();
-  }
-
-  static void requireTls(HttpServerOptions options, Credentials credentials) {
-    options
-        .setSsl(true)
-        .setEnabledSecureTransportProtocols(Set.of(Credentials.PROTOCOL))
-        .setKeyCertOptions(KeyCertOptions.wrap(credentials.keyManager()));
-    if (OpenSSLEngineOptions.isAvailable()) {
-      options.setSslEngineOptions(new OpenSSLEngineOptions());
-    }
   }
 
   /**
@@ -98,10 +87,7 @@ final class Gate {
 
   /** An endpoint that is not known to be harmless is for administrators. */
   private static Access neededFor(HttpMethod method, String path) {
-    boolean readsByPost =
-        path.equals("/v1/watch")
-            || path.equals(ExplainEndpoints.PATH)
-            || path.startsWith("/api/v1/");
+    boolean readsByPost = READS_BY_POST.contains(path) || path.startsWith("/api/v1/");
     if (method.equals(HttpMethod.GET) || (method.equals(HttpMethod.POST) && readsByPost)) {
       return Access.READ;
     }

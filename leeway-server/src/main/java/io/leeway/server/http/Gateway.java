@@ -60,7 +60,10 @@ final class Gateway {
     return ids.isEmpty() ? allAnswers.ask() : ask(host -> Snapshot.take(host, ids));
   }
 
-  /** Asks about a catalog that holds every write acknowledged so far, by any coordinator. */
+  /**
+   * Asks about a catalog that holds every write acknowledged so far, by any coordinator. The
+   * question must not return null.
+   */
   <T> Future<T> read(Function<Catalog, T> question) {
     Future<Optional<T>> reading =
         visit(

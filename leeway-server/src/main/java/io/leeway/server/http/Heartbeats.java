@@ -16,12 +16,12 @@ final class Heartbeats {
   private record Pulse(@Nullable String problem, int queries) {}
 
   private final Gateway gateway;
-  private final Streams streams;
+  private final WatchStreams streams;
   private final ApiClock clock;
   private @Nullable String loggedProblem = "it is starting";
   private boolean awaitingPulse;
 
-  Heartbeats(Gateway gateway, Streams streams, ApiClock clock) {
+  Heartbeats(Gateway gateway, WatchStreams streams, ApiClock clock) {
     this.gateway = gateway;
     this.streams = streams;
     this.clock = clock;

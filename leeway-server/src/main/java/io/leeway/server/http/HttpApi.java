@@ -19,6 +19,8 @@ import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.net.KeyCertOptions;
+import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.SocketAddress;
 import java.io.IOException;
 import java.io.InputStream;
@@ -26,6 +28,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -65,7 +68,7 @@ public final class HttpApi implements AutoCloseable {
   private final Context context = vertx.getOrCreateContext();
   private final Executor loop = task -> context.runOnContext(ignored -> task.run());
   private final ApiClock clock = new ApiClock(Clock.SYSTEM);
-  private final Streams streams = new Streams();
+  private final WatchStreams streams = new WatchStreams();
   private final FreshReads freshReads = new FreshReads(vertx);
   private final History history = new History(HISTORY_BYTES);
   private final ExecutorService historian =
@@ -100,7 +103,7 @@ public final class HttpApi implements AutoCloseable {
             .setHandle100ContinueAutomatically(true)
             .setHttp2ClearTextEnabled(false);
     if (credentials != null) {
-      Gate.requireTls(options, credentials);
+      requireTls(options, credentials);
       Gate guarded = new Gate(credentials.watchTokens());
       context.runOnContext(ignored -> vertx.setPeriodic(Gate.SWEEP_MS, timer -> guarded.sweep()));
       gate = guarded;
@@ -171,6 +174,16 @@ public final class HttpApi implements AutoCloseable {
       request.response().setStatusCode(ApiException.Code.UNAVAILABLE.httpStatus()).end();
     } else {
       table.handle(request);
+    }
+  }
+
+  private static void requireTls(HttpServerOptions options, Credentials credentials) {
+    options
+        .setSsl(true)
+        .setEnabledSecureTransportProtocols(Set.of(Credentials.PROTOCOL))
+        .setKeyCertOptions(KeyCertOptions.wrap(credentials.keyManager()));
+    if (OpenSSLEngineOptions.isAvailable()) {
+      options.setSslEngineOptions(new OpenSSLEngineOptions());
     }
   }
 

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * As much of Prometheus's HTTP API as Grafana's data source and promtool need, in its own style.
@@ -103,7 +104,7 @@ final class PrometheusEndpoints {
     return Map.of("resultType", type, "result", items);
   }
 
-  private java.util.stream.Stream<SortedMap<String, String>> matching(PrometheusForm form) {
+  private Stream<SortedMap<String, String>> matching(PrometheusForm form) {
     List<String> selectors = form.all("match[]").isEmpty() ? List.of("{}") : form.all("match[]");
     return selectors.stream()
         .flatMap(selector -> Selection.parse(selector).matches(history).stream())

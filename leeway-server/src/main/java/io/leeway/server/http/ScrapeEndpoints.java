@@ -15,10 +15,10 @@ final class ScrapeEndpoints {
 
   private final Gateway gateway;
   private final Meters meters;
-  private final Streams streams;
+  private final WatchStreams streams;
   private final ApiClock clock;
 
-  ScrapeEndpoints(Gateway gateway, Meters meters, Streams streams, ApiClock clock) {
+  ScrapeEndpoints(Gateway gateway, Meters meters, WatchStreams streams, ApiClock clock) {
     this.gateway = gateway;
     this.meters = meters;
     this.streams = streams;

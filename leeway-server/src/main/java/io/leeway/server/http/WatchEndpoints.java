@@ -18,10 +18,10 @@ final class WatchEndpoints {
   private static final int MAX_BODY_BYTES = 6 << 20;
 
   private final Gateway gateway;
-  private final Streams streams;
+  private final WatchStreams streams;
   private final ApiClock clock;
 
-  WatchEndpoints(Gateway gateway, Streams streams, ApiClock clock) {
+  WatchEndpoints(Gateway gateway, WatchStreams streams, ApiClock clock) {
     this.gateway = gateway;
     this.streams = streams;
     this.clock = clock;
@@ -67,7 +67,7 @@ final class WatchEndpoints {
   /** The snapshot came by the same queue as the feed, so nothing is missed or seen out of order. */
   private void open(
       HttpServerResponse response, Set<String> queries, long afterUs, Snapshot snapshot) {
-    Stream stream = new Stream(new ResponseSocket(response), clock, afterUs);
+    WatchStream stream = new WatchStream(new ResponseSocket(response), clock, afterUs);
     streams.add(stream, queries);
     response
         .setChunked(true)
@@ -85,7 +85,7 @@ final class WatchEndpoints {
     stream.flush();
   }
 
-  private record ResponseSocket(HttpServerResponse response) implements Stream.Socket {
+  private record ResponseSocket(HttpServerResponse response) implements WatchStream.Socket {
     @Override
     public Future<Void> write(Buffer bytes) {
       return response.write(bytes);

@@ -102,6 +102,22 @@ class HistoryTest {
     assertThatThrownBy(() -> Selection.parse(text)).isInstanceOf(IllegalArgumentException.class);
   }
 
+  @Test
+  void aGroupHasATrackOfItsOwnWhichEndsWithItsQuery() {
+
+    Estimate estimate = answer("q", 1, Status.BOUNDED).estimate();
+    Answer.Group group =
+        new Answer.Group(new TreeMap<>(Map.of("site", "ams", "query", "")), estimate);
+    Map<String, String> track = Map.of("query", "q", "site", "ams", "exported_query", "(none)");
+
+    history.onAnswers(List.of(new Answer("q", 1, SECOND, 4 * SECOND, estimate, List.of(group))));
+
+    assertThat(history.between(track, 0, SECOND, 9)).extracting(Point::hi).containsExactly(2.0);
+    assertThat(history.isDeleted(track)).isFalse();
+    history.onDeleted("q");
+    assertThat(history.isDeleted(track)).isTrue();
+  }
+
   private List<Point> points(String query) {
     return history.between(Series.trackOf(query), 0, Long.MAX_VALUE, Integer.MAX_VALUE);
   }
@@ -114,22 +130,6 @@ class HistoryTest {
         .flatMap(result -> result.values().stream())
         .map(value -> value.instantUs() / SECOND + "=" + (long) value.value())
         .toList();
-  }
-
-  @Test
-  void aGroupHasATrackOfItsOwnWhichEndsWithItsQuery() {
-    History history = new History(0);
-    Estimate estimate = answer("q", 1, Status.BOUNDED).estimate();
-    Answer.Group group =
-        new Answer.Group(new TreeMap<>(Map.of("site", "ams", "query", "")), estimate);
-    Map<String, String> track = Map.of("query", "q", "site", "ams", "exported_query", "(none)");
-
-    history.onAnswers(List.of(new Answer("q", 1, SECOND, 4 * SECOND, estimate, List.of(group))));
-
-    assertThat(history.between(track, 0, SECOND, 9)).extracting(Point::hi).containsExactly(2.0);
-    assertThat(history.isDeleted(track)).isFalse();
-    history.onDeleted("q");
-    assertThat(history.isDeleted(track)).isTrue();
   }
 
   private static Answer answer(String query, long second, Status status) {

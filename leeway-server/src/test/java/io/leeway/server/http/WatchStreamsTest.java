@@ -19,13 +19,13 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class StreamsTest {
+class WatchStreamsTest {
   private static final Pattern ANSWER =
       Pattern.compile("query\":\"(\\w+)\".*timestamp_us\":(\\d+)");
 
   private final ManualClock time = new ManualClock();
   private final ApiClock clock = new ApiClock(time);
-  private final Streams streams = new Streams();
+  private final WatchStreams streams = new WatchStreams();
 
   @Test
   void writesABatchOnceWithOnlyWhatIsWatched() {
@@ -102,7 +102,7 @@ class StreamsTest {
 
     slow.catchUp();
     assertThat(slow.writes.get(1)).startsWith("event: heartbeat");
-    assertThat(slow.writes).allMatch(write -> write.length() < 2 * Stream.PIECE_BYTES);
+    assertThat(slow.writes).allMatch(write -> write.length() < 2 * WatchStream.PIECE_BYTES);
     assertThat(slow.answers()).hasSize(5_000);
   }
 
@@ -115,7 +115,7 @@ class StreamsTest {
     slow.catchUp();
 
     assertThat(slow.writes.get(1).split("\n\n"))
-        .hasSize(Stream.MAX_NOTICES)
+        .hasSize(WatchStream.MAX_NOTICES)
         .endsWith(
             "event: notice\ndata: {\"query\":\"a\",\"source\":\"s\",\"from_us\":1,\"until_us\":2,"
                 + "\"lo\":1000.0}");
@@ -125,7 +125,7 @@ class StreamsTest {
   void servesOnlyAsManyWatchesAsFit() {
     Client older = new Client(0);
     Client newer = new Client(0);
-    streams.setQueryCount(Streams.MAX_SUBSCRIPTIONS);
+    streams.setQueryCount(WatchStreams.MAX_SUBSCRIPTIONS);
     assertThat(List.of(older.closed, newer.closed)).containsExactly(false, true);
     assertThatThrownBy(() -> new Client(0, "a")).hasMessageContaining("try another coordinator");
 
@@ -148,15 +148,15 @@ class StreamsTest {
     assertThat(client.closed).isTrue();
   }
 
-  private final class Client implements Stream.Socket {
+  private final class Client implements WatchStream.Socket {
     final List<String> writes = new ArrayList<>();
-    final Stream stream;
+    final WatchStream stream;
     Promise<Void> room = Promise.promise();
     boolean closed;
 
     Client(long afterUs, String... queries) {
       room.complete();
-      stream = new Stream(this, clock, afterUs);
+      stream = new WatchStream(this, clock, afterUs);
       streams.add(stream, Set.of(queries));
     }
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Bytes that have been handed to a socket cannot be taken back, so only one piece at a time is.
  * All else waits here, where a newer answer replaces an older one and an expired one is dropped.
  */
-final class Stream {
+final class WatchStream {
   static final int PIECE_BYTES = 64 << 10;
 
   /** Beyond this the oldest go. An answer's peak still tells of the worst spike. */
@@ -47,7 +47,7 @@ final class Stream {
    *
    * @param afterUs no answer with an earlier timestamp is sent
    */
-  Stream(Socket socket, ApiClock clock, long afterUs) {
+  WatchStream(Socket socket, ApiClock clock, long afterUs) {
     this.socket = socket;
     this.clock = clock;
     this.afterUs = afterUs;

@@ -11,28 +11,26 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiConsumer;
-import java.util.function.Supplier;
 
 /** The open streams, indexed by query. News that nobody watches is not even encoded. */
-final class Streams implements Audience {
+final class WatchStreams implements Audience {
   private static final int MAX_STREAMS = 10_000;
 
   /** Each may cost an entry here and one in its stream: about 200 bytes in all. */
   static final int MAX_SUBSCRIPTIONS = 500_000;
 
-  private final Map<Stream, Set<String>> subscriptions = new HashMap<>();
+  private final Map<WatchStream, Set<String>> subscriptions = new HashMap<>();
 
   /** Its keys are read on the coordinator's thread too. */
-  private final Map<String, List<Stream>> byQuery = new ConcurrentHashMap<>();
+  private final Map<String, List<WatchStream>> byQuery = new ConcurrentHashMap<>();
 
-  private final List<Stream> watchingAll = new ArrayList<>();
-  private final Set<Stream> unflushed = new HashSet<>();
+  private final List<WatchStream> watchingAll = new ArrayList<>();
+  private final Set<WatchStream> unflushed = new HashSet<>();
   private int namedQueries;
   private int queryCount;
 
   /** Adds a stream. No queries means all. */
-  void add(Stream stream, Set<String> queries) {
+  void add(WatchStream stream, Set<String> queries) {
     int wanted = queries.isEmpty() ? queryCount : queries.size();
     if (subscriptions.size() >= MAX_STREAMS || watched() + wanted > MAX_SUBSCRIPTIONS) {
       throw ApiException.unavailable("this coordinator serves as many watches as it can");
@@ -45,7 +43,7 @@ final class Streams implements Audience {
     queries.forEach(query -> byQuery.computeIfAbsent(query, q -> new ArrayList<>(1)).add(stream));
   }
 
-  void remove(Stream stream) {
+  void remove(WatchStream stream) {
     Set<String> queries = Objects.requireNonNullElse(subscriptions.remove(stream), Set.of());
     namedQueries -= queries.size();
     watchingAll.remove(stream);
@@ -59,7 +57,7 @@ final class Streams implements Audience {
   void setQueryCount(int count) {
     queryCount = count;
     while (watched() > MAX_SUBSCRIPTIONS) {
-      Stream newest = watchingAll.get(watchingAll.size() - 1);
+      WatchStream newest = watchingAll.get(watchingAll.size() - 1);
       remove(newest);
       newest.close();
     }
@@ -70,7 +68,7 @@ final class Streams implements Audience {
   }
 
   void closeAll() {
-    List.copyOf(subscriptions.keySet()).forEach(Stream::close);
+    List.copyOf(subscriptions.keySet()).forEach(WatchStream::close);
   }
 
   void onHeartbeat(Event heartbeat) {
@@ -88,8 +86,9 @@ final class Streams implements Audience {
   @Override
   public void onAnswers(List<Answer> answers) {
     for (Answer answer : answers) {
-      if (!watchingAll.isEmpty() || isWatching(answer.query())) {
-        offerState(answer.query(), () -> Event.answer(answer));
+      List<WatchStream> watchers = watchersOf(answer.query());
+      if (!watchers.isEmpty()) {
+        offerState(watchers, answer.query(), Event.answer(answer));
       }
     }
     flush();
@@ -97,37 +96,46 @@ final class Streams implements Audience {
 
   @Override
   public void onNotice(Notice notice) {
-    offer(notice.query(), () -> Event.notice(notice), Stream::offerNotice);
-    flush();
+    List<WatchStream> watchers = watchersOf(notice.query());
+    if (!watchers.isEmpty()) {
+      Event event = Event.notice(notice);
+      watchers.forEach(stream -> stream.offerNotice(event));
+      unflushed.addAll(watchers);
+      flush();
+    }
   }
 
   @Override
   public void onDeleted(String query) {
-    offerState(query, () -> Event.deleted(query));
-    flush();
+    List<WatchStream> watchers = watchersOf(query);
+    if (!watchers.isEmpty()) {
+      offerState(watchers, query, Event.deleted(query));
+      flush();
+    }
   }
 
   private long watched() {
     return namedQueries + (long) watchingAll.size() * queryCount;
   }
 
-  private void offerState(String query, Supplier<Event> encoder) {
-    offer(query, encoder, (stream, event) -> stream.offerState(query, event));
+  /** A copy, because an offer can close a stream and so remove it. */
+  private List<WatchStream> watchersOf(String query) {
+    List<WatchStream> named = byQuery.getOrDefault(query, List.of());
+    if (watchingAll.isEmpty()) {
+      return List.copyOf(named);
+    }
+    List<WatchStream> watchers = new ArrayList<>(watchingAll);
+    watchers.addAll(named);
+    return watchers;
   }
 
-  private void offer(String query, Supplier<Event> encoder, BiConsumer<Stream, Event> offering) {
-    // A copy, because an offer can close a stream and so remove it.
-    List<Stream> watching = new ArrayList<>(watchingAll);
-    watching.addAll(byQuery.getOrDefault(query, List.of()));
-    if (!watching.isEmpty()) {
-      Event event = encoder.get();
-      watching.forEach(stream -> offering.accept(stream, event));
-      unflushed.addAll(watching);
-    }
+  private void offerState(List<WatchStream> watchers, String query, Event event) {
+    watchers.forEach(stream -> stream.offerState(query, event));
+    unflushed.addAll(watchers);
   }
 
   private void flush() {
-    unflushed.forEach(Stream::flush);
+    unflushed.forEach(WatchStream::flush);
     unflushed.clear();
   }
 }
