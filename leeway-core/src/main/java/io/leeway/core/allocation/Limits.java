@@ -96,7 +96,10 @@ final class Limits {
   private Need need(Reach ordered, Reach wanted, double tooWide) {
     double has = ordered.at(value());
     double wants = wanted.at(value());
-    return has > tooWide * wants ? Need.URGENT : has < TOO_NARROW * wants ? Need.USEFUL : Need.NONE;
+    if (has > tooWide * wants) {
+      return Need.URGENT;
+    }
+    return has < TOO_NARROW * wants ? Need.USEFUL : Need.NONE;
   }
 
   private Reach tighter(Reach a, Reach b) {

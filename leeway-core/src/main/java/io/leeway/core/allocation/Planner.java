@@ -74,11 +74,13 @@ public final class Planner {
         plan(roster, posts, rhythm, now.monotonicUs());
       }
     }
-    long nextUs =
-        earliestUs < firstUs
-            ? firstUs
-            : earliestUs < secondUs ? secondUs : firstUs + rhythm.beatUs();
-    return chores.isEmpty() ? now.monotonicAfter(nextUs) : now.monotonicUs() + 1;
+    if (!chores.isEmpty()) {
+      return now.monotonicUs() + 1;
+    }
+    if (earliestUs < firstUs) {
+      return now.monotonicAfter(firstUs);
+    }
+    return now.monotonicAfter(earliestUs < secondUs ? secondUs : firstUs + rhythm.beatUs());
   }
 
   private void plan(Roster roster, Collection<Post> posts, Rhythm rhythm, long nowUs) {

@@ -86,13 +86,19 @@ final class SumAllocation {
   }
 
   private void addUnits(ZoneDraft zone, Group group, List<Unit> units) {
-    for (int i = 0; i < (pooled ? 1 : group.sources().size()); i++) {
-      Unit unit =
-          zone.unit(
-              pooled ? group : new Group(group.metric(), Positions.only(group.sources().get(i))));
-      if (unit != null) {
-        units.add(unit);
-      }
+    if (pooled) {
+      addUnit(zone.unit(group), units);
+      return;
+    }
+    for (int i = 0; i < group.sources().size(); i++) {
+      addUnit(zone.unit(new Group(group.metric(), Positions.only(group.sources().get(i)))), units);
+    }
+  }
+
+  /** There is no unit for members of which nothing is known yet. */
+  private static void addUnit(@Nullable Unit unit, List<Unit> units) {
+    if (unit != null) {
+      units.add(unit);
     }
   }
 

@@ -131,24 +131,28 @@ public final class Catalog {
     } else if (command instanceof Retire retire) {
       return rosters.retire(retire.sources(), occasion);
     } else if (command instanceof Enrol enrol) {
-      return thenPlace(rosters.enrol(enrol.zone(), enrol.members(), occasion), false, stampUs);
+      return thenPlaceOrphans(rosters.enrol(enrol.zone(), enrol.members(), occasion), stampUs);
     } else if (command instanceof Announce announce) {
       return placement.announce(announce, revision);
     } else if (command instanceof Activate activate) {
-      return thenPlace(placement.activate(activate.coordinator(), revision), true, stampUs);
+      return thenEvenOut(placement.activate(activate.coordinator(), revision), stampUs);
     } else if (command instanceof Evict evict) {
-      return thenPlace(placement.evict(evict, revision), false, stampUs);
+      return thenPlaceOrphans(placement.evict(evict, revision), stampUs);
     } else if (command instanceof Adopt adopt) {
       return placement.adopt(adopt, revision, stampUs);
     } else if (command instanceof Drain drain) {
-      return thenPlace(
-          placement.drain(drain.coordinator(), drain.draining(), revision), true, stampUs);
+      return thenEvenOut(placement.drain(drain.coordinator(), drain.draining(), revision), stampUs);
     }
     return placement.forget(((Forget) command).coordinator(), revision);
   }
 
-  private Outcome thenPlace(Outcome outcome, boolean evenOut, long stampUs) {
-    placement.place(rosters.latest().zones(), evenOut, stampUs);
+  private Outcome thenPlaceOrphans(Outcome outcome, long stampUs) {
+    placement.place(rosters.latest().zones(), /* evenOut= */ false, stampUs);
+    return outcome;
+  }
+
+  private Outcome thenEvenOut(Outcome outcome, long stampUs) {
+    placement.place(rosters.latest().zones(), /* evenOut= */ true, stampUs);
     return outcome;
   }
 
