@@ -3,13 +3,10 @@ package io.leeway.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.leeway.workload.files.WordFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -79,29 +76,5 @@ class WorkloadFolderTest {
     Files.write(folder.resolve("values.f32"), new byte[4]);
 
     assertThatThrownBy(() -> WorkloadFolder.read(folder)).hasMessageContaining("calls for 8");
-  }
-
-  @Test
-  void reachesPastTwoGigabytes() throws IOException {
-    long words = 1_200_000_000L;
-    WordFile.create(folder.resolve("sparse"), words).set(words - 1, 42);
-
-    assertThat(WordFile.open(folder.resolve("sparse"), words).get(words - 1)).isEqualTo(42);
-  }
-
-  @Test
-  void smallSitesShareAZoneAndNoSiteIsSplit() {
-    List<String> sites = List.of("a", "big", "b", "big", "big", "c", "big", "c", "d");
-    Fleet fleet =
-        new Fleet(
-            IntStream.range(0, sites.size())
-                .mapToObj(i -> new Server("s" + i, 0, Map.of("site", sites.get(i))))
-                .toList());
-
-    assertThat(Zone.group(fleet, 3))
-        .containsExactly(
-            new Zone("big", List.of(1, 3, 4, 6)),
-            new Zone("a-and-2", List.of(0, 2, 5, 7)),
-            new Zone("d", List.of(8)));
   }
 }

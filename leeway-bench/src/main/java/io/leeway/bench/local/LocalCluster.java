@@ -197,8 +197,8 @@ public final class LocalCluster {
             .with("--catalog", catalogAddresses)
             .with("--credentials", secrets.folder().map(KeyFolder::coordinator))
             .with("--clock-error", shape.clockError())
+            .with("--allocator", shape.allocator())
             .with("--traffic-file", newTrafficFile(name));
-    shape.allocator().ifPresent(allocator -> arguments.with("--allocator", allocator));
     return launcher.start(Duty.COORDINATORS, name, coordinatorHeapMegabytes, arguments);
   }
 

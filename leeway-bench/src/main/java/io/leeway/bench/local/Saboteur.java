@@ -1,5 +1,6 @@
 package io.leeway.bench.local;
 
+import io.leeway.bench.fleet.RelayLayout;
 import io.leeway.bench.fleet.Timeline;
 import io.leeway.bench.role.Background;
 import io.leeway.client.ClusterStatus;
@@ -116,7 +117,10 @@ public final class Saboteur implements AutoCloseable {
   private Victim relayHost(int host) {
     return new Victim(
         cluster.relayHosts.get(host),
-        cluster.relays().seatsOfHost(host).stream().map(seat -> seat.zone()).distinct().toList());
+        cluster.relays().seatsOfHost(host).stream()
+            .map(RelayLayout.Seat::zone)
+            .distinct()
+            .toList());
   }
 
   private List<Victim> coordinatorsByLoad() {

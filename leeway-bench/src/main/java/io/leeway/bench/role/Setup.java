@@ -11,7 +11,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 
 /** What must be done to a new cluster before the first query is put. Each step blocks. */
-public record Setup(LeewayClient cluster, Workload workload, long deadlineUs) {
+public record Setup(LeewayClient client, Workload workload, long deadlineUs) {
   /**
    * An enrolment counts from the first beat that is half a second away. After that long, and a
    * little for the clocks, no beat is left at which a new query could be answered without it.
@@ -23,13 +23,10 @@ public record Setup(LeewayClient cluster, Workload workload, long deadlineUs) {
   public void declareMetrics() throws IOException, InterruptedException {
     persist(
         () -> {
-          workload
-              .outline()
-              .metrics()
-              .forEach(
-                  m ->
-                      cluster.putMetric(
-                          new Metric(m.name(), "", m.min(), m.max(), m.resolution())));
+          for (var metric : workload.outline().metrics()) {
+            client.putMetric(
+                new Metric(metric.name(), "", metric.min(), metric.max(), metric.resolution()));
+          }
           return Optional.empty();
         });
   }
@@ -39,7 +36,7 @@ public record Setup(LeewayClient cluster, Workload workload, long deadlineUs) {
     int size = workload.fleet().size();
     persist(
         () -> {
-          ClusterStatus status = cluster.status();
+          ClusterStatus status = client.status();
           int enrolled = status.sources() + status.joiningSources();
           return enrolled >= size
               ? Optional.empty()

@@ -76,10 +76,16 @@ final class NetworkFaults {
 
   private Runnable cut(BiPredicate<Host, Host> outwards) {
     BiPredicate<Host, Host> inwards = (from, to) -> outwards.test(to, from);
-    int way = chance.count(0, 3);
-    stage.trace().note("  cuts", way == 0 ? "outwards" : way == 1 ? "inwards" : "both ways");
-    return network.impair(
-        way == 0 ? outwards : way == 1 ? inwards : outwards.or(inwards), Conditions.CUT);
+    return switch (chance.count(0, 3)) {
+      case 0 -> cut("outwards", outwards);
+      case 1 -> cut("inwards", inwards);
+      default -> cut("both ways", outwards.or(inwards));
+    };
+  }
+
+  private Runnable cut(String way, BiPredicate<Host, Host> routes) {
+    stage.trace().note("  cuts", way);
+    return network.impair(routes, Conditions.CUT);
   }
 
   private Runnable cutFromCatalog(List<Host> struck) {
@@ -89,8 +95,8 @@ final class NetworkFaults {
   }
 
   private Runnable isolate(List<Host> struck) {
-    return Fault.each(
-        List.of(cut(struck, Host.class), cutFromCatalog(struck)), (Runnable end) -> end);
+    List<Runnable> ends = List.of(cut(struck, Host.class), cutFromCatalog(struck));
+    return () -> ends.forEach(Runnable::run);
   }
 
   private Runnable resetLinks() {

@@ -25,8 +25,8 @@ import java.util.function.Consumer;
 
 /** The catalog's whole history, from a replica that hears of each entry as it is committed. */
 public final class Ledger implements CatalogReplica.Observer {
-  /** A revision of a query, and when it was in force. */
-  public record Revision(StandingQuery standing, long fromUs, long untilUs) {}
+  /** A revision of a query, and when it went out of force. */
+  public record Revision(StandingQuery standing, long untilUs) {}
 
   private record Enrolment(Roster roster, long committedUs, long startUs) {}
 
@@ -130,11 +130,10 @@ public final class Ledger implements CatalogReplica.Observer {
       if (last.standing().equals(standing)) {
         return;
       }
-      history.set(
-          history.size() - 1, new Revision(last.standing(), last.fromUs(), timeline.nowUs()));
+      history.set(history.size() - 1, new Revision(last.standing(), timeline.nowUs()));
     }
     if (standing != null) {
-      history.add(new Revision(standing, timeline.nowUs(), Long.MAX_VALUE));
+      history.add(new Revision(standing, Long.MAX_VALUE));
     }
   }
 }

@@ -24,17 +24,21 @@ final class Widths {
     } else if (named.stream().noneMatch(put -> meets(answer, put))) {
       offences.add(Offence.WIDTH, answer, "it is not " + named.get(0).operation().bound().text());
     } else {
-      sent.stream()
-          .filter(put -> put.revision() > answer.revision())
-          .filter(put -> put.ackedUs() + slackUs < answer.timestampUs())
-          .max(Comparator.comparingLong(Request::revision))
-          .filter(newer -> sent.stream().noneMatch(put -> isFrom(newer, put) && meets(answer, put)))
-          .ifPresent(
-              newer ->
-                  offences.add(
-                      Offence.WIDTH,
-                      answer,
-                      "it ignores the bound of revision " + newer.revision()));
+      checkAgainstNewerBound(answer, sent, slackUs, offences);
+    }
+  }
+
+  /** A bound that was acknowledged before the answer's timestamp binds it, whatever it names. */
+  private static void checkAgainstNewerBound(
+      Seen answer, List<Request<Put>> sent, long slackUs, Offences offences) {
+    Request<Put> newer =
+        sent.stream()
+            .filter(put -> put.revision() > answer.revision())
+            .filter(put -> put.ackedUs() + slackUs < answer.timestampUs())
+            .max(Comparator.comparingLong(Request::revision))
+            .orElse(null);
+    if (newer != null && sent.stream().noneMatch(put -> isFrom(newer, put) && meets(answer, put))) {
+      offences.add(Offence.WIDTH, answer, "it ignores the bound of revision " + newer.revision());
     }
   }
 
