@@ -25,7 +25,10 @@ final class Doorway {
 
   private static final int MOST_AT_A_TIME = 64;
 
-  /** Openings as quick as this clear any crowd in good time. */
+  /**
+   * Openings as quick as this clear any crowd in good time. They say nothing about the path, since
+   * they may have found a connection left open by some request.
+   */
   private static final long QUICK_US = 30_000;
 
   /** An opening that takes this much longer than the quickest has been queueing for a processor. */
@@ -99,11 +102,13 @@ final class Doorway {
   }
 
   private void adjustTo(long tookUs) {
-    quickestUs = Math.min(quickestUs, tookUs);
-    if (waiting.isEmpty() || quickestUs < QUICK_US || tookUs > quickestUs + QUEUEING_US) {
-      atATime = Math.max(AT_A_TIME, atATime / 2);
-    } else {
-      atATime = Math.min(MOST_AT_A_TIME, atATime + 2);
+    if (waiting.isEmpty()) {
+      quickestUs = Long.MAX_VALUE;
+      atATime = AT_A_TIME;
+    } else if (tookUs >= QUICK_US) {
+      quickestUs = Math.min(quickestUs, tookUs);
+      boolean queueing = tookUs > quickestUs + QUEUEING_US;
+      atATime = queueing ? Math.max(AT_A_TIME, atATime / 2) : Math.min(MOST_AT_A_TIME, atATime + 2);
     }
   }
 

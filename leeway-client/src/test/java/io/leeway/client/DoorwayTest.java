@@ -26,6 +26,17 @@ class DoorwayTest {
   }
 
   @Test
+  void evenAfterOneHasFoundAConnectionOpen() {
+    streams.forEach(doorway::join);
+    doorway.pass(streams.get(0));
+    nowUs += 100_000;
+
+    doorway.pass(streams.get(1));
+
+    assertThat(admitted).hasSize(AT_A_TIME + 3);
+  }
+
+  @Test
   void butNotWhenOpeningsAreGettingSlower() {
     streams.forEach(doorway::join);
     IntStream.range(100, 120).forEach(more -> doorway.join(() -> admitted.add(more)));
