@@ -53,6 +53,13 @@ public final class Source implements Machine {
   /** A request this soon after the report that it asks for has crossed it on the way. */
   private static final long CROSSING_US = 15_000;
 
+  /**
+   * The clock is looked at between this and three times this long before each beat. A step that was
+   * found only at the beat would cost a round trip just when the relay is busiest, and clocks tend
+   * to be stepped by the thousand.
+   */
+  private static final long LOOK_AHEAD_US = 120_000;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   private final SourceConfig config;
@@ -63,6 +70,7 @@ public final class Source implements Machine {
   private final AlarmBudget alarms;
   private final List<Tracker> trackers = new ArrayList<>();
   private final long incarnation;
+  private final long lookAheadUs;
 
   private final Runnable wakeUp;
 
@@ -104,6 +112,7 @@ public final class Source implements Machine {
     this.alarms = new AlarmBudget(config.gauges().size(), clock.monotonicUs());
     this.incarnation = random.nextLong();
     this.offsetUs = random.nextLong(Rhythm.SPREAD_US);
+    this.lookAheadUs = LOOK_AHEAD_US + Math.floorMod(incarnation, 2 * LOOK_AHEAD_US);
     this.relay = config.relays().get(0);
     this.nextHelloAtUs = clock.monotonicUs();
     for (int i = 0; i < config.gauges().size(); i++) {
@@ -229,7 +238,8 @@ public final class Source implements Machine {
         greet(config.relays());
       }
     }
-    return reportDueAtUs(now);
+    long lookAtUs = now.monotonicBefore(nextBeatUs) - lookAheadUs;
+    return now.monotonicUs() < lookAtUs ? lookAtUs : reportDueAtUs(now);
   }
 
   /** Doubt about the time already delays a report, so it comes out of the source's offset. */

@@ -213,6 +213,17 @@ class SourceTest {
   }
 
   @Test
+  void aStepIsNoticedBeforeTheBeatAndDoesNotDelayItsReport() {
+    long beatUs = scene.nextBeatUs();
+    scene.clock.wallErrorUs = 700 * MS;
+    scene.pass(beatUs - 100 * MS - scene.clock.trueUs);
+    assertThat(scene.take(Hello.class)).isNotEmpty();
+
+    scene.order(1);
+    assertThat(nextReport().instantUs()).isEqualTo(beatUs);
+  }
+
+  @Test
   void afterItsHostSleptItDoesNotMistakeAnOlderValueForTheOneItSleptWith() {
     scene.pass(200 * MS);
     scene.load.set(500);
