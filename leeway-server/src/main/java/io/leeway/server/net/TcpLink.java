@@ -24,9 +24,6 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
   /** Several beats of the largest partials. A peer that is further behind must start afresh. */
   static final int MAX_UNSENT_BYTES = 16 << 20;
 
-  /** Lets one lost SYN be sent again, which takes a second. */
-  private static final long CONNECT_TIMEOUT_MS = 2_000;
-
   /** How long a connection is kept that its machine does not know of: not yet, or no longer. */
   private static final long UNOWNED_TIMEOUT_MS = 10_000;
 
@@ -48,9 +45,7 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
   }
 
   static TcpLink dialled(TcpLinks links, String peer) {
-    TcpLink link = new TcpLink(links, peer, true);
-    link.after(CONNECT_TIMEOUT_MS, () -> link.breakOffUnless(link.connected, "no reply"));
-    return link;
+    return new TcpLink(links, peer, true);
   }
 
   static TcpLink accepted(TcpLinks links) {

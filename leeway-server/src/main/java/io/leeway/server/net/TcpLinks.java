@@ -35,6 +35,12 @@ public final class TcpLinks implements Link.Dialer {
   /** Every relay of a coordinator that has died dials the next at the same moment. */
   private static final int ACCEPT_BACKLOG = 4_096;
 
+  /**
+   * Longer than any round trip that beats allow. The kernel would wait a second before it repeated
+   * a lost SYN, which is that much more silence after a cut has healed.
+   */
+  private static final int CONNECT_TIMEOUT_MS = 500;
+
   private final EventLoops loops;
   private final Driver driver;
   private final Tally tally;
@@ -145,6 +151,7 @@ public final class TcpLinks implements Link.Dialer {
       new Bootstrap()
           .group(driver.loop())
           .channel(NioSocketChannel.class)
+          .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
           .disableResolver()
           .handler(initializer(() -> link))
           .connect(address)
