@@ -31,12 +31,6 @@ final class Guard {
 
   static final String ACCEPT_LOSS_FILE = "accept-loss";
 
-  /** A roll call is handshakes, which on a busy machine would starve the member that is awaited. */
-  private static final int REST_PER_ROLL_CALL = 4;
-
-  private static final long MIN_REST_MS = 50;
-  private static final long MAX_REST_MS = 500;
-
   /** Members that start together miss each other for a while, which is not worth a warning. */
   private static final long FIRST_WARNING_NS = TimeUnit.SECONDS.toNanos(5);
 
@@ -60,12 +54,9 @@ final class Guard {
 
   /** Returns once there is a point in holding an election. */
   void awaitEvidence() throws IOException, InterruptedException {
-    long calledAtNs = System.nanoTime();
+    Retries retries = new Retries();
     while (!suffices(callRoll(config.id()))) {
-      long restMs =
-          REST_PER_ROLL_CALL * TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - calledAtNs);
-      Thread.sleep(Math.max(MIN_REST_MS, Math.min(MAX_REST_MS, restMs)));
-      calledAtNs = System.nanoTime();
+      retries.rest();
     }
   }
 

@@ -5,7 +5,6 @@ import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLHandshakeException;
 import org.apache.zookeeper.AddWatchMode;
 import org.apache.zookeeper.CreateMode;
@@ -33,11 +32,6 @@ final class MemberLink implements AutoCloseable {
   private static final int SESSION_TIMEOUT_MS = 6_000;
 
   private static final int PROBE_TIMEOUT_MS = 1_000;
-  private static final long MIN_RETRY_MS = 20;
-  private static final long MAX_RETRY_MS = 500;
-
-  /** With TLS a probe is a handshake, and on a busy machine those would starve the election. */
-  private static final int REST_PER_PROBE = 4;
 
   /** Called on various threads. Entries may be announced before their session is. */
   interface Events {
@@ -85,26 +79,17 @@ final class MemberLink implements AutoCloseable {
 
   private void run() {
     try {
-      long lostAtNs = System.nanoTime();
+      Retries retries = new Retries();
       while (!closed) {
-        long askedAtNs = System.nanoTime();
-        boolean serving = isServing();
-        long restMs = REST_PER_PROBE * millisSince(askedAtNs);
-        if (serving && holdSession()) {
+        if (isServing() && holdSession()) {
           LOG.info("Lost catalog member {}", connectString);
-          lostAtNs = System.nanoTime();
+          retries = new Retries();
         }
-        // Waiting for a tenth of the outage so far makes no outage more than a tenth longer.
-        long pauseMs = Math.max(restMs, millisSince(lostAtNs) / 10);
-        Thread.sleep(Math.min(MAX_RETRY_MS, Math.max(MIN_RETRY_MS, pauseMs)));
+        retries.rest();
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-  }
-
-  private static long millisSince(long thenNs) {
-    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - thenNs);
   }
 
   /**
