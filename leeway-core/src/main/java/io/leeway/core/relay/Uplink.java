@@ -46,11 +46,20 @@ final class Uplink {
   private @Nullable Link link;
   private @Nullable String redirectedTo;
 
-  /** The coordinator that it was last sent on to, and how often since it has dialled it in vain. */
+  /** The address of the present link, or of the last. */
+  private String dialled = "";
+
+  /** The coordinator that it was last assigned by, or sent on to. */
   private String owner = "";
 
-  private int unansweredDials;
-  private boolean dialledOwner;
+  /**
+   * Links to the owner that failed though it had just been working, or another coordinator had just
+   * answered. So a relay that is cut off from everyone does not blame the owner.
+   */
+  private int ownerFailures;
+
+  private boolean expectsOwner;
+  private boolean answered;
   private long deadlineUs = Long.MIN_VALUE;
   private long retryUs = FIRST_RETRY_US;
   private int timeouts;
@@ -76,15 +85,18 @@ final class Uplink {
 
   void onHeard(long nowUs) {
     deadlineUs = nowUs + SILENCE_US;
-    if (dialledOwner) {
-      unansweredDials = 0;
+    answered = true;
+    if (dialled.equals(owner)) {
+      ownerFailures = 0;
     }
   }
 
   /** The search has ended at the zone's owner. */
   void onAssigned() {
+    owner = dialled;
+    expectsOwner = true;
+    ownerFailures = 0;
     timeouts = 0;
-    unansweredDials = 0;
     retryUs = FIRST_RETRY_US;
   }
 
@@ -103,7 +115,7 @@ final class Uplink {
     redirectedTo = address;
     if (!address.equals(owner)) {
       owner = address;
-      unansweredDials = 0;
+      ownerFailures = 0;
     }
   }
 
@@ -115,6 +127,9 @@ final class Uplink {
   }
 
   void drop(long nowUs) {
+    if (link != null && expectsOwner && (!answered || hasTimedOut(nowUs))) {
+      ownerFailures++;
+    }
     if (hasTimedOut(nowUs)) {
       timeouts = Math.min(timeouts + 1, HASTY_TIMEOUTS + MAX_DOUBLINGS);
     }
@@ -132,6 +147,7 @@ final class Uplink {
       return false;
     }
     String address = redirectedTo == null ? candidates.element() : redirectedTo;
+    expectsOwner = redirectedTo != null;
     redirectedTo = null;
     // To the back of the queue: if this link fails, every other coordinator is tried first.
     if (candidates.remove(address)) {
@@ -139,12 +155,11 @@ final class Uplink {
     }
     LOG.debug("relay {} of zone {} dials {}", config.id(), config.zone(), address);
     link = dialer.dial(address);
-    String unreachable = unansweredDials >= FAILURES_TO_REPORT ? owner : "";
+    dialled = address;
+    answered = false;
+    String unreachable = ownerFailures >= FAILURES_TO_REPORT ? owner : "";
     link.send(new RelayHello(config.zone(), config.id(), wasActive, unreachable));
-    dialledOwner = address.equals(owner);
-    if (dialledOwner) {
-      unansweredDials++;
-    }
+
     deadlineUs = nowUs + (FIRST_REPLY_US << Math.max(0, timeouts - HASTY_TIMEOUTS));
     return true;
   }
