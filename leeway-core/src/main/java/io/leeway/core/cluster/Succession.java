@@ -37,6 +37,9 @@ public final class Succession {
   /** A new cluster's first queries come all together, and run code that is not yet compiled. */
   private static final long FIRST_QUERIES_US = 4_000_000;
 
+  /** By then an evicted coordinator's relays have found their new owners, on any continent. */
+  private static final long HANDOVER_US = 1_000_000;
+
   private final Announce announcement;
   private final String self;
   private final CatalogReplica replica;
@@ -44,6 +47,7 @@ public final class Succession {
   private final Fitness fitness;
   private final Map<String, Long> suspectSinceUs = new HashMap<>();
   private long quietUntilUs = Long.MIN_VALUE;
+  private long handoverUntilUs = Long.MIN_VALUE;
   private boolean announced;
   private long knockedAtUs = Long.MIN_VALUE / 2;
   private long knockedAtRevision;
@@ -73,6 +77,14 @@ public final class Succession {
         && !peers.isInTouch(other, nowUs)) {
       replica.propose(announcement);
     }
+  }
+
+  public void onEviction(long nowUs) {
+    handoverUntilUs = nowUs + HANDOVER_US;
+  }
+
+  public boolean isHandingOver(long nowUs) {
+    return nowUs < handoverUntilUs;
   }
 
   /** The peers' heartbeats keep this being called often enough. */

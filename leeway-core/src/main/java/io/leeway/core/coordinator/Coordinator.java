@@ -12,6 +12,7 @@ import io.leeway.core.catalog.Command;
 import io.leeway.core.catalog.Command.Announce;
 import io.leeway.core.catalog.Command.DeleteQuery;
 import io.leeway.core.catalog.Command.Drain;
+import io.leeway.core.catalog.Command.Evict;
 import io.leeway.core.catalog.Command.PutQuery;
 import io.leeway.core.catalog.Command.Reinstate;
 import io.leeway.core.catalog.Command.Retire;
@@ -360,6 +361,8 @@ public final class Coordinator implements Machine, Link.Listener {
       }
       if (command instanceof Announce announce) {
         succession.onAnnounced(announce.coordinator(), clock.monotonicUs());
+      } else if (command instanceof Evict) {
+        succession.onEviction(clock.monotonicUs());
       } else if (command instanceof Retire retire) {
         switchboard.onRetired(retire.sources());
       }
@@ -415,6 +418,11 @@ public final class Coordinator implements Machine, Link.Listener {
     @Override
     public boolean trustsClock() {
       return fitness.trustsClock();
+    }
+
+    @Override
+    public boolean isHandingOver() {
+      return succession.isHandingOver(clock.monotonicUs());
     }
 
     @Override

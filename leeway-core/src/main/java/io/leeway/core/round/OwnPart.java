@@ -98,6 +98,13 @@ final class OwnPart {
     }
   }
 
+  /** If no digest is expected it says so, or the others would take it for late. */
+  void awaitNoMore(long nowUs) {
+    if (!published && awaitedZones.isEmpty()) {
+      dueAtUs = nowUs;
+    }
+  }
+
   void add(Mirror mirror, Digest digest, long nowUs) {
     int zone = mirror.zone().number();
     ZoneEvidence known = byZone[zone];

@@ -44,8 +44,6 @@ import org.jspecify.annotations.Nullable;
  * and may be bettered afterwards. An instant between beats is an extra, and has no verdict.
  */
 final class Round {
-  /** So that clients hear why a beat has no answer before the last beat's expires. */
-  private static final long DELIVERY_US = 100_000;
 
   private final long instantUs;
 
@@ -53,6 +51,7 @@ final class Round {
   private final Surroundings around;
   private final TermBook book;
   private final Bulletin bulletin;
+  private final Verdict verdict;
   private final Tally tally = new Tally();
 
   /** Between beats, the queries that this instant is for. */
@@ -66,14 +65,13 @@ final class Round {
   private long narrowAgainAtUs = Long.MAX_VALUE;
   private boolean begun;
   private boolean confirmed;
-  private boolean verdictGiven;
-  private boolean catalogOverdue;
 
   Round(long instantUs, Roster roster, Surroundings around, TermBook book, Bulletin bulletin) {
     Rhythm rhythm = around.catalog().settings().rhythm();
     this.instantUs = instantUs;
     this.expiresUs = rhythm.expiryOf(instantUs);
     this.beat = rhythm.isBeat(instantUs);
+    this.verdict = new Verdict(instantUs);
     this.around = around;
     this.book = book;
     this.bulletin = bulletin;
@@ -96,7 +94,7 @@ final class Round {
   }
 
   boolean hasHadVerdict() {
-    return verdictGiven;
+    return verdict.isGiven();
   }
 
   Map<Integer, BitSet> silentByZone() {
@@ -149,7 +147,7 @@ final class Round {
   }
 
   void onQueryChanged(LiveQuery query, long nowUs) {
-    if (!verdictGiven && (beat || isDue(query))) {
+    if (!verdict.isGiven() && (beat || isDue(query))) {
       query.terms().forEach(term -> own.add(term, nowUs));
       agenda.reopen(query.number());
       agenda.add(query.number());
@@ -174,16 +172,11 @@ final class Round {
       narrowAgainAtUs = Long.MAX_VALUE;
       agenda.addTooWide();
     }
-    if (beat && !verdictGiven && now.time().earliestUs() >= instantUs + Rhythm.VERDICT_US) {
-      verdictGiven = true;
-      agenda.addAll(dueQueries());
-    }
-    if (awaitsCatalog() && now.time().earliestUs() >= catalogDueUs()) {
-      catalogOverdue = true;
+    if (beat && verdict.advance(now, rhythm(), this::isClusterLate)) {
       agenda.addAll(dueQueries());
     }
     boolean mayAnswer = around.trustsClock() && now.time().latestUs() < expiresUs;
-    if (mayAnswer && (confirmed || verdictGiven) && !agenda.isEmpty()) {
+    if (mayAnswer && (confirmed || verdict.isGiven()) && !agenda.isEmpty()) {
       conclude(nowUs);
       narrowing.flush(instantUs, around::sendToRelay);
       if (!agenda.isEmpty()) {
@@ -191,28 +184,14 @@ final class Round {
       }
     }
     long nextUs = Math.min(own.dueAtUs(), narrowAgainAtUs);
-    if (awaitsCatalog()) {
-      return Math.min(nextUs, now.monotonicAfter(catalogDueUs()));
-    }
-    return beat && !verdictGiven
-        ? Math.min(nextUs, now.monotonicAfter(instantUs + Rhythm.VERDICT_US))
-        : nextUs;
+    return beat ? Math.min(nextUs, verdict.nextStageAtUs(now, rhythm())) : nextUs;
   }
 
-  /**
-   * A slow disk or an election can hold the confirmation up past the verdict. The last beat's
-   * answers are good for a while yet, so those whose members all reported are left standing.
-   */
-  private boolean awaitsCatalog() {
-    return verdictGiven && !confirmed && !catalogOverdue;
-  }
-
-  private long catalogDueUs() {
-    return expiresUs - around.catalog().settings().rhythm().beatUs() - DELIVERY_US;
-  }
-
-  private boolean haveAllReported(LiveTerm term) {
-    return tally.merge(term).reporting() == term.scope(roster).members();
+  private boolean isClusterLate() {
+    return !confirmed
+        || around.isHandingOver()
+        || around.catalog().placement().seats().stream()
+            .anyMatch(seat -> seat.active() && !tally.counts(seat.id()));
   }
 
   private void begin(TimeFix now) {
@@ -235,6 +214,7 @@ final class Round {
       around.mirrors().values().stream()
           .filter(mirror -> mirror.matches(roster))
           .forEach(mirror -> own.await(mirror.zone().number(), delayUs, nowUs));
+      own.awaitNoMore(nowUs);
     } else {
       poll(dueTerms(), nowUs);
     }
@@ -247,8 +227,8 @@ final class Round {
     }
     confirmed = true;
     // The lease that was known when the round opened may have been out of date too.
-    expiresUs = around.catalog().settings().rhythm().expiryOf(instantUs);
-    if (verdictGiven || latest.version() != roster.version()) {
+    expiresUs = rhythm().expiryOf(instantUs);
+    if (verdict.isGiven() || latest.version() != roster.version()) {
       agenda.addAll(dueQueries());
     }
     if (latest.version() != roster.version()) {
@@ -282,8 +262,7 @@ final class Round {
 
   private void conclude(long nowUs) {
     book.admit(roster);
-    Drafts drafts =
-        new Drafts(instantUs, expiresUs, around.catalog().settings().rhythm(), this::find);
+    Drafts drafts = new Drafts(instantUs, expiresUs, rhythm(), this::find);
     for (LiveQuery query : agenda.takeSome(book)) {
       if (isDue(query)) {
         answer(query, drafts);
@@ -295,7 +274,8 @@ final class Round {
   }
 
   private void answer(LiveQuery query, Drafts drafts) {
-    if (awaitsCatalog() && query.terms().stream().allMatch(this::haveAllReported)) {
+    boolean canWait = verdict.isInOvertime() && !lacksASource(query);
+    if (canWait && !(confirmed && hasEveryMember(query))) {
       return;
     }
     StandingQuery standing = query.standing();
@@ -305,15 +285,25 @@ final class Round {
       bulletin.offer(Answer.unavailable(standing, instantUs, expiresUs, reason));
     } else if (isWorthDrafting(query)) {
       Drafts.Draft draft = drafts.of(standing, groups.get());
-      if (verdictGiven || draft.ripe()) {
+      boolean bounded = draft.answer().status() == Status.BOUNDED;
+      if (canWait ? bounded : verdict.isGiven() || draft.ripe()) {
         bulletin.offer(draft.answer());
       }
       if (draft.narrowable()) {
         agenda.markTooWide(query.number());
-      } else if (draft.answer().status() == Status.BOUNDED) {
+      } else if (bounded) {
         agenda.markFinished(query.number());
       }
     }
+  }
+
+  private boolean lacksASource(LiveQuery query) {
+    return query.terms().stream().anyMatch(term -> tally.merge(term).absence().count() > 0);
+  }
+
+  private boolean hasEveryMember(LiveQuery query) {
+    return query.terms().stream()
+        .allMatch(term -> tally.accountsFor(term) >= term.scope(roster).members());
   }
 
   private boolean isWorthDrafting(LiveQuery query) {
@@ -328,14 +318,14 @@ final class Round {
   }
 
   private boolean isWorthDrafting(LiveTerm term) {
-    return verdictGiven || tally.accountsFor(term) >= term.scope(roster).members();
+    return verdict.isGiven() || tally.accountsFor(term) >= term.scope(roster).members();
   }
 
   private Finding find(LiveTerm term) {
     Metric metric = roster.metrics().get(term.metricIn(roster));
     Scope scope = term.scope(roster);
     Summary summary = tally.merge(term);
-    if (verdictGiven && summary.reporting() < scope.members()) {
+    if (verdict.isGiven() && summary.reporting() < scope.members()) {
       summary = summary.with(Summary.ofAbsent(tally.uncovered(scope)), term.reduction());
     }
     return new Finding(instantUs, expiresUs, metric, scope.members(), summary);
@@ -369,6 +359,10 @@ final class Round {
 
   private static double allowedTicks(LiveTerm term, Finding finding) {
     return term.allowance(finding.summary().value(), finding.metric(), finding.members()).ticks();
+  }
+
+  private Rhythm rhythm() {
+    return around.catalog().settings().rhythm();
   }
 
   private BitSet dueQueries() {

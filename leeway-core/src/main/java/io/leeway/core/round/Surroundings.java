@@ -18,6 +18,9 @@ public interface Surroundings {
   /** Whether the coordinator's own clock may be relied on. */
   boolean trustsClock();
 
+  /** Whether an evicted coordinator's zones are on their way to others. */
+  boolean isHandingOver();
+
   /** The sessions with the active relays of its zones, by zone number. */
   Map<Integer, Mirror> mirrors();
 

@@ -90,6 +90,10 @@ final class Tally {
     return !chosen.equals(expected);
   }
 
+  boolean counts(String coordinator) {
+    return counted.containsKey(coordinator);
+  }
+
   boolean covers(int zone) {
     return countedZones.get(zone);
   }

@@ -130,6 +130,52 @@ class ScenariosTest {
   }
 
   @Test
+  void aFailoverThatEndsAfterTheVerdictOnlyDelaysAnswers() {
+    scene.runPastBeat(BEAT_US - 10_000);
+    scene.ownerOf("a").pause();
+
+    assertAllBounded(scene.run(2 * BEAT_US));
+  }
+
+  @Test
+  void aCoordinatorThatIsLateForTheVerdictOnlyDelaysAnswers() {
+    CoordinatorHost late = scene.ownerOf("a");
+    scene.runPastBeat(BEAT_US - 10_000);
+    Runnable wake = late.pause();
+    List<Told> told = new ArrayList<>(scene.run(Rhythm.VERDICT_US + 20_000));
+    wake.run();
+    told.addAll(scene.run(BEAT_US));
+
+    assertAllBounded(told);
+  }
+
+  @Test
+  void aCoordinatorWithNoRelaysLeftDoesNotDelayTheNews() {
+    CoordinatorHost owner = scene.ownerOf("a");
+    Stream.of("a", "b", "c", "d")
+        .filter(site -> scene.ownerOf(site) == owner)
+        .forEach(site -> scene.world.relaysOf(site).forEach(Host::kill));
+
+    assertThat(scene.runPastBeat(Rhythm.VERDICT_US + 50_000))
+        .anyMatch(one -> isOf(one, "a") && !isBounded(one));
+  }
+
+  @Test
+  void aFailoverDoesNotDelayTheNewsOfASilentSourceElsewhere() {
+    String elsewhere =
+        Stream.of("b", "c", "d")
+            .filter(site -> scene.ownerOf(site) != scene.ownerOf("a"))
+            .findFirst()
+            .orElseThrow();
+    scene.runPastBeat(BEAT_US - 10_000);
+    scene.ownerOf("a").pause();
+    scene.source(elsewhere + "1").kill();
+
+    assertThat(scene.run(Rhythm.VERDICT_US + 50_000))
+        .anyMatch(one -> isOf(one, "all") && !isBounded(one));
+  }
+
+  @Test
   void coordinatorsThatAreAllHeldUpDoNotEvictTheSlowest() {
     CoordinatorHost slowest = scene.ownerOf("a");
     Runnable wakeSlowest = slowest.pause();
@@ -195,6 +241,37 @@ class ScenariosTest {
 
     assertAllBounded(scene.run(10 * BEAT_US));
     assertThat(Stream.of("a", "b", "c", "d").map(scene::ownerOf)).doesNotContain(owner);
+  }
+
+  @Test
+  void aSiteThatLosesItsOwnerJustAfterABeatIsBoundedAgainBeforeTheSecond() {
+    scene.runPastBeat(100_000);
+    cutApart(scene.ownerOf("a"), scene.world.relays());
+
+    assertThat(scene.run(2 * BEAT_US - 200_000))
+        .filteredOn(one -> isOf(one, "a"))
+        .last()
+        .matches(this::isBounded);
+  }
+
+  @Test
+  void aSiteThatWasCutFromEveryCoordinatorKeepsItsOwner() {
+    List<CoordinatorHost> coordinators = scene.world.coordinators();
+    List<RelayHost> relays = scene.world.relaysOf("a");
+    CoordinatorHost owner = scene.ownerOf("a");
+    for (int cut = 0; cut < 5; cut++) {
+      Runnable mend =
+          scene
+              .world
+              .network()
+              .impair(
+                  (from, to) -> relays.contains(from) && coordinators.contains(to), Conditions.CUT);
+      scene.run((5 + cut) * BEAT_US);
+      mend.run();
+      scene.run(5 * BEAT_US);
+
+      assertThat(scene.ownerOf("a")).isSameAs(owner);
+    }
   }
 
   @Test

@@ -98,7 +98,7 @@ class PlantedBugsTest {
             int members = scope.members();
             for (Slice slice : scope.slices()) {
               Mirror mirror = around.mirrors().get(slice.zone().number());
-              if (mirror != null && verdictGiven && mirror.matches(roster)) {
+              if (mirror != null && verdict.isGiven() && mirror.matches(roster)) {
                 for (int i = 0; i < slice.positions().size(); i++) {
                   if (mirror.last(slice.positions().get(i), 0) == null) members--;
                 }
