@@ -261,10 +261,10 @@ class ClientCommandsTest {
       quoteCharacter = '`',
       textBlock =
           """
-      z = 'sum(x within 1'                                  | line 3: z: column 7: expected
+      z = 'sum(x within 1'                                  | line 3: queries.z: column 7: expected
       z = 'sum(y) within 1'                                 | z: no metric is named y
       [querys]                                              | line 3: querys: there is no such key
-      [metrics.y]\\nmin = 5\\nmax = 1\\nresolution = 1 | line 3: y: y needs a min below its max
+      [metrics.y]\\nmin = 5\\nmax = 1\\nresolution = 1 | line 3: metrics.y: y needs a min below its max
       """)
   void aFileWithAMistakeChangesNothing(String mistake, String message, @TempDir Path dir)
       throws IOException {

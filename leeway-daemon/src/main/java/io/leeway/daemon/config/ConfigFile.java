@@ -55,7 +55,7 @@ public final class ConfigFile {
   }
 
   DaemonConfig parse(String text) {
-    Section root = new Section(TomlText.parse(text), "");
+    Section root = Section.of(text);
     root.allowOnly(
         "id",
         "relays",

@@ -5,23 +5,33 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import org.tomlj.TomlArray;
 import org.tomlj.TomlPosition;
 import org.tomlj.TomlTable;
 
 /** One table of a TOML file. Whatever is wrong with a value, the error names its line and key. */
-final class Section {
+public final class Section {
   private final TomlTable table;
   private final String prefix;
 
-  Section(TomlTable table, String prefix) {
+  private Section(TomlTable table, String prefix) {
     this.table = table;
     this.prefix = prefix;
   }
 
+  /** A whole file. Like every other method, it throws {@link IllegalArgumentException}. */
+  public static Section of(String toml) {
+    return new Section(TomlText.parse(toml), "");
+  }
+
+  public Set<String> keys() {
+    return table.keySet();
+  }
+
   /** Refuses any other key, since a misspelt setting would otherwise just not apply. */
-  void allowOnly(String... keys) {
+  public void allowOnly(String... keys) {
     for (String key : table.keySet()) {
       if (!List.of(keys).contains(key)) {
         throw mistake(
@@ -30,7 +40,7 @@ final class Section {
     }
   }
 
-  <T> Optional<T> optional(String key, Function<String, T> parse) {
+  public <T> Optional<T> optional(String key, Function<String, T> parse) {
     return get(key, String.class, "text in quotes").map(text -> parse(key, text, parse));
   }
 
@@ -53,15 +63,11 @@ final class Section {
     Map<String, T> entries = new LinkedHashMap<>();
     section(key)
         .ifPresent(
-            section ->
-                section
-                    .table
-                    .keySet()
-                    .forEach(name -> entries.put(name, section.required(name, parse))));
+            inner -> inner.keys().forEach(name -> entries.put(name, inner.required(name, parse))));
     return entries;
   }
 
-  Optional<Section> section(String key) {
+  public Optional<Section> section(String key) {
     return get(key, TomlTable.class, "a table, headed [" + prefix + key + "]")
         .map(inner -> new Section(inner, prefix + key + "."));
   }
@@ -76,7 +82,8 @@ final class Section {
     return new IllegalArgumentException(prefix + key + " is missing: add it");
   }
 
-  private <T> Optional<T> get(String key, Class<T> type, String wanted) {
+  /** A value of another type is refused with the advice to give what is {@code wanted}. */
+  public <T> Optional<T> get(String key, Class<T> type, String wanted) {
     Object value = table.get(List.of(key));
     if (value != null && !type.isInstance(value)) {
       throw mistake(key, "give " + wanted);
@@ -103,7 +110,7 @@ final class Section {
     }
   }
 
-  private IllegalArgumentException mistake(String key, String advice) {
+  public IllegalArgumentException mistake(String key, String advice) {
     TomlPosition position = table.inputPositionOf(List.of(key));
     String line = position == null ? "" : "line " + position.line() + ": ";
     return new IllegalArgumentException(line + prefix + key + ": " + advice);

@@ -1,2 +1,5 @@
-/** The daemon's config file, which docs/agent.md describes. */
+/**
+ * The daemon's config file, which docs/agent.md describes, and the strict reading of TOML that the
+ * command line shares.
+ */
 package io.leeway.daemon.config;
