@@ -1,12 +1,12 @@
 package io.leeway.cli;
 
 /** Ends a command with an exit code and a message that tells the user what to do. */
-final class CommandFailure extends RuntimeException {
+public final class CommandFailure extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   private final Exit exit;
 
-  CommandFailure(Exit exit, String message) {
+  public CommandFailure(Exit exit, String message) {
     super(message);
     this.exit = exit;
   }

@@ -5,19 +5,26 @@ import java.util.List;
 import java.util.stream.Collectors;
 
 /** Rows of text in aligned columns. A column of numbers is aligned to the right. */
-final class Table {
+public final class Table {
   private final List<List<?>> rows = new ArrayList<>();
+  private boolean empty = true;
 
   /** With no headings, the table has no heading row. */
-  Table(String... headings) {
+  public Table(String... headings) {
     if (headings.length > 0) {
       rows.add(List.of(headings));
     }
   }
 
-  Table row(Object... cells) {
+  public Table row(Object... cells) {
     rows.add(List.of(cells));
+    empty = false;
     return this;
+  }
+
+  /** Whether it has nothing but its headings. */
+  public boolean isEmpty() {
+    return empty;
   }
 
   @Override

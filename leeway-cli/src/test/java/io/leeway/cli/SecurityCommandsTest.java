@@ -40,7 +40,7 @@ class SecurityCommandsTest {
 
   @Test
   void initWritesOptionsThatTheRolesAccept() throws IOException {
-    KeyFolder folder = new KeyFolder(dir.resolve("a folder"));
+    KeyFolder folder = new KeyFolder(dir.resolve("an \"odd\" folder"));
     String hosts = "127.0.0.1,127.0.0.2,127.0.0.3";
     assertThat(run("init", folder.root().toString(), "--hosts", hosts, "--zones", "ams")).isZero();
 

@@ -22,7 +22,6 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** Public so that {@code leeway} can list it. */
 @Command(
     name = "bench",
     description = {

@@ -18,7 +18,6 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Public so that {@code leeway} can list it. */
 @Command(
     name = "replay",
     description = {

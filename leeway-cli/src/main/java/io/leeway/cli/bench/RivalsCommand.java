@@ -8,7 +8,6 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-/** Public so that {@code leeway} can list it. */
 @Command(
     name = "rivals",
     description = {

@@ -11,7 +11,6 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** Public so that {@code leeway} can list it. */
 @Command(
     name = "up",
     description = "Run a local cluster with a simulated fleet and example queries, until Ctrl-C.")

@@ -1,0 +1,152 @@
+package io.leeway.cli.client;
+
+import io.leeway.cli.Table;
+import io.leeway.client.Answer;
+import io.leeway.client.Estimate;
+import io.leeway.client.Group;
+import io.leeway.client.Notice;
+import io.leeway.client.Ranked;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Answers as a person reads them. What is printed is as true as what was received. */
+final class AnswerText {
+  /** An interval is shown to as many places as give its width this many digits. */
+  private static final int WIDTH_DIGITS = 3;
+
+  /** A spike or an exact value is shown to this many digits, or to the unit if that takes more. */
+  private static final int VALUE_DIGITS = 7;
+
+  private static final DateTimeFormatter TIME_OF_DAY =
+      DateTimeFormatter.ofPattern("HH:mm:ss.SSS").withZone(ZoneId.systemDefault());
+
+  private AnswerText() {}
+
+  static String interval(Estimate answer) {
+    Double lo = answer.lo();
+    Double hi = answer.hi();
+    return lo == null || hi == null ? "-" : interval(lo, hi);
+  }
+
+  /** Rounds outwards, so the printed interval still holds the true value. */
+  static String interval(double lo, double hi) {
+    if (!Double.isFinite(hi - lo)) {
+      return "[" + number(lo) + ", " + number(hi) + "]";
+    } else if (lo == hi) {
+      return "[%s, %s]"
+          .formatted(rounded(lo, RoundingMode.FLOOR), rounded(hi, RoundingMode.CEILING));
+    }
+    int places = Math.max(0, WIDTH_DIGITS - 1 - (int) Math.floor(Math.log10(hi - lo)));
+    return "[%s, %s]"
+        .formatted(
+            BigDecimal.valueOf(lo).setScale(places, RoundingMode.FLOOR).toPlainString(),
+            BigDecimal.valueOf(hi).setScale(places, RoundingMode.CEILING).toPlainString());
+  }
+
+  static String number(double value) {
+    return Double.isFinite(value)
+        ? BigDecimal.valueOf(value).stripTrailingZeros().toPlainString()
+        : Double.toString(value);
+  }
+
+  static Instant instant(long unixUs) {
+    return Instant.EPOCH.plus(unixUs, ChronoUnit.MICROS);
+  }
+
+  static String timeOfDay(long unixUs) {
+    return TIME_OF_DAY.format(instant(unixUs));
+  }
+
+  /** Why the answer is not bounded, and who is missing; empty if there is nothing to say. */
+  static String caveat(Estimate answer) {
+    String reason = Objects.requireNonNullElse(answer.reason(), "");
+    return answer.missing() == 0 ? reason : reason + " (missing " + missing(answer) + ")";
+  }
+
+  static String missing(Estimate answer) {
+    String count = answer.missing() + " of " + answer.members();
+    if (answer.missingSources().isEmpty()) {
+      return count;
+    }
+    String more = answer.missing() > answer.missingSources().size() ? ", ..." : "";
+    return count + ": " + String.join(", ", answer.missingSources()) + more;
+  }
+
+  static String spike(Notice notice) {
+    Double atLeast = notice.lo();
+    String value =
+        atLeast != null
+            ? "at least " + rounded(atLeast, RoundingMode.FLOOR)
+            : "at most " + rounded(Objects.requireNonNull(notice.hi()), RoundingMode.CEILING);
+    return words(labels(notice.labels()), value, "on", notice.source());
+  }
+
+  /** An alert's state, the interval and any caveat, on one line. */
+  static String headline(Answer answer) {
+    return Stream.of(alert(answer), value(answer), caveat(answer))
+        .filter(part -> !part.isEmpty())
+        .collect(Collectors.joining("  "));
+  }
+
+  /** A table of its groups, and one of its rankings, if it has any. */
+  static List<Table> tables(Answer answer) {
+    Table groups = new Table("GROUP", "STATUS", "VALUE", "MEMBERS", "");
+    Table ranking = new Table("RANK", "SOURCE", "VALUE", "");
+    addRanking(ranking, answer, "");
+
+    for (Group group : answer.groups()) {
+      String labels = labels(group.labels());
+      String remark = words(alert(group), caveat(group));
+      groups.row(labels, group.status(), interval(group), group.members(), remark);
+      addRanking(ranking, group, labels);
+    }
+    return Stream.of(groups, ranking).filter(table -> !table.isEmpty()).toList();
+  }
+
+  private static String rounded(double value, RoundingMode direction) {
+    BigDecimal exact = BigDecimal.valueOf(value);
+    int wholeDigits = exact.precision() - exact.scale();
+    int places = Math.max(0, VALUE_DIGITS - wholeDigits);
+    return exact.setScale(places, direction).stripTrailingZeros().toPlainString();
+  }
+
+  private static void addRanking(Table table, Estimate estimate, String labels) {
+    for (Ranked ranked : estimate.ranking()) {
+      boolean certain = ranked.bestRank() == ranked.worstRank();
+      String rank = ranked.bestRank() + (certain ? "" : " to " + ranked.worstRank());
+      table.row(rank, ranked.source(), interval(ranked.lo(), ranked.hi()), labels);
+    }
+  }
+
+  /** Its interval or, if it has groups, how many are bounded. */
+  static String value(Answer answer) {
+    if (answer.groups().isEmpty()) {
+      return interval(answer);
+    }
+    long bounded = answer.groups().stream().filter(group -> group.bounded().isPresent()).count();
+    return bounded + " of " + answer.groups().size() + " groups bounded";
+  }
+
+  private static String alert(Estimate estimate) {
+    return Objects.toString(estimate.alert(), "");
+  }
+
+  private static String labels(Map<String, String> labels) {
+    return labels.entrySet().stream()
+        .map(label -> label.getKey() + "=\"" + label.getValue() + "\"")
+        .collect(Collectors.joining(", "));
+  }
+
+  private static String words(String... parts) {
+    return String.join(" ", parts).strip();
+  }
+}

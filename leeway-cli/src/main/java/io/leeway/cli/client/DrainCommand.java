@@ -1,0 +1,80 @@
+package io.leeway.cli.client;
+
+import io.leeway.cli.CommandFailure;
+import io.leeway.cli.Exit;
+import io.leeway.client.LeewayClient;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "drain",
+    description = "Move a coordinator's zones to the others, so that it can be stopped.",
+    footer = {
+      "%nExamples:",
+      "  leeway drain c2 && systemctl restart leeway-coordinator && leeway drain c2 --undo",
+      "  leeway drain c2 --forget"
+    })
+public final class DrainCommand implements Callable<Integer> {
+  private static final long POLL_MS = 250;
+
+  @Parameters(paramLabel = "ID", description = "The coordinator, as 'leeway status' names it.")
+  String id;
+
+  @Option(names = "--undo", description = "Let it own zones again.")
+  boolean undo;
+
+  @Option(names = "--forget", description = "Remove a coordinator that is gone for good.")
+  boolean forget;
+
+  @Option(
+      names = "--wait",
+      paramLabel = "DURATION",
+      defaultValue = "60s",
+      description = "How long to wait for its zones to move. Default: ${DEFAULT-VALUE}.")
+  Duration wait;
+
+  @Mixin ClientOptions options;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    if (undo && forget) {
+      throw new CommandFailure(Exit.BAD_INPUT, "give --undo or --forget, and not both");
+    }
+    LeewayClient client = options.client();
+    if (undo) {
+      client.undrain(id);
+      report("active", id + " may own zones again.");
+    } else if (forget) {
+      client.forgetCoordinator(id);
+      report("forgotten", "Forgot " + id + ".");
+    } else {
+      client.drain(id);
+      awaitDrained(client);
+      report("drained", id + " owns no zones, and can be stopped.");
+    }
+    return Exit.OK.code();
+  }
+
+  private void awaitDrained(LeewayClient client) throws InterruptedException {
+    long startNs = System.nanoTime();
+    while (client.status().coordinators().stream()
+        .anyMatch(c -> c.id().equals(id) && c.zones() > 0)) {
+      if (System.nanoTime() - startNs >= wait.toNanos()) {
+        throw new CommandFailure(
+            Exit.FAILED,
+            id
+                + " is draining but still owns zones. See in 'leeway status' that another coordinator is active.");
+      }
+      Thread.sleep(POLL_MS);
+    }
+  }
+
+  private void report(String state, String text) {
+    options.print(Map.of("id", id, "state", state), () -> text);
+  }
+}

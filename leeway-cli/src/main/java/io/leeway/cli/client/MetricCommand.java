@@ -1,0 +1,70 @@
+package io.leeway.cli.client;
+
+import io.leeway.cli.Table;
+import io.leeway.client.Metric;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "metric",
+    description = "Declare and list metrics.",
+    synopsisSubcommandLabel = "COMMAND")
+public final class MetricCommand {
+  @Command(
+      description = "Declare a metric, so that queries can use it.",
+      footer = {
+        "%nA source that says nothing is taken to hold anything in the range, so a tight range makes widened answers more useful. A value outside the range counts as unknown.",
+        "%nExample:",
+        "  leeway metric add egress_mbps --unit Mbit/s --min 0 --max 40000 --resolution 0.01"
+      })
+  void add(
+      @Parameters(paramLabel = "NAME", description = "The name that agents report.") String name,
+      @Option(
+              names = "--unit",
+              paramLabel = "UNIT",
+              defaultValue = "",
+              description = "For people to read; nothing is converted.")
+          String unit,
+      @Option(
+              names = "--min",
+              paramLabel = "X",
+              required = true,
+              description = "The least value that a source can hold.")
+          double min,
+      @Option(
+              names = "--max",
+              paramLabel = "X",
+              required = true,
+              description = "The greatest value that a source can hold.")
+          double max,
+      @Option(
+              names = "--resolution",
+              paramLabel = "X",
+              required = true,
+              description = "The step to which intervals may be rounded outwards.")
+          double resolution,
+      @Mixin ClientOptions options) {
+    Metric metric = new Metric(name, unit, min, max, resolution);
+    options.client().putMetric(metric);
+    options.print(metric, () -> "Declared " + name + ".");
+  }
+
+  @Command(description = "List the declared metrics.")
+  void list(@Mixin ClientOptions options) {
+    List<Metric> metrics = options.client().listMetrics();
+    Table table = new Table("NAME", "UNIT", "MIN", "MAX", "RESOLUTION");
+    for (Metric metric : metrics) {
+      table.row(
+          metric.name(),
+          metric.unit(),
+          AnswerText.number(metric.min()),
+          AnswerText.number(metric.max()),
+          AnswerText.number(metric.resolution()));
+    }
+    options.print(Map.of("metrics", metrics), table::toString);
+  }
+}

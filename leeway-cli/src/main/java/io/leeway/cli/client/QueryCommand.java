@@ -1,0 +1,137 @@
+package io.leeway.cli.client;
+
+import io.leeway.cli.Exit;
+import io.leeway.cli.Table;
+import io.leeway.client.Answer;
+import io.leeway.client.Interval;
+import io.leeway.client.LeewayClient;
+import io.leeway.client.Query;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "query",
+    description = "Register, list, read and delete standing queries.",
+    synopsisSubcommandLabel = "COMMAND")
+public final class QueryCommand {
+  @Command(
+      description =
+          "Register a query, or replace the one with this id. Once this succeeds, the change survives any crash.",
+      footer = {
+        "%nA query is an aggregate in PromQL's spelling, and then a bound:",
+        "  within 1%%        plus or minus 1%% of the value",
+        "  within 0.5       plus or minus 0.5",
+        "  width 0.5        0.5 from end to end",
+        "  within 1%% or 5   whichever is looser",
+        "%nExamples:",
+        "  leeway query add eu-egress 'sum(egress_mbps{region=\"eu-west\"}) within 1%%'",
+        "  leeway query add worst 'max(error_rate{pool=~\"p1|p2\"}) within 0.5'",
+        "  leeway query add p99 'quantile(0.99, egress_mbps) by (region) within 5%%'",
+        "  leeway query add busiest 'topk(10, connections) within 2%%'",
+        "  leeway query add sick 'count(error_rate > 5) within 0'",
+        "  leeway query add eu-share 'sum(egress_mbps{region=\"eu-west\"}) / sum(egress_mbps) within 2%%'",
+        "  leeway query add page 'avg(error_rate) by (site) > 2 for 10s'",
+        "%ndocs/queries.md describes the whole language."
+      })
+  void add(
+      @Parameters(paramLabel = "ID", description = "A name of your choice.") String id,
+      @Parameters(paramLabel = "QUERY", description = "The query, in single quotes.") String text,
+      @Mixin ClientOptions options) {
+    Query query = QueryMistakes.pointingInto(text, sent -> options.client().putQuery(id, sent));
+    options.print(
+        query,
+        () ->
+            "Registered %s at revision %d. Follow it with: leeway watch %s"
+                .formatted(id, query.revision(), id));
+  }
+
+  @Command(description = "List the registered queries, with their text.")
+  void list(
+      @Parameters(
+              paramLabel = "ID",
+              arity = "0..*",
+              description = "The queries to list. Default: all of them.")
+          @Nullable List<String> ids,
+      @Mixin ClientOptions options) {
+    LeewayClient client = options.client();
+    List<Query> queries =
+        ids == null ? client.listQueries() : ids.stream().map(client::getQuery).toList();
+    Table table = new Table("ID", "REVISION", "QUERY");
+    queries.forEach(query -> table.row(query.id(), query.revision(), query.query()));
+    options.print(Map.of("queries", queries), table::toString);
+  }
+
+  @Command(
+      description = "Show a query's latest answer. Exits with 6 unless it is bounded.",
+      footer = {"%nExample:", "  leeway query get eu-egress --json | jq .hi"})
+  int get(
+      @Parameters(paramLabel = "ID", description = "The query's id.") String id,
+      @Option(
+              names = "--fresh",
+              description =
+                  "Ask the sources now, at a message from each, and do not take the last beat's answer.")
+          boolean fresh,
+      @Mixin ClientOptions options) {
+    LeewayClient client = options.client();
+    Answer answer = fresh ? client.freshAnswer(id) : client.answer(id);
+    options.print(answer, () -> describe(answer));
+    return (answer.status() == Answer.Status.BOUNDED ? Exit.OK : Exit.NOT_BOUNDED).code();
+  }
+
+  @Command(description = "Delete queries.")
+  void rm(
+      @Parameters(paramLabel = "ID", arity = "1..*", description = "The queries' ids.")
+          List<String> ids,
+      @Option(
+              names = {"-f", "--force"},
+              description = "Do not fail on an id that is not registered.")
+          boolean force,
+      @Mixin ClientOptions options) {
+    LeewayClient client = options.client();
+    if (!force) {
+      // The API deletes an unknown id without complaint, which would hide a typing mistake.
+      ids.forEach(client::getQuery);
+    }
+    for (String id : ids) {
+      long revision = client.deleteQuery(id);
+      options.print(Map.of("id", id, "revision", revision), () -> "Deleted " + id + ".");
+    }
+  }
+
+  private static String describe(Answer answer) {
+    Table table =
+        new Table()
+            .row("query", answer.query())
+            .row("status", answer.status())
+            .row("value", AnswerText.value(answer))
+            .row("at", AnswerText.instant(answer.timestampUs()))
+            .row("revision", String.valueOf(answer.revision()))
+            .row("members", String.valueOf(answer.members()));
+    if (answer.alert() != null) {
+      table.row("alert", answer.alert());
+    }
+    if (answer.reason() != null) {
+      table.row("reason", answer.reason());
+    }
+    if (answer.missing() > 0) {
+      table.row("missing", AnswerText.missing(answer));
+    }
+    Interval reported = answer.reported();
+    if (reported != null) {
+      table.row("without them", AnswerText.interval(reported.lo(), reported.hi()));
+    }
+    if (answer.peak() != null) {
+      table.row("peak", AnswerText.number(answer.peak()));
+    }
+    return Stream.concat(Stream.of(table), AnswerText.tables(answer).stream())
+        .map(Table::toString)
+        .collect(Collectors.joining(System.lineSeparator().repeat(2)));
+  }
+}

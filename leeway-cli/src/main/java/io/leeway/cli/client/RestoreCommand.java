@@ -1,0 +1,32 @@
+package io.leeway.cli.client;
+
+import io.leeway.cli.Exit;
+import io.leeway.client.Restored;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "restore",
+    description = "Load a backup into a new cluster. If it breaks off, run it again.")
+public final class RestoreCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "FILE", description = "What 'leeway backup' wrote.")
+  Path file;
+
+  @Mixin ClientOptions options;
+
+  @Override
+  public Integer call() throws IOException {
+    Restored restored = options.patientClient().restore(Files.readString(file));
+    options.print(
+        restored,
+        () ->
+            "Restored %,d queries, %,d metrics and %,d sources."
+                .formatted(restored.queries(), restored.metrics(), restored.sources()));
+    return Exit.OK.code();
+  }
+}

@@ -1,0 +1,55 @@
+package io.leeway.cli.client;
+
+import io.leeway.cli.Table;
+import io.leeway.client.LeewayClient;
+import io.leeway.client.Settings;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "settings",
+    description = "Show or change the cluster's settings.",
+    footer = {"%nExample:", "  leeway settings --lease 5s --retire-after 1h"})
+public final class SettingsCommand implements Runnable {
+  @Option(
+      names = "--lease",
+      paramLabel = "DURATION",
+      description =
+          "How long a source may be silent before its queries are widened. A longer lease means fewer messages, and older answers.")
+  @Nullable Duration lease;
+
+  @Option(
+      names = "--retire-after",
+      paramLabel = "DURATION",
+      description = "Retire a source that has been silent for this long, or never if 0.")
+  @Nullable Duration retireAfter;
+
+  @Mixin ClientOptions options;
+
+  @Override
+  public void run() {
+    LeewayClient client = options.client();
+    Settings before = client.getSettings();
+    Settings after =
+        new Settings(
+            lease == null ? before.leaseMs() : lease.toMillis(),
+            retireAfter == null ? before.retireAfterMs() : retireAfter.toMillis());
+    if (lease != null || retireAfter != null) {
+      client.putSettings(after);
+    }
+    Table table =
+        new Table()
+            .row("lease", seconds(after.leaseMs()))
+            .row(
+                "retire-after",
+                after.retireAfterMs() == 0 ? "never" : seconds(after.retireAfterMs()));
+    options.print(after, table::toString);
+  }
+
+  private static String seconds(long ms) {
+    return AnswerText.number(ms / 1_000.0) + "s";
+  }
+}

@@ -1,0 +1,173 @@
+package io.leeway.cli.client;
+
+import io.leeway.cli.CommandFailure;
+import io.leeway.cli.Exit;
+import io.leeway.cli.Table;
+import io.leeway.client.Answer;
+import io.leeway.client.LeewayClient;
+import io.leeway.client.Notice;
+import io.leeway.client.WatchListener;
+import java.net.URI;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Ansi;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "watch",
+    description = "Print answers and spikes as they come, until Ctrl-C.",
+    footer = {
+      "%nThe watch moves to another coordinator when it must. An answer that expires before the next one comes is followed by an unavailable one. With --json, each line is an object whose one key is answer, notice or deleted.",
+      "%nExamples:",
+      "  leeway watch eu-egress worst",
+      "  leeway watch eu-egress --json | jq '.answer | select(.status == \"bounded\") | .hi'"
+    })
+public final class WatchCommand implements Callable<Integer> {
+  /** A registered query has an answer by then, so a query with none deserves a word. */
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
+
+  /** Groups and rankings start under the ids. */
+  private static final int DETAIL_INDENT = 14;
+
+  @Parameters(paramLabel = "ID", description = "The queries to watch. Default: all of them.")
+  List<String> ids = List.of();
+
+  @Option(
+      names = {"-n", "--count"},
+      paramLabel = "N",
+      description = "Stop after this many answers.")
+  long count = Long.MAX_VALUE;
+
+  @Mixin ClientOptions options;
+
+  private final CountDownLatch done = new CountDownLatch(1);
+  private final Set<String> unanswered = ConcurrentHashMap.newKeySet();
+  private volatile boolean everConnected;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    if (count < 1) {
+      throw new CommandFailure(Exit.BAD_INPUT, "--count must be 1 or more");
+    }
+    unanswered.addAll(ids);
+    try (LeewayClient client = options.client()) {
+      if (ids.isEmpty()) {
+        client.watchAll(new Printer());
+      } else {
+        client.watch(ids, new Printer());
+      }
+      if (!done.await(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)) {
+        explainSilence();
+      }
+      done.await();
+    }
+    return Exit.OK.code();
+  }
+
+  private void explainSilence() {
+    if (!everConnected) {
+      options.remark("no healthy coordinator yet; still trying. Is --server right?");
+    } else if (!unanswered.isEmpty()) {
+      options.remark(
+          "nothing yet for %s; still waiting. 'leeway query list' shows what is registered."
+              .formatted(String.join(", ", unanswered)));
+    }
+  }
+
+  private final class Printer implements WatchListener {
+    private final Map<URI, String> troubles = new HashMap<>();
+    private int idWidth = ids.stream().mapToInt(String::length).max().orElse(20);
+    private long printed;
+
+    @Override
+    public void onAnswer(Answer answer) {
+      unanswered.remove(answer.query());
+      String style =
+          switch (answer.status()) {
+            case BOUNDED -> "green";
+            case WIDENED -> "yellow";
+            case UNAVAILABLE -> "red";
+          };
+      StringBuilder detail = new StringBuilder(AnswerText.headline(answer));
+      for (Table table : AnswerText.tables(answer)) {
+        detail
+            .append(System.lineSeparator())
+            .append(table.toString().indent(DETAIL_INDENT).stripTrailing());
+      }
+      print(
+          "answer",
+          answer,
+          line(
+              AnswerText.timeOfDay(answer.timestampUs()),
+              answer.query(),
+              style,
+              answer.status(),
+              detail.toString()));
+      if (++printed == count) {
+        done.countDown();
+      }
+    }
+
+    @Override
+    public void onNotice(Notice notice) {
+      print(
+          "notice",
+          notice,
+          line(
+              AnswerText.timeOfDay(notice.untilUs()),
+              notice.query(),
+              "magenta",
+              notice.alert() == null ? "spike" : notice.alert(),
+              AnswerText.spike(notice)));
+    }
+
+    @Override
+    public void onDeleted(String query) {
+      print("deleted", Map.of("query", query), line("", query, "faint", "deleted", ""));
+    }
+
+    @Override
+    public void onConnected(URI coordinator) {
+      everConnected = true;
+      if (!troubles.isEmpty()) {
+        options.remark("now watching on " + coordinator);
+      }
+      troubles.clear();
+    }
+
+    @Override
+    public void onTrouble(URI coordinator, String why) {
+      if (!why.equals(troubles.put(coordinator, why))) {
+        options.remark(coordinator + ": " + why);
+      }
+    }
+
+    private String line(String time, String query, String style, Object label, String detail) {
+      idWidth = Math.max(idWidth, query.length());
+      String coloured = Ansi.AUTO.string("@|%s %-11s|@".formatted(style, label));
+      return ("%12s  %-" + idWidth + "s  %s  %s")
+          .formatted(time, query, coloured, detail)
+          .stripTrailing();
+    }
+
+    private void print(String kind, Object event, String line) {
+      if (done.getCount() > 0) {
+        options.print(Map.of(kind, event), () -> line);
+      }
+      // The JVM ignores SIGPIPE, so 'leeway watch | head' would otherwise never end.
+      if (System.out.checkError()) {
+        done.countDown();
+      }
+    }
+  }
+}

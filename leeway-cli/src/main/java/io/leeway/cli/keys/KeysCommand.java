@@ -1,0 +1,125 @@
+package io.leeway.cli.keys;
+
+import io.leeway.security.Access;
+import io.leeway.security.Identity.Pin;
+import io.leeway.security.Tokens;
+import io.leeway.security.authority.Authority;
+import io.leeway.security.authority.KeyFolder;
+import io.leeway.security.authority.Rotation;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "keys",
+    description = "Issue, revoke and rotate keys and tokens, in the folder of 'leeway init'.",
+    footer = {
+      "",
+      "These change only that folder. Copy what changed to the machines that hold it: they take it up within two seconds, without a restart."
+    })
+public final class KeysCommand {
+  @Spec CommandSpec spec;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      defaultValue = "${env:LEEWAY_KEYS:-.}",
+      scope = ScopeType.INHERIT,
+      description = "The folder. Default: LEEWAY_KEYS from the environment, or else this one.")
+  Path root;
+
+  @Command(description = "Make the folder for a zone's relays, and print where it is.")
+  void zone(
+      @Parameters(paramLabel = "ZONE") String zone,
+      @Option(
+              names = "--label",
+              paramLabel = "NAME=VALUE",
+              description =
+                  "Enrol only sources with this label. Repeat it for other labels, or for other values of the same one.")
+          @Nullable List<String> labels)
+      throws IOException {
+    List<Pin> pins = labels == null ? List.of() : labels.stream().map(Pin::parse).toList();
+    print(authority().issueRelay(zone, pins));
+  }
+
+  @Command(description = "Make a key file for each of these servers, and print where they are.")
+  void source(
+      @Parameters(paramLabel = "ZONE") String zone,
+      @Parameters(paramLabel = "ID", arity = "1..*") List<String> ids)
+      throws IOException {
+    Authority authority = authority();
+    for (String id : ids) {
+      print(authority.issueSource(zone, id));
+    }
+  }
+
+  @Command(
+      description =
+          "Issue the catalog's and the coordinators' certificates again, for all these hosts.")
+  void hosts(@Parameters(paramLabel = "HOST", arity = "1..*") List<String> hosts)
+      throws IOException {
+    authority().issueServers(hosts).forEach(this::print);
+  }
+
+  @Command(description = "Make an API token, and print it. It cannot be shown again.")
+  void token(
+      @Parameters(paramLabel = "NAME") String name,
+      @Parameters(paramLabel = "ROLE", description = "read, write or admin.") Access role)
+      throws IOException {
+    print(authority().issueToken(new Tokens.Holder(name, role)));
+  }
+
+  @Command(description = "List the API tokens' names and roles.")
+  void tokens() throws IOException {
+    authority().tokens().holders().forEach(holder -> print(holder.name() + " " + holder.access()));
+  }
+
+  @Command(description = "Revoke an API token.")
+  void revoke(@Parameters(paramLabel = "NAME") String name) throws IOException {
+    authority().revokeToken(name);
+  }
+
+  @Command(
+      description =
+          "Take one of the three steps that replace keys while the cluster runs. After each, copy"
+              + " the files to every machine that holds them, in any order, before the next.")
+  void rotate(
+      @Parameters(paramLabel = "STEP", description = "add, then switch, then drop.") Rotation step,
+      @Option(
+              names = "--zone",
+              paramLabel = "ZONE",
+              description =
+                  "Only the keys of this zone and its servers. Default: those of every zone, and"
+                      + " every certificate.")
+          @Nullable String zone)
+      throws IOException {
+    if (zone == null) {
+      authority().rotateEverything(step);
+    } else {
+      authority().rotateZone(zone, step);
+    }
+    String holders = zone == null ? "every machine and client" : "the zone's relays and servers";
+    String next =
+        switch (step) {
+          case ADD -> "Then take the step 'switch'.";
+          case SWITCH -> "Then take the step 'drop'.";
+          case DROP -> "The old keys are then refused.";
+        };
+    print("Copy the files to " + holders + ". " + next);
+  }
+
+  private Authority authority() throws IOException {
+    return Authority.open(new KeyFolder(root));
+  }
+
+  private void print(Object line) {
+    spec.commandLine().getOut().println(line);
+  }
+}

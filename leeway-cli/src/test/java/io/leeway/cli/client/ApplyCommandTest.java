@@ -1,0 +1,101 @@
+package io.leeway.cli.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.cli.client.StubCoordinator.Run;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(30)
+class ApplyCommandTest {
+  private final StubCoordinator coordinator = new StubCoordinator();
+
+  ApplyCommandTest() throws IOException {}
+
+  @AfterEach
+  void stop() {
+    coordinator.close();
+  }
+
+  @Test
+  void applyWritesOnlyWhatDiffersAndADryRunNothing(@TempDir Path dir) throws IOException {
+    String file =
+        manifest(
+            dir,
+            """
+        [metrics.x]
+        min = 0
+        max = 10
+        resolution = 0.5
+
+        [queries]
+        same = 'sum( x )  width 2'
+        tighter = 'max(x) within 1'
+        new = 'min(x) < 2 within 1'
+        """);
+
+    assertThat(coordinator.leeway("apply", file, "--prune", "--dry-run").out())
+        .isEqualTo(
+            """
+        + query new: min(x) < 2 within 1
+        - query tighter: max(x) within 2
+        + query tighter: max(x) within 1
+        - query stray: avg(x) within 1
+        Would make 3 changes.
+        """);
+    assertThat(coordinator.received.keySet()).allMatch(request -> request.startsWith("GET"));
+
+    assertThat(coordinator.leeway("apply", file).out()).endsWith("Made 2 changes.\n");
+    assertThat(coordinator.received.keySet())
+        .filteredOn(request -> !request.startsWith("GET"))
+        .containsExactlyInAnyOrder("PUT /v1/queries/new", "PUT /v1/queries/tighter");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      z = 'sum(x within 1'                                  | line 3: queries.z: column 7: expected
+      z = 'sum(y) within 1'                                 | z: no metric is named y
+      [querys]                                              | line 3: querys: there is no such key
+      [metrics.y]\\nmin = 5\\nmax = 1\\nresolution = 1 | line 3: metrics.y: y needs a min below its max
+      """)
+  void aFileWithAMistakeChangesNothing(String mistake, String message, @TempDir Path dir)
+      throws IOException {
+    Run run =
+        coordinator.leeway(
+            "apply",
+            manifest(dir, "[queries]\nnew = 'sum(x) within 1'\n" + mistake.replace("\\n", "\n")));
+
+    assertThat(run.exit()).isEqualTo(2);
+    assertThat(run.err()).contains(message);
+    assertThat(coordinator.received.keySet()).allMatch(request -> request.startsWith("GET"));
+  }
+
+  /** Writes a file to apply to a cluster that has one metric and three queries. */
+  private String manifest(Path dir, String text) throws IOException {
+    coordinator.reply(
+        "GET /v1/metrics",
+        200,
+        """
+        {"metrics":[{"name":"x","unit":"","min":0,"max":10,"resolution":0.5}]}""");
+    coordinator.reply(
+        "GET /v1/queries",
+        200,
+        """
+        {"queries":[{"id":"same","query":"sum(x) within 1"},{"id":"stray","query":"avg(x) within 1"},
+          {"id":"tighter","query":"max(x) within 2"}]}""");
+    coordinator.reply("PUT /v1/queries/new", 200, "{}");
+    coordinator.reply("PUT /v1/queries/tighter", 200, "{}");
+    return Files.writeString(dir.resolve("leeway.toml"), text).toString();
+  }
+}

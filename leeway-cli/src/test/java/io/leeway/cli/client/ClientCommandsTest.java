@@ -1,0 +1,193 @@
+package io.leeway.cli.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.cli.client.StubCoordinator.Run;
+import java.io.IOException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** What the user sees, given what a coordinator replies. */
+@Timeout(30)
+class ClientCommandsTest {
+  private static final String WIDENED =
+      """
+      {"query":"eu","revision":4,"status":"widened","timestamp_us":1000000,"expires_us":900000000,\
+      "lo":100.0,"hi":900.0,"members":30,"missing":3,"reason":"source_silent",\
+      "missing_sources":["s1","s2"],"reported":{"lo":100.0,"hi":102.0}}""";
+
+  private final StubCoordinator coordinator = new StubCoordinator();
+
+  ClientCommandsTest() throws IOException {}
+
+  @AfterEach
+  void stop() {
+    coordinator.close();
+  }
+
+  @Test
+  void aParseErrorPointsAtItsColumn() {
+    coordinator.reply(
+        "PUT /v1/queries/eu",
+        400,
+        """
+        {"error":{"code":"syntax","message":"expected ')'","column":7}}""");
+
+    Run run = coordinator.leeway("query", "add", "eu", "sum(x within 1%");
+
+    assertThat(run)
+        .isEqualTo(
+            new Run(
+                2,
+                "",
+                """
+        leeway: expected ')'
+
+            sum(x within 1%
+                  ^
+        """));
+  }
+
+  @Test
+  void aListIsAnAlignedTableOrJson() {
+    String queries =
+        """
+        {"queries":[{"id":"eu","query":"sum(x) within 1%","revision":4},\
+        {"id":"worst","query":"max(y) width 2","revision":120}]}""";
+    coordinator.reply("GET /v1/queries", 200, queries);
+
+    assertThat(coordinator.leeway("query", "list").out())
+        .isEqualTo(
+            """
+        ID     REVISION  QUERY
+        eu            4  sum(x) within 1%
+        worst       120  max(y) width 2
+        """);
+    assertThat(coordinator.leeway("query", "list", "--json").out()).isEqualTo(queries + "\n");
+  }
+
+  @Test
+  void aWidenedAnswerSaysWhoIsMissingAndFailsAScript() {
+    coordinator.reply("GET /v1/queries/eu/answer", 200, WIDENED);
+
+    assertThat(coordinator.leeway("query", "get", "eu"))
+        .isEqualTo(
+            new Run(
+                6,
+                """
+        query         eu
+        status        widened
+        value         [100, 900]
+        at            1970-01-01T00:00:01Z
+        revision      4
+        members       30
+        reason        source_silent
+        missing       3 of 30: s1, s2, ...
+        without them  [100.00, 102.00]
+        """,
+                ""));
+  }
+
+  @Test
+  void aMistypedIdDeletesNothing() {
+    coordinator.reply("GET /v1/queries/eu", 200, "{}");
+
+    assertThat(coordinator.leeway("query", "rm", "eu", "typo").exit()).isEqualTo(3);
+    assertThat(coordinator.received).doesNotContainKey("DELETE /v1/queries/eu");
+  }
+
+  @Test
+  void changingOneSettingKeepsTheOther() {
+    coordinator.reply("GET /v1/settings", 200, "{\"lease_ms\":2000,\"retire_after_ms\":60000}");
+    coordinator.reply("PUT /v1/settings", 200, "{}");
+
+    assertThat(coordinator.leeway("settings", "--lease", "4.5s").exit()).isZero();
+    assertThat(coordinator.received)
+        .containsEntry("PUT /v1/settings", "{\"lease_ms\":4500,\"retire_after_ms\":60000}");
+  }
+
+  @Test
+  void aDrainFailsWhileTheCoordinatorStillOwnsZones() {
+    coordinator.reply("PUT /v1/coordinators/c1/drain", 200, "{}");
+    coordinator.reply("GET /v1/status", 200, "{\"coordinators\":[{\"id\":\"c1\",\"zones\":2}]}");
+
+    assertThat(coordinator.leeway("drain", "c1", "--wait", "0").exit()).isEqualTo(1);
+  }
+
+  @Test
+  void aWatchPrintsALineForEachAnswer() {
+    coordinator.reply(
+        "POST /v1/watch",
+        200,
+        """
+        event: heartbeat
+        data: {"now_us":1100000,"healthy":true}
+
+        event: answer
+        data: %s
+
+        """
+            .formatted(WIDENED));
+
+    assertThat(coordinator.leeway("watch", "eu", "-n", "1", "--json").out())
+        .isEqualTo("{\"answer\":" + WIDENED + "}\n");
+    assertThat(coordinator.leeway("watch", "eu", "-n", "1").out())
+        .contains("widened")
+        .endsWith("[100, 900]  source_silent (missing 3 of 30: s1, s2, ...)\n");
+  }
+
+  @Test
+  void withNoClusterTheErrorSaysHowToGetOne() {
+    coordinator.close();
+
+    Run run = coordinator.leeway("status", "--timeout", "0.5s");
+
+    assertThat(run.exit()).isEqualTo(5);
+    assertThat(run.err()).contains("--server", "leeway up").doesNotContain("\tat ");
+  }
+
+  @Test
+  void groupsAreATableAndAnUncertainRankIsARange() {
+    coordinator.reply(
+        "GET /v1/queries/top/answer",
+        200,
+        """
+        {"query":"top","revision":4,"status":"bounded","timestamp_us":1000000,"expires_us":900000000,
+         "members":5,"missing":0,"groups":[{"labels":{"site":"ams"},"status":"bounded","lo":7,"hi":8,
+         "members":5,"missing":0,"ranking":[{"source":"a","lo":9,"hi":9,"best_rank":1,"worst_rank":1},
+         {"source":"b","lo":7,"hi":8,"best_rank":2,"worst_rank":5}]}]}""");
+
+    Run run = coordinator.leeway("query", "get", "top");
+
+    assertThat(run.exit()).isZero();
+    assertThat(run.out())
+        .contains("1 of 1 groups bounded")
+        .endsWith(
+            """
+        GROUP       STATUS   VALUE         MEMBERS
+        site="ams"  bounded  [7.00, 8.00]        5
+
+        RANK    SOURCE  VALUE
+        1       a       [9, 9]        site="ams"
+        2 to 5  b       [7.00, 8.00]  site="ams"
+        """);
+  }
+
+  @Test
+  void aRegisteredQueryIsExplainedByItsId() {
+    coordinator.reply("GET /v1/queries/eu", 200, "{\"id\":\"eu\",\"query\":\"sum(x) within 1\"}");
+    coordinator.reply(
+        "POST /v1/explain",
+        200,
+        """
+        {"query":"sum(x) within 1","members":90,"measured":90,"unfiltered_reports_per_s":50,
+         "costs":[{"bound":"within 1","reports_per_s":12.345}],"costliest":[],"clock_share":1.5}""");
+
+    Run run = coordinator.leeway("explain", "eu");
+
+    assertThat(coordinator.received)
+        .containsEntry("POST /v1/explain", "{\"query\":\"sum(x) within 1\"}");
+    assertThat(run.out()).contains("150.0% of the width: loosen", "within 1  12.3       24.7%");
+  }
+}

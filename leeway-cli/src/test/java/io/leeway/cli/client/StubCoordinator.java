@@ -1,0 +1,67 @@
+package io.leeway.cli.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.leeway.cli.Leeway;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/** Gives the replies that a test has prepared, and runs commands against itself. */
+final class StubCoordinator implements AutoCloseable {
+  record Run(int exit, String out, String err) {}
+
+  private record Reply(int status, String body) {}
+
+  /** The body of each request, by its method and path. */
+  final Map<String, String> received = new ConcurrentHashMap<>();
+
+  private final Map<String, Reply> replies = new ConcurrentHashMap<>();
+  private final HttpServer server =
+      HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+
+  StubCoordinator() throws IOException {
+    server.createContext("/", this::handle);
+    server.start();
+  }
+
+  void reply(String methodAndPath, int status, String body) {
+    replies.put(methodAndPath, new Reply(status, body));
+  }
+
+  Run leeway(String... args) {
+    StringWriter out = new StringWriter();
+    StringWriter err = new StringWriter();
+    String address = "--server=127.0.0.1:" + server.getAddress().getPort();
+    int exit =
+        Leeway.commandLine()
+            .setOut(new PrintWriter(out))
+            .setErr(new PrintWriter(err))
+            .execute(Stream.concat(Stream.of(args), Stream.of(address)).toArray(String[]::new));
+    return new Run(exit, out.toString(), err.toString());
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+
+  private void handle(HttpExchange exchange) throws IOException {
+    String request = exchange.getRequestMethod() + " " + exchange.getRequestURI();
+    received.put(request, new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+    Reply reply =
+        replies.getOrDefault(
+            request, new Reply(404, "{\"error\":{\"code\":\"not_found\",\"message\":\"none\"}}"));
+    exchange.getResponseHeaders().add("Leeway-Now-Us", "1100000");
+    exchange.sendResponseHeaders(reply.status(), 0);
+    exchange.getResponseBody().write(reply.body().getBytes(UTF_8));
+    exchange.close();
+  }
+}
