@@ -30,6 +30,7 @@ final class ZoneDrafts {
         byNumber[mirror.zone().number()] = zone;
         numbers.set(mirror.zone().number());
         all.add(zone);
+        roster.progress().onStep();
       }
     }
   }
@@ -44,6 +45,7 @@ final class ZoneDrafts {
 
   /** The term's members in these zones. */
   List<Slice> slicesOf(LiveTerm term) {
+    roster.progress().onStep();
     return term.scope(roster).slicesIn(numbers);
   }
 

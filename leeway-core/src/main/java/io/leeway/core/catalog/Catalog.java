@@ -21,6 +21,7 @@ import io.leeway.core.query.Expression;
 import io.leeway.core.query.Query;
 import io.leeway.core.query.Term;
 import io.leeway.core.roster.Grouping;
+import io.leeway.core.roster.Progress;
 import io.leeway.core.roster.Roster;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
@@ -46,8 +47,8 @@ public final class Catalog {
   private Settings settings;
   private long revision;
 
-  Catalog() {
-    this(0, Settings.DEFAULT, new Rosters(Long.MIN_VALUE, Roster.EMPTY), new Placement());
+  Catalog(Progress progress) {
+    this(0, Settings.DEFAULT, new Rosters(Long.MIN_VALUE, Roster.empty(progress)), new Placement());
   }
 
   private Catalog(long revision, Settings settings, Rosters rosters, Placement placement) {
@@ -198,16 +199,19 @@ public final class Catalog {
     return out.toBytes();
   }
 
-  static Catalog fromSnapshot(byte[] snapshot) {
-    return WireReader.decode(ByteBuffer.wrap(snapshot), Catalog::read);
+  static Catalog fromSnapshot(byte[] snapshot, Progress progress) {
+    return WireReader.decode(ByteBuffer.wrap(snapshot), in -> read(in, progress));
   }
 
-  private static Catalog read(WireReader in) {
+  private static Catalog read(WireReader in, Progress progress) {
     int version = in.octet();
     WireReader.require(version <= SNAPSHOT_VERSION, "the catalog is from a newer Leeway");
     Catalog catalog =
         new Catalog(
-            in.unsigned(), Settings.read(in), Rosters.read(in), Placement.read(in, version));
+            in.unsigned(),
+            Settings.read(in),
+            Rosters.read(in, progress),
+            Placement.read(in, version));
     in.list(StandingQuery::read).forEach(catalog.queries::put);
     for (int left = in.length(); left > 0; left--) {
       catalog.outcomes.put(in.text(), Outcome.read(in));

@@ -37,6 +37,9 @@ public final class CatalogReplica implements CatalogLog.Listener {
 
     /** Anything may have changed. */
     void onReplaced();
+
+    /** The {@link Progress} of long work, by the catalog or by whoever searches its rosters. */
+    default void onProgress() {}
   }
 
   private record Write(Request request, int bytes, long deadlineUs, Consumer<Outcome> done) {}
@@ -50,7 +53,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
   private final Deque<Write> waiting = new ArrayDeque<>();
   private final List<Write> inFlight = new ArrayList<>();
   private final Deque<Read> reads = new ArrayDeque<>();
-  private Catalog catalog = new Catalog();
+  private Catalog catalog;
   private long ticket;
   private long appendedAtUs;
   private long lastToken;
@@ -62,6 +65,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
     this.clock = clock;
     this.random = random;
     this.observer = observer;
+    this.catalog = new Catalog(observer::onProgress);
   }
 
   /** As far as it has been heard of, which may be behind. */
@@ -158,7 +162,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
 
   @Override
   public void onSnapshot(long index, byte[] snapshot) {
-    catalog = Catalog.fromSnapshot(snapshot);
+    catalog = Catalog.fromSnapshot(snapshot, observer::onProgress);
     observer.onReplaced();
   }
 
@@ -169,6 +173,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
     for (Request request : entry.requests()) {
       outcomes.add(catalog.apply(request, entry.stampUs()));
       observer.onApplied(request.command());
+      observer.onProgress();
     }
     if (inFlight.isEmpty() || entry.ticket() != ticket) {
       return;

@@ -11,10 +11,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The coordinators, and which owns each zone. Few zones move, since a move costs a full digest. */
@@ -139,6 +141,10 @@ public final class Placement {
     }
     Map<String, Integer> loads = new TreeMap<>();
     (serving().isEmpty() ? active() : serving()).forEach(id -> loads.put(id, 0));
+    if (!evenOut && new HashSet<>(loads.keySet()).containsAll(owners)) {
+      // As at nearly every enrolment, of which a new fleet has thousands.
+      return;
+    }
     List<Zone> orphans = new ArrayList<>();
     for (Zone zone : zones) {
       if (loads.computeIfPresent(owners.get(zone.number()), (id, n) -> n + load(zone)) == null) {
@@ -172,13 +178,18 @@ public final class Placement {
     Map.Entry<String, Integer> from =
         Collections.max(loads.entrySet(), Map.Entry.comparingByValue());
     Map.Entry<String, Integer> to = lightest(loads);
+    if (from.getValue() <= TOLERABLE_IMBALANCE * to.getValue()) {
+      return false;
+    }
     int gap = from.getValue() - to.getValue();
     Zone best =
-        zones.stream()
-            .filter(zone -> owns(from.getKey(), zone.number()) && load(zone) < gap)
+        IntStream.range(0, zones.size())
+            .filter(number -> owns(from.getKey(), number))
+            .mapToObj(zones::get)
+            .filter(zone -> load(zone) < gap)
             .min(Comparator.comparingInt(zone -> Math.abs(2 * load(zone) - gap)))
             .orElse(null);
-    if (best == null || from.getValue() <= TOLERABLE_IMBALANCE * to.getValue()) {
+    if (best == null) {
       return false;
     }
     owners.set(best.number(), to.getKey());

@@ -3,6 +3,7 @@ package io.leeway.core.catalog;
 import io.leeway.core.catalog.Outcome.Kind;
 import io.leeway.core.metric.Metric;
 import io.leeway.core.roster.Member;
+import io.leeway.core.roster.Progress;
 import io.leeway.core.roster.Roster;
 import io.leeway.core.roster.Zone;
 import io.leeway.protocol.time.Rhythm;
@@ -44,6 +45,7 @@ public final class Rosters {
     for (Zone zone : roster.zones()) {
       zoneByName.put(zone.name(), zone.number());
       zone.members().forEach(member -> zoneBySource.put(member.id(), zone.number()));
+      roster.progress().onStep();
     }
   }
 
@@ -143,7 +145,7 @@ public final class Rosters {
     latest().write(out.signed(byStart.lastKey()));
   }
 
-  static Rosters read(WireReader in) {
-    return new Rosters(in.signed(), Roster.read(in));
+  static Rosters read(WireReader in, Progress progress) {
+    return new Rosters(in.signed(), Roster.read(in, progress));
   }
 }

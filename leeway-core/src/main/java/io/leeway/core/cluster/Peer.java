@@ -95,8 +95,8 @@ final class Peer {
   }
 
   /** Returns whether there is a new link, on which it knows nothing yet. */
-  boolean maybeDial(Link.Dialer dialer, String self, long nowUs) {
-    if (outgoing != null && nowUs - Math.max(inTouchAtUs, dialledAtUs) > STUCK_US) {
+  boolean maybeDial(Link.Dialer dialer, String self, long nowUs, long listenedUntilUs) {
+    if (outgoing != null && listenedUntilUs - Math.max(inTouchAtUs, dialledAtUs) > STUCK_US) {
       outgoing.close();
       outgoing = null;
     }
@@ -109,10 +109,10 @@ final class Peer {
     return true;
   }
 
-  void sendHeartbeat(TimeFix now, boolean fit) {
+  void sendHeartbeat(TimeFix now, long listenedUntilUs, boolean fit) {
     long nowUs = now.monotonicUs();
     Echo echo =
-        isHeard(nowUs)
+        isHeard(listenedUntilUs)
             ? new Echo(requireNonNull(heartbeat).sentAtUs(), nowUs - heardAtUs, now.time())
             : null;
     send(new PeerHeartbeat(nowUs, echo, fit));

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class Peers {
   private static final long HEARTBEAT_US = 200_000;
 
+  /** A poll that is only this late is left to send the heartbeats itself. */
+  private static final long LATE_US = 50_000;
+
   /** How long it counts as strained after it has been a whole heartbeat late. */
   private static final long STRAIN_LASTS_US = 2_000_000;
 
@@ -31,6 +34,11 @@ public final class Peers {
   private final Map<Link, String> senders = new IdentityHashMap<>();
   private long heartbeatAtUs = Long.MIN_VALUE;
   private long strainedUntilUs = Long.MIN_VALUE;
+  private long sentAtUs = Long.MIN_VALUE / 2;
+  private long polledAtUs = Long.MIN_VALUE / 2;
+
+  /** The poll before the latest. All that had arrived by then has been handed over since. */
+  private long readUntilUs = Long.MIN_VALUE / 2;
 
   public Peers(String self, Link.Dialer dialer) {
     this.self = self;
@@ -72,9 +80,9 @@ public final class Peers {
 
   public void onHeartbeat(String sender, PeerHeartbeat heartbeat, TimeFix now) {
     Peer peer = peer(sender);
-    boolean wasInTouch = peer.isInTouch(now.monotonicUs());
+    boolean wasInTouch = isInTouch(sender, now.monotonicUs());
     peer.onHeartbeat(heartbeat, now);
-    if (!wasInTouch && peer.isInTouch(now.monotonicUs())) {
+    if (!wasInTouch && isInTouch(sender, now.monotonicUs())) {
       heartbeatAtUs = Math.min(heartbeatAtUs, now.monotonicUs());
     }
   }
@@ -96,11 +104,11 @@ public final class Peers {
   }
 
   public boolean isInTouch(String id, long nowUs) {
-    return id.equals(self) || (peers.containsKey(id) && peer(id).isInTouch(nowUs));
+    return id.equals(self) || (peers.containsKey(id) && peer(id).isInTouch(listenedUntil(nowUs)));
   }
 
   boolean isLost(String id, long nowUs) {
-    return peers.containsKey(id) && peer(id).isLost(nowUs);
+    return peers.containsKey(id) && peer(id).isLost(listenedUntil(nowUs));
   }
 
   /**
@@ -117,7 +125,7 @@ public final class Peers {
   }
 
   boolean isFading(String id, long nowUs) {
-    return peers.containsKey(id) && peer(id).isFading(nowUs);
+    return peers.containsKey(id) && peer(id).isFading(listenedUntil(nowUs));
   }
 
   boolean isFit(String id) {
@@ -125,11 +133,13 @@ public final class Peers {
   }
 
   boolean isAnyFit(long nowUs) {
-    return peers.values().stream().anyMatch(peer -> peer.isInTouch(nowUs) && peer.isFit());
+    return peers.values().stream()
+        .anyMatch(peer -> peer.isInTouch(listenedUntil(nowUs)) && peer.isFit());
   }
 
   boolean areAllOutOfTouch(long nowUs) {
-    return !isAlone() && peers.values().stream().noneMatch(peer -> peer.isInTouch(nowUs));
+    return !isAlone()
+        && peers.values().stream().noneMatch(peer -> peer.isInTouch(listenedUntil(nowUs)));
   }
 
   boolean isAlone() {
@@ -154,25 +164,47 @@ public final class Peers {
    */
   public long poll(TimeFix now, boolean fit, Supplier<List<? extends Frame>> greeting) {
     long nowUs = now.monotonicUs();
+    readUntilUs = polledAtUs;
+    polledAtUs = nowUs;
     boolean heartbeatDue = nowUs >= heartbeatAtUs;
     if (heartbeatAtUs != Long.MIN_VALUE && nowUs - heartbeatAtUs >= HEARTBEAT_US) {
       expectStrainUntil(nowUs + STRAIN_LASTS_US);
     }
     if (heartbeatDue) {
       heartbeatAtUs = nowUs + HEARTBEAT_US;
+      sentAtUs = nowUs;
     }
     long nextUs = heartbeatAtUs;
     for (Peer peer : peers.values()) {
-      boolean dialled = peer.maybeDial(dialer, self, nowUs);
+      boolean dialled = peer.maybeDial(dialer, self, nowUs, listenedUntil(nowUs));
       if (dialled) {
         greeting.get().forEach(peer::send);
       }
       if (dialled || heartbeatDue) {
-        peer.sendHeartbeat(now, fit);
+        peer.sendHeartbeat(now, listenedUntil(nowUs), fit);
       }
-      nextUs = Math.min(nextUs, peer.silentAtUs(nowUs));
+      nextUs = Math.min(nextUs, peer.silentAtUs(listenedUntil(nowUs)));
     }
     return nextUs;
+  }
+
+  /** Whether long work is keeping the next poll from sending heartbeats. */
+  public boolean areHeartbeatsLate(long nowUs) {
+    return nowUs - sentAtUs > HEARTBEAT_US + LATE_US;
+  }
+
+  /** May be called in the middle of any work. */
+  public void sendHeartbeats(TimeFix now, boolean fit) {
+    sentAtUs = now.monotonicUs();
+    peers.values().forEach(peer -> peer.sendHeartbeat(now, listenedUntil(sentAtUs), fit));
+  }
+
+  /**
+   * The time up to which silence counts. That is now, unless this coordinator has been held up:
+   * then the others' heartbeats may be waiting unread.
+   */
+  private long listenedUntil(long nowUs) {
+    return Math.min(nowUs, readUntilUs + HEARTBEAT_US);
   }
 
   private Peer peer(String id) {

@@ -90,6 +90,7 @@ public final class Coordinator implements Machine, Link.Listener {
   private final Succession succession;
   private final Registrar registrar;
   private final Switchboard switchboard;
+  private final SignsOfLife signsOfLife;
   private final TermBook book = new TermBook();
   private final Bulletin bulletin;
   private final Rounds rounds;
@@ -119,6 +120,7 @@ public final class Coordinator implements Machine, Link.Listener {
     this.registrar = new Registrar(replica, clock.monotonicUs());
     this.switchboard =
         new Switchboard(config.id(), config.spreadUs(), replica, peers, fitness, registrar, wiring);
+    this.signsOfLife = new SignsOfLife(clock, wallClock, peers, fitness, switchboard);
     this.bulletin = new Bulletin(audience);
     this.rounds = new Rounds(wiring, book, bulletin);
     this.lookout = new Lookout(book, audience);
@@ -273,6 +275,7 @@ public final class Coordinator implements Machine, Link.Listener {
     } else if (frame instanceof Census census) {
       inquiries.onCensus(peer, census);
     }
+    signsOfLife.onStep();
   }
 
   @Override
@@ -284,6 +287,7 @@ public final class Coordinator implements Machine, Link.Listener {
   @Override
   public long poll() {
     TimeFix now = wallClock.read();
+    signsOfLife.onPoll(now.monotonicUs());
     long nextUs = fitness.poll(now);
     nextUs = Math.min(nextUs, peers.poll(now, fitness.isFit(), rounds::ownPartials));
     nextUs = Math.min(nextUs, rounds.poll(now));
@@ -377,9 +381,15 @@ public final class Coordinator implements Machine, Link.Listener {
     }
 
     @Override
+    public void onProgress() {
+      signsOfLife.onStep();
+    }
+
+    @Override
     public void onSession(Mirror mirror) {
       rounds.onSession(mirror, wallClock.read());
       planner.onSession();
+      onProgress();
     }
 
     @Override

@@ -49,6 +49,7 @@ public final class Grouping {
             Objects.requireNonNullElseGet(known.get(slice), () -> groupsIn(slice));
         bySlice.put(slice, here);
         groups.addAll(here);
+        roster.progress().onStep();
         if (groups.size() > MAX_GROUPS) {
           return Optional.empty();
         }

@@ -5,21 +5,66 @@ import io.leeway.core.query.Matcher;
 import io.leeway.core.query.Selector;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The metrics and sources that count at some instant. Two coordinators with the same version agree
  * on every member of every query. Metrics and zones keep their index for good.
+ *
+ * <p>Versions that are made from one another share indexes, which are built on demand, and the
+ * {@link Progress} that is told of long searches. So they must all be searched on one thread.
  */
-public record Roster(long version, List<Metric> metrics, List<Zone> zones) {
-  public static final Roster EMPTY = new Roster(0, List.of(), List.of());
+public final class Roster {
+  public static final Roster EMPTY = empty(Progress.IGNORED);
   public static final int MAX_SOURCES = 4_000_000;
   public static final int MAX_ZONES = 50_000;
   public static final int MAX_METRICS = 256;
+
+  private final long version;
+  private final List<Metric> metrics;
+  private final Zone[] byNumber;
+  private final List<Zone> zones;
+  private final Map<String, ZoneIndex> indexByLabel;
+  private final Progress progress;
+
+  private Roster(
+      long version,
+      List<Metric> metrics,
+      Zone[] byNumber,
+      Map<String, ZoneIndex> indexByLabel,
+      Progress progress) {
+    this.version = version;
+    this.metrics = metrics;
+    this.byNumber = byNumber;
+    this.zones = Collections.unmodifiableList(Arrays.asList(byNumber));
+    this.indexByLabel = indexByLabel;
+    this.progress = progress;
+  }
+
+  public static Roster empty(Progress progress) {
+    return new Roster(0, List.of(), new Zone[0], Map.of(), progress);
+  }
+
+  public long version() {
+    return version;
+  }
+
+  public List<Metric> metrics() {
+    return metrics;
+  }
+
+  public List<Zone> zones() {
+    return zones;
+  }
 
   /** Negative if there is no such metric. */
   public int metricIndex(String name) {
@@ -43,6 +88,7 @@ public record Roster(long version, List<Metric> metrics, List<Zone> zones) {
     for (Matcher matcher : selector.matchers()) {
       for (Zone zone : matcher.instructions() == 0 ? List.<Zone>of() : zones) {
         cost += (long) matcher.instructions() * zone.byValueOf(matcher.label()).size();
+        progress.onStep();
       }
     }
     return cost;
@@ -50,7 +96,7 @@ public record Roster(long version, List<Metric> metrics, List<Zone> zones) {
 
   /** Null if the zone was opened after this version. */
   public @Nullable Zone zone(int number) {
-    return number < zones.size() ? zones.get(number) : null;
+    return number < byNumber.length ? byNumber[number] : null;
   }
 
   /** The zone as it is here: empty, if it was opened after this version. */
@@ -60,35 +106,78 @@ public record Roster(long version, List<Metric> metrics, List<Zone> zones) {
   }
 
   public Roster withMetric(long newVersion, Metric metric) {
+    List<Metric> changed = new ArrayList<>(metrics);
     int index = metricIndex(metric.name());
-    return new Roster(newVersion, with(metrics, index < 0 ? metrics.size() : index, metric), zones);
+    if (index < 0) {
+      changed.add(metric);
+    } else {
+      changed.set(index, metric);
+    }
+    return next(newVersion, List.copyOf(changed), byNumber);
   }
 
   /** Replaces a zone, or adds one whose number is the next. */
   public Roster withZone(long newVersion, int number, String name, Collection<Member> members) {
-    Zone zone = new Zone(number, name, newVersion, members);
-    return new Roster(newVersion, metrics, with(zones, number, zone));
+    Zone[] changed = Arrays.copyOf(byNumber, Math.max(byNumber.length, number + 1));
+    changed[number] = new Zone(number, name, newVersion, members);
+    return next(newVersion, metrics, changed);
   }
 
   public void write(WireWriter out) {
-    out.unsigned(version).list(metrics, Metric::write).list(zones, Zone::write);
+    out.unsigned(version).list(metrics, Metric::write).unsigned(byNumber.length);
+    for (Zone zone : byNumber) {
+      zone.write(out);
+      progress.onStep();
+    }
   }
 
-  public static Roster read(WireReader in) {
-    Roster roster = new Roster(in.unsigned(), in.list(Metric::read), in.list(Zone::read));
-    for (int number = 0; number < roster.zones.size(); number++) {
-      WireReader.require(roster.zones.get(number).number() == number, "a zone is out of place");
+  public static Roster read(WireReader in, Progress progress) {
+    long version = in.unsigned();
+    List<Metric> metrics = in.list(Metric::read);
+    Zone[] zones = new Zone[in.length()];
+    for (int number = 0; number < zones.length; number++) {
+      zones[number] = Zone.read(in);
+      WireReader.require(zones[number].number() == number, "a zone is out of place");
+      progress.onStep();
     }
-    return roster;
+    return empty(progress).next(version, metrics, zones);
   }
 
-  private static <T> List<T> with(List<T> items, int index, T item) {
-    List<T> copy = new ArrayList<>(items);
-    if (index == copy.size()) {
-      copy.add(item);
-    } else {
-      copy.set(index, item);
+  /** To be told of each step of any work that goes through the whole of it. */
+  public Progress progress() {
+    return progress;
+  }
+
+  /**
+   * The numbers, rising, of the zones that are not the same version in both, or are in only one.
+   */
+  int[] zonesUnlike(Roster other) {
+    IntList unlike = new IntArrayList();
+    for (int number = 0; number < Math.max(byNumber.length, other.byNumber.length); number++) {
+      if (zone(number) != other.zone(number)) {
+        unlike.add(number);
+      }
     }
-    return Collections.unmodifiableList(copy);
+    return unlike.toIntArray();
+  }
+
+  /** The numbers, rising, of some zones outside which the selector has no members. */
+  int[] zonesToSearchFor(Selector selector) {
+    IntList fewest = null;
+    for (Matcher matcher : selector.matchers()) {
+      String value = matcher.onlyValue();
+      if (value != null && byNumber.length > 0) {
+        IntList having =
+            indexByLabel.computeIfAbsent(matcher.label(), ZoneIndex::new).zonesWith(value, this);
+        fewest = fewest == null || having.size() < fewest.size() ? having : fewest;
+      }
+    }
+    return fewest == null ? zonesUnlike(EMPTY) : fewest.intStream().sorted().toArray();
+  }
+
+  /** One with no zones has no indexes to share, so that it can be a constant. */
+  private Roster next(long newVersion, List<Metric> newMetrics, Zone[] newZones) {
+    Map<String, ZoneIndex> indexes = byNumber.length == 0 ? new HashMap<>() : indexByLabel;
+    return new Roster(newVersion, newMetrics, newZones, indexes, progress);
   }
 }

@@ -2,19 +2,18 @@ package io.leeway.core.roster;
 
 import io.leeway.core.query.Matcher;
 import io.leeway.core.query.Selector;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The members of a selector in one roster, zone by zone. */
 public final class Scope {
-  public static final Scope NONE = new Scope(Roster.EMPTY, List.of());
+  public static final Scope NONE = new Builder().build(Roster.EMPTY);
 
   /** The members in one zone. */
   public record Slice(Zone zone, Positions positions) {}
@@ -29,20 +28,12 @@ public final class Scope {
   /** Of each slice too, so that the members of many zones are counted without visiting any. */
   private final int[] sizes;
 
-  private Scope(Roster roster, List<Slice> slices) {
+  private Scope(Roster roster, List<Slice> slices, int[] zoneNumbers, int[] sizes, int members) {
     this.roster = roster;
-    this.slices = List.copyOf(slices);
-    this.zoneNumbers = slices.stream().mapToInt(slice -> slice.zone().number()).toArray();
-    this.sizes = slices.stream().mapToInt(slice -> slice.positions().size()).toArray();
-    this.members = Arrays.stream(sizes).sum();
-  }
-
-  private Scope(Roster roster, Scope same) {
-    this.roster = roster;
-    this.slices = same.slices;
-    this.zoneNumbers = same.zoneNumbers;
-    this.sizes = same.sizes;
-    this.members = same.members;
+    this.slices = slices;
+    this.zoneNumbers = zoneNumbers;
+    this.sizes = sizes;
+    this.members = members;
   }
 
   public Roster roster() {
@@ -51,7 +42,7 @@ public final class Scope {
 
   /** In order of zone number, and none empty. */
   public List<Slice> slices() {
-    return slices;
+    return Collections.unmodifiableList(slices);
   }
 
   public int members() {
@@ -101,31 +92,30 @@ public final class Scope {
 
   /** The same selector in another roster. Only the zones that differ are searched. */
   public Scope in(Roster other, Selector selector) {
-    Map<Integer, @Nullable Slice> changes = new HashMap<>();
-    for (int number = 0; number < Math.max(roster.zones().size(), other.zones().size()); number++) {
+    int[] toSearch = this == NONE ? other.zonesToSearchFor(selector) : other.zonesUnlike(roster);
+    Builder changed = new Builder();
+    int done = 0;
+    for (int number : toSearch) {
       Zone zone = other.zone(number);
-      if (zone != roster.zone(number)) {
-        Slice slice = zone == null ? null : pick(zone, selector);
-        if (slice != null || slice(number) != null) {
-          changes.put(number, slice);
-        }
+      Slice slice = zone == null ? null : pick(zone, selector);
+      int index = Arrays.binarySearch(zoneNumbers, number);
+      if (slice != null || index >= 0) {
+        changed.copy(this, done, index >= 0 ? index : -index - 1);
+        changed.add(slice);
+        done = index >= 0 ? index + 1 : -index - 1;
       }
+      other.progress().onStep();
     }
-    return changes.isEmpty() ? new Scope(other, this) : new Scope(other, with(changes));
+    if (done == 0 && changed.slices.isEmpty()) {
+      return new Scope(other, slices, zoneNumbers, sizes, members);
+    }
+    changed.copy(this, done, zoneNumbers.length);
+    return changed.build(other);
   }
 
   public @Nullable Slice slice(int zoneNumber) {
     int index = Arrays.binarySearch(zoneNumbers, zoneNumber);
     return index < 0 ? null : slices.get(index);
-  }
-
-  /** Where a change is null, the zone no longer has a slice. */
-  private List<Slice> with(Map<Integer, @Nullable Slice> changes) {
-    List<Slice> changed = new ArrayList<>(slices);
-    changed.removeIf(slice -> changes.containsKey(slice.zone().number()));
-    changes.values().stream().filter(Objects::nonNull).forEach(changed::add);
-    changed.sort(Comparator.comparingInt(slice -> slice.zone().number()));
-    return changed;
   }
 
   private static @Nullable Slice pick(Zone zone, Selector selector) {
@@ -143,5 +133,36 @@ public final class Scope {
     }
     BitSet chosen = zone.select(selector);
     return chosen.isEmpty() ? null : zone.sliceOf(Positions.of(chosen));
+  }
+
+  /** Takes slices in order of zone number. Those that it copies, it does not visit. */
+  private static final class Builder {
+    final List<Slice> slices = new ArrayList<>();
+    final IntList zoneNumbers = new IntArrayList();
+    final IntList sizes = new IntArrayList();
+
+    void add(@Nullable Slice slice) {
+      if (slice != null) {
+        slices.add(slice);
+        zoneNumbers.add(slice.zone().number());
+        sizes.add(slice.positions().size());
+      }
+    }
+
+    void copy(Scope scope, int from, int to) {
+      slices.addAll(scope.slices.subList(from, to));
+      zoneNumbers.addElements(zoneNumbers.size(), scope.zoneNumbers, from, to - from);
+      sizes.addElements(sizes.size(), scope.sizes, from, to - from);
+    }
+
+    Scope build(Roster roster) {
+      int[] counts = sizes.toIntArray();
+      return new Scope(
+          roster,
+          new ArrayList<>(slices),
+          zoneNumbers.toIntArray(),
+          counts,
+          Arrays.stream(counts).sum());
+    }
   }
 }

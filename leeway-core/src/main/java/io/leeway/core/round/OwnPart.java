@@ -173,6 +173,7 @@ final class OwnPart {
           changed.add(entry);
         }
       }
+      roster.progress().onStep();
     }
     covered =
         heardZones.stream().mapToObj(zone -> new Covered(zone, heard(zone).silent())).toList();

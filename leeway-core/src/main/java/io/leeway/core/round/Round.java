@@ -266,6 +266,7 @@ final class Round {
     for (LiveQuery query : agenda.takeSome(book)) {
       if (isDue(query)) {
         answer(query, drafts);
+        roster.progress().onStep();
       }
     }
     // All are remembered first, since what a ratio allows one sum depends on the other.
@@ -354,6 +355,7 @@ final class Round {
     if (drafts.isTooWide(term) || drafts.isUndecided(term)) {
       double aim = drafts.isUndecided(term) ? 0 : allowedTicks(term, finding);
       narrowAgainAtUs = Math.min(narrowAgainAtUs, narrowing.narrow(term, value, aim, nowUs));
+      roster.progress().onStep();
     }
   }
 

@@ -44,6 +44,9 @@ public final class Switchboard {
 
   private static final int SILENT_LEASES = 3;
 
+  /** A poll that is only this late is left to send the heartbeats itself. */
+  private static final long LATE_US = 50_000;
+
   /** Two are enough. Each is sent the whole roster, and all that the others hear of addresses. */
   private static final int MAX_RELAYS_PER_ZONE = 16;
 
@@ -73,6 +76,7 @@ public final class Switchboard {
   private final SortedMap<Integer, Mirror> mirrors = new TreeMap<>();
   private final Set<String> adopting = new HashSet<>();
   private long heartbeatAtUs = Long.MIN_VALUE;
+  private long reassuredAtUs = Long.MIN_VALUE;
   private Roster assignedRoster = Roster.EMPTY;
   private boolean unsettled;
   private long sessions;
@@ -167,6 +171,18 @@ public final class Switchboard {
       unsettled = false;
     }
     return heartbeatAtUs;
+  }
+
+  /** Whether long work is keeping the next poll from sending heartbeats. */
+  public boolean areHeartbeatsLate(long nowUs) {
+    return nowUs > Math.max(heartbeatAtUs + LATE_US, reassuredAtUs + Heartbeat.INTERVAL_US);
+  }
+
+  /** Only sends heartbeats, so it may be called in the middle of any work. */
+  public void reassureRelays(TimeFix now) {
+    reassuredAtUs = now.monotonicUs();
+    List<String> addresses = addresses();
+    callers.values().forEach(caller -> caller.sendHeartbeat(now, fitness.trustsClock(), addresses));
   }
 
   private void onPostFrame(Post post, Caller caller, Frame frame, long nowUs) {

@@ -17,6 +17,7 @@ import io.leeway.core.catalog.Outcome.Kind;
 import io.leeway.core.metric.Metric;
 import io.leeway.core.query.Query;
 import io.leeway.core.roster.Member;
+import io.leeway.core.roster.Progress;
 import io.leeway.protocol.time.Rhythm;
 import java.util.Collections;
 import java.util.List;
@@ -27,7 +28,7 @@ import org.junit.jupiter.api.Test;
 class CatalogTest {
   private static final long BEAT_US = Rhythm.DEFAULT.beatUs();
 
-  private final Catalog catalog = new Catalog();
+  private final Catalog catalog = new Catalog(Progress.IGNORED);
   private long nowUs = 1_000 * BEAT_US;
 
   CatalogTest() {
@@ -129,7 +130,7 @@ class CatalogTest {
     apply(enrol("ams", 3));
     Request keyed = new Request("key", put("q", "max(load{site=~'a.*'}) within 1% or 5"));
     catalog.apply(keyed, nowUs);
-    Catalog restored = Catalog.fromSnapshot(catalog.toSnapshot());
+    Catalog restored = Catalog.fromSnapshot(catalog.toSnapshot(), Progress.IGNORED);
 
     for (Request next : List.of(keyed, new Request("", enrol("fra", 2)))) {
       assertThat(restored.apply(next, nowUs)).isEqualTo(catalog.apply(next, nowUs));

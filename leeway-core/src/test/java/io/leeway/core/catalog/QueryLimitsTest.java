@@ -12,6 +12,7 @@ import io.leeway.core.catalog.Outcome.Kind;
 import io.leeway.core.metric.Metric;
 import io.leeway.core.query.Query;
 import io.leeway.core.roster.Member;
+import io.leeway.core.roster.Progress;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,7 +23,7 @@ import org.junit.jupiter.api.Test;
 class QueryLimitsTest {
   private static final long NOW_US = 1_800_000_000;
 
-  private Catalog catalog = new Catalog();
+  private Catalog catalog = new Catalog(Progress.IGNORED);
 
   QueryLimitsTest() {
     apply(new DeclareMetric(new Metric("load", "", 0, 100, 1)));
@@ -43,7 +44,7 @@ class QueryLimitsTest {
   @Test
   void theBudgetIsSharedAndADeletionGivesItBack() {
     List.of("a", "b", "c").forEach(site -> assertThat(pollFast(site).kind()).isEqualTo(Kind.DONE));
-    catalog = Catalog.fromSnapshot(catalog.toSnapshot());
+    catalog = Catalog.fromSnapshot(catalog.toSnapshot(), Progress.IGNORED);
 
     assertThat(pollFast("d").problem()).contains("7000", "21000", "24000");
     apply(new DeleteQuery("a"));
@@ -73,7 +74,7 @@ class QueryLimitsTest {
     for (int number = 0; number < Queries.MAX_PER_OWNER; number++) {
       apply(new PutQuery("q" + number, query, "greedy"));
     }
-    catalog = Catalog.fromSnapshot(catalog.toSnapshot());
+    catalog = Catalog.fromSnapshot(catalog.toSnapshot(), Progress.IGNORED);
 
     assertThat(apply(new PutQuery("more", query, "greedy")).problem()).contains("greedy", "10000");
     assertThat(apply(new PutQuery("q0", Query.parse("max(load) within 1"), "greedy")).kind())

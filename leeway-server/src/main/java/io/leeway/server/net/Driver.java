@@ -80,10 +80,15 @@ public final class Driver implements Executor {
     queuePoll();
   }
 
+  /**
+   * Scheduling with no delay, unlike executing, never adds to the tasks that are being run. So
+   * there is a turn of reading between any two polls, and a machine that has been busy or paused
+   * hears what others said meanwhile before it judges them silent.
+   */
   private void queuePoll() {
     if (!pollQueued && !stopped) {
       pollQueued = true;
-      loop.execute(() -> guard(this::poll));
+      loop.schedule(() -> guard(this::poll), 0, MICROSECONDS);
     }
   }
 
@@ -105,13 +110,9 @@ public final class Driver implements Executor {
     timer = loop.schedule(this::onTimer, timerDueUs - nowUs, MICROSECONDS);
   }
 
-  /**
-   * Scheduling with no delay puts a turn of reading before the poll. A process that wakes from a
-   * pause thus hears what others said meanwhile before it judges them silent.
-   */
   private void onTimer() {
     timerDueUs = Long.MAX_VALUE;
-    timer = loop.schedule(this::queuePoll, 0, MICROSECONDS);
+    queuePoll();
   }
 
   private void guard(Runnable step) {

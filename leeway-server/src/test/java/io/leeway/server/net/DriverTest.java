@@ -6,13 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.time.Machine;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.BindException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -91,6 +94,39 @@ class DriverTest {
         .isInstanceOf(BindException.class)
         .hasMessageContaining("agents on " + Addresses.format(port.address()));
     driver.stop(port::close);
+  }
+
+  @Test
+  void readsItsSocketsBetweenAnyTwoPolls() throws IOException, InterruptedException {
+    UdpPort port =
+        new UdpPort(new InetSocketAddress("127.0.0.1", 0), null, loops, driver, new Counts());
+    driver.execute(() -> port.start((from, datagram) -> {}));
+    AtomicInteger polls = new AtomicInteger();
+    try (DatagramSocket socket = new DatagramSocket()) {
+      Machine busy =
+          () -> {
+            if (polls.incrementAndGet() == 1) {
+              // While it works a datagram arrives, and so does an event from another thread.
+              sendMalformed(socket, port.address());
+              driver.execute(() -> {});
+            } else {
+              seen.add(loops.malformedInput().count());
+            }
+            return Long.MAX_VALUE;
+          };
+      driver.execute(() -> driver.start(busy));
+
+      assertThat(seen.take()).isEqualTo(1L);
+    }
+    driver.stop(port::close);
+  }
+
+  private static void sendMalformed(DatagramSocket socket, InetSocketAddress to) {
+    try {
+      socket.send(new DatagramPacket(new byte[] {1, 2, 3}, 3, to));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void startRecordingPolls() throws InterruptedException {
