@@ -96,7 +96,7 @@ final class Village implements Audience {
   }
 
   private void noteFirstZoneOfHonestId() {
-    Zone home = world.coordinators().get(0).coordinator().catalog().rosters().zoneOf("b1");
+    Zone home = world.coordinators().get(0).desk().catalog().rosters().zoneOf("b1");
     if (home != null && firstZoneOfHonestId.isEmpty()) {
       firstZoneOfHonestId = home.name();
     }

@@ -111,7 +111,7 @@ public final class CoordinatorHost implements AutoCloseable {
               driver.start(made);
               return made;
             });
-    api.serve(coordinator, driver, meter);
+    api.serve(coordinator.desk(), driver, meter);
     return identity;
   }
 

@@ -2,31 +2,22 @@ package io.leeway.core.coordinator;
 
 import io.leeway.core.allocation.Allocator;
 import io.leeway.core.allocation.Planner;
-import io.leeway.core.answer.Answer;
 import io.leeway.core.answer.Audience;
-import io.leeway.core.answer.Status;
 import io.leeway.core.catalog.Catalog;
 import io.leeway.core.catalog.CatalogLog;
 import io.leeway.core.catalog.CatalogReplica;
 import io.leeway.core.catalog.Command;
 import io.leeway.core.catalog.Command.Announce;
 import io.leeway.core.catalog.Command.DeleteQuery;
-import io.leeway.core.catalog.Command.Drain;
 import io.leeway.core.catalog.Command.Evict;
 import io.leeway.core.catalog.Command.PutQuery;
 import io.leeway.core.catalog.Command.Reinstate;
 import io.leeway.core.catalog.Command.Retire;
-import io.leeway.core.catalog.Outcome;
-import io.leeway.core.catalog.Placement;
-import io.leeway.core.catalog.Seat;
 import io.leeway.core.catalog.StandingQuery;
 import io.leeway.core.cluster.Fitness;
 import io.leeway.core.cluster.Peers;
 import io.leeway.core.cluster.Succession;
-import io.leeway.core.coordinator.Overview.Colleague;
-import io.leeway.core.coordinator.Overview.ZoneState;
 import io.leeway.core.evidence.Mirror;
-import io.leeway.core.explain.Canvass;
 import io.leeway.core.explain.Inquiries;
 import io.leeway.core.link.Census;
 import io.leeway.core.link.Digest;
@@ -39,7 +30,6 @@ import io.leeway.core.link.PeerHello;
 import io.leeway.core.link.Refresh;
 import io.leeway.core.link.Sightings;
 import io.leeway.core.link.Spike;
-import io.leeway.core.query.Query;
 import io.leeway.core.roster.Roster;
 import io.leeway.core.roster.Zone;
 import io.leeway.core.round.Attendance;
@@ -56,18 +46,10 @@ import io.leeway.protocol.time.Machine;
 import io.leeway.protocol.time.Rhythm;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.WallClock;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Owns some zones, allocates their filters, and answers every query. It keeps nothing on disk: what
@@ -75,11 +57,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each beat has two halves. Until the verdict it turns evidence into answers ({@link Rounds}).
  * After it come the things that could cost an answer at any other time: moving zones, replacing
- * relays, and changing filters ({@link Planner}).
+ * relays, and changing filters ({@link Planner}). Clients deal with its {@link Desk}.
  */
 public final class Coordinator implements Machine, Link.Listener {
-
-  private static final int MAX_DEFERRED = 100;
 
   private final CoordinatorConfig config;
   private final Clock clock;
@@ -97,8 +77,7 @@ public final class Coordinator implements Machine, Link.Listener {
   private final Lookout lookout;
   private final Planner planner;
   private final Inquiries inquiries;
-  private final Deque<Runnable> whenQuiet = new ArrayDeque<>();
-  private final FreshBudget freshBudget;
+  private final Desk desk;
   private long tidiedBeatUs = Long.MIN_VALUE;
 
   public Coordinator(
@@ -125,130 +104,27 @@ public final class Coordinator implements Machine, Link.Listener {
     this.rounds = new Rounds(wiring, book, bulletin);
     this.lookout = new Lookout(book, audience);
     this.planner = new Planner(config.allocator(), book);
-    this.freshBudget = new FreshBudget(clock.monotonicUs());
     this.inquiries = new Inquiries(wiring, peers, random);
+    this.desk =
+        new Desk(
+            config.id(),
+            wallClock,
+            replica,
+            peers,
+            fitness,
+            switchboard,
+            book,
+            bulletin,
+            rounds,
+            inquiries);
   }
 
-  public String id() {
-    return config.id();
+  public Desk desk() {
+    return desk;
   }
 
   public CatalogLog.Listener logListener() {
     return replica;
-  }
-
-  /**
-   * As far as it has been heard of. Read it after {@link #whenCurrent} to be sure of the latest.
-   */
-  public Catalog catalog() {
-    return replica.catalog();
-  }
-
-  /** Calls back with true once the catalog holds all that was committed before this call. */
-  public void whenCurrent(Consumer<Boolean> done) {
-    replica.whenCurrent(done);
-  }
-
-  /**
-   * Changes the catalog, and calls back once.
-   *
-   * @param key the same for each retry of one write, so that it takes effect only once
-   */
-  public void submit(String key, Command command, Consumer<Outcome> done) {
-    if (!fitness.trustsClock() || (command instanceof Drain && whenQuiet.size() >= MAX_DEFERRED)) {
-      String problem = Objects.requireNonNullElse(fitness.problem(), "it is busy");
-      done.accept(Outcome.failed(Outcome.Kind.UNCERTAIN, "try another coordinator: " + problem));
-    } else if (command instanceof Drain) {
-      whenQuiet.add(() -> replica.submit(key, command, done));
-    } else {
-      replica.submit(key, command, done);
-    }
-  }
-
-  /** The latest that the time may be. */
-  public long nowUs() {
-    return wallClock.read().time().latestUs();
-  }
-
-  /** Why clients should turn to another coordinator, or null if they need not. */
-  public @Nullable String problem() {
-    Seat seat = catalog().placement().seat(config.id());
-    if (!fitness.isFit()) {
-      return fitness.problem();
-    } else if (seat == null || !seat.active()) {
-      return "it is waiting to join the other coordinators";
-    }
-    return seat.draining() ? "it is draining" : null;
-  }
-
-  public Answer latest(StandingQuery query) {
-    return bulletin.latest(query, nowUs());
-  }
-
-  /**
-   * Has a query answered for an instant just ahead, through the audience.
-   *
-   * @return that instant, or nothing if there is no such query or fresh answers have cost too much
-   */
-  public OptionalLong refresh(String queryId) {
-    TimeFix now = wallClock.read();
-    LiveQuery query = book.query(queryId);
-    Roster roster = rounds.rosterInFocus(now);
-    if (query == null
-        || !fitness.isFit()
-        || !freshBudget.tryTake(query.membersIn(roster), roster, now.monotonicUs())) {
-      return OptionalLong.empty();
-    }
-    Refresh refresh = new Refresh(rounds.freshInstantUs(now), queryId);
-    peers.broadcast(refresh);
-    rounds.onRefresh(refresh, now);
-    return OptionalLong.of(refresh.instantUs());
-  }
-
-  /**
-   * Gathers what it takes to explain a query, and calls back once: with nothing if it is busy. The
-   * probes come out of the budget for fresh answers, and without them older readings are used.
-   */
-  public void canvass(Query query, Consumer<Optional<Canvass>> done) {
-    TimeFix now = wallClock.read();
-    Roster roster = rounds.rosterInFocus(now);
-    inquiries.ask(
-        query,
-        roster,
-        members -> freshBudget.tryTake(members, roster, now.monotonicUs()),
-        now,
-        done);
-  }
-
-  public Overview overview() {
-    Placement placement = catalog().placement();
-    long nowUs = nowUs();
-    Map<Status, Integer> answers = new EnumMap<>(Status.class);
-    for (Status status : Status.values()) {
-      answers.put(status, 0);
-    }
-    for (StandingQuery query : catalog().queries().values()) {
-      answers.merge(bulletin.latest(query, nowUs).status(), 1, Integer::sum);
-    }
-    List<Colleague> colleagues =
-        placement.seats().stream()
-            .map(seat -> new Colleague(seat, peers.isInTouch(seat.id(), clock.monotonicUs())))
-            .toList();
-    Attendance attendance = attendance();
-    List<ZoneState> zones = new ArrayList<>();
-    for (Zone zone : attendance.roster().zones()) {
-      Seat owner = placement.ownerOf(zone.number());
-      zones.add(new ZoneState(zone, owner == null ? null : owner.id(), attendance.silentIn(zone)));
-    }
-    int growth = catalog().rosters().latest().sources() - attendance.roster().sources();
-    return new Overview(config.id(), problem(), Math.max(0, growth), answers, colleagues, zones);
-  }
-
-  /** Empty if there is no such query. */
-  public Optional<FilterSurvey> surveyFilters(String queryId) {
-    Roster roster = rounds.rosterInFocus(wallClock.read());
-    return Optional.ofNullable(book.query(queryId))
-        .map(query -> FilterSurvey.of(config.id(), query, roster, switchboard.mirrors()));
   }
 
   @Override
@@ -307,41 +183,34 @@ public final class Coordinator implements Machine, Link.Listener {
       return;
     }
     tidiedBeatUs = beatUs;
-    while (!whenQuiet.isEmpty()) {
-      whenQuiet.remove().run();
-    }
+    desk.onQuiet();
     if (fitness.isFit()) {
       switchboard.afterVerdict(now.monotonicBefore(beatUs), now.monotonicUs());
-      Attendance attendance = attendance();
+      Attendance attendance = rounds.attendance();
       List<Zone> owned =
           attendance.roster().zones().stream()
-              .filter(zone -> catalog().placement().owns(config.id(), zone.number()))
+              .filter(zone -> replica.catalog().placement().owns(config.id(), zone.number()))
               .toList();
       registrar.retireTheDead(owned, attendance, now.monotonicUs());
     }
   }
 
-  private Attendance attendance() {
-    Attendance attendance = rounds.attendance();
-    return attendance != null ? attendance : new Attendance(catalog().rosters().latest(), Map.of());
-  }
-
   private List<Spike> notice(List<Spike> spikes) {
     return fitness.isFit()
-        ? lookout.onSpikes(spikes, catalog().rosters(), clock.monotonicUs())
+        ? lookout.onSpikes(spikes, replica.catalog().rosters(), clock.monotonicUs())
         : List.of();
   }
 
   private Rhythm rhythm() {
-    return catalog().settings().rhythm();
+    return replica.catalog().settings().rhythm();
   }
 
   private void syncQuery(String id) {
-    StandingQuery query = catalog().queries().get(id);
+    StandingQuery query = replica.catalog().queries().get(id);
     if (query != null) {
       LiveQuery live = book.put(query);
       // Now, or thousands of new queries would all have their members looked up at one beat.
-      live.terms().forEach(term -> term.scope(catalog().rosters().latest()));
+      live.terms().forEach(term -> term.scope(replica.catalog().rosters().latest()));
       rounds.onQueryChanged(live, clock.monotonicUs());
     } else if (book.remove(id)) {
       bulletin.delete(id);
@@ -360,7 +229,7 @@ public final class Coordinator implements Machine, Link.Listener {
       } else if (command instanceof DeleteQuery delete) {
         syncQuery(delete.id());
       } else {
-        peers.sync(catalog().placement(), clock.monotonicUs());
+        peers.sync(replica.catalog().placement(), clock.monotonicUs());
         switchboard.onCatalogChanged();
       }
       if (command instanceof Announce announce) {
@@ -375,8 +244,8 @@ public final class Coordinator implements Machine, Link.Listener {
     @Override
     public void onReplaced() {
       List.copyOf(book.queryIds()).forEach(Coordinator.this::syncQuery);
-      catalog().queries().keySet().forEach(Coordinator.this::syncQuery);
-      peers.sync(catalog().placement(), clock.monotonicUs());
+      replica.catalog().queries().keySet().forEach(Coordinator.this::syncQuery);
+      peers.sync(replica.catalog().placement(), clock.monotonicUs());
       switchboard.onCatalogChanged();
     }
 
@@ -407,7 +276,7 @@ public final class Coordinator implements Machine, Link.Listener {
 
     @Override
     public boolean wasHeard(Zone zone) {
-      return attendance().wasHeard(zone);
+      return rounds.attendance().wasHeard(zone);
     }
 
     @Override

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Each query's latest answer. Everything that clients are told passes here, and so stays in order.
@@ -42,8 +43,8 @@ public final class Bulletin {
     audience.onDeleted(query);
   }
 
-  boolean isWatched(String query) {
-    return audience.isWatching(query);
+  Stream<String> watchedQueries() {
+    return audience.watchedQueries();
   }
 
   void offer(Answer answer) {

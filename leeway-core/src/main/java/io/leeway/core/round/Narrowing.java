@@ -63,8 +63,8 @@ final class Narrowing {
    *
    * @param bySums whether a relay may be asked for the sum of a group, or only for single sources
    */
-  Narrowing(Roster roster, OwnPart own, boolean bySums) {
-    this.roster = roster;
+  Narrowing(OwnPart own, boolean bySums) {
+    this.roster = own.roster();
     this.own = own;
     this.bySums = bySums;
   }

@@ -65,6 +65,10 @@ final class OwnPart {
     this.byZone = new ZoneEvidence[roster.zones().size()];
   }
 
+  Roster roster() {
+    return roster;
+  }
+
   @Nullable ZoneEvidence evidence(int zone) {
     return zone < byZone.length ? byZone[zone] : null;
   }

@@ -1,26 +1,11 @@
 package io.leeway.core.round;
 
-import static java.util.Objects.requireNonNull;
-
-import io.leeway.core.answer.Answer;
-import io.leeway.core.answer.Finding;
-import io.leeway.core.answer.Reason;
-import io.leeway.core.answer.Status;
-import io.leeway.core.answer.Summary;
-import io.leeway.core.catalog.StandingQuery;
 import io.leeway.core.evidence.Mirror;
 import io.leeway.core.link.Digest;
 import io.leeway.core.link.Partial;
-import io.leeway.core.link.Partial.Entry;
 import io.leeway.core.link.Poll;
-import io.leeway.core.metric.Interval;
-import io.leeway.core.metric.Metric;
-import io.leeway.core.reduction.Gist;
-import io.leeway.core.reduction.Reduction;
 import io.leeway.core.roster.Roster;
-import io.leeway.core.roster.Scope;
 import io.leeway.core.roster.Scope.Slice;
-import io.leeway.core.terms.LiveGroup;
 import io.leeway.core.terms.LiveQuery;
 import io.leeway.core.terms.LiveTerm;
 import io.leeway.core.terms.TermBook;
@@ -29,56 +14,34 @@ import io.leeway.protocol.time.TimeFix;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The work on one instant. A query is answered as soon as its evidence is in and the catalog has
- * been confirmed. At a beat, whatever is unanswered at the verdict is answered with what there is,
- * and may be bettered afterwards. An instant between beats is an extra, and has no verdict.
+ * The work on one instant: it gathers this coordinator's evidence and the others' partials into a
+ * tally, for {@link Answering} to draw on. An instant between beats is an extra, and has no
+ * verdict.
  */
 final class Round {
-
   private final long instantUs;
-
-  private final boolean beat;
+  private final Remit remit;
   private final Surroundings around;
   private final TermBook book;
-  private final Bulletin bulletin;
   private final Verdict verdict;
   private final Tally tally = new Tally();
-
-  /** Between beats, the queries that this instant is for. */
-  private final Set<String> wanted = new LinkedHashSet<>();
-
-  private final Agenda agenda = new Agenda();
-  private long expiresUs;
-  private Roster roster;
+  private final Answering answering;
   private OwnPart own;
-  private Narrowing narrowing;
-  private long narrowAgainAtUs = Long.MAX_VALUE;
   private boolean begun;
-  private boolean confirmed;
 
   Round(long instantUs, Roster roster, Surroundings around, TermBook book, Bulletin bulletin) {
-    Rhythm rhythm = around.catalog().settings().rhythm();
     this.instantUs = instantUs;
-    this.expiresUs = rhythm.expiryOf(instantUs);
-    this.beat = rhythm.isBeat(instantUs);
-    this.verdict = new Verdict(instantUs);
     this.around = around;
     this.book = book;
-    this.bulletin = bulletin;
-    this.roster = roster;
-    book.admit(roster);
+    this.remit = new Remit(instantUs, rhythm().isBeat(instantUs), book);
+    this.verdict = new Verdict(instantUs);
     this.own = new OwnPart(instantUs, roster);
-    this.narrowing = new Narrowing(roster, own, around.poolsSums());
+    this.answering = new Answering(remit, own, tally, verdict, around, book, bulletin);
+    book.admit(roster);
   }
 
   long instantUs() {
@@ -86,11 +49,11 @@ final class Round {
   }
 
   boolean isBeat() {
-    return beat;
+    return remit.isBeat();
   }
 
   Roster roster() {
-    return roster;
+    return own.roster();
   }
 
   boolean hasHadVerdict() {
@@ -108,7 +71,7 @@ final class Round {
   /** Asks for a query to be answered at this instant between beats. */
   void want(String id, long nowUs) {
     LiveQuery query = book.query(id);
-    if (!beat && query != null && wanted.add(id) && begun) {
+    if (query != null && remit.add(id) && begun) {
       poll(query.terms(), nowUs);
       onQueryChanged(query, nowUs);
     }
@@ -119,7 +82,7 @@ final class Round {
    */
   void onSession(Mirror mirror, long nowUs) {
     int zone = mirror.zone().number();
-    if (beat && begun && mirror.matches(roster) && !tally.covers(zone)) {
+    if (isBeat() && begun && mirror.matches(roster()) && !tally.covers(zone)) {
       BitSet all = new BitSet();
       all.set(0, mirror.zone().size());
       around.sendToRelay(mirror, new Poll(instantUs, all));
@@ -130,7 +93,7 @@ final class Round {
   void onDigest(Mirror mirror, Digest digest, long nowUs) {
     int zone = mirror.zone().number();
     // Claiming a zone that another has spoken for would only get a whole partial set aside.
-    if (mirror.matches(roster) && (own.evidence(zone) != null || !tally.covers(zone))) {
+    if (mirror.matches(roster()) && (own.evidence(zone) != null || !tally.covers(zone))) {
       own.add(mirror, digest, nowUs);
     }
   }
@@ -138,19 +101,13 @@ final class Round {
   void onPartial(String sender, Partial partial) {
     tally.add(sender, partial);
     recount(sender);
-    for (Entry entry : partial.entries()) {
-      LiveTerm term = book.withKey(entry.term());
-      if (term != null && isWorthDrafting(term)) {
-        term.groups().forEach(group -> agenda.add(group.query().number()));
-      }
-    }
+    partial.entries().forEach(entry -> answering.onSummary(entry.term()));
   }
 
   void onQueryChanged(LiveQuery query, long nowUs) {
-    if (!verdict.isGiven() && (beat || isDue(query))) {
+    if (!verdict.isGiven() && (isBeat() || remit.includes(query))) {
       query.terms().forEach(term -> own.add(term, nowUs));
-      agenda.reopen(query.number());
-      agenda.add(query.number());
+      answering.onQueryChanged(query);
     }
   }
 
@@ -164,31 +121,21 @@ final class Round {
       begin(now);
     }
     if (nowUs >= own.dueAtUs()) {
-      Partial partial = own.amend(dueTerms(), nowUs);
+      Partial partial = own.amend(remit.terms(), nowUs);
       around.sendToPeers(partial);
       onPartial(around.self(), partial);
     }
-    if (nowUs >= narrowAgainAtUs) {
-      narrowAgainAtUs = Long.MAX_VALUE;
-      agenda.addTooWide();
+    if (isBeat() && verdict.advance(now, rhythm(), this::isClusterLate)) {
+      answering.reconsiderAll();
     }
-    if (beat && verdict.advance(now, rhythm(), this::isClusterLate)) {
-      agenda.addAll(dueQueries());
-    }
-    boolean mayAnswer = around.trustsClock() && now.time().latestUs() < expiresUs;
-    if (mayAnswer && (confirmed || verdict.isGiven()) && !agenda.isEmpty()) {
-      conclude(nowUs);
-      narrowing.flush(instantUs, around::sendToRelay);
-      if (!agenda.isEmpty()) {
-        return nowUs + 1;
-      }
-    }
-    long nextUs = Math.min(own.dueAtUs(), narrowAgainAtUs);
-    return beat ? Math.min(nextUs, verdict.nextStageAtUs(now, rhythm())) : nextUs;
+    long answerAtUs = answering.advance(now);
+    // Only now, since a probe can make an amendment due.
+    long nextUs = Math.min(answerAtUs, own.dueAtUs());
+    return isBeat() ? Math.min(nextUs, verdict.nextStageAtUs(now, rhythm())) : nextUs;
   }
 
   private boolean isClusterLate() {
-    return !confirmed
+    return !answering.isConfirmed()
         || around.isHandingOver()
         || around.catalog().placement().seats().stream()
             .anyMatch(seat -> seat.active() && !tally.counts(seat.id()));
@@ -198,25 +145,21 @@ final class Round {
     long nowUs = now.monotonicUs();
     begun = true;
     // Most are drafted when partials account for their members, but some may have none.
-    agenda.addAll(dueQueries());
+    answering.reconsiderAll();
     // If the clock is wrong the instant may not have come, and a confirmation would prove nothing.
     if (around.trustsClock()) {
       around.whenCurrent(this::onConfirmed);
     }
-    if (beat) {
-      for (String id : book.queryIds()) {
-        if (bulletin.isWatched(id)) {
-          agenda.markWatched(requireNonNull(book.query(id)).number());
-        }
-      }
+    if (isBeat()) {
+      answering.favourWatched();
       long delayUs =
           Math.max(0, now.monotonicAfter(instantUs + around.spreadUs() - Rhythm.SPREAD_US) - nowUs);
       around.mirrors().values().stream()
-          .filter(mirror -> mirror.matches(roster))
+          .filter(mirror -> mirror.matches(roster()))
           .forEach(mirror -> own.await(mirror.zone().number(), delayUs, nowUs));
       own.awaitNoMore(nowUs);
     } else {
-      poll(dueTerms(), nowUs);
+      poll(remit.terms(), nowUs);
     }
   }
 
@@ -225,33 +168,27 @@ final class Round {
     if (!current || latest == null) {
       return;
     }
-    confirmed = true;
-    // The lease that was known when the round opened may have been out of date too.
-    expiresUs = rhythm().expiryOf(instantUs);
-    if (verdict.isGiven() || latest.version() != roster.version()) {
-      agenda.addAll(dueQueries());
-    }
-    if (latest.version() != roster.version()) {
-      roster = latest;
-      book.admit(roster);
+    answering.onConfirmed();
+    if (latest.version() != roster().version()) {
+      book.admit(latest);
       own = own.movedTo(latest);
-      narrowing = new Narrowing(roster, own, around.poolsSums());
+      answering.onMoved(own);
       recount(null);
     }
   }
 
   private void recount(@Nullable String newcomer) {
-    if (tally.choose(roster.version(), around.catalog().placement()::owns, newcomer)) {
-      agenda.addAll(dueQueries());
+    if (tally.choose(roster().version(), around.catalog().placement()::owns, newcomer)) {
+      answering.reconsiderAll();
     }
   }
 
   private void poll(Collection<LiveTerm> terms, long nowUs) {
     Map<Mirror, BitSet> polls = new LinkedHashMap<>();
     for (LiveTerm term : terms) {
-      for (Slice slice : term.scope(roster).slices()) {
+      for (Slice slice : term.scope(roster()).slices()) {
         Mirror mirror = around.mirrors().get(slice.zone().number());
-        if (mirror != null && mirror.matches(roster)) {
+        if (mirror != null && mirror.matches(roster())) {
           slice.positions().addTo(polls.computeIfAbsent(mirror, absent -> new BitSet()));
           own.await(slice.zone().number(), 0, nowUs);
         }
@@ -260,131 +197,7 @@ final class Round {
     polls.forEach((mirror, sources) -> around.sendToRelay(mirror, new Poll(instantUs, sources)));
   }
 
-  private void conclude(long nowUs) {
-    book.admit(roster);
-    Drafts drafts = new Drafts(instantUs, expiresUs, rhythm(), this::find);
-    for (LiveQuery query : agenda.takeSome(book)) {
-      if (isDue(query)) {
-        answer(query, drafts);
-        roster.progress().onStep();
-      }
-    }
-    // All are remembered first, since what a ratio allows one sum depends on the other.
-    drafts.findings().forEach(this::remember);
-    drafts.findings().forEach((term, finding) -> narrow(term, finding, drafts, nowUs));
-  }
-
-  private void answer(LiveQuery query, Drafts drafts) {
-    boolean canWait = verdict.isInOvertime() && !lacksASource(query);
-    if (canWait && !(confirmed && hasEveryMember(query))) {
-      return;
-    }
-    StandingQuery standing = query.standing();
-    Optional<List<LiveGroup>> groups = query.groupsIn(roster);
-    if (!confirmed || groups.isEmpty()) {
-      Reason reason = confirmed ? Reason.TOO_MANY_GROUPS : Reason.CATALOG_UNCONFIRMED;
-      bulletin.offer(Answer.unavailable(standing, instantUs, expiresUs, reason));
-    } else if (isWorthDrafting(query)) {
-      Drafts.Draft draft = drafts.of(standing, groups.get());
-      boolean bounded = draft.answer().status() == Status.BOUNDED;
-      if (canWait ? bounded : verdict.isGiven() || draft.ripe()) {
-        bulletin.offer(draft.answer());
-      }
-      if (draft.narrowable()) {
-        agenda.markTooWide(query.number());
-      } else if (bounded) {
-        agenda.markFinished(query.number());
-      }
-    }
-  }
-
-  private boolean lacksASource(LiveQuery query) {
-    return query.terms().stream().anyMatch(term -> tally.merge(term).absence().count() > 0);
-  }
-
-  private boolean hasEveryMember(LiveQuery query) {
-    return query.terms().stream()
-        .allMatch(term -> tally.accountsFor(term) >= term.scope(roster).members());
-  }
-
-  private boolean isWorthDrafting(LiveQuery query) {
-    boolean any = query.terms().isEmpty();
-    for (LiveTerm term : query.terms()) {
-      if (term.metricIn(roster) < 0) {
-        return false;
-      }
-      any = any || isWorthDrafting(term);
-    }
-    return any;
-  }
-
-  private boolean isWorthDrafting(LiveTerm term) {
-    return verdict.isGiven() || tally.accountsFor(term) >= term.scope(roster).members();
-  }
-
-  private Finding find(LiveTerm term) {
-    Metric metric = roster.metrics().get(term.metricIn(roster));
-    Scope scope = term.scope(roster);
-    Summary summary = tally.merge(term);
-    if (verdict.isGiven() && summary.reporting() < scope.members()) {
-      summary = summary.with(Summary.ofAbsent(tally.uncovered(scope)), term.reduction());
-    }
-    return new Finding(instantUs, expiresUs, metric, scope.members(), summary);
-  }
-
-  private void remember(LiveTerm term, Finding finding) {
-    if (beat && finding.isSettled()) {
-      term.experience().remember(finding);
-      if (term.reduction() == Reduction.SUM) {
-        term.experience().onOthersDemand(tally.demandOfOthers(around.self(), term));
-      }
-    }
-  }
-
-  private void narrow(LiveTerm term, Finding finding, Drafts drafts, long nowUs) {
-    if (finding.missing() > 0 || finding.members() == 0) {
-      return;
-    }
-    Interval value = finding.summary().value();
-    if (finding.summary().gist() instanceof Gist.Spread) {
-      term.experience().expectNear(value, allowedTicks(term, finding));
-    }
-    if (beat) {
-      term.experience().onWidth(instantUs, !drafts.isTooWide(term));
-    }
-    if (drafts.isTooWide(term) || drafts.isUndecided(term)) {
-      double aim = drafts.isUndecided(term) ? 0 : allowedTicks(term, finding);
-      narrowAgainAtUs = Math.min(narrowAgainAtUs, narrowing.narrow(term, value, aim, nowUs));
-      roster.progress().onStep();
-    }
-  }
-
-  private static double allowedTicks(LiveTerm term, Finding finding) {
-    return term.allowance(finding.summary().value(), finding.metric(), finding.members()).ticks();
-  }
-
   private Rhythm rhythm() {
     return around.catalog().settings().rhythm();
-  }
-
-  private BitSet dueQueries() {
-    return beat
-        ? book.numbers()
-        : wantedQueries().mapToInt(LiveQuery::number).collect(BitSet::new, BitSet::set, BitSet::or);
-  }
-
-  private Collection<LiveTerm> dueTerms() {
-    return beat
-        ? book.terms()
-        : wantedQueries().flatMap(query -> query.terms().stream()).distinct().toList();
-  }
-
-  private Stream<LiveQuery> wantedQueries() {
-    return wanted.stream().map(book::query).filter(Objects::nonNull);
-  }
-
-  private boolean isDue(LiveQuery query) {
-    StandingQuery standing = query.standing();
-    return standing.sinceUs() <= instantUs && (beat || wanted.contains(standing.id()));
   }
 }

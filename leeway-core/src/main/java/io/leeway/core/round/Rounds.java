@@ -12,6 +12,7 @@ import io.leeway.core.terms.TermBook;
 import io.leeway.protocol.time.Rhythm;
 import io.leeway.protocol.time.TimeFix;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -95,14 +96,14 @@ public final class Rounds {
     return Objects.requireNonNullElse(rosters.at(rhythm().beatAfter(beatUs)), rosters.latest());
   }
 
-  /** Who was silent at the last beat that has had its verdict; null if none has. */
-  public @Nullable Attendance attendance() {
+  /** Who was silent at the last beat that has had its verdict; everyone, if none has. */
+  public Attendance attendance() {
     for (Round round : rounds.descendingMap().values()) {
       if (round.hasHadVerdict()) {
         return new Attendance(round.roster(), round.silentByZone());
       }
     }
-    return null;
+    return new Attendance(around.catalog().rosters().latest(), Map.of());
   }
 
   public long poll(TimeFix now) {

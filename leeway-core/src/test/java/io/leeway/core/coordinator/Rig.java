@@ -101,7 +101,7 @@ final class Rig implements Clock, CatalogLog {
   }
 
   void submit(Command command) {
-    coordinator.submit("", command, outcome -> assertThat(outcome.problem()).isEmpty());
+    coordinator.desk().submit("", command, outcome -> assertThat(outcome.problem()).isEmpty());
   }
 
   /** Lets time pass as it does for a coordinator with little to do. */
@@ -136,15 +136,16 @@ final class Rig implements Clock, CatalogLog {
   }
 
   boolean isInTouchWithPeer() {
-    return coordinator.overview().coordinators().stream().allMatch(Overview.Colleague::reachable);
+    return coordinator.desk().overview().coordinators().stream()
+        .allMatch(Overview.Colleague::reachable);
   }
 
   boolean hasEvictedPeer() {
-    return !coordinator.catalog().placement().isActive(PEER);
+    return !coordinator.desk().catalog().placement().isActive(PEER);
   }
 
   private boolean isKnown(String id) {
-    return coordinator.catalog().placement().seat(id) != null;
+    return coordinator.desk().catalog().placement().seat(id) != null;
   }
 
   private void deliverLog() {

@@ -4,7 +4,7 @@ import static io.vertx.core.http.HttpMethod.GET;
 
 import io.leeway.core.answer.Answer;
 import io.leeway.core.answer.Status;
-import io.leeway.core.coordinator.Coordinator;
+import io.leeway.core.coordinator.Desk;
 import io.leeway.server.http.Routes.Reply;
 import io.leeway.server.series.History;
 import io.leeway.server.series.Point;
@@ -80,7 +80,7 @@ final class AnswerEndpoints {
 
   private Future<Answer> fresh(String id) {
     return gateway
-        .ask(coordinator -> refresh(coordinator, id))
+        .ask(desk -> refresh(desk, id))
         .compose(
             refresh -> {
               Answer latest = usable(id, refresh.latest());
@@ -91,9 +91,9 @@ final class AnswerEndpoints {
   }
 
   /** With the budget for probes spent, the next beat's answer is as fresh, only later. */
-  private static Refresh refresh(Coordinator coordinator, String id) {
-    long instantUs = coordinator.refresh(id).orElseGet(coordinator::nowUs);
-    return new Refresh(instantUs, Snapshot.take(coordinator, Set.of(id)));
+  private static Refresh refresh(Desk desk, String id) {
+    long instantUs = desk.refresh(id).orElseGet(desk::nowUs);
+    return new Refresh(instantUs, Snapshot.take(desk, Set.of(id)));
   }
 
   /** A coordinator that is in trouble sends the client on, as another may know better. */

@@ -5,7 +5,7 @@ import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.PUT;
 
 import io.leeway.core.catalog.Command;
-import io.leeway.core.coordinator.Coordinator;
+import io.leeway.core.coordinator.Desk;
 import io.leeway.core.coordinator.Overview;
 import io.leeway.core.coordinator.Overview.ZoneState;
 import io.leeway.core.roster.Member;
@@ -101,12 +101,12 @@ final class ClusterEndpoints {
 
   /** Answered whenever both threads run. Restarting would cure no other trouble. */
   private Future<Reply> liveness() {
-    return gateway.ask(Coordinator::nowUs).map(Reply.json(Map.of("status", "alive")));
+    return gateway.ask(Desk::nowUs).map(Reply.json(Map.of("status", "alive")));
   }
 
   private Future<Reply> readiness() {
     return gateway
-        .ask(coordinator -> Optional.ofNullable(coordinator.problem()))
+        .ask(desk -> Optional.ofNullable(desk.problem()))
         .map(
             problem -> {
               if (problem.isPresent()) {

@@ -35,7 +35,7 @@ final class ExplainEndpoints {
         .compose(
             problem ->
                 problem.isEmpty()
-                    ? gateway.<Optional<Canvass>>visit((host, reply) -> host.canvass(query, reply))
+                    ? gateway.<Optional<Canvass>>visit((desk, reply) -> desk.canvass(query, reply))
                     : Future.failedFuture(ApiException.badRequest(problem.get())))
         .map(
             canvass ->

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Carries the coordinator's news to another thread, where the work on it is done. */
 final class Feed implements Audience {
@@ -37,13 +38,8 @@ final class Feed implements Audience {
   }
 
   @Override
-  public boolean isWatching(String query) {
-    for (Audience follower : followers) {
-      if (follower.isWatching(query)) {
-        return true;
-      }
-    }
-    return false;
+  public Stream<String> watchedQueries() {
+    return followers.stream().flatMap(Audience::watchedQueries);
   }
 
   @Override

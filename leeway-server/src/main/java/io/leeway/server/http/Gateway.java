@@ -4,7 +4,7 @@ import io.leeway.core.catalog.Catalog;
 import io.leeway.core.catalog.Command;
 import io.leeway.core.catalog.Outcome;
 import io.leeway.core.catalog.StandingQuery;
-import io.leeway.core.coordinator.Coordinator;
+import io.leeway.core.coordinator.Desk;
 import io.leeway.core.coordinator.Overview;
 import io.leeway.protocol.seal.Sha256;
 import io.leeway.protocol.wire.WireWriter;
@@ -30,25 +30,25 @@ final class Gateway {
   private static final int MAX_WAITING = 20_000;
   private static final int KEY_BYTES = 16;
 
-  private final Coordinator coordinator;
+  private final Desk frontDesk;
   private final Executor coordinatorThread;
   private final Executor apiLoop;
   private final ApiClock clock;
-  private final Shared<Overview> overview = new Shared<>(() -> ask(Coordinator::overview));
+  private final Shared<Overview> overview = new Shared<>(() -> ask(Desk::overview));
   private final Shared<Snapshot> allAnswers =
-      new Shared<>(() -> ask(host -> Snapshot.take(host, Set.of())));
+      new Shared<>(() -> ask(desk -> Snapshot.take(desk, Set.of())));
   private int waiting;
 
-  Gateway(Coordinator coordinator, Executor coordinatorThread, Executor apiLoop, ApiClock clock) {
-    this.coordinator = coordinator;
+  Gateway(Desk desk, Executor coordinatorThread, Executor apiLoop, ApiClock clock) {
+    this.frontDesk = desk;
     this.coordinatorThread = coordinatorThread;
     this.apiLoop = apiLoop;
     this.clock = clock;
   }
 
   /** Asks about the coordinator as it is, whose catalog may be behind. */
-  <T> Future<T> ask(Function<Coordinator, T> question) {
-    return visit((host, reply) -> reply.accept(question.apply(host)));
+  <T> Future<T> ask(Function<Desk, T> question) {
+    return visit((desk, reply) -> reply.accept(question.apply(desk)));
   }
 
   Future<Overview> overview() {
@@ -57,7 +57,7 @@ final class Gateway {
 
   /** No ids means all. */
   Future<Snapshot> snapshot(Set<String> ids) {
-    return ids.isEmpty() ? allAnswers.ask() : ask(host -> Snapshot.take(host, ids));
+    return ids.isEmpty() ? allAnswers.ask() : ask(desk -> Snapshot.take(desk, ids));
   }
 
   /**
@@ -67,12 +67,12 @@ final class Gateway {
   <T> Future<T> read(Function<Catalog, T> question) {
     Future<Optional<T>> reading =
         visit(
-            (host, reply) ->
-                host.whenCurrent(
+            (desk, reply) ->
+                desk.whenCurrent(
                     current ->
                         reply.accept(
                             current
-                                ? Optional.of(question.apply(host.catalog()))
+                                ? Optional.of(question.apply(desk.catalog()))
                                 : Optional.empty())));
     return reading.map(
         result -> result.orElseThrow(() -> ApiException.unavailable("cannot reach the catalog")));
@@ -87,12 +87,12 @@ final class Gateway {
   /** Succeeds only if the command is done and durable. */
   Future<Outcome> write(Call call, Command command) {
     String key = keyOf(call.idempotencyKey(), command);
-    Future<Outcome> outcome = visit((host, reply) -> host.submit(key, command, reply));
+    Future<Outcome> outcome = visit((desk, reply) -> desk.submit(key, command, reply));
     return outcome.map(Gateway::requireDone);
   }
 
   /** Asks something of the coordinator that it answers later, and exactly once. */
-  <T> Future<T> visit(BiConsumer<Coordinator, Consumer<T>> errand) {
+  <T> Future<T> visit(BiConsumer<Desk, Consumer<T>> errand) {
     if (waiting >= MAX_WAITING) {
       return Future.failedFuture(ApiException.unavailable("too many requests are waiting"));
     }
@@ -100,8 +100,8 @@ final class Gateway {
     Promise<T> result = Promise.promise();
     coordinatorThread.execute(
         () -> {
-          clock.set(coordinator.nowUs());
-          errand.accept(coordinator, value -> apiLoop.execute(() -> result.complete(value)));
+          clock.set(frontDesk.nowUs());
+          errand.accept(frontDesk, value -> apiLoop.execute(() -> result.complete(value)));
         });
     return result.future().andThen(done -> waiting--);
   }

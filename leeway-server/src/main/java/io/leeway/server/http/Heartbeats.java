@@ -31,7 +31,7 @@ final class Heartbeats {
     if (!awaitingPulse) {
       awaitingPulse = true;
       gateway
-          .ask(host -> new Pulse(host.problem(), host.catalog().queries().size()))
+          .ask(desk -> new Pulse(desk.problem(), desk.catalog().queries().size()))
           .andThen(done -> awaitingPulse = false)
           .onSuccess(this::handlePulse);
     }

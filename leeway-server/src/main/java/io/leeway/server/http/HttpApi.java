@@ -1,7 +1,7 @@
 package io.leeway.server.http;
 
 import io.leeway.core.answer.Audience;
-import io.leeway.core.coordinator.Coordinator;
+import io.leeway.core.coordinator.Desk;
 import io.leeway.protocol.time.Clock;
 import io.leeway.security.Credentials;
 import io.leeway.server.TrafficMeter;
@@ -137,8 +137,8 @@ public final class HttpApi implements AutoCloseable {
    *
    * @param coordinatorThread runs a task as an event of the coordinator's
    */
-  public void serve(Coordinator coordinator, Executor coordinatorThread, TrafficMeter traffic) {
-    Gateway gateway = new Gateway(coordinator, coordinatorThread, loop, clock);
+  public void serve(Desk desk, Executor coordinatorThread, TrafficMeter traffic) {
+    Gateway gateway = new Gateway(desk, coordinatorThread, loop, clock);
     Routes table = new Routes(vertx, gate, connections, clock);
     new WatchEndpoints(gateway, streams, clock).addTo(table);
     new CatalogEndpoints(gateway).addTo(table);

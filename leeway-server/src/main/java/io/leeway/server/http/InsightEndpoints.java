@@ -5,7 +5,7 @@ import static io.vertx.core.http.HttpMethod.GET;
 import io.leeway.core.answer.Answer;
 import io.leeway.core.answer.Status;
 import io.leeway.core.catalog.Catalog;
-import io.leeway.core.coordinator.Coordinator;
+import io.leeway.core.coordinator.Desk;
 import io.leeway.core.roster.Zone;
 import io.leeway.server.TrafficMeter;
 import io.leeway.server.TrafficMeter.Counter;
@@ -50,14 +50,14 @@ final class InsightEndpoints {
     return answers.stream().filter(answer -> answer.status() == status).map(Answer::query).toList();
   }
 
-  private Traffic traffic(Coordinator coordinator) {
-    Catalog catalog = coordinator.catalog();
+  private Traffic traffic(Desk desk) {
+    Catalog catalog = desk.catalog();
     List<Zone> owned =
         catalog.rosters().latest().zones().stream()
-            .filter(zone -> catalog.placement().owns(coordinator.id(), zone.number()))
+            .filter(zone -> catalog.placement().owns(desk.id(), zone.number()))
             .toList();
     return new Traffic(
-        coordinator.nowUs(),
+        desk.nowUs(),
         catalog.settings().rhythm().beatUs(),
         owned.size(),
         owned.stream().mapToInt(Zone::size).sum(),
@@ -69,7 +69,7 @@ final class InsightEndpoints {
   private Future<Reply> filters(Call call) {
     String id = call.id("query id");
     return gateway
-        .ask(coordinator -> coordinator.surveyFilters(id))
+        .ask(desk -> desk.surveyFilters(id))
         .map(survey -> Reply.json(survey.orElseThrow(() -> ApiException.noSuchQuery(id))));
   }
 }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /** The open streams, indexed by query. News that nobody watches is not even encoded. */
 final class WatchStreams implements Audience {
@@ -79,8 +80,8 @@ final class WatchStreams implements Audience {
 
   /** Any thread may ask. A watch of all queries favours none. */
   @Override
-  public boolean isWatching(String query) {
-    return byQuery.containsKey(query);
+  public Stream<String> watchedQueries() {
+    return byQuery.keySet().stream();
   }
 
   @Override

@@ -6,7 +6,7 @@ import io.leeway.core.answer.Answer;
 import io.leeway.core.answer.Audience;
 import io.leeway.core.answer.Notice;
 import io.leeway.core.catalog.StandingQuery;
-import io.leeway.core.coordinator.Coordinator;
+import io.leeway.core.coordinator.Desk;
 import io.leeway.core.metric.Range;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.World;
@@ -91,15 +91,15 @@ final class Clients {
       turns[client]++;
       heardAtUs[client] = nowUs();
       if (coordinatorOf(client).isHealthy()) {
-        resume(client, coordinatorOf(client).coordinator());
+        resume(client, coordinatorOf(client).desk());
       }
     }
   }
 
-  private void resume(int client, Coordinator coordinator) {
-    for (StandingQuery query : coordinator.catalog().queries().values()) {
+  private void resume(int client, Desk desk) {
+    for (StandingQuery query : desk.catalog().queries().values()) {
       if (clientOf(query.id()) == client) {
-        receive(coordinator.latest(query));
+        receive(desk.latest(query));
       }
     }
   }

@@ -81,7 +81,7 @@ final class Deployment {
   /** The catalog as the best informed of the living coordinators has it. */
   Catalog catalog() {
     return world.coordinators().stream()
-        .map(host -> host.coordinator().catalog())
+        .map(host -> host.desk().catalog())
         .max(Comparator.comparingLong(Catalog::revision))
         .orElseThrow();
   }

@@ -6,7 +6,7 @@ import io.leeway.core.answer.Estimate;
 import io.leeway.core.answer.Reason;
 import io.leeway.core.answer.Status;
 import io.leeway.core.catalog.StandingQuery;
-import io.leeway.core.coordinator.Coordinator;
+import io.leeway.core.coordinator.Desk;
 import io.leeway.core.query.Alert;
 import io.leeway.core.query.Query;
 import io.leeway.core.query.Term;
@@ -83,13 +83,13 @@ final class Recovery {
   }
 
   private Stream<String> complaints(CoordinatorHost host, long beatUs) {
-    Coordinator coordinator = host.coordinator();
+    Desk desk = host.desk();
     if (!host.isHealthy()) {
-      return Stream.of(host + " is not healthy: " + coordinator.problem());
+      return Stream.of(host + " is not healthy: " + desk.problem());
     }
     return stage.catalog().queries().values().stream()
-        .filter(query -> !isGood(coordinator.latest(query), query, beatUs))
-        .map(query -> host + " answers " + query.query() + " with " + coordinator.latest(query));
+        .filter(query -> !isGood(desk.latest(query), query, beatUs))
+        .map(query -> host + " answers " + query.query() + " with " + desk.latest(query));
   }
 
   private boolean isGood(Answer answer, StandingQuery query, long beatUs) {

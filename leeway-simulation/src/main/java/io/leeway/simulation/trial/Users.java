@@ -64,11 +64,11 @@ final class Users {
   void list(CoordinatorHost host) {
     Consumer<Map<String, StandingQuery>> check = durability.onListing();
     host.request(
-        coordinator ->
-            coordinator.whenCurrent(
+        desk ->
+            desk.whenCurrent(
                 current -> {
                   if (current) {
-                    check.accept(coordinator.catalog().queries());
+                    check.accept(desk.catalog().queries());
                   }
                 }));
   }
@@ -110,7 +110,7 @@ final class Users {
     String id = "q" + chance.count(1, MAX_QUERIES);
     CoordinatorHost host = anyCoordinator();
     stage.trace().note("asks", host, "to refresh", id);
-    host.request(coordinator -> coordinator.refresh(id));
+    host.request(desk -> desk.refresh(id));
   }
 
   /** An explanation promises nothing, but its probes must not disturb the answers. */
@@ -119,8 +119,8 @@ final class Users {
     CoordinatorHost host = anyCoordinator();
     stage.trace().note("asks", host, "to explain", query);
     host.request(
-        coordinator ->
-            coordinator.canvass(
+        desk ->
+            desk.canvass(
                 query,
                 canvass -> stage.trace().note(host, "explains", canvass.map(Canvass::explain))));
   }
@@ -129,9 +129,9 @@ final class Users {
   private void readLatest() {
     CoordinatorHost host = anyCoordinator();
     host.request(
-        coordinator -> {
+        desk -> {
           List<Answer> latest =
-              coordinator.catalog().queries().values().stream().map(coordinator::latest).toList();
+              desk.catalog().queries().values().stream().map(desk::latest).toList();
           stage.trace().note("reads the latest answers at", host);
           requireNonNull(witnesses.get(host)).onAnswers(latest);
         });

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.leeway.core.answer.Audience;
 import io.leeway.core.coordinator.Coordinator;
 import io.leeway.core.coordinator.CoordinatorConfig;
+import io.leeway.core.coordinator.Desk;
 import io.leeway.protocol.time.Machine;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -38,18 +39,18 @@ public final class CoordinatorHost extends Host {
   }
 
   /** The coordinator in its latest life, to look at. Use {@link #request} to have it act. */
-  public Coordinator coordinator() {
-    return requireNonNull(coordinator);
+  public Desk desk() {
+    return coordinator().desk();
   }
 
   /** Whether a client would stay with it. */
   public boolean isHealthy() {
-    return isRunning() && coordinator().problem() == null;
+    return isRunning() && desk().problem() == null;
   }
 
   /** Does what the HTTP API would: at once, or when a paused process wakes, or never. */
-  public void request(Consumer<Coordinator> request) {
-    program().handle(() -> request.accept(coordinator()));
+  public void request(Consumer<Desk> request) {
+    program().handle(() -> request.accept(desk()));
   }
 
   @Override
@@ -63,5 +64,9 @@ public final class CoordinatorHost extends Host {
             world.log().connect(life, () -> coordinator().logListener()),
             audienceOfEachLife.apply(this));
     return coordinator;
+  }
+
+  Coordinator coordinator() {
+    return requireNonNull(coordinator);
   }
 }

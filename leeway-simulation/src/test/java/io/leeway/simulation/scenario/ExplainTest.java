@@ -68,8 +68,8 @@ class ExplainTest {
     scene
         .ownerOf("a")
         .request(
-            coordinator ->
-                coordinator.canvass(
+            desk ->
+                desk.canvass(
                     Query.parse(query), canvass -> explained.add(canvass.orElseThrow().explain())));
     scene.run(SECOND_US);
     return explained.get(0);

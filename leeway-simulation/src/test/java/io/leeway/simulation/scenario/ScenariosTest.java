@@ -395,7 +395,7 @@ class ScenariosTest {
 
   private void assertStandsDown(CoordinatorHost wrong) {
     assertThat(scene.run(25 * BEAT_US)).noneMatch(one -> one.by() == wrong);
-    assertThat(wrong.coordinator().problem()).contains("clock");
+    assertThat(wrong.desk().problem()).contains("clock");
     assertAllBounded(scene.run(BEAT_US));
   }
 

@@ -11,7 +11,7 @@ import io.leeway.core.answer.Notice;
 import io.leeway.core.catalog.Catalog;
 import io.leeway.core.catalog.Command;
 import io.leeway.core.catalog.Outcome;
-import io.leeway.core.coordinator.Coordinator;
+import io.leeway.core.coordinator.Desk;
 import io.leeway.core.metric.Metric;
 import io.leeway.core.query.Query;
 import io.leeway.protocol.time.Rhythm;
@@ -114,8 +114,8 @@ final class Scene {
 
   /** Reads a query's latest answer, and checks it like any other. */
   Answer read(CoordinatorHost host, String query) {
-    Coordinator coordinator = host.coordinator();
-    Answer answer = coordinator.latest(requireNonNull(coordinator.catalog().queries().get(query)));
+    Desk desk = host.desk();
+    Answer answer = desk.latest(requireNonNull(desk.catalog().queries().get(query)));
     requireNonNull(audiences.get(host)).onAnswers(List.of(answer));
     return answer;
   }

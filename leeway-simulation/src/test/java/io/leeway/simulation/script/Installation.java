@@ -141,7 +141,7 @@ final class Installation {
     StandingQuery query =
         requireNonNull(truth.ledger().catalog().queries().get(id), "no such query");
     List<Answer> answers =
-        world.coordinators().stream().map(host -> host.coordinator().latest(query)).toList();
+        world.coordinators().stream().map(host -> host.desk().latest(query)).toList();
     assertThat(answers)
         .allMatch(answer -> answer.timestampUs() == Rhythm.DEFAULT.beatAtOrBefore(nowUs()));
     return answers;

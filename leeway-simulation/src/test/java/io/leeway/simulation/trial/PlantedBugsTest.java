@@ -92,12 +92,12 @@ class PlantedBugsTest {
     A_SILENT_SOURCE_IS_FORGOTTEN_AT_FAILOVER(
         "Membership",
         new Patch(
-            "core.round.Round",
+            "core.round.Answering",
             "return new Finding(instantUs, expiresUs, metric, scope.members(), summary);",
             """
             int members = scope.members();
-            for (Slice slice : scope.slices()) {
-              Mirror mirror = around.mirrors().get(slice.zone().number());
+            for (var slice : scope.slices()) {
+              var mirror = around.mirrors().get(slice.zone().number());
               if (mirror != null && verdict.isGiven() && mirror.matches(roster)) {
                 for (int i = 0; i < slice.positions().size(); i++) {
                   if (mirror.last(slice.positions().get(i), 0) == null) members--;
