@@ -1,5 +1,7 @@
 package io.leeway.core.relay;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.core.link.Frame;
 import io.leeway.core.link.Heartbeat;
 import io.leeway.core.link.Link;
@@ -39,27 +41,41 @@ final class Uplink {
   private static final long FIRST_RETRY_US = 10_000;
   private static final long LAST_RETRY_US = 250_000;
 
+  /** One link, from the moment it is dialled. */
+  private static final class Call {
+    final Link link;
+    final String address;
+    final long dialledAtUs;
+
+    /** The relay was sent on to this coordinator, or has been assigned by it. */
+    boolean toOwner;
+
+    boolean answered;
+
+    Call(Link link, String address, long dialledAtUs, boolean toOwner) {
+      this.link = link;
+      this.address = address;
+      this.dialledAtUs = dialledAtUs;
+      this.toOwner = toOwner;
+    }
+  }
+
   private final RelayConfig config;
   private final Link.Dialer dialer;
   private final RandomGenerator random;
   private final Deque<String> candidates = new ArrayDeque<>();
-  private @Nullable Link link;
-  private @Nullable String redirectedTo;
+  private @Nullable Call call;
+  private boolean redirected;
 
-  /** The address of the present link, or of the last. */
-  private String dialled = "";
-
-  /** The coordinator that it was last assigned by, or sent on to. */
+  /** The coordinator that it was last sent on to, or assigned by. */
   private String owner = "";
 
   /**
-   * Links to the owner that failed though it had just been working, or another coordinator had just
-   * answered. So a relay that is cut off from everyone does not blame the owner.
+   * Calls that failed although the owner, or a coordinator that named it, had just been heard. So a
+   * relay that is cut off from everyone does not blame the owner.
    */
   private int ownerFailures;
 
-  private boolean expectsOwner;
-  private boolean answered;
   private long deadlineUs = Long.MIN_VALUE;
   private long retryUs = FIRST_RETRY_US;
   private int timeouts;
@@ -74,27 +90,29 @@ final class Uplink {
   }
 
   boolean is(Link other) {
-    return other == link;
+    return call != null && other == call.link;
   }
 
   void send(Frame frame) {
-    if (link != null) {
-      link.send(frame);
+    if (call != null) {
+      call.link.send(frame);
     }
   }
 
   void onHeard(long nowUs) {
+    Call heard = requireNonNull(call);
+    heard.answered = true;
     deadlineUs = nowUs + SILENCE_US;
-    answered = true;
-    if (dialled.equals(owner)) {
+    if (heard.address.equals(owner)) {
       ownerFailures = 0;
     }
   }
 
   /** The search has ended at the zone's owner. */
   void onAssigned() {
-    owner = dialled;
-    expectsOwner = true;
+    Call assigned = requireNonNull(call);
+    assigned.toOwner = true;
+    owner = assigned.address;
     ownerFailures = 0;
     timeouts = 0;
     retryUs = FIRST_RETRY_US;
@@ -112,7 +130,7 @@ final class Uplink {
 
   void onRedirect(String address, long nowUs) {
     drop(nowUs);
-    redirectedTo = address;
+    redirected = true;
     if (!address.equals(owner)) {
       owner = address;
       ownerFailures = 0;
@@ -123,19 +141,23 @@ final class Uplink {
    * Whether the link has been silent for so long that its coordinator must be paused or cut off.
    */
   boolean hasTimedOut(long nowUs) {
-    return link != null && nowUs >= deadlineUs;
+    return call != null && nowUs >= deadlineUs;
   }
 
   void drop(long nowUs) {
-    if (link != null && expectsOwner && (!answered || hasTimedOut(nowUs))) {
-      ownerFailures++;
-    }
-    if (hasTimedOut(nowUs)) {
+    Call ended = requireNonNull(call);
+    boolean timedOut = hasTimedOut(nowUs);
+    ended.link.close();
+    call = null;
+    if (timedOut) {
       timeouts = Math.min(timeouts + 1, HASTY_TIMEOUTS + MAX_DOUBLINGS);
     }
-    if (link != null) {
-      link.close();
-      link = null;
+    if (ended.toOwner && (timedOut || !ended.answered)) {
+      ownerFailures++;
+    }
+    // Only calls that fail quickly need slowing down. A pause after others prolongs an outage.
+    if (nowUs - ended.dialledAtUs > LAST_RETRY_US) {
+      retryUs = FIRST_RETRY_US;
     }
     deadlineUs = nowUs + random.nextLong(retryUs);
     retryUs = Math.min(2 * retryUs, LAST_RETRY_US);
@@ -143,22 +165,19 @@ final class Uplink {
 
   /** Dials if it is time to, and says whether it did. */
   boolean maybeDial(long nowUs, boolean wasActive) {
-    if (link != null || nowUs < deadlineUs) {
+    if (call != null || nowUs < deadlineUs) {
       return false;
     }
-    String address = redirectedTo == null ? candidates.element() : redirectedTo;
-    expectsOwner = redirectedTo != null;
-    redirectedTo = null;
+    String address = redirected ? owner : candidates.element();
     // To the back of the queue: if this link fails, every other coordinator is tried first.
     if (candidates.remove(address)) {
       candidates.addLast(address);
     }
     LOG.debug("relay {} of zone {} dials {}", config.id(), config.zone(), address);
-    link = dialer.dial(address);
-    dialled = address;
-    answered = false;
+    call = new Call(dialer.dial(address), address, nowUs, redirected);
+    redirected = false;
     String unreachable = ownerFailures >= FAILURES_TO_REPORT ? owner : "";
-    link.send(new RelayHello(config.zone(), config.id(), wasActive, unreachable));
+    send(new RelayHello(config.zone(), config.id(), wasActive, unreachable));
 
     deadlineUs = nowUs + (FIRST_REPLY_US << Math.max(0, timeouts - HASTY_TIMEOUTS));
     return true;

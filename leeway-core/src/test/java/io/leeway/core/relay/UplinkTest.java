@@ -36,6 +36,21 @@ class UplinkTest {
     assertThat(dialInVainMs()).isEqualTo(700);
   }
 
+  @Test
+  void pausesBetweenQuickFailuresButNotAfterSlowOnes() {
+    for (int refusal = 0; refusal < 20; refusal++) {
+      nowUs = Math.max(nowUs, uplink.deadlineUs());
+      uplink.maybeDial(nowUs, false);
+      uplink.drop(nowUs);
+    }
+    assertThat(nowUs).isGreaterThan(1_000_000);
+
+    for (int timeout = 0; timeout < 5; timeout++) {
+      dialInVainMs();
+      assertThat(uplink.deadlineUs() - nowUs).isLessThan(10_000);
+    }
+  }
+
   private long dialInVainMs() {
     long dialledAtUs = Math.max(nowUs, uplink.deadlineUs());
     assertThat(uplink.maybeDial(dialledAtUs, false)).isTrue();
