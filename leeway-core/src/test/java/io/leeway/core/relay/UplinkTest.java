@@ -31,7 +31,10 @@ class UplinkTest {
     assertThat(Stream.generate(this::dialInVainMs).limit(8))
         .containsExactly(700L, 700L, 700L, 700L, 1_400L, 2_800L, 5_600L, 5_600L);
 
+    nowUs = uplink.deadlineUs();
+    uplink.maybeDial(nowUs, false);
     uplink.onAssigned();
+    uplink.drop(nowUs);
 
     assertThat(dialInVainMs()).isEqualTo(700);
   }
