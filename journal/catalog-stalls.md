@@ -40,8 +40,7 @@ The first three were measured only together. The guard against old disks is unto
 
 ## Not shown
 
-This machine cannot delay packets, so the runs with 80 ms between regions were not repeated. An election there takes some
-round trips more, and may still not fit in 1.1 s. A confirmation that queues behind another's sync waits for two.
+These runs were on loopback. [Between regions](far-recovery.md) an election takes some round trips more, and may still not fit in 1.1 s. A confirmation that queues behind another's sync waits for two.
 
 ## A full disk
 

@@ -36,7 +36,7 @@ they kept sending those relays back to it: 941 sources were missing, and the run
 
 - **Forward their digests through another coordinator.** A second path for every frame, and a session with two ends.
 - **Evict the owner.** One bad link would move a quarter of the fleet.
-- **Move the zone** (chosen). After two dials in vain, a relay's hello names the coordinator that it cannot reach. Whoever hears that
+- **Move the zone** (chosen). After two failures in a row, a relay's hello names the coordinator that it cannot reach. Whoever hears that
   adopts the zone through the log, if nobody had a digest of it at the last verdict. So a zone that works is never moved.
 
 Our first version pinned the adopted zone. A story in which *no* relay could reach one coordinator then failed: balancing saw it
