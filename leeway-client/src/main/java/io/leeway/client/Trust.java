@@ -13,6 +13,12 @@ import javax.net.ssl.TrustManagerFactory;
 
 /** How a client knows that it has reached its own cluster. */
 public final class Trust {
+  /**
+   * Only the latest session with each coordinator is ever resumed, but the JDK would keep the last
+   * 20,000 for a day.
+   */
+  private static final int SESSIONS_KEPT = 256;
+
   private Trust() {}
 
   /** Trusts the certificates that the file holds now, and no others. */
@@ -27,6 +33,7 @@ public final class Trust {
       trust.init(store);
       SSLContext context = SSLContext.getInstance("TLS");
       context.init(null, trust.getTrustManagers(), null);
+      context.getClientSessionContext().setSessionCacheSize(SESSIONS_KEPT);
       return context;
     } catch (GeneralSecurityException e) {
       throw new IOException(file + " is not a cluster's ca.pem: " + e.getMessage(), e);
