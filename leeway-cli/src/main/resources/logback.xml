@@ -16,6 +16,8 @@
   <!-- It logs an error for every failed handshake, with which a stranger could fill the disk. -->
   <logger name="org.apache.zookeeper.server.NettyServerCnxnFactory" level="${LEEWAY_ZOOKEEPER_LOG:-off}"/>
 
+  <!-- It logs an error for a catalog of one member, which is as the operator asked. -->
+  <logger name="org.apache.zookeeper.server.quorum.QuorumPeerConfig" level="${LEEWAY_ZOOKEEPER_LOG:-off}"/>
   <root level="warn">
     <appender-ref ref="stderr"/>
   </root>
