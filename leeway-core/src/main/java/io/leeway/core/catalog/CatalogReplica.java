@@ -23,6 +23,17 @@ public final class CatalogReplica implements CatalogLog.Listener {
   /** Leaves room for the entry's own fields. */
   private static final int MAX_BATCH_BYTES = CatalogLog.MAX_ENTRY_BYTES - 64;
 
+  /**
+   * Every coordinator applies an entry in one go, and in a large fleet a put takes a millisecond.
+   */
+  private static final int MAX_BATCH_WRITES = 500;
+
+  /** Entries that take this long to apply can come faster than they are applied. */
+  private static final long HEAVY_ENTRY_US = 10_000;
+
+  /** One that is behind comes to its next such entry within this, whatever else it has to do. */
+  private static final long BETWEEN_HEAVY_ENTRIES_US = 1_000_000;
+
   private static final Outcome NO_QUORUM =
       Outcome.failed(
           Kind.UNCERTAIN,
@@ -59,6 +70,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
   private long lastToken;
   private long confirmedToken;
   private long askedAtUs;
+  private long busyUntilUs = Long.MIN_VALUE;
 
   public CatalogReplica(CatalogLog log, Clock clock, RandomGenerator random, Observer observer) {
     this.log = log;
@@ -71,6 +83,11 @@ public final class CatalogReplica implements CatalogLog.Listener {
   /** As far as it has been heard of, which may be behind. */
   public Catalog catalog() {
     return catalog;
+  }
+
+  /** Whether a confirmation that is late may only be queued behind entries that it is applying. */
+  public boolean isCatchingUp(long nowUs) {
+    return nowUs < busyUntilUs;
   }
 
   /** Calls back once, with an outcome that is durable unless it is uncertain. */
@@ -139,7 +156,9 @@ public final class CatalogReplica implements CatalogLog.Listener {
 
   private void fillBatch() {
     int bytes = 0;
-    while (!waiting.isEmpty() && bytes + waiting.element().bytes() <= MAX_BATCH_BYTES) {
+    while (!waiting.isEmpty()
+        && inFlight.size() < MAX_BATCH_WRITES
+        && bytes + waiting.element().bytes() <= MAX_BATCH_BYTES) {
       bytes += waiting.element().bytes();
       inFlight.add(waiting.remove());
       ticket = random.nextLong();
@@ -168,11 +187,16 @@ public final class CatalogReplica implements CatalogLog.Listener {
 
   @Override
   public void onEntry(long index, byte[] bytes) {
+    long beganAtUs = clock.monotonicUs();
     LogEntry entry = LogEntry.decode(bytes);
     List<Outcome> outcomes = new ArrayList<>();
     for (Request request : entry.requests()) {
       outcomes.add(catalog.apply(request, entry.stampUs()));
       observer.onApplied(request.command());
+      long nowUs = clock.monotonicUs();
+      if (nowUs - beganAtUs > HEAVY_ENTRY_US) {
+        busyUntilUs = nowUs + BETWEEN_HEAVY_ENTRIES_US;
+      }
       observer.onProgress();
     }
     if (inFlight.isEmpty() || entry.ticket() != ticket) {

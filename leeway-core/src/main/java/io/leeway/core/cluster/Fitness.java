@@ -30,6 +30,9 @@ public final class Fitness {
   /** One that hears nobody has been evicted by now, if anybody is left to do it. */
   private static final long CUT_OFF_GRACE_US = 1_000_000;
 
+  /** A flood of writes is over by then, or the zones are better off with one that keeps up. */
+  private static final long LONGEST_CATCH_UP_US = 30_000_000;
+
   private final CatalogReplica replica;
   private final Peers peers;
   private final long clockErrorUs;
@@ -62,6 +65,15 @@ public final class Fitness {
     return clockSound && catalogCurrent;
   }
 
+  /**
+   * What it tells its peers. One that is only behind with a flood of writes cannot answer, but it
+   * still vouches for its zones, and to move them would put the others behind too.
+   */
+  public boolean mayKeepZones(long nowUs) {
+    return isFit()
+        || (clockSound && replica.isCatchingUp(nowUs) && nowUs - fitAtUs < LONGEST_CATCH_UP_US);
+  }
+
   /** Why it is not fit, or null. */
   public @Nullable String problem() {
     if (!catalogCurrent) {
@@ -92,7 +104,7 @@ public final class Fitness {
     if (!loaded || isFit()) {
       fitAtUs = nowUs;
     }
-    if (!loaded || isFit() || !peers.isAnyFit(nowUs)) {
+    if (!loaded || mayKeepZones(nowUs) || !peers.isAnyFit(nowUs)) {
       notOutdoneAtUs = nowUs;
     }
     clockSound = loaded && isClockSound(now);

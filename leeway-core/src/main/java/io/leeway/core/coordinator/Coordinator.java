@@ -165,7 +165,9 @@ public final class Coordinator implements Machine, Link.Listener {
     TimeFix now = wallClock.read();
     signsOfLife.onPoll(now.monotonicUs());
     long nextUs = fitness.poll(now);
-    nextUs = Math.min(nextUs, peers.poll(now, fitness.isFit(), rounds::ownPartials));
+    nextUs =
+        Math.min(
+            nextUs, peers.poll(now, fitness.mayKeepZones(now.monotonicUs()), rounds::ownPartials));
     nextUs = Math.min(nextUs, rounds.poll(now));
     maybeTidy(now);
     succession.poll(now);

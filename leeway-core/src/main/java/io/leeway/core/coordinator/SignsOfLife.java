@@ -42,7 +42,7 @@ final class SignsOfLife implements Progress {
   public void onStep() {
     long nowUs = clock.monotonicUs();
     if (nowUs < silentAtUs && peers.areHeartbeatsLate(nowUs)) {
-      peers.sendHeartbeats(wallClock.read(), fitness.isFit());
+      peers.sendHeartbeats(wallClock.read(), fitness.mayKeepZones(nowUs));
     }
     if (nowUs < silentAtUs && switchboard.areHeartbeatsLate(nowUs)) {
       switchboard.reassureRelays(wallClock.read());

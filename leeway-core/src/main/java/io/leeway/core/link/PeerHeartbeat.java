@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A coordinator shows another that it is running, and what it takes the time to be.
  *
  * @param echo answers the receiver's last heartbeat, if that was recent: "I hear you too"
- * @param fit it trusts its clock and is in touch with the catalog
+ * @param fit it trusts its clock and is in touch with the catalog, or catching up with it
  */
 public record PeerHeartbeat(long sentAtUs, @Nullable Echo echo, boolean fit) implements Frame {
   @Override

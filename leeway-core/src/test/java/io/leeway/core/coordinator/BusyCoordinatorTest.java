@@ -12,9 +12,9 @@ class BusyCoordinatorTest {
 
   @Test
   void keepsItsPeersAndRelaysThroughOneLongEntry() {
-    submitQueries(2_000);
+    submitQueries(500);
 
-    assertThat(rig.commitSlowly(500)).isBetween(1_000 * MS, 2_900 * MS);
+    assertThat(rig.commitSlowly(MS)).isBetween(1_000 * MS, 2_900 * MS);
 
     assertThat(rig.toPeer.longestSilenceUs()).isLessThan(350 * MS);
     assertThat(rig.toRelay.longestSilenceUs()).isLessThan(350 * MS);
@@ -22,12 +22,23 @@ class BusyCoordinatorTest {
 
   @Test
   void fallsSilentIfTheWorkNeverEnds() {
-    submitQueries(2_000);
+    submitQueries(500);
 
-    long busyUs = rig.commitSlowly(5 * MS);
+    long busyUs = rig.commitSlowly(20 * MS);
 
     assertThat(busyUs - rig.toPeer.silentForUs()).isBetween(2_500 * MS, 3_100 * MS);
     assertThat(busyUs - rig.toRelay.silentForUs()).isBetween(2_500 * MS, 3_100 * MS);
+  }
+
+  @Test
+  void cutsAFloodOfWritesIntoSeveralEntries() {
+    submitQueries(2_000);
+
+    rig.commitSlowly(0);
+    assertThat(rig.coordinator.desk().catalog().queries()).hasSizeLessThan(1_000);
+
+    rig.run(100 * MS);
+    assertThat(rig.coordinator.desk().catalog().queries()).hasSize(2_001);
   }
 
   @Test
@@ -52,6 +63,36 @@ class BusyCoordinatorTest {
 
     rig.run(250 * MS);
     assertThat(rig.hasEvictedPeer()).isTrue();
+  }
+
+  @Test
+  void keepsItsZonesWhileItIsBehindWithTheLogButNotForEver() {
+    rig.logConfirms = false;
+
+    applyWritesFor(10, 2 * MS);
+    assertThat(rig.coordinator.desk().problem()).contains("catalog");
+    assertThat(rig.toPeer.saysFit).isTrue();
+    assertThat(rig.toRelay.closed).isFalse();
+
+    applyWritesFor(30, 2 * MS);
+    assertThat(rig.toPeer.saysFit).isFalse();
+    assertThat(rig.toRelay.closed).isTrue();
+  }
+
+  @Test
+  void isNotExcusedByWritesThatCostItNothing() {
+    rig.logConfirms = false;
+
+    applyWritesFor(3, 0);
+
+    assertThat(rig.toPeer.saysFit).isFalse();
+  }
+
+  private void applyWritesFor(int seconds, long lookUs) {
+    for (int half = 0; half < 2 * seconds; half++) {
+      submitQueries(10);
+      rig.run(500 * MS - rig.commitSlowly(lookUs));
+    }
   }
 
   private void submitQueries(int count) {

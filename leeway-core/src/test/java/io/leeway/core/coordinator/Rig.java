@@ -45,6 +45,8 @@ final class Rig implements Clock, CatalogLog {
   /** Notes when heartbeats are sent on it. */
   final class Wire implements Link {
     final List<Long> heartbeatsAtUs = new ArrayList<>();
+    boolean saysFit;
+    boolean closed;
 
     @Override
     public void send(Frame frame) {
@@ -53,10 +55,15 @@ final class Rig implements Clock, CatalogLog {
           || (frame instanceof PeerHeartbeat heartbeat && heartbeat.echo() != null)) {
         heartbeatsAtUs.add(nowUs);
       }
+      if (frame instanceof PeerHeartbeat heartbeat) {
+        saysFit = heartbeat.fit();
+      }
     }
 
     @Override
-    public void close() {}
+    public void close() {
+      closed = true;
+    }
 
     long silentForUs() {
       return nowUs - heartbeatsAtUs.get(heartbeatsAtUs.size() - 1);
@@ -73,11 +80,13 @@ final class Rig implements Clock, CatalogLog {
   final Wire toRelay = new Wire();
   final Coordinator coordinator;
   boolean peerRuns = true;
+  boolean logConfirms = true;
   private final Wire fromPeer = new Wire();
   private final Deque<Runnable> fromLog = new ArrayDeque<>();
   private long nowUs;
   private long usPerLook;
   private long peerSpokeAtUs;
+  private long relaySpokeAtUs;
   private long entries;
 
   /** Returns with both coordinators active, a query standing, and the rush of starting over. */
@@ -112,7 +121,8 @@ final class Rig implements Clock, CatalogLog {
         Echo echo = new Echo(nowUs, 0, new Bracket(wallUs(), wallUs()));
         coordinator.onFrame(fromPeer, new PeerHeartbeat(nowUs, echo, true));
       }
-      if (nowUs % (1_000 * MS) == 0) {
+      if (nowUs - relaySpokeAtUs >= 1_000 * MS) {
+        relaySpokeAtUs = nowUs;
         coordinator.onFrame(toRelay, new Pulse(nowUs));
       }
       deliverLog();
@@ -172,7 +182,9 @@ final class Rig implements Clock, CatalogLog {
 
   @Override
   public void confirm(long token) {
-    fromLog.add(() -> coordinator.logListener().onCurrent(token));
+    if (logConfirms) {
+      fromLog.add(() -> coordinator.logListener().onCurrent(token));
+    }
   }
 
   @Override

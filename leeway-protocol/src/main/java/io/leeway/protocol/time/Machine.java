@@ -8,7 +8,7 @@ package io.leeway.protocol.time;
 public interface Machine {
   /**
    * Does whatever is due. The host calls this after each batch of events, and at the time returned.
-   * Between two polls it hands over whatever had arrived before the first.
+   * Between two polls it hands over whatever the network had brought before the first.
    *
    * @return the {@link Clock#monotonicUs()} by which it must be called again
    */

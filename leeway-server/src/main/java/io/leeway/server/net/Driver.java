@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.Machine;
 import io.netty.channel.IoEventLoop;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -22,10 +24,18 @@ import org.jspecify.annotations.Nullable;
 public final class Driver implements Executor {
   private static final long LONGEST_SLEEP_US = 1_000_000;
 
+  /** A loop would work through a second's tasks, or 64 of any length, before it read again. */
+  private static final long EVENTS_PER_TURN_US = 50_000;
+
   private final IoEventLoop loop;
   private final Consumer<Throwable> onBug;
 
   // The rest belongs to the loop.
+
+  /** Events from other threads, each of which limits how many it has waiting. */
+  private final Queue<Runnable> inbox = new ArrayDeque<>();
+
+  private long spentOnInboxUs;
   private @Nullable Machine machine;
   private @Nullable Future<?> timer;
   private long timerDueUs = Long.MAX_VALUE;
@@ -52,7 +62,11 @@ public final class Driver implements Executor {
   @Override
   public void execute(Runnable event) {
     try {
-      loop.execute(() -> deliver(event));
+      loop.execute(
+          () -> {
+            inbox.add(event);
+            workOnInbox();
+          });
     } catch (RejectedExecutionException e) {
       // The loop has been shut down, and the machine with it.
     }
@@ -81,6 +95,17 @@ public final class Driver implements Executor {
   }
 
   /**
+   * What does not fit this turn is left until the sockets have been read and the machine polled.
+   */
+  private void workOnInbox() {
+    while (!inbox.isEmpty() && (stopped || spentOnInboxUs < EVENTS_PER_TURN_US)) {
+      long beganAtUs = Clock.SYSTEM.monotonicUs();
+      deliver(inbox.remove());
+      spentOnInboxUs += Clock.SYSTEM.monotonicUs() - beganAtUs;
+    }
+  }
+
+  /**
    * Scheduling with no delay, unlike executing, never adds to the tasks that are being run. So
    * there is a turn of reading between any two polls, and a machine that has been busy or paused
    * hears what others said meanwhile before it judges them silent.
@@ -99,6 +124,8 @@ public final class Driver implements Executor {
     if (dueUs < timerDueUs) {
       setTimer(dueUs);
     }
+    spentOnInboxUs = 0;
+    workOnInbox();
   }
 
   private void setTimer(long dueUs) {

@@ -13,6 +13,7 @@ import java.net.BindException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -119,6 +120,31 @@ class DriverTest {
       assertThat(seen.take()).isEqualTo(1L);
     }
     driver.stop(port::close);
+  }
+
+  @Test
+  void pollsBetweenLongEventsAndKeepsTheirOrder() throws InterruptedException {
+    startRecordingPolls();
+
+    driver.call(
+        () -> {
+          driver.execute(() -> takeLongOver("a"));
+          driver.execute(() -> takeLongOver("b"));
+          driver.execute(() -> seen.add("c"));
+          return driver;
+        });
+
+    for (String expected : List.of("a", "poll", "b", "poll", "c", "poll")) {
+      assertThat(seen.take()).isEqualTo(expected);
+    }
+  }
+
+  private void takeLongOver(String event) {
+    long untilUs = Clock.SYSTEM.monotonicUs() + 60_000;
+    while (Clock.SYSTEM.monotonicUs() < untilUs) {
+      Thread.onSpinWait();
+    }
+    seen.add(event);
   }
 
   private static void sendMalformed(DatagramSocket socket, InetSocketAddress to) {
