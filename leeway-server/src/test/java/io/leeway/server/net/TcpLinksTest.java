@@ -103,7 +103,7 @@ class TcpLinksTest {
           client.driver.execute(() -> link.send(LARGE));
         }
         client.expect(CLOSED);
-        assertThat(accepted.isClosed()).isFalse();
+        assertThat(accepted.getInputStream().available()).as("left unread").isPositive();
       }
     }
   }
