@@ -2,8 +2,10 @@
 
 import http.client
 import json
+import socket
 import ssl
 import time
+from contextlib import closing, suppress
 
 from .cluster import COORDINATORS, HTTP_PORT
 from .journal import now_us
@@ -49,6 +51,14 @@ class Api:
                 break
             time.sleep(0.05)
         raise RuntimeError(f"gave up after {call}")
+
+    def abandon(self, coordinator, path):
+        """Sends a read and hangs up, with no record."""
+        with closing(self._connect(coordinator, 1.0)) as connection, suppress(*FAILURES):
+            connection.request("GET", path, headers=self._headers)
+            connection.sock.shutdown(socket.SHUT_WR)
+            while connection.sock.recv(4096):
+                pass
 
     def events(self, coordinator, silence_s, last_id=None):
         """Yields (name, data, id) from a watch of all queries, until it breaks or falls silent."""

@@ -1,5 +1,7 @@
 """The processes, each on a host of its own, with security on."""
 
+import ctypes
+import os
 import shutil
 import signal
 import subprocess
@@ -7,6 +9,7 @@ import threading
 import time
 import zlib
 from contextlib import contextmanager, suppress
+from pathlib import Path
 
 from . import workload
 from .network import Network
@@ -15,8 +18,11 @@ MEMBERS = ["m1", "m2", "m3"]
 COORDINATORS = ["c1", "c2", "c3", "c4"]
 RELAYS = {zone: [f"{zone}a", f"{zone}b"] for zone in workload.ZONES}
 ALL_RELAYS = [relay for pair in RELAYS.values() for relay in pair]
+# With --far these are in a region of their own. The rest, and the clients, are in the east.
+WEST = ["m3", "c3", "c4", "z3", "z4", *RELAYS["z3"], *RELAYS["z4"]]
 HTTP_PORT, LINK_PORT, RELAY_PORT, CATALOG_PORT = 7400, 7410, 7420, 7430
 _JVM = ["java", "-Xmx400m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData"]
+_PTRACE_SEIZE, _PTRACE_INTERRUPT, _PTRACE_DETACH, _WAIT_FOR_THREADS = 0x4206, 0x4207, 17, 1 << 30
 
 
 def wait_until(condition, what, limit_s=60):
@@ -27,13 +33,24 @@ def wait_until(condition, what, limit_s=60):
         time.sleep(0.1)
 
 
+def _ptrace(request, thread):
+    if ctypes.CDLL(None, use_errno=True).ptrace(request, thread, None, None) != 0:
+        raise OSError(ctypes.get_errno(), "cannot stop one thread: the audit needs ptrace")
+
+
+def _is_coordinators(thread):
+    with suppress(OSError):  # It has just ended.
+        return (thread / "comm").read_text().startswith("coordinator-1-")
+
+
 class Cluster:
     """A zone's servers run on the host that has the zone's name."""
 
-    def __init__(self, repository, folder, seed):
+    def __init__(self, repository, folder, seed, far):
         self.folder, self.keys, self._seed = folder, folder / "keys", seed
         self.hosts = MEMBERS + COORDINATORS + ALL_RELAYS + workload.ZONES
-        self.network = Network(self.hosts)
+        self.far = far
+        self.network = Network(self.hosts, WEST if far else [])
         self.labels = workload.servers() | workload.servers(spare=True)
         self._processes = {}
         self._log_start = {}
@@ -66,6 +83,17 @@ class Cluster:
 
     def resume(self, host):
         self._running(host).send_signal(signal.SIGCONT)
+
+    @contextmanager
+    def stuck(self, coordinator):
+        """Stops the thread of its state machine, and leaves its API running."""
+        threads = Path(f"/proc/{self._running(coordinator).pid}/task").iterdir()
+        (thread,) = (int(t.name) for t in threads if _is_coordinators(t))
+        _ptrace(_PTRACE_SEIZE, thread)
+        _ptrace(_PTRACE_INTERRUPT, thread)
+        os.waitpid(thread, _WAIT_FOR_THREADS)
+        yield
+        _ptrace(_PTRACE_DETACH, thread)
 
     def tell(self, order, server, *words):
         """Gives an order about a server to its Fleet."""
@@ -157,6 +185,8 @@ class Cluster:
             part = f"relays/{zone}"
             words = ["relay", "--zone", zone, "--listen", self._at([host], RELAY_PORT)]
             words += ["--id", host, "--coordinators", self._at(COORDINATORS, LINK_PORT)]
+            # As docs/operating.md advises for a long link. It is true: all hosts share one clock.
+            words += ["--clock-error", "1ms"] if self.far else []
         return ["io.leeway.cli.Leeway", *words, "--credentials", self.keys / part]
 
     def _at(self, hosts, port):

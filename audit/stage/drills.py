@@ -19,7 +19,7 @@ def _until_beat_ms(from_ms, lease_ms):
     return -from_ms % (lease_ms - GRACE_MS)
 
 
-def _sleep_until(at_ms):
+def sleep_until(at_ms):
     time.sleep(max(0, at_ms / 1000 - time.time()))
 
 
@@ -37,8 +37,17 @@ class Drill(Lane):
         """Returns the next beat, just after its reports have been sent."""
         now_ms = now_us() // 1000
         beat_ms = now_ms + _until_beat_ms(now_ms, lease_ms)
-        _sleep_until(beat_ms + 150)
+        sleep_until(beat_ms + 150)
         return beat_ms
+
+    def owners(self):
+        zones = self.api.insist(self.dice, "GET", "/v1/status")["zones"]
+        owners = {state["name"]: state["owner"] for state in zones}
+        self.journal.note("owners", owners=owners)
+        return owners
+
+    def owner_of(self, zone):
+        return self.owners()[zone]
 
     def configure(self, lease_ms=LEASE_MS, retire_after_ms=0, among=COORDINATORS):
         settings = {"lease_ms": lease_ms, "retire_after_ms": retire_after_ms}
@@ -96,7 +105,7 @@ class Failovers(Drill):
         for fault in (self.pause, self.kill):
             self.settle()
             time.sleep(self.dice.uniform(0, BEAT_S))
-            fault([self._owner_of(self.dice.choice(workload.ZONES))], seconds=3, fails_over=True)
+            fault([self.owner_of(self.dice.choice(workload.ZONES))], seconds=3, fails_over=True)
         self.settle()
         # For longer than any answer lasts, so that only the client can withdraw it.
         self.pause(COORDINATORS, seconds=3.5)
@@ -106,11 +115,7 @@ class Failovers(Drill):
         """Its relays cannot reach its owner, which is well, but can reach the others."""
         zone = self.dice.choice(workload.ZONES)
         reasons = {id: "zone_silent" for id in workload.servers() if id.startswith(zone)}
-        self.cut(RELAYS[zone], [self._owner_of(zone)], seconds=8, stranded=zone, harms_only=reasons)
-
-    def _owner_of(self, zone):
-        zones = self.api.insist(self.dice, "GET", "/v1/status")["zones"]
-        return next(state["owner"] for state in zones if state["name"] == zone)
+        self.cut(RELAYS[zone], [self.owner_of(zone)], seconds=8, stranded=zone, harms_only=reasons)
 
 
 class LeaseChanges(Drill):
@@ -143,9 +148,9 @@ class LeaseChanges(Drill):
         laggard, lag_s = self.dice.choice(COORDINATORS), self.dice.uniform(0.3, 0.7)
         with ThreadPoolExecutor(len(silences) + 1) as threads:
             faults = [threads.submit(silence) for silence in silences]
-            _sleep_until(first_beat_ms - 300)
+            sleep_until(first_beat_ms - 300)
             faults.append(threads.submit(self.mute, MEMBERS, [laggard], seconds=lag_s))
-            _sleep_until(first_beat_ms - 200)
+            sleep_until(first_beat_ms - 200)
             others = [coordinator for coordinator in COORDINATORS if coordinator != laggard]
             self.configure(new_ms, among=others)
             for fault in faults:

@@ -1,10 +1,13 @@
-"""A network namespace for each host, on one bridge, and partitions between them."""
+"""A network namespace for each host, a bridge for each region, and partitions between them."""
 
 import itertools
 import subprocess
 from contextlib import contextmanager
 
-CLIENTS = "clients"  # The namespace of the audit itself, which holds the bridge.
+from .delay import lay_cable
+
+CLIENTS = "clients"  # The namespace of the audit itself, which holds the bridges.
+ONE_WAY_S = 0.040
 
 
 def _run(*command, text=None):
@@ -12,16 +15,19 @@ def _run(*command, text=None):
 
 
 class Network:
-    def __init__(self, hosts):
+    def __init__(self, hosts, far_hosts):
         self.address = {host: f"10.91.0.{n}" for n, host in enumerate([CLIENTS, *hosts], 1)}
         self._cuts = itertools.count()
         _run("mount", "-t", "tmpfs", "none", "/run")
         _run("ip", "link", "add", "lan", "type", "bridge")
         self._bring_up(CLIENTS, "lan")
+        if far_hosts:
+            self._add_far_region()
         for host in hosts:
+            bridge = "far" if host in far_hosts else "lan"
             _run("ip", "netns", "add", host)
             _run(*f"ip link add v{host} type veth peer name eth0 netns {host}".split())
-            _run("ip", "link", "set", f"v{host}", "master", "lan", "up")
+            _run("ip", "link", "set", f"v{host}", "master", bridge, "up")
             self._bring_up(host, "eth0")
 
     def on(self, host):
@@ -50,6 +56,12 @@ class Network:
     def partition(self, side, other_side):
         with self.dropping(side, other_side), self.dropping(other_side, side):
             yield
+
+    def _add_far_region(self):
+        _run("ip", "link", "add", "far", "up", "type", "bridge")
+        lay_cable("lan-end", "far-end", ONE_WAY_S)
+        for bridge in ("lan", "far"):
+            _run("ip", "link", "set", f"{bridge}-end", "master", bridge, "up")
 
     def _bring_up(self, host, device):
         steps = f"addr add {self.address[host]}/24 dev {device}\nlink set {device} up\n"

@@ -3,7 +3,7 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from . import drills, faults, workload
+from . import coincidences, drills, faults, refusals, workload
 from .clients import STEADY_IDS, Actor, Load
 from .cluster import COORDINATORS, Cluster, wait_until
 
@@ -11,10 +11,10 @@ from .cluster import COORDINATORS, Cluster, wait_until
 RECOVERY_S = 18
 
 
-def perform(repository, folder, seed):
+def perform(repository, folder, seed, far):
     for part in ("record", "logs", "disks"):
         (folder / part).mkdir()
-    cluster = Cluster(repository, folder, seed)
+    cluster = Cluster(repository, folder, seed, far)
     operator = Actor(cluster, "operator", seed, "admin")
     _set_up(cluster, operator)
     print(f"Seed {seed}: the faults, as each ends", flush=True)
@@ -27,6 +27,10 @@ def perform(repository, folder, seed):
     drills.Failovers(cluster, seed).run()
     drills.LeaseChanges(cluster, seed).run()
     drills.Retirement(cluster, seed).run(edge.untouched())
+    refusals.RefusedWrites(cluster, seed).run()
+    coincidences.Coincidences(cluster, seed).run()
+    if far:
+        coincidences.RegionsApart(cluster, seed).run()
     lanes = [faults.Coordinators(cluster, seed), faults.Catalog(cluster, seed), edge]
     with ThreadPoolExecutor() as pool:
         for running in [pool.submit(lane.run) for lane in lanes]:
@@ -61,8 +65,7 @@ def _set_up(cluster, operator):
         ask("PUT", f"/v1/metrics/{name}", metric)
     wait_until(lambda: ask("GET", "/v1/status")["sources"] == len(founders), "enrolment")
     time.sleep(2.5)
-    operator.journal.note(
-        "begin", labels=cluster.labels, founders=founders, metrics=workload.METRICS
-    )
+    fleet = {"labels": cluster.labels, "founders": founders, "metrics": workload.METRICS}
+    operator.journal.note("begin", **fleet, far=cluster.far)
     for id in STEADY_IDS:
         operator.write(id, workload.random_query(operator.dice))

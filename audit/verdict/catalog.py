@@ -92,6 +92,18 @@ def refusals_change_nothing(record):
         yield refusal["id"] not in shown, refusal
 
 
+def refused_puts_change_nothing(record):
+    """Nor do deletes. Their ids were written once, beforehand, or never."""
+    for refusal in record.refused_writes:
+        id = refusal["id"]
+        wanted = record.writes[id][0]["reply"]["revision"] if id in record.writes else None
+        later = (call for call in record.calls if call["sent_us"] > refusal["at_us"])
+        read = (shown[id] for call in later if id in (shown := _shown_by(call, [id])))
+        revisions = {query and query["revision"] for query in read}
+        answered = {a["data"]["revision"] for a in record.answers if a["data"]["query"] == id}
+        yield revisions == {wanted} and answered <= {wanted}, (refusal, [*revisions, *answered])
+
+
 def full_disks_stop_members(record):
     for member in record.full_disks:
         yield member["status"] not in (None, 0) and "cannot write to" in member["log"], member

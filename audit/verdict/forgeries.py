@@ -3,6 +3,7 @@
 A forgery takes a shallow copy of the record, and replaces lists instead of changing them.
 """
 
+from .speed import allowance_us
 from .truth import BEAT_US
 
 
@@ -135,6 +136,14 @@ def refused_write_made(record):
     record.answers = [_saying(record.answers[0], query=ghost)]
 
 
+def refused_put_made(record):
+    """Only a put that was refused as unavailable could have been made."""
+    puts = (write for write in record.refused_writes if write["method"] == "PUT")
+    put = _first(puts, lambda write: write["code"] == "unavailable")
+    record.refused_writes = [put]
+    record.answers = [_saying(record.answers[0], query=put["id"], revision=-1)]
+
+
 def full_disk_ignored(record):
     record.full_disks = [{**member, "status": None} for member in record.full_disks]
 
@@ -158,8 +167,9 @@ def one_agent_in_doubt(record):
     record.claims = list(map(doubting, record.claims))
 
 
-def delivered_late(delay_us):
+def delivered_late(limit_us):
     def forge(record):
+        delay_us = limit_us + allowance_us(record)
         record.answers = [{**a, "at_us": a["at_us"] + delay_us} for a in record.answers]
 
     return forge
@@ -169,6 +179,23 @@ def stranded_zone_stays_dark(record):
     fault = _first(record.faults, lambda fault: "stranded" in fault)
     span_us = range(fault["from_us"], fault["at_us"])
     record.answers = [a for a in record.answers if a["at_us"] not in span_us]
+
+
+def zones_given_back(record):
+    first = _first(record.placements, lambda placement: placement["actor"] == "Failovers")
+    record.placements = [first, first]
+
+
+def silences_left_to_expire(record):
+    """Raw watchers are told of nothing until 1.25 s after its beat, where 1.1 s is promised."""
+
+    def delayed(answer):
+        if not answer["actor"].startswith("watcher") or answer["data"]["status"] == "bounded":
+            return answer
+        late_us = answer["data"].get("timestamp_us", 0) + 1_250_000
+        return {**answer, "at_us": max(answer["at_us"], late_us)}
+
+    record.answers = list(map(delayed, record.answers))
 
 
 def live_server_retired(record):

@@ -17,6 +17,7 @@ class Record:
         self.calls, self.faults, self.notices = of["call"], of["fault"], of["notice"]
         self.stalls, self.refusals, self.full_disks = of["stall"], of["refusal"], of["full disk"]
         self.rosters, self.abandoned = of["roster"], of["abandoned"]
+        self.refused_writes, self.placements = of["refused write"], of["owners"]
         self.truth = Truth(folder / "record", self.begin, of)
 
         self.writes = defaultdict(list)

@@ -48,23 +48,34 @@ CHECKS = {
     speed.silences_are_over_soon: delivered_late(speed.RECOVERED_US),
     speed.failovers_are_quick: delivered_late(speed.FAILED_OVER_US),
     speed.stranded_zones_move: forgeries.stranded_zone_stays_dark,
+    speed.adoptions_are_quick: delivered_late(speed.FAILED_OVER_US),
+    speed.old_owners_are_shunned: forgeries.zones_given_back,
+    speed.lateness_hides_no_silence: forgeries.silences_left_to_expire,
+    speed.known_silences_do_not_wait: delivered_late(speed.FLAGGED_US),
     catalog.revisions_are_current: forgeries.replaced_revision,
     catalog.reads_are_linearizable: forgeries.write_lost,
     catalog.writes_survive: forgeries.write_lost,
     catalog.revisions_grow: forgeries.revision_reused,
     catalog.retries_count_once: forgeries.retry_made_again,
     catalog.refusals_change_nothing: forgeries.refused_write_made,
+    catalog.refused_puts_change_nothing: forgeries.refused_put_made,
     catalog.full_disks_stop_members: forgeries.full_disk_ignored,
     catalog.no_quorum_no_bound: forgeries.everything_bounded,
     catalog.no_quorum_no_reply: forgeries.every_call_succeeds,
     catalog.trespassers_are_refused: forgeries.every_call_succeeds,
     catalog.impostors_are_not_heard: claim(_widened, lambda d: {"reason": "duplicate_source"}),
 }
+FAR_CHECKS = {
+    speed.a_lost_region_is_flagged_soon: delivered_late(speed.FLAGGED_US),
+    speed.the_other_region_carries_on: delivered_late(speed.FAILED_OVER_US),
+    speed.regions_rejoin_soon: delivered_late(speed.RECOVERED_US),
+}
 
 
 def judge(folder):
     """A check passes if it looked at something, found no breach, and noticed its forgery."""
     record = Record(folder)
+    checks = CHECKS | FAR_CHECKS if record.begin["far"] else CHECKS
     statuses = Counter(answer["data"]["status"] for answer in record.answers)
     writes = sum(map(len, record.writes.values()))
     print(f"{len(record.faults)} faults, {writes} writes, answers delivered: {dict(statuses)}")
@@ -76,12 +87,12 @@ def judge(folder):
     # Forked workers inherit the record, which is too large to send to them.
     workers = multiprocessing.get_context("fork").Pool(WORKERS, _inherit, [record])
     with workers, open(folder / "breaches.jsonl", "w") as log:
-        for check, (looked_at, breaches, noticed) in zip(CHECKS, workers.imap(_try, CHECKS)):
+        for check, (looked_at, breaches, noticed) in zip(checks, workers.imap(_try, checks)):
             log.writelines(json.dumps([check.__name__, each]) + "\n" for each in breaches)
             outcome = "noticed" if noticed else "MISSED"
             print(f"{check.__name__:32}{looked_at:10}{len(breaches):10}  {outcome}", flush=True)
             failed += bool(breaches or not looked_at or not noticed)
-    print(f"{len(CHECKS) - failed} passed, {failed} failed")
+    print(f"{len(checks) - failed} passed, {failed} failed")
     return not failed
 
 
@@ -93,7 +104,7 @@ def _inherit(record):
 def _try(check):
     results = list(check(_record))
     breaches = [evidence for kept, evidence in results if not kept]
-    return len(results), breaches, _notices(check, CHECKS[check], _record)
+    return len(results), breaches, _notices(check, (CHECKS | FAR_CHECKS)[check], _record)
 
 
 def _notices(check, forge, record):

@@ -1,13 +1,20 @@
-"""How soon a fault shows, and how soon it is over. Only faults that are made alone are timed."""
+"""How soon a fault shows, and how soon it is over. The storm's faults are not timed."""
 
 from collections import defaultdict
 
-from .timing import is_whole
+from .timing import HANDOVER_US, PAST_THE_LEASE_US, is_whole
+from .truth import BEAT_US, LEASE_US
 
 # The targets that docs/benchmarks.md holds 99% of a storm's queries to. Here all must meet them.
 FLAGGED_US = 2_600_000
 RECOVERED_US = 2_500_000
 FAILED_OVER_US = 3_000_000
+# What it allows each of them on separate machines. The promises get no such allowance.
+FAR_ALLOWANCE_US = 1_000_000
+
+
+def allowance_us(record):
+    return FAR_ALLOWANCE_US if record.begin["far"] else 0
 
 
 class Watches:
@@ -21,18 +28,48 @@ class Watches:
             if "stream" in answer:
                 self._answers[answer["actor"], answer["data"]["query"]].append(answer)
 
-    def show(self, test, fault, due_us):
+    def show(self, test, fault, due_us, ids=None):
         """Judges each watch of each query that the fault touches, by what came after it began."""
-        gone = [f"watcher-{host}" for host in fault["hosts"]]
-        for id, members in self._members.items():
-            if not members.isdisjoint(fault.get("harms_only", members)):
-                for name in (name for name in self._names if name not in gone):
-                    shown_us = self._first_us(name, id, test, fault["from_us"])
-                    yield shown_us <= due_us, (name, id, fault["name"], due_us, shown_us - due_us)
+        names = self._without(fault["hosts"] + fault.get("out_of_action", []))
+        for id in self.touched_by(fault) if ids is None else ids:
+            for name in names:
+                shown_us = self._first_us(name, id, test, fault["from_us"])
+                yield shown_us <= due_us, (name, id, fault["name"], due_us, shown_us - due_us)
+
+    def hold_nothing_whole(self, fault, from_us):
+        """From then until the fault ends, the last answer of each query that it touches."""
+        for id in self.touched_by(fault):
+            for name in self._without(fault.get("out_of_action", [])):
+                due_us = from_us + (HANDOVER_US if name == "library" else 0)
+                answers = [a for a in self._answers[name, id] if a["at_us"] < fault["at_us"]]
+                first_held = max(0, sum(a["at_us"] <= due_us for a in answers) - 1)
+                whole = list(filter(is_whole, answers[first_held:]))
+                yield not whole, (name, id, fault["name"], due_us, whole)
+
+    def touched_by(self, fault):
+        victims = fault.get("harms_only") or fault.get("silenced")
+        return [id for id, of in self._members.items() if not of.isdisjoint(victims or of)]
+
+    def _without(self, hosts):
+        return [name for name in self._names if name.removeprefix("watcher-") not in hosts]
 
     def _first_us(self, name, id, test, after_us):
         later = (a for a in self._answers[name, id] if a["data"].get("timestamp_us", 0) > after_us)
         return next((answer["at_us"] for answer in later if test(answer)), float("inf"))
+
+
+def _flagged(record, watches, fault):
+    due_us = fault["began_us"] + FLAGGED_US + allowance_us(record)
+    return watches.show(lambda answer: not is_whole(answer), fault, due_us)
+
+
+def _recovered(record, watches, fault):
+    return watches.show(is_whole, fault, fault["at_us"] + RECOVERED_US + allowance_us(record))
+
+
+def _failed_over(record, watches, fault, ids=None):
+    due_us = fault["began_us"] + FAILED_OVER_US + allowance_us(record)
+    return watches.show(is_whole, fault, due_us, ids)
 
 
 def _cuts(record):
@@ -42,19 +79,19 @@ def _cuts(record):
 def silences_are_flagged_soon(record):
     watches = Watches(record)
     for fault in _cuts(record):
-        yield from watches.show(lambda a: not is_whole(a), fault, fault["began_us"] + FLAGGED_US)
+        yield from _flagged(record, watches, fault)
 
 
 def silences_are_over_soon(record):
     watches = Watches(record)
     for fault in _cuts(record):
-        yield from watches.show(is_whole, fault, fault["at_us"] + RECOVERED_US)
+        yield from _recovered(record, watches, fault)
 
 
 def failovers_are_quick(record):
     watches = Watches(record)
     for fault in (fault for fault in record.faults if "fails_over" in fault):
-        yield from watches.show(is_whole, fault, fault["began_us"] + FAILED_OVER_US)
+        yield from _failed_over(record, watches, fault)
 
 
 def stranded_zones_move(record):
@@ -62,3 +99,60 @@ def stranded_zones_move(record):
     watches = Watches(record)
     for fault in (fault for fault in record.faults if "stranded" in fault):
         yield from watches.show(is_whole, fault, fault["at_us"])
+
+
+def adoptions_are_quick(record):
+    watches = Watches(record)
+    for fault in (fault for fault in record.faults if "stranded" in fault):
+        yield from _failed_over(record, watches, fault)
+
+
+def old_owners_are_shunned(record):
+    """It loses the zone and gains none, even when the next drill's failover is looking for an heir.
+    Later drills may leave nobody else."""
+    before, *later = (p["owners"] for p in record.placements if p["actor"] == "Failovers")
+    fault = next(fault for fault in record.faults if "stranded" in fault)
+    old_owner = before[fault["stranded"]]
+    for owners in later:
+        for zone, owner in owners.items():
+            may_have = zone != fault["stranded"] and before[zone] == old_owner
+            yield owner != old_owner or may_have, (old_owner, before, owners)
+
+
+def lateness_hides_no_silence(record):
+    """However late the cluster is, a watcher is told in 3 s, and need not rely on the expiry. They
+    are counted from the last beat that the silent can have reported for."""
+    watches = Watches(record)
+    for fault in (fault for fault in record.faults if "silenced" in fault):
+        last_beat_us = fault["from_us"] - fault["from_us"] % BEAT_US
+        yield from watches.hold_nothing_whole(fault, last_beat_us + LEASE_US + PAST_THE_LEASE_US)
+
+
+def known_silences_do_not_wait(record):
+    """A server whose own coordinator works is flagged as soon as if nothing else were wrong."""
+    watches = Watches(record)
+    for fault in (fault for fault in record.faults if fault.get("known")):
+        yield from _flagged(record, watches, fault)
+
+
+def _partings(record):
+    return [fault for fault in record.faults if "apart" in fault]
+
+
+def a_lost_region_is_flagged_soon(record):
+    watches = Watches(record)
+    for fault in _partings(record):
+        yield from _flagged(record, watches, fault)
+
+
+def the_other_region_carries_on(record):
+    watches = Watches(record)
+    for fault in _partings(record):
+        untouched = set(record.end["steady"]).difference(watches.touched_by(fault))
+        yield from _failed_over(record, watches, fault, sorted(untouched))
+
+
+def regions_rejoin_soon(record):
+    watches = Watches(record)
+    for fault in _partings(record):
+        yield from _recovered(record, watches, fault)

@@ -164,8 +164,9 @@ def no_lease_hides_a_lapse(record):
     bounded one after it, unless the first has expired in between."""
     previous = {}
     for answer in record.answers:
-        if answer["actor"].startswith("watcher") and answer["data"]["query"] == "each-server":
-            stream = answer["actor"], answer["stream"]
+        query = answer["data"]["query"]
+        if answer["actor"].startswith("watcher") and query.startswith("each-server"):
+            stream = answer["actor"], answer["stream"], query
             before = previous.get(stream, answer)
             previous[stream] = answer
             span_us = before["data"]["timestamp_us"], answer["data"]["timestamp_us"]
