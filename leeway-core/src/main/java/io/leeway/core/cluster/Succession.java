@@ -114,7 +114,7 @@ public final class Succession {
   private void evictSuspects(long nowUs) {
     List<Seat> others = otherActiveSeats();
     long fading = others.stream().filter(seat -> peers.isFading(seat.id(), nowUs)).count();
-    boolean minority = 2 * fading > others.size() + 1;
+    long shortestWaitUs = 2 * fading > others.size() + 1 ? MINORITY_WAIT_US : 0;
     suspectSinceUs.keySet().retainAll(others.stream().map(Seat::id).toList());
     for (Seat seat : others) {
       boolean isLost = peers.isLost(seat.id(), nowUs);
@@ -122,12 +122,16 @@ public final class Succession {
         suspectSinceUs.remove(seat.id());
         continue;
       }
-      boolean urgent = isLost && !isNothingAtStake() && !peers.mayOnlyBeBusy(seat.id(), nowUs);
-      long waitUs = !urgent ? Fitness.UNFIT_GRACE_US : minority ? MINORITY_WAIT_US : 0;
+      long waitUs = isLost && hasNoExcuse(seat, nowUs) ? shortestWaitUs : Fitness.UNFIT_GRACE_US;
       if (nowUs - suspectSinceUs.computeIfAbsent(seat.id(), id -> nowUs) >= waitUs) {
         propose(new Evict(self, seat.id(), seat.seenAt(), false), nowUs);
       }
     }
+  }
+
+  /** Otherwise a silent coordinator is borne with for as long as an unfit one. */
+  private boolean hasNoExcuse(Seat seat, long nowUs) {
+    return !isNothingAtStake() && !peers.mayOnlyBeBusy(seat.id(), nowUs);
   }
 
   /** One step a beat, taken by the first active coordinator alone. */
