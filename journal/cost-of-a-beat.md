@@ -54,3 +54,31 @@ Every coordinator still merges every term and makes every answer, so that part o
 partials by its square. With 16 coordinators for Kestrel's fleet they took 2.9 cores on a busy machine, against 0.7 with one, and 2.2% of streaming reached them.
 Giving each term one coordinator that merges it would mend that, at the price of another hop in every answer and a second kind of
 ownership to fail over. We left it: one coordinator carries 60,000 sources, so 16 are for a million, where this cost is small.
+
+## What grows with the coordinators
+
+Messages into coordinators, in replays of 70 s of Kestrel with the number of coordinators patched, in percent of streaming. A message counts once for each 1,400 bytes.
+
+| | 4 | 16 | grows as |
+| --- | --- | --- | --- |
+| partials | 0.086 | 1.318 | nearly the square: a wide term has members at most coordinators, and each tells all |
+| peers' heartbeats | 0.020 | 0.400 | the square |
+| spikes passed on to peers | 0.036 | 0.182 | the number of peers |
+| all that relays send | 0.187 | 0.195 | not at all |
+
+In a real run with 16 on 16 cores, the coordinators' own threads took 1.7 s a beat between them. The compiler took another 0.5 s, the API's loops 0.3 s and the history 0.1 s,
+since each process warms up, and keeps every answer, for itself. (The bench failed that run, because its replay fell 7.5 s behind at some point. We only profiled it.)
+One such thread spent 17% on planning, 15% on drafting, 13% on reading and tallying partials, 13% on sending, 11% on its own zones' digests and summaries, 5% on judging its
+peers at each poll, and 4% on spikes. So there is no one thing to mend. Each coordinator has a sixteenth of the evidence, but goes through every term to plan, and every query to answer.
+
+One part grows faster than the square. For each entry of each partial, every coordinator adds up that term's members in all the partials, to see whether it can be answered yet.
+In the replays, that and drafting took 45 ms a beat in all with 4, and 390 ms with 16. A running count would save part of those 13%. It would be more state to keep right
+when a partial is set aside, and more work for small clusters, so we left it.
+
+Three fields were kept for speed, and had never been measured alone. These are median ms a beat for all 16 coordinators, in three replays each:
+
+| | part of the work | with | without | so |
+| --- | --- | --- | --- | --- |
+| the tally's array of sheets | tallying and drafting | 378 to 418 | 447 to 477 | kept, though with 4 it makes no difference |
+| an extract's size | summaries | 54 to 58 | 57 to 58 | removed; with 4 it was 40 to 45 against 40 to 42 |
+| the bitmap of zones heard | summaries | 54 to 58 | 53 to 68 | kept, but only because the code is shorter with it |

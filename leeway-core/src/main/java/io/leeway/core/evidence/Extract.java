@@ -19,7 +19,6 @@ public final class Extract implements Readings {
   private final ZoneEvidence zone;
   private final Group group;
   private final Positions known;
-  private final int size;
   private final Absence absence;
   private @Nullable Interval sum;
   private @Nullable Peaked highest;
@@ -30,8 +29,7 @@ public final class Extract implements Readings {
     this.zone = zone;
     this.group = group;
     this.known = group.sources().within(zone.withValues(group.metric()));
-    this.size = known.size();
-    this.absence = size == group.sources().size() ? Absence.NONE : findAbsence();
+    this.absence = size() == group.sources().size() ? Absence.NONE : findAbsence();
   }
 
   public Absence absence() {
@@ -40,7 +38,7 @@ public final class Extract implements Readings {
 
   @Override
   public int size() {
-    return size;
+    return known.size();
   }
 
   @Override
@@ -94,13 +92,13 @@ public final class Extract implements Readings {
 
   /** Works out now what was asked of the same group at an earlier instant. */
   void anticipate(Extract earlier) {
-    if (size > 0 && earlier.sum != null) {
+    if (size() > 0 && earlier.sum != null) {
       sum();
     }
-    if (size > 0 && earlier.highest != null) {
+    if (size() > 0 && earlier.highest != null) {
       furthest(Reduction.MAX);
     }
-    if (size > 0 && earlier.lowest != null) {
+    if (size() > 0 && earlier.lowest != null) {
       furthest(Reduction.MIN);
     }
   }
@@ -119,11 +117,11 @@ public final class Extract implements Readings {
   private Interval addUp() {
     long lo = 0;
     long hi = 0;
-    for (int member = 0; member < size; member++) {
+    for (int member = 0; member < size(); member++) {
       Interval value = value(member);
       lo += value.lo();
       hi += value.hi();
     }
-    return zone.sum(group, new Interval(lo, hi), size == group.sources().size());
+    return zone.sum(group, new Interval(lo, hi), size() == group.sources().size());
   }
 }
