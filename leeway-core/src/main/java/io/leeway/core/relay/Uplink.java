@@ -38,6 +38,12 @@ final class Uplink {
   /** One failure to reach the owner is usual at a failover. So many in a row are reported. */
   private static final int FAILURES_TO_REPORT = 2;
 
+  /**
+   * A relay that stands by leaves it to the active one for a while. If it were adopted first it
+   * would take over, and the reports that the other holds would be lost.
+   */
+  private static final int STANDBY_FAILURES_TO_REPORT = 5;
+
   private static final long FIRST_RETRY_US = 10_000;
   private static final long LAST_RETRY_US = 250_000;
 
@@ -176,7 +182,8 @@ final class Uplink {
     LOG.debug("relay {} of zone {} dials {}", config.id(), config.zone(), address);
     call = new Call(dialer.dial(address), address, nowUs, redirected);
     redirected = false;
-    String unreachable = ownerFailures >= FAILURES_TO_REPORT ? owner : "";
+    int toReport = wasActive ? FAILURES_TO_REPORT : STANDBY_FAILURES_TO_REPORT;
+    String unreachable = ownerFailures >= toReport ? owner : "";
     send(new RelayHello(config.zone(), config.id(), wasActive, unreachable));
 
     deadlineUs = nowUs + (FIRST_REPLY_US << Math.max(0, timeouts - HASTY_TIMEOUTS));

@@ -42,6 +42,9 @@ public final class Switchboard {
   /** A relay whose owner seems dead is kept this long, since its zone is about to move. */
   private static final long HOLD_US = 1_000_000;
 
+  /** One that cannot reach its owner is kept until a verdict can show that its zone is dark. */
+  private static final long COMPLAINT_US = 2_000_000;
+
   private static final int SILENT_LEASES = 3;
 
   /** A poll that is only this late is left to send the heartbeats itself. */
@@ -260,8 +263,9 @@ public final class Switchboard {
       } else {
         hangUp(caller);
       }
-    } else if (zone != null && owner != null && shouldAdopt(zone, owner, caller, nowUs)) {
-      if (adopting.add(name)) {
+    } else if (zone != null && owner != null && hearsComplaint(caller, owner, nowUs)) {
+      // Only a zone that is dark anyway: its other relay may have no trouble with the owner.
+      if (!listener.wasHeard(zone) && adopting.add(name)) {
         replica.submit(
             "", new Adopt(self, owner.id(), zone.number()), outcome -> adopting.remove(name));
       }
@@ -272,13 +276,11 @@ public final class Switchboard {
     }
   }
 
-  /** Only a zone that is dark anyway: its other relay may have no trouble with the owner. */
-  private boolean shouldAdopt(Zone zone, Seat owner, Caller caller, long nowUs) {
+  private boolean hearsComplaint(Caller caller, Seat owner, long nowUs) {
     return caller.hello().unreachable().equals(owner.address())
-        && nowUs - caller.arrivedAtUs() <= HOLD_US
+        && nowUs - caller.arrivedAtUs() <= COMPLAINT_US
         && fitness.isFit()
-        && replica.catalog().placement().isServing(self)
-        && !listener.wasHeard(zone);
+        && replica.catalog().placement().isServing(self);
   }
 
   private void assign(Roster roster, long nowUs) {

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What random trials cannot ask for: that one fault, on its own, costs no more than it must. */
 class ScenariosTest {
@@ -250,6 +251,31 @@ class ScenariosTest {
 
     assertThat(scene.run(2 * BEAT_US - 200_000))
         .filteredOn(one -> isOf(one, "a"))
+        .last()
+        .matches(this::isBounded);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {100, 300, 500, 700, 900, 1_100, 1_300, 1_500, 1_700})
+  void aSiteWithADistantRelayIsAdoptedWithinTwoBeats(long afterBeatMs) {
+    List<RelayHost> relays = scene.world.relays();
+    // Each site's second relay is nearer to the coordinators, and so is the first to complain.
+    List<RelayHost> distant =
+        Stream.of("a", "b", "c", "d").map(site -> scene.world.relaysOf(site).get(0)).toList();
+    scene
+        .world
+        .network()
+        .impair(
+            (from, to) ->
+                (distant.contains(from) && to instanceof CoordinatorHost)
+                    || (distant.contains(to) && from instanceof CoordinatorHost),
+            Conditions.delayed(100_000, 0));
+    scene.run(2 * BEAT_US);
+    scene.runPastBeat(afterBeatMs * 1_000);
+    cutApart(scene.ownerOf("a"), relays);
+
+    assertThat(scene.run(2 * BEAT_US - 200_000))
+        .filteredOn(one -> isOf(one, "all"))
         .last()
         .matches(this::isBounded);
   }
