@@ -68,7 +68,7 @@ While zones were moving all the time, the stand-ins' process ran out of sockets,
 
 ## What is left
 
-- It has not run on separate machines, with real relays, or with TLS.
+- [On separate machines](separate-machines.md#the-present-version-160-small-machines-and-a-million-sources-on-68), with real relays and TLS, it held too, but settled slowly.
 - A collector's pause, or a starved thread, still looks like death. In the last two runs 1,500 and 3,100 relays' links timed out during the first puts.
 - A coordinator that is busy but useless keeps its zones for up to 3 s longer than it did, or 30 s in a flood of writes.
 - Every coordinator still finds every selector's members in the whole fleet. A restore puts all its queries in one entry, and we did not try one at this size.

@@ -23,11 +23,17 @@ process that holds each frame for 40 ms. A run of ten faults takes three minutes
 Reading the relay's rule, we also found that a site which had been cut from *every* coordinator would blame its owner when it came back, be
 adopted by another, and have the owner shunned for five minutes. Now a failure counts only if some coordinator had just been heard.
 
-The changes were measured together, on the real machines: see the fifth and sixth runs in [separate-machines.md](separate-machines.md).
+The changes were measured together, on the real machines: see [the last three runs](separate-machines.md#three-more-runs).
+
+**One recovery still took 4.2 s** there, with a coordinator cut from its relays. A zone's two relays search on their own. When the one that stood by
+complained first, it was adopted and took over, and the reports that the other held were lost with a beat. Now it leaves the complaint to the active relay for
+three more failures, and a coordinator keeps a relay that complains until the next verdict. In the rehearsal, five such cuts at different points of the beat went from
+2.3, 3.2, 4.0, 2.9 and 3.3 s to 2.2, 2.4, 2.3, 2.4 and 2.7 s.
 
 ## Wrong guesses
 
 - We had blamed the regions' slow heal on the far catalog member. The answers were waiting for relays, which need no catalog.
+- We took one cut from the relays, at one point of the beat, to show that adoption was mended. It was the worst point that mattered.
 - We expected the stepped clocks to show in the rehearsal. They did not: its relays had faster cores and no tunnels. That cause came from the real
   run's record, in which each step cost the beat that followed it and no other.
 

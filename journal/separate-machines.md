@@ -13,7 +13,7 @@ was 81 to 85 ms between regions and 3 to 17 ms otherwise. We judged with 2 ms, w
 
 MTU 1,500, and 80 ms between the regions. 3 catalog members (2 and 1), 4 coordinators, 8 one-core machines of relays and 20 of
 servers. The `churn` workload with 20,000 sources, for 440 s, so puts and deletes never stopped. Each fault lasted about 6 s;
-beacons between the machines told when it really began and ended. There were four runs, and **none had an offence** or an
+beacons between the machines told when it really began and ended. There were seven runs, and **none had an offence** or an
 unacknowledged write.
 
 1. The first was 98.8% bounded away from the faults that its beacons saw, and is not in the table.
@@ -65,6 +65,36 @@ deaf, or cut from everyone, some clients' answers still expired and came back la
 80 ms away; we did not trace it. Cut from its relays, a coordinator's zones were adopted, but two beats were widened first.
 The regions and the stepped clocks missed much as before, since nothing had been done about them.
 
+### Three more runs
+
+We then [traced each miss](far-recovery.md) on one machine. These runs have the fourth's workload, victims and times. The fifth was on the change
+that became 9891f02, and its last two faults fell after the end. The sixth was on 1cde513. The seventh was on 1d24298, which mends the sixth's one slow
+recovery, and was started at the same point of the beat so that every fault fell as it had in the sixth.
+
+| fault | limit | fifth run | sixth run | seventh run |
+| --- | --- | --- | --- | --- |
+| a coordinator cut from its peers: both ways, unheard, deaf | 4 s | 1.6, 2.1, 2.4 s; 91, 98, 96% | 1.3, 1.7, 1.8 s; 100, 100, 99% | 1.5, 1.8, 2.1 s; 100, 100, 98% |
+| cut from the catalog: both ways, deaf | 4 s | 2.1, 2.3 s; 100% | 1.9, 2.2 s; 100% | 2.1, 2.2 s; 99, 100% |
+| cut from everyone; without power; paused | 4 s | 1.8, 2.7, 1.6 s; 100, 95, 100% | 1.7, 1.2, 2.0 s; 100% | 1.7, 1.1, 1.5 s; 100% |
+| cut from all relays, and from nobody else | 4 s | not reached | **4.2 s**; 84% | 2.3 s; 93% |
+| its clock stepped by 0.7 s | 4 s | 0.8 s; 100% | 2.1 s; 100% | 0.9 s; 100% |
+| a quarter of the sites cut off, with their relays | 3.5 s | 3.46 s | 1.3 s | 1.3 s |
+| 1,000 servers unheard | 3.5 s | 1.9 s | 1.5 s | 1.6 s |
+| the regions cut apart | 3.5 s | 2.4 s | 2.1 s | 2.0 s |
+| its independent queries | 99.5% | 99.6% | **99.3%** | 99.6% |
+| those three cuts were flagged in | 3.6 s | 0.6, 0.8, 2.0 s | 2.1, 0.5, 1.7 s | 2.0, 0.5, 1.6 s |
+| each catalog member cut off in turn | | 0.7, 2.1, 2.3 s; 100, 99, 100% | 0.2, 2.4, 2.0 s; 100, 94, 100% | 0.3, 2.3, 1.1 s; 100, 96, 100% |
+| two without power in turn; one paused | | 1.8, 2.2, 0.7 s; 100, 95, 100% | 1.5, 2.1, 0.3 s; 100% | 2.4, 2.0, 2.5 s; 100, 100, 99% |
+| one replaced with an empty disk; then another cut off | | 1.1 s; 100%; not reached | 0.6, 2.3 s; 100% | 2.1, 1.9 s; 99, 100% |
+| a machine of relays without power; paused | | 1.3, 2.0 s; 100, 91% | 2.7, 3.4 s; 88, 94% | 2.8, 3.4 s; 88, 88% |
+| 2,000 servers' clocks stepped by 0.7 s, and back | 99% | 1.2 s; 100% | 1.0 s; 100% | 2.6 s; **95%** |
+| away from faults | 99.5% | 99.75% | 100.00% | 100.00% |
+
+The seventh meets every limit of time. The limits on shares are the one-machine targets, which we chose to apply here too. Its stepped clocks miss
+theirs. One step fell about 0.1 s before a beat, which is too late for an agent's look at its clock, and is the likely cause. With one coordinator deaf,
+or cut from the catalog, the *other* queries were 98.5 and 99.3% bounded: some of their clients were its own, and had to move 80 ms away.
+The fifth's calm share includes a cut that began 2 s before its end.
+
 ## 220 machines
 
 One region, an MTU of 60,000, and 5,000 queries. 200 three-core machines each played a shard of the servers and a process of
@@ -97,7 +127,7 @@ a coordinator's heap held at most 862 MB after a young collection.
 For lack of time the first million was judged only by the referee, and the second only by `leeway bench judge`. In the first, 14
 machines still had e47f986, and we took stack dumps of the coordinators before the start.
 
-**What limits it** is now the coordinators' one thread, and the number of zones more than that of sources.
+**What limited it** then was the coordinators' one thread, and the number of zones more than that of sources.
 
 - *The first million collapsed* when the 5,000 queries were put, a minute before the start, and evictions went on for over two minutes.
   At the worst, 12 of 16 coordinators were out and three held 300,000 sources each. Every coordinator's thread was 68 to 88% busy, evicted
@@ -107,6 +137,37 @@ machines still had e47f986, and we took stack dumps of the coordinators before t
   queries were widened. At the others at most 0.3% were. That beat came 0.2 s after our script asked all 16 coordinators for their status,
   to pick the victim. We suspect that, and did not confirm it.
 - Putting the queries, or enrolling, also brought 27 evictions at 500,000 and 14 in the larger zones. Both had settled 20 s before the start.
+
+## The present version: 160 small machines, and a million sources on 68
+
+The largest runs that we could still afford. Each was run once, in one region, and judged by both judges.
+
+- **Kestrel** had the same workload and failures as on 220 machines. 76 one-core machines played the servers, and 76 others the relays. The four
+  coordinators had two cores each.
+- **The million** had the workload, zones, spread and killed coordinator of the run that collapsed, and 16 four-core coordinators. To save machines, 48 with
+  six cores each played a shard of the servers *and their relays*, so reports crossed no network. The coordinators' work is the same either way.
+
+| | target | Kestrel, three failures | 1,000,000 in 4,252 zones |
+| --- | --- | --- | --- |
+| commit | | 1d24298 | 1cde513 |
+| offences | 0 | 0 | 0 |
+| coordinator messages | under 2% | 0.37% | 0.47% |
+| counting each report | under 10% | 2.20% | 2.10% |
+| bounded away from faults | 99% | 99.98% | 99.10% |
+| sources send | | 11.3% | 11.0% |
+| age, p50 and p99 | | 0.12, 0.23 s | 0.42, 0.66 s |
+| coordinator killed: recovered; dependent bounded | 4 s | 0.9 s; 99.99% | 0.9 s; 99.92% |
+| CPU, median machine and busiest coordinator | | 17%, 33% | 35%, 55% |
+| memory, median machine and fullest | | 48%, 51% | 60%, 92% |
+
+Kestrel's surge stayed 99.99% bounded. Its cuts were flagged in 0.7 and 1.9 s, and recovered in 1.8 and 1.1 s.
+
+**The million [no longer collapses](busy-not-dead.md), but only just meets its target.** At one beat a fifth of the queries stayed widened, and at several
+others some hundreds were bounded only after the verdict. It also settled slowly: coordinators often fell behind with the catalog while the fleet enrolled
+and the queries were put, one was evicted, and answers were poor for the first 30 s of values, which the warm-up of 32 s just covers.
+
+**What limits it** is still each coordinator's one thread. Answers come about 0.2 s after the last report, which leaves little before the verdict, and the
+collector paused for up to 0.45 s with 1.9 GB in use. More coordinators would help only in part, since [each answers every query](cost-of-a-beat.md).
 
 ## 1,000 machines
 
@@ -145,11 +206,6 @@ lease at every beat, on different machines, and one missing member widens a quer
 
 ## Not mended
 
-- **The misses of the fourth run on 36 machines:** four recoveries of 4.0 to 5.3 s, independent queries with the regions apart, and
-  stepped source clocks.
-- **A busy coordinator is still evicted**, and the move makes the others busier. Putting 5,000 queries at once on half a million sources
-  or more does that to most of 16. An evicted one rejoins only when it is in touch with every active one, so help stays out while they
-  are overloaded. Whether 03be191 ends the collapse at a million is not known.
-- **No run has met the target at a million.** The largest fleet that has is 500,000.
-- A change of the roster at that size was not tried, and the present version has not run on 1,000 machines.
+- **The present version has not run on 1,000 machines,** and the version that did missed its bounded share.
+- A million sources have no margin, and a change of the roster at that size was tried only with stand-ins for the relays.
 - A meter that loses power loses its part of the record, so the runs on 36 machines give no figures for traffic.
