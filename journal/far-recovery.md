@@ -49,6 +49,7 @@ three more failures, and a coordinator keeps a relay that complains until the ne
 
 ## What is left
 
+- The look at the clock is one more wake-up a beat. It is probably why 60,000 agents now take 1.3 to 1.4 cores and not 1.2.
 - A step in the last quarter second or so before a beat is still found at the beat.
 - A relay that stands by may be first back after a heal, and take over. If that is just at a beat, its zone loses that beat. So the worst heal
   is about a second and a beat and an answer's age: 3.1 to 3.5 s.
