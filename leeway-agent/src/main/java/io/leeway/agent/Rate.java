@@ -5,14 +5,18 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.DoubleSummaryStatistics;
 import java.util.Map;
 
 /**
  * How fast some counters have risen, together, over a window. For one thread.
  *
- * <p>The window is made of the steps from one sample to the next. A step whose rise cannot be known
- * is left out, time and all, and not guessed at: one in which a counter was reset, came or went, or
- * one so long that a reset could hide in it.
+ * <p>The window is made of the steps from one sample to the next. A step's rise is the sum of the
+ * rises of the counters that are in both its samples, so others may come and go.
+ *
+ * <p>One step in which a counter was reset is left out, time and all. After any other step that
+ * cannot be measured, the rate is unknown and the window starts again, so old steps are never
+ * reported in place of new ones.
  */
 public final class Rate {
   private record Step(long middleUs, long lengthUs, double rise) {}
@@ -22,7 +26,9 @@ public final class Rate {
   private final Deque<Step> steps = new ArrayDeque<>();
   private Map<?, Double> lastTotals = Map.of();
   private long lastAtUs;
+  private long measuredUntilUs;
 
+  /** A step longer than {@code longestStep} is not measured, since a reset could hide in it. */
   public Rate(Duration window, Duration longestStep) {
     this.windowUs = MICROSECONDS.convert(window);
     this.longestStepUs = MICROSECONDS.convert(longestStep);
@@ -32,14 +38,12 @@ public final class Rate {
     return perSecond(nowUs, Map.of("", total));
   }
 
-  /** Takes each counter's total, by name. Returns NaN if the window has no step. */
+  /** Takes each counter's total, by name. Returns NaN if the rate is unknown. */
   public double perSecond(long nowUs, Map<?, Double> totals) {
-    double rise = riseTo(totals);
-    long lengthUs = nowUs - lastAtUs;
-    if (Double.isFinite(rise) && lengthUs <= longestStepUs) {
-      steps.add(new Step(lastAtUs + lengthUs / 2, lengthUs, rise));
-    }
-    lastTotals = totals;
+    boolean known = totals.values().stream().allMatch(Double::isFinite);
+    Map<?, Double> current = known ? totals : Map.of();
+    addStep(nowUs, risesTo(current));
+    lastTotals = current;
     lastAtUs = nowUs;
     steps.removeIf(step -> nowUs - step.middleUs() > windowUs);
 
@@ -52,16 +56,28 @@ public final class Rate {
     return coveredUs == 0 ? Double.NaN : windowRise * 1e6 / coveredUs;
   }
 
+  private void addStep(long nowUs, DoubleSummaryStatistics rises) {
+    long lengthUs = nowUs - lastAtUs;
+    boolean reset = rises.getMin() < 0;
+    boolean followsGap = measuredUntilUs != lastAtUs;
+    if (rises.getCount() == 0 || lengthUs > longestStepUs || (reset && followsGap)) {
+      steps.clear();
+    } else if (!reset) {
+      steps.add(new Step(lastAtUs + lengthUs / 2, lengthUs, rises.getSum()));
+      measuredUntilUs = nowUs;
+    }
+  }
+
   /** Counters are compared one by one, since the rise of one could mask the reset of another. */
-  private double riseTo(Map<?, Double> totals) {
-    if (totals.isEmpty() || totals.size() != lastTotals.size()) {
-      return Double.NaN;
-    }
-    double rise = 0;
-    for (Map.Entry<?, Double> total : totals.entrySet()) {
-      double own = total.getValue() - lastTotals.getOrDefault(total.getKey(), Double.NaN);
-      rise += own >= 0 ? own : Double.NaN;
-    }
-    return rise;
+  private DoubleSummaryStatistics risesTo(Map<?, Double> totals) {
+    DoubleSummaryStatistics rises = new DoubleSummaryStatistics();
+    totals.forEach(
+        (name, total) -> {
+          Double last = lastTotals.get(name);
+          if (last != null) {
+            rises.accept(total - last);
+          }
+        });
+    return rises;
   }
 }

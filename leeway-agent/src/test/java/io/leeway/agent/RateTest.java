@@ -61,4 +61,53 @@ class RateTest {
     rate.perSecond(0, 0);
     assertThat(rate.perSecond(4 * SECOND, 400)).isNaN();
   }
+
+  @Test
+  void followsAChangeThoughCountersComeAndGoAtEverySample() {
+    Rate slow = new Rate(Duration.ofSeconds(30), Duration.ofSeconds(2));
+    for (int second = 0; second <= 30; second++) {
+      slow.perSecond(second * SECOND, Map.of("steady", 100.0 * second));
+    }
+    for (int after = 1; after <= 30; after++) {
+      Map<String, Double> totals = Map.of("steady", 3_000 + 900.0 * after, "brief" + after, 0.0);
+      assertThat(slow.perSecond((30 + after) * SECOND, totals))
+          .isEqualTo((100.0 * (30 - after) + 900.0 * after) / 30);
+    }
+  }
+
+  @Test
+  void aCounterThatHasGoneCountsOnlyForTheTimeThatItWasThere() {
+    rate.perSecond(0, Map.of("a", 0.0, "b", 0.0));
+    rate.perSecond(SECOND, Map.of("a", 10.0, "b", 60.0));
+    assertThat(rate.perSecond(2 * SECOND, Map.of("a", 20.0))).isEqualTo(40);
+  }
+
+  @Test
+  void oldStepsDoNotStandInForACounterThatIsGoneReplacedOrUnknown() {
+    assertThat(warmedUp().perSecond(2 * SECOND, Map.of())).isNaN();
+    assertThat(warmedUp().perSecond(2 * SECOND, Map.of("other", 5.0))).isNaN();
+    assertThat(warmedUp().perSecond(2 * SECOND, Double.NaN)).isNaN();
+  }
+
+  @Test
+  void stepsFromBeforeAnOutageAreForgotten() {
+    Rate slow = warmedUp();
+    assertThat(slow.perSecond(20 * SECOND, 9_000)).isNaN();
+    assertThat(slow.perSecond(21 * SECOND, 9_900)).isEqualTo(900);
+  }
+
+  @Test
+  void aSecondResetInARowIsUnknownHoweverLongTheWindow() {
+    Rate slow = warmedUp();
+    slow.perSecond(2 * SECOND, 9);
+    assertThat(slow.perSecond(3 * SECOND, 8)).isNaN();
+  }
+
+  /** Has seen a rise of 100 in its first second, and has a window of 30 s. */
+  private static Rate warmedUp() {
+    Rate slow = new Rate(Duration.ofSeconds(30), Duration.ofSeconds(2));
+    slow.perSecond(0, 0);
+    slow.perSecond(SECOND, 100);
+    return slow;
+  }
 }

@@ -40,4 +40,16 @@ class SelectionTest {
 
     assertThat(requests.sample(registry, 500_000)).isEqualTo(2);
   }
+
+  @Test
+  void theRateOfAMeterThatIsRemovedIsUnknown() {
+    Rate rate = new Rate(Duration.ofSeconds(5), Duration.ofSeconds(2));
+    Selection requests = new Selection("requests", "http", Tags.empty(), rate);
+    Timer timer = registry.timer("http");
+    requests.sample(registry, 0);
+    requests.sample(registry, 1_000_000);
+    registry.remove(timer);
+
+    assertThat(requests.sample(registry, 2_000_000)).isNaN();
+  }
 }

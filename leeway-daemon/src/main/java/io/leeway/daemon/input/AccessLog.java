@@ -12,6 +12,7 @@ final class AccessLog implements AutoCloseable {
   private final String ownRequest;
   private final Rate failureRate;
   private final Rate responseRate;
+  private final Rate recentResponseRate;
   private long failures;
   private long responses;
 
@@ -22,18 +23,19 @@ final class AccessLog implements AutoCloseable {
     this.ownRequest = "\"GET " + requestTarget(statusUrl) + " ";
     this.failureRate = sampling.newRate();
     this.responseRate = sampling.newRate();
+    this.recentResponseRate = sampling.newRecentRate();
   }
 
   /**
    * The percentage of responses in the window whose status was 5xx, or NaN if it is not yet known.
    *
-   * @param serving whether requests came in the window; if so, a quiet log is a broken one
+   * @param serving whether requests came lately; if so, a quiet log is a broken one
    */
   double errorPercent(long nowUs, boolean serving) throws IOException {
     tail.read(nowUs, this::count);
     double failed = failureRate.perSecond(nowUs, failures);
     double all = responseRate.perSecond(nowUs, responses);
-    if (all == 0 && serving) {
+    if (recentResponseRate.perSecond(nowUs, responses) == 0 && serving) {
       throw new IOException(
           "requests are not showing in "
               + path

@@ -25,6 +25,7 @@ public final class NginxInput implements Input {
   private final URI statusUrl;
   private final Page statusPage;
   private final Rate requests;
+  private final Rate recentRequests;
   private final @Nullable AccessLog log;
   private long ownRequests;
 
@@ -32,6 +33,7 @@ public final class NginxInput implements Input {
     this.statusUrl = statusUrl;
     this.statusPage = new Page(statusUrl, sampling.interval());
     this.requests = sampling.newRate();
+    this.recentRequests = sampling.newRecentRate();
     this.log = accessLog == null ? null : new AccessLog(accessLog, statusUrl, sampling);
   }
 
@@ -51,11 +53,11 @@ public final class NginxInput implements Input {
     // nginx counts the agent's own requests and connection with the rest.
     ownRequests++;
     double served = Double.parseDouble(status.group(2)) - ownRequests;
-    double perSecond = requests.perSecond(sample.atUs(), served);
-    sample.put(REQUESTS, perSecond);
+    sample.put(REQUESTS, requests.perSecond(sample.atUs(), served));
     sample.put(CONNECTIONS, Double.parseDouble(status.group(1)) - 1);
     if (log != null) {
-      sample.put(ERRORS, log.errorPercent(sample.atUs(), perSecond > 0));
+      boolean serving = recentRequests.perSecond(sample.atUs(), served) > 0;
+      sample.put(ERRORS, log.errorPercent(sample.atUs(), serving));
     }
   }
 

@@ -45,6 +45,7 @@ final class Page {
       throws IOException {
     LineSplitter splitter = new LineSplitter();
     long totalBytes = 0;
+    boolean withinLine = false;
     try (InputStream body = connection.getInputStream()) {
       for (int count = body.read(buffer); count >= 0; count = body.read(buffer)) {
         if (System.nanoTime() - startNs > timeout.toNanos()) {
@@ -52,9 +53,13 @@ final class Page {
         }
         splitter.feed(buffer, count, lines);
         totalBytes += count;
+        withinLine = count > 0 ? buffer[count - 1] != '\n' : withinLine;
       }
     }
-    if (totalBytes < connection.getContentLengthLong()) {
+    // With neither a length nor chunks, only an unfinished line shows that the server died.
+    long statedBytes = connection.getContentLengthLong();
+    boolean framed = statedBytes >= 0 || connection.getHeaderField("Transfer-Encoding") != null;
+    if (totalBytes < statedBytes || (withinLine && !framed)) {
       throw new IOException("it was cut short");
     }
     splitter.finish(lines);

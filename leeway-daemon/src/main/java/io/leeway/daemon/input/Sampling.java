@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.agent.Rate;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 
 /**
  * How inputs are read.
@@ -34,6 +36,12 @@ public record Sampling(Duration interval, Duration window) {
 
   Rate newRate() {
     return new Rate(window, maxAge());
+  }
+
+  /** A rate over the last few samples alone, for noticing that a counter has stopped. */
+  Rate newRecentRate() {
+    Duration recent = Collections.max(List.of(interval.multipliedBy(2), DEFAULT.window()));
+    return new Rate(Collections.min(List.of(window, recent)), maxAge());
   }
 
   public long intervalUs() {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -92,6 +93,23 @@ class NginxInputTest {
     status.serve("<html>Welcome to nginx!</html>");
     reader.next();
     assertThat(reader.problem()).contains("stub_status");
+  }
+
+  @Test
+  void aLogThatStopsDoesNotLeaveItsLastErrorRateForALongWindow() throws IOException {
+    input.close();
+    input =
+        new NginxInput(
+            status.url(), log, new Sampling(Duration.ofSeconds(1), Duration.ofMinutes(5)));
+    reader = new Reader(input);
+    sampleAfter(0);
+    log("/a", 200);
+    assertThat(sampleAfter(1).get("error_rate")).isZero();
+    for (int second = 0; second < 4; second++) {
+      sampleAfter(100);
+    }
+
+    assertThat(sampleAfter(100).get("error_rate")).isNaN();
   }
 
   private Sample sampleAfter(int clientRequests) {

@@ -64,4 +64,15 @@ class PrometheusInputTest {
     assertThat(reader.next().get("queued")).isNaN();
     assertThat(reader.problem()).contains("column");
   }
+
+  @Test
+  void aRateMovesThoughASeriesComesAndGoesAtEveryScrape() {
+    double served = 0;
+    for (int scrape = 0; scrape < 8; scrape++) {
+      endpoint.serve(
+          "served_total %d\nserved_total{job=\"%d\"} 0\n".formatted(900 * scrape, scrape));
+      served = reader.next().get("served");
+    }
+    assertThat(served).isEqualTo(900);
+  }
 }

@@ -1,0 +1,36 @@
+package io.leeway.daemon.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class PageTest {
+  @Test
+  void aPageOfNoStatedLengthThatEndsWithinALineWasCutShort() throws IOException {
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      new Thread(() -> replyOnce(server, "HTTP/1.0 200 OK\r\n\r\njobs 12")).start();
+      URI url = URI.create("http://localhost:" + server.getLocalPort());
+      Page page = new Page(url, Duration.ofSeconds(30));
+
+      assertThatThrownBy(() -> page.fetch(line -> {})).hasMessageContaining("cut short");
+    }
+  }
+
+  private static void replyOnce(ServerSocket server, String reply) {
+    try (Socket socket = server.accept()) {
+      socket.getOutputStream().write(reply.getBytes(UTF_8));
+      socket.shutdownOutput();
+      socket.getInputStream().readAllBytes();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
