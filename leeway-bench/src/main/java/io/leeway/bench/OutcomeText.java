@@ -96,14 +96,16 @@ public final class OutcomeText {
   }
 
   private void usage(List<Usage> roles) {
-    if (!roles.isEmpty()) {
-      line("%n%-20s %9s %15s %22s", "Roles", "processes", "cores together", "peak memory of one");
+    if (roles.isEmpty()) {
+      return;
     }
+    line("%n%-20s %9s %15s %22s", "Roles", "processes", "cores together", "peak memory of one");
     for (Usage role : roles) {
       line(
           "  %-18s %9d %15.2f %19d MB",
           role.role().text(), role.processes(), role.cores(), role.peakMegabytes());
     }
+    line("  %-29s %14.2f", "catalog, coordinators, relays", Usage.centralCores(roles));
   }
 
   private void coldStart(@Nullable ColdStart start) {

@@ -28,6 +28,11 @@ public record Usage(Duty role, int processes, double cores, long peakMegabytes) 
     }
   }
 
+  /** Of the catalog, the coordinators and the relays together. */
+  static double centralCores(List<Usage> roles) {
+    return roles.stream().filter(usage -> usage.role().isCentral()).mapToDouble(Usage::cores).sum();
+  }
+
   static List<Usage> between(Reading first, Reading last, List<Child> children) {
     return children.stream()
         .collect(Collectors.groupingBy(Child::duty, LinkedHashMap::new, Collectors.toList()))

@@ -11,6 +11,11 @@ public enum Duty {
   FLEET,
   CLIENTS;
 
+  /** Whether it is part of the service, and not of the servers or clients that use it. */
+  public boolean isCentral() {
+    return this == CATALOG || this == COORDINATORS || this == RELAYS;
+  }
+
   @JsonValue
   public String text() {
     return name().toLowerCase(Locale.ROOT);

@@ -1,0 +1,22 @@
+package io.leeway.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.bench.local.Duty;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class UsageTest {
+  @Test
+  void centralCoresCountRelaysAndTheCatalogButNotTheLoad() {
+    List<Usage> roles =
+        List.of(
+            new Usage(Duty.CATALOG, 3, 1, 0),
+            new Usage(Duty.COORDINATORS, 4, 2, 0),
+            new Usage(Duty.RELAYS, 4, 4, 0),
+            new Usage(Duty.FLEET, 4, 8, 0),
+            new Usage(Duty.CLIENTS, 1, 16, 0));
+
+    assertThat(Usage.centralCores(roles)).isEqualTo(7);
+  }
+}
