@@ -19,15 +19,19 @@ class Interval(NamedTuple):
 
 @dataclass(frozen=True)
 class Query:
-    """A registered query: its id, its text, and a revision that grows with each change."""
+    """A registered query: its id, its text, and a revision that grows with each change.
+
+    `warnings` tells of the labels and values that it names and no source has at present.
+    """
 
     id: str
     query: str
     revision: int
+    warnings: tuple[str, ...] = ()
 
     @staticmethod
     def from_json(body: Json) -> Query:
-        return Query(body["id"], body["query"], body["revision"])
+        return Query(body["id"], body["query"], body["revision"], tuple(body.get("warnings", ())))
 
 
 @dataclass(frozen=True)

@@ -1,6 +1,6 @@
 import unittest
 
-from leeway import Answer, Interval, Ranked
+from leeway import Answer, Interval, Query, Ranked
 from leeway._latest import Held, LatestAnswers
 
 
@@ -9,6 +9,13 @@ def grouped(alert: str) -> Answer:
     group = {"labels": {"site": "ams"}, "status": "bounded", "lo": 7, "hi": 8, "ranking": ranking}
     whole = {"query": "q", "revision": 1, "status": "bounded", "alert": alert}
     return Answer.from_json({**whole, "groups": [{**group, "alert": alert}]})
+
+
+class Queries(unittest.TestCase):
+    def test_warnings_are_kept(self) -> None:
+        body = {"id": "q", "query": "sum(m) within 1", "revision": 1}
+        self.assertEqual(Query.from_json(body).warnings, ())
+        self.assertEqual(Query.from_json({**body, "warnings": ["typo"]}).warnings, ("typo",))
 
 
 class GroupsAndAlerts(unittest.TestCase):

@@ -185,6 +185,20 @@ test("a query is added after a mistake is pointed at, then changed and deleted",
   await page.locator(".query", { hasText: id }).waitFor({ state: "detached" });
 });
 
+test("a label that no server has is warned of, before the query is saved and after", async () => {
+  await visit("queries");
+  await press("New query");
+  await page.getByLabel("Id", { exact: true }).fill("typo");
+  await page.getByLabel("Query", { exact: true }).fill('sum(load{stie="ams"}) > 5');
+  await see("#editor-help", /no source has the label stie/);
+  await press("Save");
+  await see("#detail-more", /no source has the label stie/);
+
+  await press("Delete");
+  await page.locator("#confirmation .danger").click();
+  await page.locator(".query", { hasText: "typo" }).waitFor({ state: "detached" });
+});
+
 test("a query's cost is shown before it is saved, and a looser bound can be picked", async (t) => {
   keepSetting(t, "s2", (tick) => 20 + 100 * (tick % 3));
   await visit("queries/total");

@@ -1,5 +1,8 @@
 package io.leeway.client;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param costliest the members that are passed on most
  * @param clockShare the part of the allowed width that goes to clock error; over 1, the bound
  *     cannot be met
+ * @param warnings of the labels and values that it names and no source has at present
  */
 public record Explanation(
     String query,
@@ -25,7 +29,9 @@ public record Explanation(
     double extraSourceMessagesPerS,
     List<Cost> costs,
     List<Costly> costliest,
-    double clockShare) {
+    double clockShare,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<String> warnings) {
 
   /** The reports that reach the coordinators. */
   public record Cost(String bound, double reportsPerS) {}

@@ -1,9 +1,20 @@
 package io.leeway.client;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import java.util.List;
+
 /**
  * A registered query.
  *
  * @param query its text, such as {@code sum(egress_mbps) within 1%}
  * @param revision grows with each change
+ * @param warnings of the labels and values that it names and no source has at present
  */
-public record Query(String id, String query, long revision) {}
+public record Query(
+    String id,
+    String query,
+    long revision,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<String> warnings) {}

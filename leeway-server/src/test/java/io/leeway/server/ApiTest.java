@@ -121,6 +121,24 @@ class ApiTest {
   }
 
   @Test
+  void aMistypedLabelIsWarnedOfAndItsAlertIsNotClear() throws Exception {
+    String query = "sum(load{stie='ams'}) > 5";
+    String warning = "no source has the label stie; did you mean site?";
+
+    Query put = client.putQuery("typo", query);
+
+    assertThat(put.warnings()).containsExactly(warning);
+    assertThat(client.getQuery("typo")).isEqualTo(put);
+    assertThat(client.listQueries()).contains(put);
+    assertThat(client.explain(query).warnings()).containsExactly(warning);
+    assertThat(http.get("/v1/queries/typo").status()).isEqualTo(200);
+    assertThat(client.getQuery("total").warnings()).isEmpty();
+    assertThat(await(() -> client.answer("typo"), seen -> seen.bounded().isPresent()).alert())
+        .isEqualTo(Alert.UNKNOWN);
+    client.deleteQuery("typo");
+  }
+
+  @Test
   void aWriteIsReadAtOnceOnTheOtherCoordinator() throws Exception {
     String id = "ops/mean load+é";
     Query put = client.putQuery(id, "avg( load ) within 2");

@@ -5,6 +5,7 @@ import io.leeway.cli.Exit;
 import io.leeway.client.LeewayClient;
 import io.leeway.client.LeewayException;
 import io.leeway.client.Metric;
+import io.leeway.client.Query;
 import io.leeway.core.query.Term;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -54,6 +55,9 @@ public final class ApplyCommand implements Callable<Integer> {
   /** Each change and what makes it, in the order in which they must be made. */
   private final Map<Change, Runnable> steps = new LinkedHashMap<>();
 
+  /** The file's queries as the cluster last gave them, with their warnings, by id. */
+  private final Map<String, Query> applied = new TreeMap<>();
+
   @Override
   public Integer call() throws IOException {
     Manifest manifest = read();
@@ -65,6 +69,7 @@ public final class ApplyCommand implements Callable<Integer> {
       make();
     }
     options.print(Map.of("applied", !dryRun, "changes", steps.keySet()), this::describe);
+    applied.values().forEach(options::warnOf);
     return Exit.OK.code();
   }
 
@@ -109,21 +114,26 @@ public final class ApplyCommand implements Callable<Integer> {
 
   /** Texts are compared in their canonical spelling, which is how the cluster lists them. */
   private void planQueries(Manifest manifest, LeewayClient client) {
-    Map<String, String> registered = new TreeMap<>();
-    client.listQueries().forEach(query -> registered.put(query.id(), query.query()));
+    Map<String, Query> registered = new TreeMap<>();
+    client.listQueries().forEach(query -> registered.put(query.id(), query));
     manifest
         .queries()
         .forEach(
             (id, query) -> {
-              String old = registered.remove(id);
+              Query old = registered.remove(id);
               String wanted = query.toString();
-              if (!wanted.equals(old)) {
-                steps.put(new Change("query", id, old, wanted), () -> client.putQuery(id, wanted));
+              if (old != null && wanted.equals(old.query())) {
+                applied.put(id, old);
+              } else {
+                steps.put(
+                    new Change("query", id, old == null ? null : old.query(), wanted),
+                    () -> applied.put(id, client.putQuery(id, wanted)));
               }
             });
     if (prune) {
       registered.forEach(
-          (id, old) -> steps.put(new Change("query", id, old, null), () -> client.deleteQuery(id)));
+          (id, old) ->
+              steps.put(new Change("query", id, old.query(), null), () -> client.deleteQuery(id)));
     }
   }
 

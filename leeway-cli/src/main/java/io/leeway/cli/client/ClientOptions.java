@@ -2,6 +2,7 @@ package io.leeway.cli.client;
 
 import io.leeway.client.Json;
 import io.leeway.client.LeewayClient;
+import io.leeway.client.Query;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -99,6 +100,10 @@ final class ClientOptions {
   /** Prints a result: the value itself for a program, or the text for a person. */
   void print(Object value, Supplier<String> text) {
     command.commandLine().getOut().println(json ? Json.write(value) : text.get());
+  }
+
+  void warnOf(Query query) {
+    query.warnings().forEach(warning -> remark("warning: " + query.id() + ": " + warning));
   }
 
   /** Tells the user something that is not part of the result. */

@@ -34,6 +34,7 @@ public final class ExplainCommand implements Runnable {
     String text = queryOrId.contains("(") ? queryOrId : client.getQuery(queryOrId).query();
     Explanation explanation = QueryMistakes.pointingInto(text, client::explain);
     options.print(explanation, () -> describe(explanation));
+    explanation.warnings().forEach(warning -> options.remark("warning: " + warning));
   }
 
   private static String describe(Explanation explanation) {

@@ -50,6 +50,7 @@ public final class QueryCommand {
         () ->
             "Registered %s at revision %d. Follow it with: leeway watch %s"
                 .formatted(id, query.revision(), id));
+    options.warnOf(query);
   }
 
   @Command(description = "List the registered queries, with their text.")
@@ -66,6 +67,7 @@ public final class QueryCommand {
     Table table = new Table("ID", "REVISION", "QUERY");
     queries.forEach(query -> table.row(query.id(), query.revision(), query.query()));
     options.print(Map.of("queries", queries), table::toString);
+    queries.forEach(options::warnOf);
   }
 
   @Command(

@@ -5,7 +5,9 @@ import io.leeway.cli.Exit;
 import io.leeway.cli.Table;
 import io.leeway.client.Answer;
 import io.leeway.client.LeewayClient;
+import io.leeway.client.LeewayException;
 import io.leeway.client.Notice;
+import io.leeway.client.Query;
 import io.leeway.client.WatchListener;
 import java.net.URI;
 import java.time.Duration;
@@ -36,6 +38,9 @@ public final class WatchCommand implements Callable<Integer> {
   /** A registered query has an answer by then, so a query with none deserves a word. */
   private static final Duration PATIENCE = Duration.ofSeconds(3);
 
+  /** How often the queries are read again for their warnings, which change with the fleet. */
+  private static final Duration WARNING_INTERVAL = Duration.ofSeconds(30);
+
   /** Groups and rankings start under the ids. */
   private static final int DETAIL_INDENT = 14;
 
@@ -51,6 +56,7 @@ public final class WatchCommand implements Callable<Integer> {
   @Mixin ClientOptions options;
 
   private final CountDownLatch done = new CountDownLatch(1);
+  private final CountDownLatch answered = new CountDownLatch(1);
   private final Set<String> unanswered = ConcurrentHashMap.newKeySet();
   private volatile boolean everConnected;
 
@@ -60,18 +66,42 @@ public final class WatchCommand implements Callable<Integer> {
       throw new CommandFailure(Exit.BAD_INPUT, "--count must be 1 or more");
     }
     unanswered.addAll(ids);
+    long patienceEndsNs = System.nanoTime() + PATIENCE.toNanos();
     try (LeewayClient client = options.client()) {
       if (ids.isEmpty()) {
         client.watchAll(new Printer());
       } else {
         client.watch(ids, new Printer());
       }
-      if (!done.await(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)) {
+      Set<Query> warnedOf = Set.of();
+      if (answered.await(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)) {
+        warnedOf = warn(client, warnedOf);
+      }
+      if (!done.await(patienceEndsNs - System.nanoTime(), TimeUnit.NANOSECONDS)) {
         explainSilence();
       }
-      done.await();
+      while (!done.await(WARNING_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
+        warnedOf = warn(client, warnedOf);
+      }
     }
     return Exit.OK.code();
+  }
+
+  /** Prints the warnings that are new, and returns all the watched queries that have any. */
+  private Set<Query> warn(LeewayClient client, Set<Query> warnedOf) {
+    try {
+      List<Query> queries = client.listQueries();
+      List<Query> suspect =
+          queries.stream()
+              .filter(query -> !query.warnings().isEmpty())
+              .filter(query -> ids.isEmpty() || ids.contains(query.id()))
+              .toList();
+      suspect.stream().filter(query -> !warnedOf.contains(query)).forEach(options::warnOf);
+      return Set.copyOf(suspect);
+    } catch (LeewayException e) {
+      // The watch itself tells of a coordinator that cannot be reached.
+      return warnedOf;
+    }
   }
 
   private void explainSilence() {
@@ -92,6 +122,7 @@ public final class WatchCommand implements Callable<Integer> {
     @Override
     public void onAnswer(Answer answer) {
       unanswered.remove(answer.query());
+      answered.countDown();
       String style =
           switch (answer.status()) {
             case BOUNDED -> "green";

@@ -58,6 +58,14 @@ class ApplyCommandTest {
         .containsExactlyInAnyOrder("PUT /v1/queries/new", "PUT /v1/queries/tighter");
   }
 
+  @Test
+  void aQuerysWarningsAreShown(@TempDir Path dir) throws IOException {
+    String file = manifest(dir, "[queries]\nnew = 'sum(x) within 1'\n");
+    coordinator.reply("PUT /v1/queries/new", 200, "{\"id\":\"new\",\"warnings\":[\"a typo\"]}");
+
+    assertThat(coordinator.leeway("apply", file).err()).isEqualTo("leeway: warning: new: a typo\n");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

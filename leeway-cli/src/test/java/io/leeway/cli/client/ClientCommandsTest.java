@@ -90,6 +90,21 @@ class ClientCommandsTest {
   }
 
   @Test
+  void aQuerysWarningsGoToStandardError() {
+    String query = "{\"id\":\"eu\",\"query\":\"sum(x) within 1\",\"warnings\":[\"a typo\"]}";
+    coordinator.reply("PUT /v1/queries/eu", 200, query);
+    coordinator.reply("GET /v1/queries", 200, "{\"queries\":[" + query + "]}");
+    coordinator.reply(
+        "POST /v1/explain", 200, "{\"query\":\"q\",\"costliest\":[],\"warnings\":[\"a typo\"]}");
+    String warning = "leeway: warning: eu: a typo\n";
+
+    assertThat(coordinator.leeway("query", "add", "eu", "sum(x) within 1").err())
+        .isEqualTo(warning);
+    assertThat(coordinator.leeway("query", "list").err()).isEqualTo(warning);
+    assertThat(coordinator.leeway("explain", "sum(x) within 1").err()).contains("warning: a typo");
+  }
+
+  @Test
   void aMistypedIdDeletesNothing() {
     coordinator.reply("GET /v1/queries/eu", 200, "{}");
 

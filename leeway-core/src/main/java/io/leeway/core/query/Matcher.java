@@ -1,5 +1,7 @@
 package io.leeway.core.query;
 
+import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A test of one label. As in PromQL, a label that is absent has the empty value. */
@@ -21,6 +23,9 @@ public final class Matcher {
       return symbol;
     }
   }
+
+  /** A regular expression that only lists values, as {@code ams|fra} does. */
+  private static final Pattern PLAIN_LIST = Pattern.compile("[\\w|:/-]*");
 
   private final String label;
   private final Operator operator;
@@ -50,9 +55,21 @@ public final class Matcher {
     return pattern.instructions();
   }
 
+  /** The values that it spells out. None, if it is a regular expression and no plain list. */
+  public List<String> namedValues() {
+    if (operator == Operator.EQUALS || operator == Operator.DIFFERS) {
+      return List.of(value);
+    }
+    return PLAIN_LIST.matcher(value).matches() ? List.of(value.split("\\|", -1)) : List.of();
+  }
+
+  /** Whether this is the value, or fits the pattern, whichever way the operator then decides. */
+  public boolean matches(String candidate) {
+    return pattern.matches().test(candidate);
+  }
+
   public boolean accepts(String candidate) {
-    return pattern.matches().test(candidate)
-        == (operator == Operator.EQUALS || operator == Operator.MATCHES);
+    return matches(candidate) == (operator == Operator.EQUALS || operator == Operator.MATCHES);
   }
 
   @Override

@@ -11,7 +11,7 @@ import java.util.zip.CRC32C;
 /** An enrolled source. */
 public record Member(String id, SortedMap<String, String> labels) {
   /** Selectors can use this as a label whose value is the source's id. */
-  private static final String ID_LABEL = "id";
+  static final String ID_LABEL = "id";
 
   public Member {
     Names.checkSource(id, labels);

@@ -7,6 +7,7 @@ import io.leeway.core.answer.Finding;
 import io.leeway.core.answer.Reason;
 import io.leeway.core.answer.Status;
 import io.leeway.core.catalog.StandingQuery;
+import io.leeway.core.metric.Range;
 import io.leeway.core.query.Alert;
 import io.leeway.core.query.Query;
 import io.leeway.core.terms.LiveGroup;
@@ -50,11 +51,20 @@ final class Drafts {
     List<Answer.Group> estimates = new ArrayList<>(groups.size());
     boolean ripe = true;
     boolean narrowable = false;
+    // A sum of no members is 0, but that is more likely a mistake in the selector than good news.
+    boolean hasMembers =
+        groups.stream().anyMatch(group -> find(group.terms().get(0)).members() > 0);
     for (LiveGroup group : groups) {
       // The same, unless the query is a ratio.
       Finding first = find(group.terms().get(0));
       Finding last = find(group.terms().get(group.terms().size() - 1));
       Estimate estimate = estimate(query, group, first, last);
+      Alert alert = query.alert();
+      if (alert != null) {
+        Range evidence = hasMembers ? estimate.range() : null;
+        estimate =
+            estimate.withAlert(group.alertHistory().observe(alert, evidence, instantUs, rhythm));
+      }
       estimates.add(new Answer.Group(group.labels(), estimate));
       if (first.missing() > 0 || last.missing() > 0) {
         ripe &= first.isSettled() && last.isSettled();
@@ -85,14 +95,10 @@ final class Drafts {
     return findings.computeIfAbsent(term, finder);
   }
 
-  private Estimate estimate(Query query, LiveGroup group, Finding first, Finding last) {
-    Estimate estimate =
-        group.terms().size() > 1 ? first.estimateOver(last, query.bound()) : first.estimate(query);
-    Alert alert = query.alert();
-    return alert == null
-        ? estimate
-        : estimate.withAlert(
-            group.alertHistory().observe(alert, estimate.range(), instantUs, rhythm));
+  private static Estimate estimate(Query query, LiveGroup group, Finding first, Finding last) {
+    return group.terms().size() > 1
+        ? first.estimateOver(last, query.bound())
+        : first.estimate(query);
   }
 
   /** Returns whether the estimate falls short. */

@@ -6,12 +6,15 @@ import static io.vertx.core.http.HttpMethod.PUT;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import io.leeway.core.catalog.Catalog;
 import io.leeway.core.catalog.Command;
 import io.leeway.core.catalog.Settings;
 import io.leeway.core.catalog.StandingQuery;
 import io.leeway.core.metric.Metric;
 import io.leeway.core.query.Query;
+import io.leeway.core.roster.LabelWarnings;
 import io.leeway.protocol.time.Rhythm;
 import io.leeway.server.http.Routes.Reply;
 import io.vertx.core.Future;
@@ -20,9 +23,14 @@ import java.util.Map;
 
 /** Reads and writes what users register: queries, metrics and settings. All are linearizable. */
 final class CatalogEndpoints {
-  record QueryJson(String id, String query, long revision) {
-    static QueryJson of(StandingQuery standing) {
-      return new QueryJson(standing.id(), standing.query().toString(), standing.revision());
+  record QueryJson(
+      String id,
+      String query,
+      long revision,
+      @JsonInclude(Include.NON_EMPTY) List<String> warnings) {
+    static QueryJson of(StandingQuery standing, List<String> warnings) {
+      return new QueryJson(
+          standing.id(), standing.query().toString(), standing.revision(), warnings);
     }
   }
 
@@ -42,9 +50,11 @@ final class CatalogEndpoints {
   }
 
   private final Gateway gateway;
+  private final QueryWarnings warnings;
 
-  CatalogEndpoints(Gateway gateway) {
+  CatalogEndpoints(Gateway gateway, QueryWarnings warnings) {
     this.gateway = gateway;
+    this.warnings = warnings;
   }
 
   void addTo(Routes routes) {
@@ -61,15 +71,27 @@ final class CatalogEndpoints {
   private Future<Reply> listQueries(Routes routes) {
     return gateway
         .read(catalog -> List.copyOf(catalog.queries().values()))
-        .compose(queries -> routes.offLoop(() -> listing(queries)));
+        .compose(
+            queries ->
+                warnings.check().compose(check -> routes.offLoop(() -> listing(queries, check))));
   }
 
-  private static Reply listing(List<StandingQuery> queries) {
-    return Reply.json(Map.of("queries", queries.stream().map(QueryJson::of).toList()));
+  private static Reply listing(List<StandingQuery> queries, LabelWarnings.Check check) {
+    List<QueryJson> listed =
+        queries.stream()
+            .map(standing -> QueryJson.of(standing, check.of(standing.query().expression())))
+            .toList();
+    return Reply.json(Map.of("queries", listed));
   }
 
   private Future<Reply> getQuery(Call call) {
-    return gateway.requireQuery(call.id("query id")).map(query -> Reply.json(QueryJson.of(query)));
+    return gateway
+        .requireQuery(call.id("query id"))
+        .compose(
+            standing ->
+                warnings
+                    .of(standing.query())
+                    .map(found -> Reply.json(QueryJson.of(standing, found))));
   }
 
   private Future<Reply> putQuery(Call call) {
@@ -80,7 +102,13 @@ final class CatalogEndpoints {
             query ->
                 gateway
                     .write(call, new Command.PutQuery(id, query, call.owner()))
-                    .map(done -> Reply.json(new QueryJson(id, query.toString(), done.revision()))));
+                    .compose(done -> acknowledge(id, query, done.revision())));
+  }
+
+  private Future<Reply> acknowledge(String id, Query query, long revision) {
+    return warnings
+        .of(query)
+        .map(found -> Reply.json(new QueryJson(id, query.toString(), revision, found)));
   }
 
   private Future<Reply> deleteQuery(Call call) {

@@ -141,8 +141,9 @@ public final class HttpApi implements AutoCloseable {
     Gateway gateway = new Gateway(desk, coordinatorThread, loop, clock);
     Routes table = new Routes(vertx, gate, connections, clock);
     new WatchEndpoints(gateway, streams, clock).addTo(table);
-    new CatalogEndpoints(gateway).addTo(table);
-    new ExplainEndpoints(gateway).addTo(table);
+    QueryWarnings warnings = new QueryWarnings(gateway, table);
+    new CatalogEndpoints(gateway, warnings).addTo(table);
+    new ExplainEndpoints(gateway, warnings).addTo(table);
     new AnswerEndpoints(gateway, freshReads, history, clock).addTo(table);
     new BackupEndpoints(gateway).addTo(table);
     new ClusterEndpoints(gateway, clock).addTo(table);

@@ -587,6 +587,13 @@ components:
         id: {type: string}
         query: {type: string}
         revision: {type: integer, format: int64, description: Rises with each change.}
+        warnings: {$ref: "#/components/schemas/Warnings"}
+
+    Warnings:
+      type: array
+      description: The labels and values that the query names and no source has now. Absent if none.
+      maxItems: 5
+      items: {type: string}
 
     Status:
       type: string
@@ -685,6 +692,7 @@ components:
         query: {type: string}
         members: {type: integer}
         measured: {type: integer, description: The members from which the costs are scaled up.}
+        warnings: {$ref: "#/components/schemas/Warnings"}
         groups: {type: integer, description: Only for a query with "by".}
         unfiltered_reports_per_s: {type: number, description: With every member in every answer.}
         extra_source_messages_per_s: {type: number, description: What "every" makes sources send.}

@@ -13,7 +13,8 @@ import java.util.stream.LongStream;
 
 /**
  * An alert is firing only if its condition held at every instant of its window, and clear only if
- * it failed at one. That is judged by what was so, and not by what any coordinator saw.
+ * it failed at one. With no members it is neither. That is judged by what was so, and not by what
+ * any coordinator saw.
  */
 final class TrueAlerts implements Invariant {
   private final Truth truth;
@@ -32,6 +33,12 @@ final class TrueAlerts implements Invariant {
     }
     require(claim.answer().range() != null, "it is unavailable, yet decided", claim);
     long timestampUs = claim.answer().timestampUs();
+    Query whole = claim.revision().standing().query();
+    require(
+        truth.ledger().rostersAt(timestampUs).stream()
+            .anyMatch(roster -> TrueValue.hasMembers(whole, roster)),
+        "it has no members, yet is decided",
+        claim);
     boolean firing = state == AlertState.FIRING;
     LongPredicate bearsOut = instantUs -> isCertain(claim.query(), alert, instantUs, firing);
     require(

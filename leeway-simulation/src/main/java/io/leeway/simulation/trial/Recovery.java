@@ -96,6 +96,11 @@ final class Recovery {
     if (answer.timestampUs() < beatUs || answer.revision() != query.revision()) {
       return false;
     }
+    if (answer.status() == Status.BOUNDED
+        && !TrueValue.hasMembers(query.query(), stage.catalog().rosters().latest())) {
+      // An alert over no members is never decided.
+      return true;
+    }
     return answer.groups().isEmpty()
         ? isGood(answer.estimate(), query.query(), answer.timestampUs())
         : answer.groups().stream()

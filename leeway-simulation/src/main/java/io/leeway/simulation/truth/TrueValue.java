@@ -92,6 +92,11 @@ public final class TrueValue {
         : Optional.of(dividend.divide(divisor, QUOTIENTS));
   }
 
+  /** Whether the query, or the numerator of a ratio, selects any source in any group. */
+  public static boolean hasMembers(Query query, Roster roster) {
+    return members(query.expression().terms().get(0), roster).findAny().isPresent();
+  }
+
   private static BigDecimal count(Threshold threshold, Collection<Double> values) {
     return new BigDecimal(
         values.stream().filter(value -> passes(new BigDecimal(value), threshold)).count());

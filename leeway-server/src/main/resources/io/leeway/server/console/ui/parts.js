@@ -63,3 +63,8 @@ export function expression(text) {
   const piece = (token, index) => (index % 2 ? html(`span.${kindOf(token, index)}`, token) : token);
   return html("code.expression", text.split(TOKEN).map(piece));
 }
+
+/** The API's warnings about a query or its explanation. */
+export function labelWarnings({ warnings = [] }) {
+  return warnings.map((warning) => html("p.warning.widened", `Warning: ${warning}`));
+}

@@ -2,7 +2,7 @@
 
 import { html } from "../ui/dom.js";
 import { brief, counted, percent } from "../ui/format.js";
-import { table } from "../ui/parts.js";
+import { labelWarnings, table } from "../ui/parts.js";
 
 const COSTLIEST_NAMED = 5;
 
@@ -10,11 +10,14 @@ const COSTLIEST_NAMED = 5;
 export function cost(explanation, onChoose) {
   const { members, measured, groups } = explanation;
   const inGroups = groups ? ` in ${counted(groups, "group")}` : "";
-  const heading = html(
-    "div.toolbar",
-    html("strong", "Estimated cost"),
-    html("span.note", counted(members, "server"), inGroups),
-  );
+  const heading = [
+    html(
+      "div.toolbar",
+      html("strong", "Estimated cost"),
+      html("span.note", counted(members, "server"), inGroups),
+    ),
+    labelWarnings(explanation),
+  ];
   if (members === 0) {
     return [heading, html("p.warning.widened", "The selector matches no server.")];
   } else if (measured === 0) {

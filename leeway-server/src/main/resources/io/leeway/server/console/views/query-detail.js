@@ -4,7 +4,7 @@ import { ChosenGroup } from "../data/chosen-group.js";
 import { isGrouped, thresholdOf } from "../data/language.js";
 import { byId, html, show } from "../ui/dom.js";
 import { brief, counted, fixed, labelsText, span, timeOfDay, withUnit } from "../ui/format.js";
-import { expression } from "../ui/parts.js";
+import { expression, labelWarnings } from "../ui/parts.js";
 import { explain } from "../ui/reasons.js";
 import { linkTo } from "../ui/route.js";
 import { currentAnswer, statusOf, valueOf } from "./answer.js";
@@ -37,7 +37,7 @@ export class QueryDetail {
     const choose = (group) => this.#group.choose(query.id, group);
     show(byId("detail-head"), this.#title(query), headline(query, answer, unit));
     const shown = this.#band.draw(timeline, unit, thresholdOf(query.query));
-    show(byId("detail-more"), answer?.reason && explanation(answer, unit));
+    show(byId("detail-more"), labelWarnings(query), answer?.reason && explanation(answer, unit));
     show(byId("ranking"), answer?.ranking && rankingTable(answer.ranking, unit));
     show(byId("groups"), groups && groupsTable(groups, unit, this.#group.name, choose));
     show(byId("events"), incidents(shown, unit));

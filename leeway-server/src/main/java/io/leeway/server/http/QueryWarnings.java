@@ -1,0 +1,35 @@
+package io.leeway.server.http;
+
+import io.leeway.core.query.Query;
+import io.leeway.core.roster.LabelWarnings;
+import io.leeway.core.roster.Roster;
+import io.vertx.core.Future;
+import java.util.List;
+
+/** Checks queries against the latest roster, on neither the coordinator's thread nor the API's. */
+final class QueryWarnings {
+  private final LabelWarnings labels = new LabelWarnings();
+  private final Gateway gateway;
+  private final Routes routes;
+
+  QueryWarnings(Gateway gateway, Routes routes) {
+    this.gateway = gateway;
+    this.routes = routes;
+  }
+
+  /** For many queries. Use it off the loop. */
+  Future<LabelWarnings.Check> check() {
+    Future<Roster> roster = gateway.ask(desk -> desk.catalog().rosters().latest());
+    return roster.map(labels::against);
+  }
+
+  /**
+   * For a query that the catalog admits. It has none if the coordinator is too busy to check, since
+   * a write that was made must not be reported as failed.
+   */
+  Future<List<String>> of(Query query) {
+    return check()
+        .compose(check -> routes.offLoop(() -> check.of(query.expression())))
+        .otherwise(List.of());
+  }
+}
