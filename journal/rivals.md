@@ -119,7 +119,7 @@ One run of 90 measured seconds, alone in a virtual machine of 32 cores (AMD EPYC
 | traffic | in: 31,040 packets and 5.2 MB a second; out: 41,473 and 10.7 MB |
 | CPU and memory | 18.4 cores, 19.7 GB |
 | rule group runs missed | 430 of 11,361 (3.8%) |
-| results outside their bound | **8.9%** of 217,733; the worst by 77 times; 38% of queries at least once |
+| results outside their bound, at their own timestamps | **8.9%** of 217,733; the worst by 77 times; 38% of queries at least once |
 | by aggregate | sum 0.9%, avg 1.2%, min 0.5%, max 25.0% (of error_rate, 31.0%); region sums within 1%: none |
 | within a shard; across shards | 6.0%; 14.9% |
 | spikes in no scrape | **14.8%** of 2,722 |
@@ -127,3 +127,34 @@ One run of 90 measured seconds, alone in a virtual machine of 32 cores (AMD EPYC
 
 The host took about a tenth of the machine's CPU time away, which may explain the missed runs. Two earlier runs
 missed none, on 15 to 16 cores, with 8.1 to 8.2% outside and 16 to 17% of spikes unseen.
+
+### Two yardsticks, and every central process
+
+The README once said "outside their bound: none against 8.9%", gave an age of 0.21 s, and set 0.7 cores against 18. Each flattered
+Leeway. Prometheus stamps a result with the moment at which it evaluates samples that are up to 2 s old, so its 8.9% includes
+staleness. Leeway stamps an answer with the instant of its samples, so its "none" did not. The age was on arrival, though a client
+then holds the answer for a beat. The cores left out the relays, which do the work that Prometheus does when it scrapes.
+
+    python3 ../shared/workloads/make.py kestrel w --seed 131 --seconds 100
+    ./leeway bench --workload w --record r
+    python3 ../shared/referee/referee.py w r       # offences, and latest_age_mean_s
+    python3 ../shared/referee/tracking.py w r      # the truth of the moment
+    python3 ../shared/prometheus/run.py w --interval 2s
+
+One run each, one after the other, at `fa388a0`. Leeway was measured for 60 s and Prometheus for 40 s, in which it missed no
+scrape and no rule. `run.py` judges results at their own timestamps. For the other yardstick we added to a copy of it what
+`tracking.py` does: every 0.3703 s, compare each rule's latest result with the truth then (545,000 looks).
+
+| | Leeway | Prometheus |
+| --- | --- | --- |
+| outside the bound at its own timestamp | none | 8.0% of 100,000 |
+| outside the bound by the truth of the moment | 7.1% | 11.7% |
+| the same, for sum; avg; min; max | 1.4; 1.0; 0.4; 19.1% | 2.3; 2.0; 0.4; 31.3% |
+| mean age of the answer held, from its timestamp | 1.02 s | 1.00 s |
+| cores of all central processes | 1.55 (coordinators 0.68, relays 0.80, catalog 0.07) | 13.1 |
+
+- By the truth of the moment Leeway is off three fifths as often, which is a far smaller lead than "none" suggested.
+- Prometheus is favoured in one way: a result counts as held from its timestamp, though a rule group took 0.11 s on average
+  and no client fetched it. Leeway's answers count from their arrival. Prometheus's samples are also older than its timestamp.
+- Leeway's spike notices are not counted, though they tell a client of a new maximum between beats.
+- Prometheus took 15 to 18 cores in the earlier, longer runs. The README gives the lowest figure, which is this one.
