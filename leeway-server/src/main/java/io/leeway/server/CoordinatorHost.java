@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import io.leeway.catalog.ZooKeeperLog;
 import io.leeway.core.coordinator.Coordinator;
 import io.leeway.core.coordinator.CoordinatorConfig;
+import io.leeway.core.failure.FailureLog;
 import io.leeway.core.relay.RelayConfig;
 import io.leeway.protocol.text.Notation;
 import io.leeway.protocol.time.Clock;
@@ -105,7 +106,8 @@ public final class CoordinatorHost implements AutoCloseable {
         driver.call(
             () -> {
               Coordinator made =
-                  new Coordinator(identity, Clock.SYSTEM, random, links, log, api.audience());
+                  new Coordinator(
+                      identity, Clock.SYSTEM, random, links, log, api.audience(), new FailureLog());
               log.start(made.logListener());
               links.start(made);
               driver.start(made);

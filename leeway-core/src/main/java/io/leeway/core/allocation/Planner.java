@@ -3,6 +3,7 @@ package io.leeway.core.allocation;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.core.evidence.Mirror;
+import io.leeway.core.failure.FailureListener;
 import io.leeway.core.reduction.Fenced;
 import io.leeway.core.reduction.Reduction;
 import io.leeway.core.roster.Roster;
@@ -37,7 +38,7 @@ public final class Planner {
 
   private final TermBook book;
   private final SumAllocation sums;
-  private final Chores chores = new Chores();
+  private final Chores chores;
   private final Map<Mirror, TokenBucket> orderBudgets = new HashMap<>();
   private long plannedBeatUs = Long.MIN_VALUE;
   private boolean replanned;
@@ -45,8 +46,9 @@ public final class Planner {
   private boolean sessionsChanged;
   private long plansSinceChange;
 
-  public Planner(Allocator allocator, TermBook book) {
+  public Planner(Allocator allocator, TermBook book, FailureListener failures) {
     this.book = book;
+    this.chores = new Chores(failures);
     this.sums = new SumAllocation(allocator);
   }
 

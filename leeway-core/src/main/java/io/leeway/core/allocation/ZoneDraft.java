@@ -9,6 +9,7 @@ import io.leeway.core.link.Plan.Pool;
 import io.leeway.core.link.Rules.ForSource;
 import io.leeway.core.link.Sample;
 import io.leeway.core.metric.Metric;
+import io.leeway.core.metric.Ticks;
 import io.leeway.core.zone.Post;
 import io.leeway.protocol.datagram.FilterRule;
 import io.leeway.protocol.time.TokenBucket;
@@ -150,7 +151,7 @@ final class ZoneDraft {
             Float.isFinite(sample.noise())
                 ? sample.noise()
                 : ASSUMED_NOISE_SHARE * Math.abs(centre);
-        noise = Math.max(noise, leastNoise);
+        noise = Math.min(Math.max(noise, leastNoise), (double) Ticks.LIMIT);
         variances[known++] = noise * noise;
         total += centre;
       }

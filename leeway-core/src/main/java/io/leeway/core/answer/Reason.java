@@ -28,5 +28,7 @@ public enum Reason {
   CATALOG_UNCONFIRMED,
 
   /** The query has had no answer yet, or its last one is too old to count as current. */
-  NO_CURRENT_ANSWER
+  NO_CURRENT_ANSWER,
+  /** A coordinator failed while evaluating the query, and has logged why. */
+  INTERNAL_ERROR
 }

@@ -19,6 +19,7 @@ import io.leeway.core.cluster.Peers;
 import io.leeway.core.cluster.Succession;
 import io.leeway.core.evidence.Mirror;
 import io.leeway.core.explain.Inquiries;
+import io.leeway.core.failure.FailureListener;
 import io.leeway.core.link.Census;
 import io.leeway.core.link.Digest;
 import io.leeway.core.link.Frame;
@@ -63,6 +64,7 @@ public final class Coordinator implements Machine, Link.Listener {
 
   private final CoordinatorConfig config;
   private final Clock clock;
+  private final FailureListener failures;
   private final WallClock wallClock;
   private final CatalogReplica replica;
   private final Peers peers;
@@ -86,11 +88,13 @@ public final class Coordinator implements Machine, Link.Listener {
       RandomGenerator random,
       Link.Dialer dialer,
       CatalogLog log,
-      Audience audience) {
+      Audience audience,
+      FailureListener failures) {
     Wiring wiring = new Wiring();
     Announce announcement = new Announce(config.id(), config.address(), config.httpAddress());
     this.config = config;
     this.clock = clock;
+    this.failures = failures;
     this.wallClock = new WallClock(clock, config.clockErrorUs());
     this.replica = new CatalogReplica(log, clock, random, wiring);
     this.peers = new Peers(config.id(), dialer);
@@ -103,7 +107,7 @@ public final class Coordinator implements Machine, Link.Listener {
     this.bulletin = new Bulletin(audience);
     this.rounds = new Rounds(wiring, book, bulletin);
     this.lookout = new Lookout(book, audience);
-    this.planner = new Planner(config.allocator(), book);
+    this.planner = new Planner(config.allocator(), book, failures);
     this.inquiries = new Inquiries(wiring, peers, random);
     this.desk =
         new Desk(
@@ -198,9 +202,14 @@ public final class Coordinator implements Machine, Link.Listener {
   }
 
   private List<Spike> notice(List<Spike> spikes) {
-    return fitness.isFit()
-        ? lookout.onSpikes(spikes, replica.catalog().rosters(), clock.monotonicUs())
-        : List.of();
+    try {
+      return fitness.isFit()
+          ? lookout.onSpikes(spikes, replica.catalog().rosters(), clock.monotonicUs())
+          : List.of();
+    } catch (RuntimeException e) {
+      failures.onFailure("making notices", e);
+      return List.of();
+    }
   }
 
   private Rhythm rhythm() {
@@ -274,6 +283,11 @@ public final class Coordinator implements Machine, Link.Listener {
       if (!noticed.isEmpty()) {
         peers.broadcast(new Sightings(noticed));
       }
+    }
+
+    @Override
+    public void onFailure(String work, RuntimeException failure) {
+      failures.onFailure(work, failure);
     }
 
     @Override

@@ -3,12 +3,12 @@ package io.leeway.core.evidence;
 import io.leeway.core.link.Centres;
 import io.leeway.core.link.Digest;
 import io.leeway.core.link.Digest.Update;
-import io.leeway.core.link.Group;
 import io.leeway.core.link.Plan;
 import io.leeway.core.link.Sample;
-import io.leeway.core.metric.Interval;
 import io.leeway.core.metric.Metric;
+import io.leeway.core.roster.Positions;
 import io.leeway.core.roster.Roster;
+import io.leeway.core.roster.Scope.Slice;
 import io.leeway.core.roster.Zone;
 import io.leeway.protocol.wire.WireReader;
 import java.util.ArrayList;
@@ -31,7 +31,7 @@ public final class Mirror {
   private final long session;
   private final Zone zone;
   private final List<Metric> metrics;
-  private final List<Interval> ranges;
+
   private final NavigableMap<Long, Plan> plans = new TreeMap<>(Map.of(0L, Plan.NONE));
 
   /** By source and metric. A source's row is null until its first update. */
@@ -40,12 +40,13 @@ public final class Mirror {
   private final Centres centres;
   private final int[] escapes;
   private List<Extract> extractsAsked = new ArrayList<>();
+  private @Nullable PositionMap translation;
 
   public Mirror(long session, Zone zone, List<Metric> metrics) {
     this.session = session;
     this.zone = zone;
     this.metrics = metrics;
-    this.ranges = metrics.stream().map(Metric::anyValue).toList();
+
     this.held = new Sample[zone.size()][];
     this.centres = new Centres(zone.size(), metrics.size());
 
@@ -68,6 +69,25 @@ public final class Mirror {
   public boolean matches(Roster roster) {
     Zone there = roster.zone(zone.number());
     return there != null && there.version() == zone.version() && roster.metrics().equals(metrics);
+  }
+
+  /**
+   * Whether the session can speak of a roster's sources at all. Its ticks must mean the same, but
+   * its zone may be another version: see {@link #positionsOf}.
+   */
+  public boolean canSpeakOf(Roster roster) {
+    return roster.zone(zone.number()) != null && roster.metrics().equals(metrics);
+  }
+
+  /** Where a slice's members are in this session. Those that it does not have are left out. */
+  public Positions positionsOf(Slice slice) {
+    if (slice.zone().version() == zone.version()) {
+      return slice.positions();
+    }
+    if (translation == null || !translation.isFrom(slice.zone())) {
+      translation = new PositionMap(slice.zone(), zone);
+    }
+    return translation.apply(slice.positions());
   }
 
   /** The last sample passed on, which is evidence only for instants at which it was vouched for. */
@@ -109,10 +129,12 @@ public final class Mirror {
     return plan(plans.lastKey());
   }
 
-  /** Every digest of the session must be applied, in order, whether or not its instant matters. */
+  /**
+   * Every digest of the session must be applied, in order, whether or not its instant matters. If
+   * this throws, the session must end.
+   */
   public void apply(Digest digest) {
-    digest.updates().forEach(this::check);
-    digest.sums().forEach(this::check);
+    DigestValidator.check(digest, zone.size(), metrics.size());
     plans.headMap(Math.min(digest.plan(), plans.lastKey())).clear();
 
     digest.tides().forEach(centres::follow);
@@ -125,7 +147,7 @@ public final class Mirror {
       centres.update(update);
     }
     WireReader.require(
-        digest.present().stream().allMatch(source -> source < held.length && held[source] != null),
+        digest.present().stream().allMatch(source -> held[source] != null),
         "a source is vouched for that was never passed on");
   }
 
@@ -149,28 +171,6 @@ public final class Mirror {
   /** No pools, for a plan that has been forgotten. */
   Plan plan(long id) {
     return plans.getOrDefault(id, Plan.NONE);
-  }
-
-  /** Sums are safe from overflow only while every value is within its metric's range. */
-  private void check(Update update) {
-    WireReader.require(
-        update.position() < held.length && update.samples().size() == metrics.size(),
-        "an unknown source");
-    for (int metric = 0; metric < metrics.size(); metric++) {
-      Sample sample = update.samples().get(metric);
-      Interval range = ranges.get(metric);
-      WireReader.require(
-          sample == null || (range.contains(sample.filter()) && range.contains(sample.extremes())),
-          "a value is beyond its metric's range");
-    }
-  }
-
-  private void check(Digest.Sum sum) {
-    Group group = sum.group();
-    WireReader.require(group.fits(held.length, metrics.size()), "a sum of unknown sources");
-    WireReader.require(
-        ranges.get(group.metric()).times(group.sources().size()).contains(sum.value()),
-        "a sum is beyond its metric's range");
   }
 
   private void compare(int source, int metric, @Nullable Sample now) {

@@ -7,10 +7,10 @@ import io.leeway.core.link.Digest.Sum;
 import io.leeway.core.link.Digest.Update;
 import io.leeway.core.link.Group;
 import io.leeway.core.link.Plan.Pool;
+import io.leeway.core.link.Probe;
 import io.leeway.core.link.Sample;
 import io.leeway.core.metric.Interval;
 import io.leeway.core.roster.Positions;
-import io.leeway.protocol.wire.WireReader;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -39,6 +39,8 @@ public final class ZoneEvidence {
   private final BitSet present = new BitSet();
   private final BitSet updated = new BitSet();
   private final Map<Group, Interval> pooled = new HashMap<>();
+
+  /** Limited to twice what probes ask for, since a change of roster starts them afresh. */
   private final Map<Group, Interval> probed = new HashMap<>();
 
   /** By metric. */
@@ -79,7 +81,7 @@ public final class ZoneEvidence {
     }
     present.or(vouched);
     for (Update update : digest.updates()) {
-      WireReader.require(vouched.get(update.position()), "an update of an absent source");
+
       copy(update.position(), true);
       updated.set(update.position());
     }
@@ -94,7 +96,9 @@ public final class ZoneEvidence {
       }
     }
     for (Sum sum : digest.sums()) {
-      probed.put(sum.group(), sum.value());
+      if (probed.size() < 2 * (sources + Probe.SPARE_GROUPS)) {
+        probed.put(sum.group(), sum.value());
+      }
     }
     extracts.forEach(Map::clear);
     if (completes) {

@@ -1,5 +1,6 @@
 package io.leeway.core.link;
 
+import io.leeway.protocol.datagram.Names;
 import io.leeway.protocol.wire.MalformedMessageException;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
@@ -12,6 +13,10 @@ import java.util.List;
 public record Directory(List<Listing> listings) implements Frame {
   /** The address is numeric: nothing is looked up. */
   public record Listing(String source, InetSocketAddress address) {
+    public Listing {
+      Names.checkText("source id", source);
+    }
+
     void write(WireWriter out) {
       out.text(source).bytes(address.getAddress().getAddress()).unsigned(address.getPort());
     }

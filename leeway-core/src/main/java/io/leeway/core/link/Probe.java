@@ -7,6 +7,9 @@ import java.util.List;
 
 /** Asks for sharper evidence about an instant: the readings of some sources, and exact sums. */
 public record Probe(long instantUs, BitSet sources, List<Group> groups) implements Frame {
+  /** For one instant, a zone is asked for one sum for each of its sources and this many more. */
+  public static final int SPARE_GROUPS = 64;
+
   @Override
   public void write(WireWriter out) {
     out.signed(instantUs).bits(sources).list(groups, Group::write);

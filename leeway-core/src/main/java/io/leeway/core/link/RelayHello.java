@@ -13,8 +13,14 @@ import io.leeway.protocol.wire.WireWriter;
  */
 public record RelayHello(String zone, String relay, boolean wasActive, String unreachable)
     implements Frame {
+  /** More than any host name and port. A coordinator keeps the hello for as long as the link. */
+  private static final int MAX_NAME_LENGTH = 1_000;
+
   public RelayHello {
     Names.checkText("zone name", zone);
+    if (Math.max(relay.length(), unreachable.length()) > MAX_NAME_LENGTH) {
+      throw new IllegalArgumentException("a relay's id or a coordinator's address is too long");
+    }
   }
 
   @Override

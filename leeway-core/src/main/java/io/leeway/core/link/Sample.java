@@ -39,6 +39,9 @@ public record Sample(
   }
 
   private static Interval readAround(Interval inner, WireReader in) {
-    return new Interval(inner.lo() - in.unsigned(), inner.hi() + in.unsigned());
+    long lo = inner.lo() - in.unsigned();
+    long hi = inner.hi() + in.unsigned();
+    WireReader.require(lo <= inner.lo() && hi >= inner.hi(), "a sample overflows");
+    return new Interval(lo, hi);
   }
 }

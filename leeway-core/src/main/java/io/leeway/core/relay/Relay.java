@@ -208,7 +208,9 @@ public final class Relay implements Machine, Link.Listener {
       return;
     }
     List<String> gauges = requireNonNull(tenant.incarnation()).gauges();
-    if (alarm.gauge() < gauges.size() && spikes.size() < Zone.MAX_SOURCES) {
+    if (alarm.gauge() < gauges.size()
+        && spikes.size() < Zone.MAX_SOURCES
+        && tenant.limits().mayPassOnAlarm(now.monotonicUs())) {
       spikes.add(new Spike(tenant.id(), gauges.get(alarm.gauge()), alarm.value(), alarm.when()));
     }
   }

@@ -61,6 +61,10 @@ final class RollCalls implements RollCall.Asker {
   /** Returns false if the report is for no instant that matters, as from an agent out of step. */
   boolean onReport(Tenant tenant, Testimony testimony, Report report, TimeFix now) {
     long instantUs = report.instantUs();
+    if (instantUs < now.time().earliestUs() - rhythm.shelfLifeUs()) {
+      // No instant so old is collected, and the beat before the earliest of all would overflow.
+      return false;
+    }
     // The source is sure that its instant has passed, perhaps before the relay is.
     openBeat(Math.min(instantUs, now.time().latestUs()), now);
     RollCall call = calls.get(instantUs);
@@ -121,9 +125,14 @@ final class RollCalls implements RollCall.Asker {
   @Override
   public void ask(Tenant tenant, long instantUs, boolean free) {
     InetSocketAddress address = tenant.address();
-    if (address != null && (free || askBudget.tryTake(clock.monotonicUs()))) {
+    if (address != null && (free || mayAskAgain(tenant))) {
       port.send(address, new Ask(tenant.id(), instantUs, tenant.incarnation() == null));
     }
+  }
+
+  private boolean mayAskAgain(Tenant tenant) {
+    long nowUs = clock.monotonicUs();
+    return tenant.limits().mayAskAgain(nowUs) && askBudget.tryTake(nowUs);
   }
 
   private void openBeat(long passedUs, TimeFix now) {

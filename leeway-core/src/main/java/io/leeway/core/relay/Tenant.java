@@ -34,6 +34,7 @@ final class Tenant {
 
   private final String id;
   private final Lease lease = new Lease();
+  private final SourceLimits limits;
   private @Nullable InetSocketAddress address;
   private @Nullable Incarnation current;
   private @Nullable Incarnation displaced;
@@ -54,6 +55,7 @@ final class Tenant {
 
   Tenant(String id, long nowUs) {
     this.id = id;
+    this.limits = new SourceLimits(nowUs);
     this.heardAtUs = nowUs;
   }
 
@@ -133,6 +135,10 @@ final class Tenant {
     noteLeaving(report.leaving());
     await(now.monotonicUs(), rhythm);
     return lease.renew(report.instantUs(), now, rhythm);
+  }
+
+  SourceLimits limits() {
+    return limits;
   }
 
   Lease lease() {

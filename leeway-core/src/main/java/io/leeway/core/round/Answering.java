@@ -21,6 +21,7 @@ import io.leeway.protocol.time.TimeFix;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 
 /**
  * Turns one instant's tally into answers, a turn at a time. A query is answered as soon as its
@@ -132,13 +133,37 @@ final class Answering {
     Drafts drafts = new Drafts(instantUs, expiresUs, rhythm(), this::find);
     for (LiveQuery query : agenda.takeSome(book)) {
       if (remit.includes(query)) {
-        answer(query, drafts);
+        answerOrGiveUp(query, drafts);
         roster.progress().onStep();
       }
     }
     // All are remembered first, since what a ratio allows one sum depends on the other.
-    drafts.findings().forEach(this::remember);
-    drafts.findings().forEach((term, finding) -> narrow(term, finding, drafts, nowUs));
+    forEachFinding(drafts, this::remember);
+    forEachFinding(drafts, (term, finding) -> narrow(term, finding, drafts, nowUs));
+  }
+
+  private void forEachFinding(Drafts drafts, BiConsumer<LiveTerm, Finding> action) {
+    drafts
+        .findings()
+        .forEach(
+            (term, finding) -> {
+              try {
+                action.accept(term, finding);
+              } catch (RuntimeException e) {
+                around.onFailure("narrowing " + term.term(), e);
+              }
+            });
+  }
+
+  private void answerOrGiveUp(LiveQuery query, Drafts drafts) {
+    try {
+      answer(query, drafts);
+    } catch (RuntimeException e) {
+      around.onFailure("answering the query " + query.standing().id(), e);
+      bulletin.offer(
+          Answer.unavailable(query.standing(), instantUs, expiresUs, Reason.INTERNAL_ERROR));
+      agenda.markFinished(query.number());
+    }
   }
 
   private void answer(LiveQuery query, Drafts drafts) {

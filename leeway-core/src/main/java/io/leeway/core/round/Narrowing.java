@@ -39,8 +39,6 @@ final class Narrowing {
   /** A sum is cut a little further than it must be, since no piece narrows to nothing. */
   private static final double AIM = 0.95;
 
-  private static final int SPARE_SUMS_PER_ZONE = 64;
-
   private record Attempt(int passes, long nextAtUs) {}
 
   /** A source, or a group, that accounts for some of a sum's width. */
@@ -134,7 +132,7 @@ final class Narrowing {
     Zone zone = piece.zone().mirror().zone();
     Positions sources = piece.group().sources();
     if (sources.size() > 1
-        && sumsAsked.merge(zone.number(), 1, Integer::sum) <= zone.size() + SPARE_SUMS_PER_ZONE) {
+        && sumsAsked.merge(zone.number(), 1, Integer::sum) <= zone.size() + Probe.SPARE_GROUPS) {
       requestTo(piece.zone()).groups.add(piece.group());
     } else {
       sources.addTo(requestTo(piece.zone()).sources);
@@ -160,7 +158,7 @@ final class Narrowing {
     for (Slice slice : term.scope(roster).slices()) {
       ZoneEvidence zone = own.evidence(slice.zone().number());
       if (zone != null) {
-        action.accept(zone, new Group(metric, slice.positions()));
+        action.accept(zone, new Group(metric, zone.mirror().positionsOf(slice)));
       }
     }
   }

@@ -3,10 +3,12 @@ package io.leeway.core.round;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.core.answer.Absence;
+import io.leeway.core.answer.Reason;
 import io.leeway.core.answer.Summary;
 import io.leeway.core.evidence.Extract;
 import io.leeway.core.evidence.Mirror;
 import io.leeway.core.evidence.ZoneEvidence;
+import io.leeway.core.failure.FailureListener;
 import io.leeway.core.link.Digest;
 import io.leeway.core.link.Partial;
 import io.leeway.core.link.Partial.Covered;
@@ -15,6 +17,7 @@ import io.leeway.core.metric.Interval;
 import io.leeway.core.reduction.Gist;
 import io.leeway.core.reduction.Readings;
 import io.leeway.core.roster.Roster;
+import io.leeway.core.roster.Scope;
 import io.leeway.core.roster.Scope.Slice;
 import io.leeway.core.terms.LiveTerm;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -42,9 +45,14 @@ final class OwnPart {
   /** Later evidence is gathered for this long into one amendment. */
   private static final long AMENDMENT_US = 15_000;
 
+  /** A relay sends one every 40 ms at most, and one for each probe. Each may cost an amendment. */
+  private static final int MAX_DIGESTS_PER_ZONE = 100;
+
   private final long instantUs;
   private final Roster roster;
+  private final FailureListener failures;
   private final @Nullable ZoneEvidence[] byZone;
+  private final int[] digestsByZone;
   private final Long2ObjectMap<Entry> entries = new Long2ObjectOpenHashMap<>();
   private final BitSet heardZones = new BitSet();
   private final BitSet awaitedZones = new BitSet();
@@ -59,10 +67,12 @@ final class OwnPart {
   private long quietUntilUs = Long.MIN_VALUE;
   private long patientUntilUs = Long.MIN_VALUE;
 
-  OwnPart(long instantUs, Roster roster) {
+  OwnPart(long instantUs, Roster roster, FailureListener failures) {
+    this.failures = failures;
     this.instantUs = instantUs;
     this.roster = roster;
     this.byZone = new ZoneEvidence[roster.zones().size()];
+    this.digestsByZone = new int[byZone.length];
   }
 
   Roster roster() {
@@ -75,10 +85,11 @@ final class OwnPart {
 
   /** The same evidence, as far as it still applies, under a roster that has come to light late. */
   OwnPart movedTo(Roster other) {
-    OwnPart moved = new OwnPart(instantUs, other);
+    OwnPart moved = new OwnPart(instantUs, other, failures);
     for (int zone : heardZones.stream().toArray()) {
       if (heard(zone).mirror().matches(other)) {
         moved.byZone[zone] = heard(zone);
+        moved.digestsByZone[zone] = digestsByZone[zone];
         moved.heardZones.set(zone);
         moved.changedZones.set(zone);
       }
@@ -88,12 +99,13 @@ final class OwnPart {
   }
 
   /**
-   * A digest is on its way, and is worth a short wait.
+   * A digest is on its way, and is worth a short wait. Each zone gets one, or a relay that kept
+   * reconnecting could hold up the others for ever.
    *
    * @param delayUs how much longer than usual its sources have yet to wait for their slots
    */
   void await(int zone, long delayUs, long nowUs) {
-    if (!heardZones.get(zone)) {
+    if (!heardZones.get(zone) && !awaitedZones.get(zone)) {
       awaitedZones.set(zone);
       quietUntilUs = published ? quietUntilUs : nowUs + delayUs + PATIENCE_US;
       patientUntilUs = nowUs + LONGEST_PATIENCE_US;
@@ -111,6 +123,11 @@ final class OwnPart {
 
   void add(Mirror mirror, Digest digest, long nowUs) {
     int zone = mirror.zone().number();
+    if (digestsByZone[zone] == MAX_DIGESTS_PER_ZONE) {
+      // What the earlier ones said stays true.
+      return;
+    }
+    digestsByZone[zone]++;
     ZoneEvidence known = byZone[zone];
     if (digest.first()) {
       known = new ZoneEvidence(mirror);
@@ -122,7 +139,12 @@ final class OwnPart {
       return;
     }
     (digest.first() || known.changesAttendance(digest) ? changedZones : sharpenedZones).set(zone);
-    known.add(digest);
+    try {
+      known.add(digest);
+    } catch (RuntimeException e) {
+      discard(zone, nowUs);
+      throw e;
+    }
     awaitedZones.clear(zone);
     if (digest.first() && !published) {
       quietUntilUs = Math.max(quietUntilUs, Math.min(nowUs + LULL_US, patientUntilUs));
@@ -171,7 +193,8 @@ final class OwnPart {
       int metric = term.metricIn(roster);
       if (metric >= 0 && isStale(term)) {
         Entry entry =
-            new Entry(term.key(), summarise(term, metric), (float) term.experience().ownDemand());
+            new Entry(
+                term.key(), summariseOrGiveUp(term, metric), (float) term.experience().ownDemand());
         if (!entry.summary().equals(summaryOf(term))) {
           entries.put(term.key(), entry);
           changed.add(entry);
@@ -202,6 +225,15 @@ final class OwnPart {
     return entry == null ? Summary.NOTHING : entry.summary();
   }
 
+  /** Evidence that was only half taken in proves nothing, so the zone counts as not heard. */
+  private void discard(int zone, long nowUs) {
+    byZone[zone] = null;
+    heardZones.clear(zone);
+    awaitedZones.clear(zone);
+    changedZones.set(zone);
+    changeAt(nowUs);
+  }
+
   private void changeAt(long nowUs) {
     boolean allIn = !published && awaitedZones.isEmpty();
     dueAtUs = allIn ? nowUs : Math.max(nowUs, quietUntilUs);
@@ -227,12 +259,24 @@ final class OwnPart {
     return !zones.isEmpty() && term.scope(roster).touches(zones);
   }
 
+  private Summary summariseOrGiveUp(LiveTerm term, int metric) {
+    try {
+      return summarise(term, metric);
+    } catch (RuntimeException e) {
+      failures.onFailure("summarising " + term.term(), e);
+      Scope scope = term.scope(roster);
+      int members = scope.members() - scope.membersOutside(heardZones);
+      return Summary.ofAbsent(new Absence(members, Reason.INTERNAL_ERROR, List.of()));
+    }
+  }
+
   private Summary summarise(LiveTerm term, int metric) {
     List<Readings> known = new ArrayList<>();
     int reporting = 0;
     Absence absence = Absence.NONE;
     for (Slice slice : term.scope(roster).slicesIn(heardZones)) {
-      Extract extract = heard(slice.zone().number()).extract(metric, slice.positions());
+      ZoneEvidence zone = heard(slice.zone().number());
+      Extract extract = zone.extract(metric, zone.mirror().positionsOf(slice));
       absence = absence.plus(extract.absence());
       reporting += extract.size();
       if (extract.size() > 0) {

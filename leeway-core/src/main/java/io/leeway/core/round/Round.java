@@ -39,7 +39,7 @@ final class Round {
     this.book = book;
     this.remit = new Remit(instantUs, rhythm().isBeat(instantUs), book);
     this.verdict = new Verdict(instantUs);
-    this.own = new OwnPart(instantUs, roster);
+    this.own = new OwnPart(instantUs, roster, around);
     this.answering = new Answering(remit, own, tally, verdict, around, book, bulletin);
     book.admit(roster);
   }
@@ -72,7 +72,7 @@ final class Round {
   void want(String id, long nowUs) {
     LiveQuery query = book.query(id);
     if (query != null && remit.add(id) && begun) {
-      poll(query.terms(), nowUs);
+      poll(query.terms(), around.mirrors(), nowUs);
       onQueryChanged(query, nowUs);
     }
   }
@@ -82,18 +82,23 @@ final class Round {
    */
   void onSession(Mirror mirror, long nowUs) {
     int zone = mirror.zone().number();
-    if (isBeat() && begun && mirror.matches(roster()) && !tally.covers(zone)) {
+    if (!begun || !accepts(mirror) || tally.covers(zone)) {
+      return;
+    }
+    if (isBeat()) {
       BitSet all = new BitSet();
       all.set(0, mirror.zone().size());
       around.sendToRelay(mirror, new Poll(instantUs, all));
       own.await(zone, 0, nowUs);
+    } else {
+      poll(remit.terms(), Map.of(zone, mirror), nowUs);
     }
   }
 
   void onDigest(Mirror mirror, Digest digest, long nowUs) {
     int zone = mirror.zone().number();
     // Claiming a zone that another has spoken for would only get a whole partial set aside.
-    if (mirror.matches(roster()) && (own.evidence(zone) != null || !tally.covers(zone))) {
+    if (accepts(mirror) && (own.evidence(zone) != null || !tally.covers(zone))) {
       own.add(mirror, digest, nowUs);
     }
   }
@@ -159,7 +164,7 @@ final class Round {
           .forEach(mirror -> own.await(mirror.zone().number(), delayUs, nowUs));
       own.awaitNoMore(nowUs);
     } else {
-      poll(remit.terms(), nowUs);
+      poll(remit.terms(), around.mirrors(), nowUs);
     }
   }
 
@@ -183,13 +188,21 @@ final class Round {
     }
   }
 
-  private void poll(Collection<LiveTerm> terms, long nowUs) {
+  /**
+   * After a verdict a zone's session turns to the next beat's roster, and the instants before that
+   * beat must be served from it. Otherwise each change to a zone would cost it those answers.
+   */
+  private boolean accepts(Mirror mirror) {
+    return isBeat() ? mirror.matches(roster()) : mirror.canSpeakOf(roster());
+  }
+
+  private void poll(Collection<LiveTerm> terms, Map<Integer, Mirror> mirrors, long nowUs) {
     Map<Mirror, BitSet> polls = new LinkedHashMap<>();
     for (LiveTerm term : terms) {
       for (Slice slice : term.scope(roster()).slices()) {
-        Mirror mirror = around.mirrors().get(slice.zone().number());
-        if (mirror != null && mirror.matches(roster())) {
-          slice.positions().addTo(polls.computeIfAbsent(mirror, absent -> new BitSet()));
+        Mirror mirror = mirrors.get(slice.zone().number());
+        if (mirror != null && accepts(mirror)) {
+          mirror.positionsOf(slice).addTo(polls.computeIfAbsent(mirror, absent -> new BitSet()));
           own.await(slice.zone().number(), 0, nowUs);
         }
       }

@@ -56,14 +56,14 @@ public final class Rounds {
   }
 
   public void onSession(Mirror mirror, TimeFix now) {
-    Round round = rounds.get(rhythm().beatAtOrBefore(now.time().earliestUs()));
-    if (round != null) {
-      round.onSession(mirror, now.monotonicUs());
-    }
+    long beatUs = rhythm().beatAtOrBefore(now.time().earliestUs());
+    rounds.tailMap(beatUs).values().forEach(round -> round.onSession(mirror, now.monotonicUs()));
   }
 
+  /** Between beats a relay speaks only when polled, so it cannot fill the limit on instants. */
   public void onDigest(Mirror mirror, Digest digest, TimeFix now) {
-    Round round = open(digest.instantUs(), now);
+    long instantUs = digest.instantUs();
+    Round round = rhythm().isBeat(instantUs) ? open(instantUs, now) : rounds.get(instantUs);
     if (round != null) {
       round.onDigest(mirror, digest, now.monotonicUs());
     }

@@ -2,12 +2,13 @@ package io.leeway.core.round;
 
 import io.leeway.core.catalog.Catalog;
 import io.leeway.core.evidence.Mirror;
+import io.leeway.core.failure.FailureListener;
 import io.leeway.core.link.Frame;
 import java.util.Map;
 import java.util.function.Consumer;
 
 /** What rounds need from the rest of their coordinator. */
-public interface Surroundings {
+public interface Surroundings extends FailureListener {
   String self();
 
   Catalog catalog();

@@ -121,7 +121,8 @@ public final class Post {
   void onRules(Mirror session, Rules inherited) {
     for (ForSource one : inherited.sources()) {
       WireReader.require(one.position() < session.zone().size(), "an unknown source");
-      rules.putIfAbsent(idOf(one.position()), one.rules());
+      rules.putIfAbsent(
+          idOf(one.position()), one.rules().stream().limit(session.metrics().size()).toList());
     }
   }
 
@@ -178,6 +179,8 @@ public final class Post {
       mirror = new Mirror(sessionNumbers.getAsLong(), zone, metrics);
       rhythm = newRhythm;
       sessionBeganAtUs = nowUs;
+      // A session outlasts the retirement of its sources, and may have brought their rules back.
+      rules.keySet().removeIf(id -> zone.positionOf(id) < 0);
       assigned.clear();
     }
     for (Caller relay : relays) {

@@ -11,6 +11,7 @@ import io.leeway.core.catalog.Seat;
 import io.leeway.core.cluster.Fitness;
 import io.leeway.core.cluster.Peers;
 import io.leeway.core.evidence.Mirror;
+import io.leeway.core.failure.FailureListener;
 import io.leeway.core.link.Applications;
 import io.leeway.core.link.Digest;
 import io.leeway.core.link.Directory;
@@ -26,6 +27,7 @@ import io.leeway.core.link.Spikes;
 import io.leeway.core.roster.Roster;
 import io.leeway.core.roster.Zone;
 import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.wire.MalformedMessageException;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -54,7 +56,7 @@ public final class Switchboard {
   private static final int MAX_RELAYS_PER_ZONE = 16;
 
   /** The rest of the coordinator, which is told what the active relays say. */
-  public interface Listener {
+  public interface Listener extends FailureListener {
     void onSession(Mirror mirror);
 
     /** The mirror has already applied it. */
@@ -133,7 +135,16 @@ public final class Switchboard {
       caller.onStamp(pulse.sentAtUs(), nowUs);
       caller.sendHeartbeat(now, fitness.trustsClock(), addresses());
     } else if (!unplaced.contains(caller)) {
-      onPostFrame(postOf(caller), caller, frame, nowUs);
+      try {
+        onPostFrame(postOf(caller), caller, frame, nowUs);
+      } catch (MalformedMessageException e) {
+        // The link counts it. The session ends now, since the frame may have been half applied.
+        hangUp(caller);
+        throw e;
+      } catch (RuntimeException e) {
+        hangUp(caller);
+        listener.onFailure("handling a frame of zone " + caller.hello().zone(), e);
+      }
     }
   }
 

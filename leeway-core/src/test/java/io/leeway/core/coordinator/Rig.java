@@ -79,9 +79,11 @@ final class Rig implements Clock, CatalogLog {
   final Wire toPeer = new Wire();
   final Wire toRelay = new Wire();
   final Coordinator coordinator;
+  final List<Answer> answers = new ArrayList<>();
+  final List<String> failures = new ArrayList<>();
   boolean peerRuns = true;
   boolean logConfirms = true;
-  private final Wire fromPeer = new Wire();
+  final Wire fromPeer = new Wire();
   private final Deque<Runnable> fromLog = new ArrayDeque<>();
   private long nowUs;
   private long usPerLook;
@@ -95,7 +97,13 @@ final class Rig implements Clock, CatalogLog {
         new CoordinatorConfig("a", "a:1", "a:2", MS, Rhythm.SPREAD_US, Allocator.POOLED);
     coordinator =
         new Coordinator(
-            config, this, new SplittableRandom(1), address -> toPeer, this, new Nobody());
+            config,
+            this,
+            new SplittableRandom(1),
+            address -> toPeer,
+            this,
+            new Recorder(),
+            (work, failure) -> failures.add(work));
     coordinator.onFrame(toRelay, new RelayHello("z", "r", true, ""));
     run(2_000 * MS);
     submit(new DeclareMetric(new Metric("load", "", 0, 1_000, 1)));
@@ -190,9 +198,11 @@ final class Rig implements Clock, CatalogLog {
   @Override
   public void compact(long index, byte[] snapshot) {}
 
-  private static final class Nobody implements Audience {
+  private final class Recorder implements Audience {
     @Override
-    public void onAnswers(List<Answer> answers) {}
+    public void onAnswers(List<Answer> given) {
+      answers.addAll(given);
+    }
 
     @Override
     public void onNotice(Notice notice) {}

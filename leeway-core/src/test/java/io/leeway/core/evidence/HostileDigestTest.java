@@ -7,6 +7,7 @@ import io.leeway.core.link.Group;
 import io.leeway.core.link.Sample;
 import io.leeway.core.metric.Interval;
 import io.leeway.core.metric.Metric;
+import io.leeway.core.metric.Ticks;
 import io.leeway.core.roster.Member;
 import io.leeway.core.roster.Positions;
 import io.leeway.core.roster.Roster;
@@ -21,7 +22,7 @@ import org.junit.jupiter.api.Test;
  */
 class HostileDigestTest {
   private static final Metric LOAD = new Metric("load", "", 0, 100, 1);
-  private static final Interval RANGE = LOAD.anyValue();
+  private static final Interval RANGE = Ticks.ALL;
   private static final Interval BEYOND = new Interval(RANGE.lo(), RANGE.hi() + 1);
   private static final Group WHOLE_ZONE = new Group(0, Positions.only(0));
 
@@ -51,12 +52,39 @@ class HostileDigestTest {
     assertMalformed(digest(RANGE, RANGE, new Digest.Sum(new Group(1, Positions.only(0)), RANGE)));
   }
 
+  @Test
+  void aReadingOutsideItsFilterIsMalformed() {
+    Interval elsewhere = new Interval(5, 6);
+    assertMalformed(digest(elsewhere, RANGE));
+    assertMalformed(digest(RANGE, elsewhere));
+  }
+
+  @Test
+  void anEnormousReadingWithASmallFilterIsMalformed() {
+    Interval huge = new Interval(Long.MIN_VALUE + 1, Long.MIN_VALUE + 1);
+    Interval wrapped = new Interval(2, 2);
+
+    assertThatThrownBy(() -> mirror.apply(digest(new Sample(huge, wrapped, 0, 1, wrapped))))
+        .isInstanceOf(MalformedMessageException.class);
+  }
+
+  @Test
+  void moreTidesThanMetricsAreMalformed() {
+    BitSet none = new BitSet();
+    List<Digest.Tide> tides = List.of(new Digest.Tide(0, 1), new Digest.Tide(0, 1));
+    assertMalformed(
+        new Digest(1, 0, 0, true, none, none, true, tides, List.of(), 0, none, List.of()));
+  }
+
   private void assertMalformed(Digest digest) {
     assertThatThrownBy(() -> mirror.apply(digest)).isInstanceOf(MalformedMessageException.class);
   }
 
   private static Digest digest(Interval filter, Interval extremes, Digest.Sum... sums) {
-    Sample sample = new Sample(Interval.ZERO, filter, 0, 1, extremes);
+    return digest(new Sample(Interval.ZERO, filter, 0, 1, extremes), sums);
+  }
+
+  private static Digest digest(Sample sample, Digest.Sum... sums) {
     List<Digest.Update> updates = List.of(new Digest.Update(0, List.of(sample)));
     BitSet none = new BitSet();
     BitSet first = BitSet.valueOf(new long[] {1});

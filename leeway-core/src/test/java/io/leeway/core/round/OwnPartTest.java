@@ -1,15 +1,23 @@
 package io.leeway.core.round;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.leeway.core.answer.Reason;
+import io.leeway.core.catalog.StandingQuery;
 import io.leeway.core.evidence.Mirror;
+import io.leeway.core.failure.FailureListener;
 import io.leeway.core.link.Digest;
 import io.leeway.core.link.Digest.Update;
 import io.leeway.core.link.Sample;
 import io.leeway.core.metric.Interval;
 import io.leeway.core.metric.Metric;
+import io.leeway.core.query.Query;
 import io.leeway.core.roster.Member;
 import io.leeway.core.roster.Roster;
+import io.leeway.core.terms.LiveTerm;
+import io.leeway.core.terms.TermBook;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.TreeMap;
@@ -26,8 +34,8 @@ class OwnPartTest {
 
   @Test
   void aSupplementProvesNothingWithoutTheDigestThatItSupplements() {
-    OwnPart missedTheFirst = new OwnPart(BEAT_US, roster);
-    OwnPart sawBoth = new OwnPart(BEAT_US, roster);
+    OwnPart missedTheFirst = new OwnPart(BEAT_US, roster, FailureListener.RETHROW);
+    OwnPart sawBoth = new OwnPart(BEAT_US, roster, FailureListener.RETHROW);
 
     sawBoth.add(mirror, applied(BEAT_US, true, List.of(update(100))), 0);
     applied(BEAT_US / 2, true, List.of(update(50)));
@@ -39,6 +47,56 @@ class OwnPartTest {
     assertThat(sawBoth.evidence(0))
         .extracting(zone -> zone.value(0, 0))
         .isEqualTo(new Interval(100, 100));
+  }
+
+  @Test
+  void aZoneWhoseDigestThrowsCountsAsNotHeard() {
+    OwnPart own = new OwnPart(BEAT_US, roster, FailureListener.RETHROW);
+    own.add(mirror, applied(BEAT_US, true, List.of(update(100))), 0);
+    BitSet unknown = BitSet.valueOf(new long[] {2});
+    Digest unchecked =
+        new Digest(
+            1, 0, BEAT_US, false, unknown, unknown, true, List.of(), List.of(), 0, unknown,
+            List.of());
+
+    assertThatThrownBy(() -> own.add(mirror, unchecked, 0)).isInstanceOf(RuntimeException.class);
+
+    assertThat(own.amend(List.of(), 0).zones()).isEmpty();
+  }
+
+  @Test
+  void aTermThatThrowsCostsOnlyItself() {
+    // The session lacks the second metric, which a round would never allow.
+    Roster wider = roster.withMetric(3, new Metric("other", "", 0, 1, 1));
+    TermBook book = new TermBook();
+    LiveTerm failing = termOf(book, "sum(other) within 1");
+    LiveTerm sound = termOf(book, "sum(load) within 1");
+    List<String> failures = new ArrayList<>();
+    OwnPart own = new OwnPart(BEAT_US, wider, (work, failure) -> failures.add(work));
+    own.add(mirror, applied(BEAT_US, true, List.of(update(100))), 0);
+
+    own.amend(book.terms(), 0);
+
+    assertThat(own.summaryOf(failing).absence().reason()).isEqualTo(Reason.INTERNAL_ERROR);
+    assertThat(own.summaryOf(sound).value()).isEqualTo(new Interval(100, 100));
+    assertThat(failures).hasSize(1);
+  }
+
+  @Test
+  void endlessDigestsOfOneInstantStopCausingAmendments() {
+    OwnPart own = new OwnPart(BEAT_US, roster, FailureListener.RETHROW);
+    for (int repeat = 0; repeat < 1_000; repeat++) {
+      own.add(mirror, applied(BEAT_US, true, List.of(update(repeat))), 0);
+    }
+    own.amend(List.of(), 0);
+
+    own.add(mirror, applied(BEAT_US, true, List.of(update(0))), 0);
+
+    assertThat(own.dueAtUs()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  private static LiveTerm termOf(TermBook book, String query) {
+    return book.put(new StandingQuery(query, Query.parse(query), 1, 0, "")).terms().get(0);
   }
 
   private Digest applied(long instantUs, boolean first, List<Update> updates) {

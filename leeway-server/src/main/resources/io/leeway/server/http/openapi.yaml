@@ -608,7 +608,8 @@ components:
       type: string
       description: Why an answer is not bounded.
       enum: [too_wide, division_by_zero, value_unknown, source_silent, duplicate_source, zone_silent,
-             no_members, too_many_groups, catalog_unconfirmed, no_current_answer]
+             no_members, too_many_groups, catalog_unconfirmed, no_current_answer,
+             internal_error]
 
     Answer:
       type: object

@@ -6,6 +6,7 @@ import io.leeway.core.answer.Audience;
 import io.leeway.core.coordinator.Coordinator;
 import io.leeway.core.coordinator.CoordinatorConfig;
 import io.leeway.core.coordinator.Desk;
+import io.leeway.core.failure.FailureListener;
 import io.leeway.protocol.time.Machine;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -62,7 +63,8 @@ public final class CoordinatorHost extends Host {
             random,
             world.network().dialer(life, this::coordinator),
             world.log().connect(life, () -> coordinator().logListener()),
-            audienceOfEachLife.apply(this));
+            audienceOfEachLife.apply(this),
+            FailureListener.RETHROW);
     return coordinator;
   }
 

@@ -140,6 +140,18 @@ final class Scene {
     truth.values().open(id, nowUs()).add(LOAD.name(), nowUs(), 100);
   }
 
+  /** Starts an agent with a steady value, and a label that tells this run of it from others. */
+  SourceHost startRun(String id, String site, int run) {
+    SourceConfig.Builder config =
+        SourceConfig.builder(id).label("site", site).label("run", "r" + run).gauges(LOAD.name());
+    world.relaysOf(site).forEach(relay -> config.relay(relay.address()));
+    SourceHost host = world.addSource(id, config.build());
+    host.start();
+    host.set(0, 100);
+    truth.values().open(id, nowUs()).add(LOAD.name(), nowUs(), 100);
+    return host;
+  }
+
   private void addSource(String id, String site) {
     SourceConfig.Builder config = SourceConfig.builder(id).label("site", site).gauges(LOAD.name());
     world.relaysOf(site).forEach(relay -> config.relay(relay.address()));

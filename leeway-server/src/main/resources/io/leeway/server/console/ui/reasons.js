@@ -52,6 +52,11 @@ const REASONS = {
     meaning: "The query is new, or its last answer has expired.",
     advice: "If it lasts for more than a few seconds, check this coordinator on the Cluster page.",
   },
+  internal_error: {
+    title: "Internal error",
+    meaning: "A coordinator failed while evaluating this query. Other queries are not affected.",
+    advice: "This is a bug. Please report it with the error in the coordinators' logs.",
+  },
 };
 
 /** A later version of the server may have reasons that this page has not heard of. */

@@ -1,0 +1,87 @@
+package io.leeway.core.coordinator;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.core.answer.Absence;
+import io.leeway.core.answer.Answer;
+import io.leeway.core.answer.Reason;
+import io.leeway.core.answer.Summary;
+import io.leeway.core.catalog.Command;
+import io.leeway.core.link.Directory;
+import io.leeway.core.link.Partial;
+import io.leeway.core.metric.Interval;
+import io.leeway.core.query.Query;
+import io.leeway.core.reduction.Gist;
+import io.leeway.core.roster.Member;
+import io.leeway.protocol.time.Rhythm;
+import java.util.AbstractList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** An unexpected exception costs the zone or the query that caused it, and nothing else. */
+class ContainedFailureTest {
+  private static final long BEAT_US = Rhythm.DEFAULT.beatUs();
+
+  private final Rig rig = new Rig();
+
+  @Test
+  void aFrameThatThrowsCostsItsRelayTheLink() {
+    List<Directory.Listing> throwing =
+        new AbstractList<>() {
+          @Override
+          public Directory.Listing get(int index) {
+            throw new IllegalStateException("a bug");
+          }
+
+          @Override
+          public int size() {
+            return 1;
+          }
+        };
+
+    rig.coordinator.onFrame(rig.toRelay, new Directory(throwing));
+
+    assertThat(rig.toRelay.closed).isTrue();
+    assertThat(rig.failures).containsExactly("handling a frame of zone z");
+    assertThat(answersOfTheNextBeat()).containsKey("first");
+  }
+
+  @Test
+  void aQueryThatThrowsIsUnavailableAndTheOthersAreAnswered() {
+    Query top = Query.parse("topk(1, load) within 1");
+    rig.submit(new Command.Enrol("y", List.of(member("s"), member("t"))));
+    rig.submit(new Command.PutQuery("top", top));
+    rig.run(2 * BEAT_US);
+    long beatUs = Rhythm.DEFAULT.beatAfter(rig.wallUs());
+    rig.run(beatUs - rig.wallUs());
+    // The summary of a max, which the code for a topk cannot read.
+    Summary wrongKind = new Summary(1, new Gist.Peaked(Interval.ZERO, 0), Absence.NONE);
+    Partial.Entry entry = new Partial.Entry(top.expression().terms().get(0).key(), wrongKind, 0);
+    long version = rig.coordinator.desk().catalog().rosters().latest().version();
+    Partial partial = new Partial(beatUs, version, true, List.of(), List.of(entry));
+
+    rig.coordinator.onFrame(rig.fromPeer, partial);
+
+    Map<String, Answer> answers = answersOfTheNextBeat();
+    assertThat(answers).containsKey("first");
+    assertThat(requireNonNull(answers.get("top")).estimate().reason())
+        .isEqualTo(Reason.INTERNAL_ERROR);
+    assertThat(rig.failures).contains("answering the query top");
+  }
+
+  private static Member member(String id) {
+    return new Member(id, new TreeMap<>());
+  }
+
+  private Map<String, Answer> answersOfTheNextBeat() {
+    rig.answers.clear();
+    rig.run(BEAT_US);
+    Map<String, Answer> byQuery = new HashMap<>();
+    rig.answers.forEach(answer -> byQuery.put(answer.query(), answer));
+    return byQuery;
+  }
+}
