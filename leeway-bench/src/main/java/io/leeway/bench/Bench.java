@@ -7,20 +7,27 @@ import io.leeway.bench.local.Child;
 import io.leeway.bench.local.Duty;
 import io.leeway.bench.local.Launcher;
 import io.leeway.bench.local.LocalCluster;
+import io.leeway.bench.local.Placement;
 import io.leeway.bench.local.RollingRestart;
 import io.leeway.bench.local.Saboteur;
 import io.leeway.bench.local.Sizing;
+import io.leeway.bench.network.Host;
+import io.leeway.bench.network.RouterReport;
 import io.leeway.bench.role.Background;
 import io.leeway.bench.role.Merger;
 import io.leeway.bench.role.MeterRole;
 import io.leeway.bench.role.Parts;
 import io.leeway.security.authority.KeyFolder;
+import io.leeway.workload.Fault;
+import io.leeway.workload.Network;
 import io.leeway.workload.Shard;
 import io.leeway.workload.Workload;
 import io.leeway.workload.WorkloadFolder;
 import io.leeway.workload.files.Folders;
+import io.leeway.workload.files.Json;
 import io.leeway.workload.judge.Judge;
 import io.leeway.workload.record.Applied;
+import io.leeway.workload.record.FaultRow;
 import io.leeway.workload.record.RecordFolder;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -35,6 +42,7 @@ import java.util.function.Consumer;
  */
 public final class Bench {
   private static final String LOGS = "logs";
+  private static final String ROUTER_REPORT = "router.json";
   private static final String SCRATCH = "scratch";
   private static final int CLIENTS_HEAP_MEGABYTES = 1_024;
   private static final long CHECK_EVERY_US = 250_000;
@@ -80,6 +88,7 @@ public final class Bench {
     if (workload.outline().durationUs() > Applied.LONGEST_RUN_US) {
       throw new IllegalArgumentException("a record holds at most 71 minutes: shorten the workload");
     }
+    checkNetwork(workload, secure);
     this.record = RecordFolder.create(recordFolder);
     this.shape = shape;
     this.secrets =
@@ -110,8 +119,10 @@ public final class Bench {
     Folders.delete(scratch);
     List<Usage> usage;
     ColdStart.Launch launch;
-    try (Launcher launcher = new Launcher(program, sizing, record.path().resolve(LOGS))) {
-      LocalCluster cluster = new LocalCluster(shape, secrets, workload, sizing, launcher, scratch);
+    try (Placement placement = new Placement(workload, sizing, scratch);
+        Launcher launcher = new Launcher(program, sizing, record.path().resolve(LOGS))) {
+      LocalCluster cluster =
+          new LocalCluster(shape, secrets, workload, sizing, launcher, placement, scratch);
       progress.accept(
           "Starting %d coordinators and %d catalog members, for %,d sources in %,d zones, security %s"
               .formatted(
@@ -124,12 +135,31 @@ public final class Bench {
         usage = replay(cluster, launcher, opening);
         launch = opening.launch().await();
       }
+      if (placement.router().isPresent()) {
+        RouterReport report = placement.router().get().report();
+        Json.write(record.path().resolve(ROUTER_REPORT), report);
+        progress.accept(report.summary());
+      }
     }
     progress.accept("Checking every answer");
     new Merger(workload, parts, record).merge();
     Folders.delete(scratch);
     ColdStart coldStart = fromCold ? ColdStart.measure(launch, workload, record) : null;
     return Outcome.of(Judge.judge(workload, record), usage, coldStart);
+  }
+
+  private static void checkNetwork(Workload workload, boolean secure) {
+    if (workload.network().isPresent() && !secure) {
+      throw new IllegalArgumentException("a workload with a network.json runs with security on");
+    }
+    List<String> regions = workload.network().map(Network::regions).orElse(List.of());
+    for (Fault fault : workload.faults()) {
+      if (fault.kind() == Fault.Kind.CUT_REGION
+          && (fault.regions().isEmpty() || !regions.containsAll(fault.regions()))) {
+        throw new IllegalArgumentException(
+            "a cut_region must name regions of the workload's network.json");
+      }
+    }
   }
 
   private Opening open(LocalCluster cluster, Launcher launcher)
@@ -142,7 +172,7 @@ public final class Bench {
     Timeline timeline =
         new Timeline(Timeline.nowUs() + sizing.leadUs(firstPuts), workload.outline());
     List<Child> roles = startFleet(cluster, launcher, timeline);
-    roles.add(startClients(cluster, launcher, timeline));
+    roles.addAll(startClients(cluster, launcher, timeline));
     return new Opening(timeline, roles, launch);
   }
 
@@ -154,7 +184,7 @@ public final class Bench {
     superviseUntil(timeline.startUs(), launcher);
     Background<ColdStart.Launch> launch = launchCore(cluster);
     cluster.startRelays(workloadFolder);
-    roles.add(startClients(cluster, launcher, timeline));
+    roles.addAll(startClients(cluster, launcher, timeline));
     return new Opening(timeline, roles, launch);
   }
 
@@ -178,7 +208,15 @@ public final class Bench {
       Usage.Reading warm = superviseUntil(timeline.warmUs(), launcher);
       Usage.Reading end = superviseUntil(timeline.endUs(), launcher);
       List<Usage> usage = Usage.between(warm, end, launcher.children());
-      parts.create(Parts.Role.FAULTS, "local").faults().write(saboteur.await());
+      List<FaultRow> faults = saboteur.await();
+      parts.create(Parts.Role.FAULTS, "local").faults().write(faults);
+      faults.stream()
+          .filter(row -> row.catalogLeader() != null)
+          .forEach(
+              row ->
+                  progress.accept(
+                      "At the cut of fault %d, the catalog's leader was in %s"
+                          .formatted(row.line(), row.catalogLeader())));
       restarting.await();
       metering.await();
       telling.await();
@@ -193,25 +231,42 @@ public final class Bench {
   private List<Child> startFleet(LocalCluster cluster, Launcher launcher, Timeline timeline)
       throws IOException {
     List<Child> roles = new ArrayList<>();
-    for (int index = 0; index < sizing.fleetProcesses(); index++) {
-      Shard shard = new Shard(index, sizing.fleetProcesses());
-      Arguments arguments =
-          roleArguments("fleet", timeline)
-              .with("--shard", shard)
-              .with("--threads", sizing.threadsPerFleetProcess())
-              .with("--relays", cluster.relays().hosts())
-              .with("--zone-size", shape.zoneSize())
-              .with("--clock-error", shape.clockError());
-      int heap = sizing.heapMegabytes(shard.size(workload.fleet().size()));
-      roles.add(launcher.start(Duty.FLEET, "fleet-" + index, heap, arguments));
+    for (Placement.Group group : cluster.placement().groups()) {
+      int processes = group.sizing().fleetProcesses();
+      for (int index = 0; index < processes; index++) {
+        Shard shard = new Shard(index, processes, group.region());
+        Arguments arguments =
+            cluster
+                .withLayout(roleArguments("fleet", timeline))
+                .with("--shard", shard)
+                .with("--threads", group.sizing().threadsPerFleetProcess());
+        int heap = sizing.heapMegabytes(shard.sources(workload.fleet()).length);
+        roles.add(
+            launcher.start(Duty.FLEET, "fleet-" + shard.name(), group.host(), heap, arguments));
+      }
     }
     return roles;
   }
 
-  private Child startClients(LocalCluster cluster, Launcher launcher, Timeline timeline)
+  private List<Child> startClients(LocalCluster cluster, Launcher launcher, Timeline timeline)
       throws IOException {
-    Arguments arguments = roleArguments("clients", timeline).with("--server", cluster.urls());
-    return launcher.start(Duty.CLIENTS, "clients", CLIENTS_HEAP_MEGABYTES, arguments);
+    List<Child> roles = new ArrayList<>();
+    List<Host> hosts = cluster.placement().clients();
+    for (int index = 0; index < hosts.size(); index++) {
+      Arguments arguments =
+          roleArguments("clients", timeline)
+              .with("--server", cluster.urlsForClients())
+              .with("--index", index)
+              .with("--processes", hosts.size());
+      roles.add(
+          launcher.start(
+              Duty.CLIENTS,
+              "clients-" + index,
+              hosts.get(index),
+              CLIENTS_HEAP_MEGABYTES,
+              arguments));
+    }
+    return roles;
   }
 
   private Arguments roleArguments(String role, Timeline timeline) {

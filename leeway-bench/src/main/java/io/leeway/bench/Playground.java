@@ -4,8 +4,10 @@ import io.leeway.bench.fleet.Secrets;
 import io.leeway.bench.fleet.SimulatedFleet;
 import io.leeway.bench.fleet.Timeline;
 import io.leeway.bench.local.Child;
+import io.leeway.bench.local.ClockErrors;
 import io.leeway.bench.local.Launcher;
 import io.leeway.bench.local.LocalCluster;
+import io.leeway.bench.local.Placement;
 import io.leeway.bench.local.Sizing;
 import io.leeway.bench.local.TemporaryFolder;
 import io.leeway.bench.role.Background;
@@ -64,7 +66,14 @@ public record Playground(int port, int sources, Consumer<String> out) {
       Path workloadFolder = folder.path().resolve("workload");
       Workload workload = Generator.write(recipe, List.of(), workloadFolder);
       LocalCluster cluster =
-          new LocalCluster(shape(), Secrets.NONE, workload, sizing, launcher, folder.path());
+          new LocalCluster(
+              shape(),
+              Secrets.NONE,
+              workload,
+              sizing,
+              launcher,
+              new Placement(workload, sizing, folder.path()),
+              folder.path());
       out.accept("Starting a catalog, %d coordinators and the relays".formatted(COORDINATORS));
       cluster.startCore();
       cluster.awaitHealthy();
@@ -90,7 +99,7 @@ public record Playground(int port, int sources, Consumer<String> out) {
         OptionalInt.of(COORDINATOR_HEAP_MEGABYTES),
         OptionalInt.of(port),
         Optional.empty(),
-        CLOCK_ERROR,
+        ClockErrors.everywhere(CLOCK_ERROR),
         ZONE_SIZE);
   }
 
@@ -99,7 +108,7 @@ public record Playground(int port, int sources, Consumer<String> out) {
     Timeline timeline = new Timeline(Timeline.nowUs(), workload.outline());
     SimulatedFleet.Options options =
         new SimulatedFleet.Options(
-            cluster.relays(), Shard.WHOLE, 1, CLOCK_ERROR, cluster.secrets());
+            cluster.relays(), Shard.WHOLE, 1, Optional.of(CLOCK_ERROR), cluster.secrets());
     try (SimulatedFleet fleet = new SimulatedFleet(workload, timeline, options)) {
       fleet.play(Integer.MAX_VALUE, (step, source, beforeUs, afterUs) -> {});
     }

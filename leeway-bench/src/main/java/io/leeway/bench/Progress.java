@@ -52,6 +52,7 @@ record Progress(Timeline timeline, List<Fault> faults, LocalCluster cluster, Con
     String phase = atUs < timeline.warmUs() ? ", warming up" : "";
     return phase
         + faults.stream()
+            .filter(fault -> !fault.background())
             .filter(fault -> timeline.stepAtUs(fault.step()) <= atUs)
             .filter(fault -> timeline.stepAtUs(fault.endStep()) > atUs - EVERY_US)
             .map(fault -> ", " + fault.kind().text())

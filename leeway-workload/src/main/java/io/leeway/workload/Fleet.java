@@ -28,6 +28,16 @@ public final class Fleet {
     return servers.size();
   }
 
+  /** In the order of their first sources. */
+  public List<String> regions() {
+    return servers.stream().map(Server::region).distinct().toList();
+  }
+
+  /** The indexes of a region's sources, ascending. */
+  public int[] inRegion(String region) {
+    return having(Server.REGION, List.of(region)).stream().toArray();
+  }
+
   /** The indexes of the sources that the selector picks. */
   public BitSet select(Selector selector) {
     BitSet picked = new BitSet();

@@ -11,9 +11,14 @@ import java.util.Map;
 public record Server(String id, long phaseUs, Map<String, String> labels) {
   public static final String ID = "id";
   public static final String SITE = "site";
+  public static final String REGION = "region";
 
   public String site() {
     return label(SITE);
+  }
+
+  public String region() {
+    return label(REGION);
   }
 
   /** What a selector sees under this name: the id, a label's value, or else the empty string. */

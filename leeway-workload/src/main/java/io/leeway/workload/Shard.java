@@ -1,8 +1,20 @@
 package io.leeway.workload;
 
-/** One of {@code count} nearly equal runs of consecutive sources, counting from 0. */
-public record Shard(int index, int count) {
+import java.util.Arrays;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One of {@code count} nearly equal runs of consecutive sources, counting from 0.
+ *
+ * @param region if given, only that region's sources are divided
+ */
+public record Shard(int index, int count, @Nullable String region) {
   public static final Shard WHOLE = new Shard(0, 1);
+
+  private static final Pattern TEXT = Pattern.compile("(\\d{1,6})/(\\d{1,6})(?:@(.+))?");
 
   public Shard {
     if (index < 0 || index >= count) {
@@ -10,30 +22,35 @@ public record Shard(int index, int count) {
     }
   }
 
-  /** Reads what {@link #toString} writes, such as 0/4. */
+  public Shard(int index, int count) {
+    this(index, count, null);
+  }
+
+  /** Reads what {@link #toString} writes, such as 0/4 or 0/2@eu-west. */
   public static Shard parse(String text) {
-    if (!text.matches("\\d{1,6}/\\d{1,6}")) {
+    Matcher parts = TEXT.matcher(text);
+    if (!parts.matches()) {
       throw new IllegalArgumentException("a shard is written like 0/4, for the first of four");
     }
-    String[] numbers = text.split("/");
-    return new Shard(Integer.parseInt(numbers[0]), Integer.parseInt(numbers[1]));
+    return new Shard(
+        Integer.parseInt(parts.group(1)), Integer.parseInt(parts.group(2)), parts.group(3));
   }
 
-  public int first(int sources) {
-    return boundary(index, sources);
+  /** The indexes of its sources, ascending. */
+  public int[] sources(Fleet fleet) {
+    int[] all =
+        region == null ? IntStream.range(0, fleet.size()).toArray() : fleet.inRegion(region);
+    return Arrays.copyOfRange(all, boundary(index, all.length), boundary(index + 1, all.length));
   }
 
-  public int size(int sources) {
-    return boundary(index + 1, sources) - first(sources);
-  }
-
-  public boolean holds(int source, int sources) {
-    return first(sources) <= source && source < boundary(index + 1, sources);
+  /** Tells it from the other shards of a run, in a file's name. */
+  public String name() {
+    return region == null ? String.valueOf(index) : region + "-" + index;
   }
 
   @Override
   public String toString() {
-    return index + "/" + count;
+    return index + "/" + count + (region == null ? "" : "@" + region);
   }
 
   private int boundary(int shard, int sources) {

@@ -3,13 +3,30 @@ package io.leeway.workload;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Everything in a workload folder. {@link WorkloadFolder} reads and writes it. */
 public record Workload(
-    Outline outline, Fleet fleet, Values values, List<Operation> operations, List<Fault> faults) {
+    Outline outline,
+    Fleet fleet,
+    Values values,
+    List<Operation> operations,
+    List<Fault> faults,
+    Optional<Network> network) {
 
   /** How many clients share the queries, each on its own connection. */
   public static final int CLIENTS = 400;
+
+  public Workload {
+    network.ifPresent(links -> links.checkConnects(fleet));
+  }
+
+  /** As {@link Zone#group}, but on a network no zone spans regions. */
+  public List<Zone> zones(int leastSources) {
+    return network.isPresent()
+        ? Zone.groupByRegion(fleet, leastSources)
+        : Zone.group(fleet, leastSources);
+  }
 
   /** How long after the start the source takes the step's values. */
   public long dueUs(int step, int source) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class WorkloadFolder {
   private static final String OUTLINE = "workload.json";
   private static final String SOURCES = "sources.csv";
+  private static final String NETWORK = "network.json";
 
   private WorkloadFolder() {}
 
@@ -27,7 +29,18 @@ public final class WorkloadFolder {
         fleet,
         Values.open(folder, outline, fleet.size()),
         readOperations(folder),
-        faultLines(folder).read().stream().map(FaultLine::toFault).toList());
+        faultLines(folder).read().stream().map(FaultLine::toFault).toList(),
+        readNetwork(folder));
+  }
+
+  public static Optional<Network> readNetwork(Path folder) throws IOException {
+    Path file = folder.resolve(NETWORK);
+    return Files.exists(file) ? Optional.of(Json.read(file, Network.class)) : Optional.empty();
+  }
+
+  /** Gives the workload in the folder a network. */
+  public static void writeNetwork(Path folder, Network network) throws IOException {
+    Json.write(folder.resolve(NETWORK), network);
   }
 
   /** Reads no more than the schedule and the metrics, however large the fleet. */
@@ -49,6 +62,10 @@ public final class WorkloadFolder {
     SourcesCsv.write(folder.resolve(SOURCES), workload.fleet());
     operationLines(folder).write(workload.operations().stream().map(OperationLine::of).toList());
     faultLines(folder).write(workload.faults().stream().map(FaultLine::of).toList());
+    Files.deleteIfExists(folder.resolve(NETWORK));
+    if (workload.network().isPresent()) {
+      writeNetwork(folder, workload.network().get());
+    }
   }
 
   /** A workload may name labels and metrics freely, but the query language may not. */
@@ -143,7 +160,8 @@ public final class WorkloadFolder {
       @Nullable List<String> ids,
       @Nullable Double ms,
       @Nullable Double percent,
-      boolean wipe) {
+      boolean wipe,
+      boolean background) {
 
     static FaultLine of(Fault fault) {
       return new FaultLine(
@@ -154,12 +172,14 @@ public final class WorkloadFolder {
           null,
           unlessZero(fault.ms()),
           unlessZero(fault.percent()),
-          fault.wipe());
+          fault.wipe(),
+          fault.background());
     }
 
     Fault toFault() {
       Selector sources = ids == null ? selector(where) : Selector.of(Server.ID, ids);
-      return new Fault(step, forSteps, fault, sources, orZero(ms), orZero(percent), wipe);
+      return new Fault(
+          step, forSteps, fault, sources, orZero(ms), orZero(percent), wipe, background);
     }
   }
 }

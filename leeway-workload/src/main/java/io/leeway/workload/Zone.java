@@ -19,10 +19,34 @@ public record Zone(String name, List<Integer> sources) {
    * zones of that size. A site is never split. Every process gets the same result.
    */
   public static List<Zone> group(Fleet fleet, int leastSources) {
+    return gather(sites(fleet), leastSources);
+  }
+
+  /** The same, within each region. */
+  static List<Zone> groupByRegion(Fleet fleet, int leastSources) {
+    Map<String, List<Zone>> sitesByRegion = new LinkedHashMap<>();
+    for (Zone site : sites(fleet)) {
+      String region = site.region(fleet);
+      if (site.sources.stream().anyMatch(source -> !fleet.server(source).region().equals(region))) {
+        throw new IllegalArgumentException("the site " + site.name + " is in several regions");
+      }
+      sitesByRegion.computeIfAbsent(region, name -> new ArrayList<>()).add(site);
+    }
+    return sitesByRegion.values().stream()
+        .flatMap(sites -> gather(sites, leastSources).stream())
+        .toList();
+  }
+
+  /** The region of its first source. */
+  public String region(Fleet fleet) {
+    return fleet.server(sources.get(0)).region();
+  }
+
+  private static List<Zone> gather(List<Zone> sites, int leastSources) {
     List<Zone> zones = new ArrayList<>();
     List<Zone> gathered = new ArrayList<>();
     int gatheredSources = 0;
-    for (Zone site : sites(fleet)) {
+    for (Zone site : sites) {
       if (site.sources.size() >= leastSources) {
         zones.add(site);
         continue;

@@ -23,4 +23,18 @@ class ZoneTest {
             new Zone("a-and-2", List.of(0, 2, 5, 7)),
             new Zone("d", List.of(8)));
   }
+
+  @Test
+  void smallSitesShareAZoneOnlyWithinTheirRegion() {
+    List<String> regions = List.of("east", "west", "east", "west");
+    Fleet fleet =
+        new Fleet(
+            IntStream.range(0, regions.size())
+                .mapToObj(
+                    i -> new Server("s" + i, 0, Map.of("site", "p" + i, "region", regions.get(i))))
+                .toList());
+
+    assertThat(Zone.groupByRegion(fleet, 2))
+        .containsExactly(new Zone("p0-and-1", List.of(0, 2)), new Zone("p1-and-1", List.of(1, 3)));
+  }
 }

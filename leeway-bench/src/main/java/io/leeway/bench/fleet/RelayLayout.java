@@ -1,10 +1,14 @@
 package io.leeway.bench.fleet;
 
+import io.leeway.workload.Fleet;
 import io.leeway.workload.Zone;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Where each zone's two relays listen. Every role works this out alike from the list of relay
@@ -22,10 +26,37 @@ public final class RelayLayout {
 
   /** Each host is the first of a relay process's consecutive ports. */
   public RelayLayout(List<Zone> zones, List<InetSocketAddress> hosts) {
+    this(zones, hosts, pairsOf(zones, hosts.size()));
+  }
+
+  /** The same within each region. {@code regions} gives the region of each host. */
+  public static RelayLayout inRegions(
+      Fleet fleet, List<Zone> zones, List<InetSocketAddress> hosts, List<String> regions) {
+    if (regions.size() != hosts.size() || !regions.containsAll(fleet.regions())) {
+      throw new IllegalArgumentException(
+          "each process of relays needs a region, and each region a process");
+    }
+    List<List<Integer>> pairs = new ArrayList<>();
+    Map<String, int[]> sourcesByRegion = new HashMap<>();
+    for (Zone zone : zones) {
+      String region = zone.region(fleet);
+      int[] sources = sourcesByRegion.computeIfAbsent(region, fleet::inRegion);
+      int[] local =
+          IntStream.range(0, hosts.size())
+              .filter(host -> regions.get(host).equals(region))
+              .toArray();
+      int host =
+          (int)
+              ((long) Arrays.binarySearch(sources, middleOf(zone)) * local.length / sources.length);
+      pairs.add(List.of(local[host], local[partnerOf(host, local.length)]));
+    }
+    return new RelayLayout(zones, hosts, pairs);
+  }
+
+  private RelayLayout(List<Zone> zones, List<InetSocketAddress> hosts, List<List<Integer>> pairs) {
     this.zones = zones;
     this.hosts = hosts;
     int[] portsTaken = new int[hosts.size()];
-    List<List<Integer>> pairs = pairsOf(zones, hosts.size());
     for (int zone = 0; zone < zones.size(); zone++) {
       List<Seat> seats = new ArrayList<>();
       for (int host : pairs.get(zone)) {
@@ -68,10 +99,14 @@ public final class RelayLayout {
   private static List<List<Integer>> pairsOf(List<Zone> zones, int hosts) {
     long sources = zones.stream().mapToInt(zone -> zone.sources().size()).sum();
     return zones.stream()
-        .map(zone -> zone.sources().get(zone.sources().size() / 2))
+        .map(RelayLayout::middleOf)
         .map(middle -> (int) ((long) middle * hosts / sources))
         .map(host -> List.of(host, partnerOf(host, hosts)))
         .toList();
+  }
+
+  private static int middleOf(Zone zone) {
+    return zone.sources().get(zone.sources().size() / 2);
   }
 
   /** The last of an odd number has no partner of its own, and leans on its neighbour. */

@@ -13,10 +13,12 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -32,7 +34,11 @@ public final class SimulatedFleet implements AutoCloseable {
 
   /** How to run the agents. */
   public record Options(
-      RelayLayout relays, Shard shard, int threads, Duration clockError, Secrets secrets) {}
+      RelayLayout relays,
+      Shard shard,
+      int threads,
+      Optional<Duration> clockError,
+      Secrets secrets) {}
 
   /** Told the time, after the start, just before and just after each handover. */
   public interface Witness {
@@ -115,18 +121,19 @@ public final class SimulatedFleet implements AutoCloseable {
   private void addServers(Options options) throws IOException {
     List<Fault> faults = workload.faults();
     List<BitSet> struck = faults.stream().map(f -> workload.fleet().select(f.sources())).toList();
+    int[] held = options.shard().sources(workload.fleet());
     for (int zone = 0; zone < options.relays().zones().size(); zone++) {
       List<RelayLayout.Seat> relays = options.relays().seatsOfZone(zone);
       Supplier<KeyRing> zoneKeys = options.secrets().ofZone(options.relays().zones().get(zone));
       for (int source : options.relays().zones().get(zone).sources()) {
-        if (!options.shard().holds(source, workload.fleet().size())) {
+        if (Arrays.binarySearch(held, source) < 0) {
           continue;
         }
         List<Fault> own =
             IntStream.range(0, faults.size())
                 .filter(line -> struck.get(line).get(source))
                 .mapToObj(faults::get)
-                .filter(fault -> !fault.kind().strikesProcess())
+                .filter(fault -> fault.kind().strikesSources())
                 .toList();
         Server server = workload.fleet().server(source);
         inPhaseOrder.add(
@@ -144,11 +151,11 @@ public final class SimulatedFleet implements AutoCloseable {
       Server server,
       List<RelayLayout.Seat> relays,
       @Nullable Supplier<KeyRing> zoneKeys,
-      Duration clockError) {
+      Optional<Duration> clockError) {
     // Two slots a step keep every value apart, in far less memory than the default.
     int slots = (int) Math.max(4, 2 * HISTORY_US / workload.outline().stepUs());
-    SourceConfig.Builder config =
-        SourceConfig.builder(server.id()).clockError(clockError).historySlots(slots);
+    SourceConfig.Builder config = SourceConfig.builder(server.id()).historySlots(slots);
+    clockError.ifPresent(config::clockError);
     server.labels().forEach(config::label);
     relays.forEach(relay -> config.relay(relay.address()));
     workload.outline().metrics().forEach(metric -> config.gauges(metric.name()));

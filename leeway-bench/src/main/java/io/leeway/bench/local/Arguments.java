@@ -28,6 +28,13 @@ public final class Arguments {
     return value.isPresent() ? with(option, (Object) value.get()) : this;
   }
 
+  /** Adds the clock error of relays or agents. */
+  public Arguments withFleetClock(ClockErrors errors) {
+    return errors.fleet().isPresent()
+        ? with("--clock-error", errors.fleet())
+        : with("--undeclared-clocks", true);
+  }
+
   /** Adds a flag that is left out when the process is restarted. */
   Arguments atFirst(String flag) {
     firstLifeOnly.add(flag);

@@ -95,7 +95,12 @@ public final class Child {
 
   /** In all its lives. */
   long linesLoggedWith(String words) throws IOException {
-    return Files.readAllLines(log).stream().filter(line -> line.contains(words)).count();
+    return logged(words).size();
+  }
+
+  /** The lines that hold these words, from all its lives. */
+  List<String> logged(String words) throws IOException {
+    return Files.readAllLines(log).stream().filter(line -> line.contains(words)).toList();
   }
 
   /** Throws, with the end of its log, if it has failed by itself. */

@@ -1,5 +1,6 @@
 package io.leeway.bench.local;
 
+import io.leeway.bench.network.Host;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,9 +29,9 @@ public final class Launcher implements AutoCloseable {
     this.logs = Files.createDirectories(logs);
   }
 
-  public Child start(Duty duty, String name, int heapMegabytes, Arguments arguments)
+  public Child start(Duty duty, String name, Host host, int heapMegabytes, Arguments arguments)
       throws IOException {
-    List<String> command = new ArrayList<>();
+    List<String> command = new ArrayList<>(host.commandPrefix());
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(sizing.collectorOptions(duty));
     command.addAll(sizing.compilerOptions());

@@ -3,6 +3,7 @@ package io.leeway.bench.local;
 import io.leeway.bench.fleet.RelayLayout;
 import io.leeway.bench.fleet.Secrets;
 import io.leeway.bench.fleet.Timeline;
+import io.leeway.bench.network.Host;
 import io.leeway.client.ClusterStatus;
 import io.leeway.client.LeewayClient;
 import io.leeway.client.LeewayException;
@@ -16,15 +17,22 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A catalog, coordinators and relays for one workload's fleet, each in processes of their own. */
 public final class LocalCluster {
   /** What a catalog member logs once it serves. */
   static final String MEMBER_READY = "is up to date";
+
+  private static final String MEMBER_LEADS = MEMBER_READY + ", and leading";
 
   private static final int PORTS_PER_CATALOG_MEMBER = 4;
   private static final int CATALOG_HEAP_MEGABYTES = 512;
@@ -44,7 +52,7 @@ public final class LocalCluster {
       OptionalInt coordinatorHeapMegabytes,
       OptionalInt firstHttpPort,
       Optional<String> allocator,
-      Duration clockError,
+      ClockErrors clockErrors,
       int zoneSize) {
 
     public Shape {
@@ -62,22 +70,33 @@ public final class LocalCluster {
   private final Secrets secrets;
   private final Sizing sizing;
   private final Launcher launcher;
+  private final Placement placement;
+  private final Optional<Duration> spread;
   private final Path data;
   private final int coordinatorHeapMegabytes;
   private final List<InetSocketAddress> catalogAddresses;
   private final List<InetSocketAddress> coordinatorAddresses;
   private final List<InetSocketAddress> httpAddresses;
   private final RelayLayout relays;
+  private final List<Placement.Group> relayGroups = new ArrayList<>();
   private final List<Path> trafficFiles = new ArrayList<>();
 
   /** Chooses the ports and makes the keys, and starts nothing yet. */
   public LocalCluster(
-      Shape shape, Secrets secrets, Workload workload, Sizing sizing, Launcher launcher, Path data)
+      Shape shape,
+      Secrets secrets,
+      Workload workload,
+      Sizing sizing,
+      Launcher launcher,
+      Placement placement,
+      Path data)
       throws IOException {
     this.shape = shape;
     this.secrets = secrets;
     this.sizing = sizing;
     this.launcher = launcher;
+    this.placement = placement;
+    this.spread = workload.network().isPresent() ? Optional.empty() : Optional.of(sizing.spread());
     this.data = Files.createDirectories(data);
     this.coordinatorHeapMegabytes =
         shape
@@ -87,16 +106,31 @@ public final class LocalCluster {
                     shape.coordinators(), workload.clientByQuery().size()));
     Ports ports = new Ports();
     httpAddresses =
-        shape.firstHttpPort().isPresent()
-            ? Ports.exactly(shape.firstHttpPort().getAsInt(), shape.coordinators())
-            : ports.blocks(shape.coordinators(), 1);
-    catalogAddresses = ports.blocks(shape.catalogMembers(), PORTS_PER_CATALOG_MEMBER);
-    coordinatorAddresses = ports.blocks(shape.coordinators(), 1);
-    List<Zone> zones = Zone.group(workload.fleet(), shape.zoneSize());
-    int hosts = sizing.relayProcesses();
-    relays = new RelayLayout(zones, ports.blocks(hosts, RelayLayout.portsPerHost(zones, hosts)));
+        moveTo(
+            placement::coordinator,
+            shape.firstHttpPort().isPresent()
+                ? Ports.exactly(shape.firstHttpPort().getAsInt(), shape.coordinators())
+                : ports.blocks(shape.coordinators(), 1));
+    for (int index = 0; index < shape.coordinators(); index++) {
+      placement.expose(index, httpAddresses.get(index).getPort());
+    }
+    catalogAddresses =
+        moveTo(
+            placement::catalogMember,
+            ports.blocks(shape.catalogMembers(), PORTS_PER_CATALOG_MEMBER));
+    coordinatorAddresses = moveTo(placement::coordinator, ports.blocks(shape.coordinators(), 1));
+    placement
+        .groups()
+        .forEach(
+            group ->
+                relayGroups.addAll(Collections.nCopies(group.sizing().relayProcesses(), group)));
+    relays = layOutRelays(workload, ports);
+    Stream<String> hosts =
+        Stream.concat(httpAddresses.stream(), catalogAddresses.stream())
+            .map(InetSocketAddress::getHostString);
     secrets.issue(
-        httpAddresses.stream().map(InetSocketAddress::getHostString).distinct().toList(), zones);
+        Stream.concat(Stream.of(Host.LOOPBACK.address()), hosts).distinct().toList(),
+        relays.zones());
   }
 
   /** Starts the catalog and the coordinators, and does not wait for them. */
@@ -137,12 +171,36 @@ public final class LocalCluster {
     }
   }
 
+  /** Where this process reaches the coordinators. */
   public List<URI> urls() {
-    return httpAddresses.stream()
-        .map(
-            address ->
-                URI.create(secrets.scheme() + address.getHostString() + ":" + address.getPort()))
-        .toList();
+    return httpAddresses.stream().map(address -> url(Host.LOOPBACK.at(address.getPort()))).toList();
+  }
+
+  /** Where the other processes of the run reach them. */
+  public List<URI> urlsForClients() {
+    return httpAddresses.stream().map(this::url).toList();
+  }
+
+  /** The options with which a process of agents or of relays finds its place. */
+  public Arguments withLayout(Arguments arguments) {
+    List<String> regions = relayRegions();
+    return arguments
+        .with("--relays", relays.hosts())
+        .with("--relay-regions", regions.isEmpty() ? Optional.empty() : Optional.of(regions))
+        .with("--zone-size", shape.zoneSize())
+        .withFleetClock(shape.clockErrors());
+  }
+
+  /** The region of the member that last said that it leads. A log's lines begin with the time. */
+  Optional<String> regionOfCatalogLeader() throws IOException {
+    TreeMap<String, Integer> claims = new TreeMap<>();
+    for (int member = 0; member < catalog.size(); member++) {
+      for (String line : catalog.get(member).logged(MEMBER_LEADS)) {
+        claims.put(line, member);
+      }
+    }
+    return Optional.ofNullable(claims.lastEntry())
+        .flatMap(claim -> placement.regionOfCatalogMember(claim.getValue()));
   }
 
   /** Those of the coordinators that are neither killed nor paused. */
@@ -155,6 +213,10 @@ public final class LocalCluster {
 
   public List<Child> coordinators() {
     return List.copyOf(coordinators);
+  }
+
+  public Placement placement() {
+    return placement;
   }
 
   public Secrets secrets() {
@@ -174,6 +236,34 @@ public final class LocalCluster {
     return data.resolve(name);
   }
 
+  private URI url(InetSocketAddress address) {
+    return URI.create(secrets.scheme() + address.getHostString() + ":" + address.getPort());
+  }
+
+  /** The same ports, each on the host of its index. */
+  private static List<InetSocketAddress> moveTo(
+      IntFunction<Host> hosts, List<InetSocketAddress> ports) {
+    return IntStream.range(0, ports.size())
+        .mapToObj(index -> hosts.apply(index).at(ports.get(index).getPort()))
+        .toList();
+  }
+
+  /** Empty if the workload has no network. */
+  private List<String> relayRegions() {
+    return relayGroups.stream().map(Placement.Group::region).filter(Objects::nonNull).toList();
+  }
+
+  private RelayLayout layOutRelays(Workload workload, Ports ports) throws IOException {
+    List<Zone> zones = workload.zones(shape.zoneSize());
+    int hosts = relayGroups.size();
+    if (workload.network().isEmpty()) {
+      return new RelayLayout(zones, ports.blocks(hosts, RelayLayout.portsPerHost(zones, hosts)));
+    }
+    List<InetSocketAddress> firsts =
+        moveTo(host -> relayGroups.get(host).host(), ports.blocks(hosts, zones.size()));
+    return RelayLayout.inRegions(workload.fleet(), zones, firsts, relayRegions());
+  }
+
   private Child startCatalogMember(int member) throws IOException {
     String name = "catalog-" + (member + 1);
     Arguments arguments =
@@ -183,7 +273,8 @@ public final class LocalCluster {
             .with("--data", diskOf(name))
             .with("--credentials", secrets.folder().map(KeyFolder::catalog))
             .atFirst("--bootstrap");
-    return launcher.start(Duty.CATALOG, name, CATALOG_HEAP_MEGABYTES, arguments);
+    return launcher.start(
+        Duty.CATALOG, name, placement.catalogMember(member), CATALOG_HEAP_MEGABYTES, arguments);
   }
 
   private Child startCoordinator(int index) throws IOException {
@@ -193,30 +284,29 @@ public final class LocalCluster {
             .with("--id", name)
             .with("--listen", coordinatorAddresses.get(index))
             .with("--http", httpAddresses.get(index))
-            .with("--spread", sizing.spread())
+            .with("--spread", spread)
             .with("--catalog", catalogAddresses)
             .with("--credentials", secrets.folder().map(KeyFolder::coordinator))
-            .with("--clock-error", shape.clockError())
+            .with("--clock-error", shape.clockErrors().coordinators())
             .with("--allocator", shape.allocator())
             .with("--traffic-file", newTrafficFile(name));
-    return launcher.start(Duty.COORDINATORS, name, coordinatorHeapMegabytes, arguments);
+    return launcher.start(
+        Duty.COORDINATORS, name, placement.coordinator(index), coordinatorHeapMegabytes, arguments);
   }
 
   private Child startRelayHost(int host, Path workloadFolder) throws IOException {
     String name = "relays-" + host;
+    Placement.Group group = relayGroups.get(host);
     Arguments arguments =
-        new Arguments("bench", "relays")
+        withLayout(new Arguments("bench", "relays"))
             .with("--workload", workloadFolder)
-            .with("--zone-size", shape.zoneSize())
-            .with("--relays", relays.hosts())
             .with("--index", host)
             .with("--keys", secrets.folder().map(KeyFolder::root))
-            .with("--threads", sizing.threadsPerRelayProcess())
+            .with("--threads", group.sizing().threadsPerRelayProcess())
             .with("--coordinators", coordinatorAddresses)
-            .with("--clock-error", shape.clockError())
             .with("--traffic-file", newTrafficFile(name));
     int held = relays.seatsOfHost(host).stream().mapToInt(s -> s.zone().sources().size()).sum();
-    return launcher.start(Duty.RELAYS, name, sizing.heapMegabytes(held), arguments);
+    return launcher.start(Duty.RELAYS, name, group.host(), sizing.heapMegabytes(held), arguments);
   }
 
   private Path newTrafficFile(String name) {

@@ -2,6 +2,7 @@ package io.leeway.bench.local;
 
 import io.leeway.bench.fleet.RelayLayout;
 import io.leeway.bench.fleet.Timeline;
+import io.leeway.bench.network.Router;
 import io.leeway.bench.role.Background;
 import io.leeway.client.ClusterStatus;
 import io.leeway.client.LeewayClient;
@@ -13,17 +14,19 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Carries out a workload's faults that strike processes, with real signals. */
+/** Carries out a workload's faults that strike processes, with real signals, or regions. */
 public final class Saboteur implements AutoCloseable {
   /** The cluster is asked who holds most sources this long before the blow is due. */
   private static final long AIM_US = 300_000;
 
   private final LocalCluster cluster;
+
   private final Timeline timeline;
   private final List<Background<FaultRow>> blows;
 
@@ -40,7 +43,7 @@ public final class Saboteur implements AutoCloseable {
     this.timeline = timeline;
     this.blows =
         IntStream.range(0, faults.size())
-            .filter(line -> faults.get(line).kind().strikesProcess())
+            .filter(line -> !faults.get(line).kind().strikesSources())
             .mapToObj(
                 line -> Background.start("fault " + line, () -> carryOut(line, faults.get(line))))
             .toList();
@@ -61,6 +64,28 @@ public final class Saboteur implements AutoCloseable {
   }
 
   private FaultRow carryOut(int line, Fault fault) throws IOException, InterruptedException {
+    return fault.kind().strikesProcess() ? strikeProcess(line, fault) : cutRegions(line, fault);
+  }
+
+  /** No packet passes during the whole of the recorded span. */
+  private FaultRow cutRegions(int line, Fault fault) throws IOException, InterruptedException {
+    Router router = cluster.placement().router().orElseThrow();
+    Timeline.sleepUntil(timeline.stepAtUs(fault.step()) - AIM_US);
+    Optional<String> leader = cluster.regionOfCatalogLeader();
+    Timeline.sleepUntil(timeline.stepAtUs(fault.step()));
+    for (String region : fault.regions()) {
+      router.cut(region);
+    }
+    long startUs = Timeline.nowUs();
+    Timeline.sleepUntil(Math.min(timeline.stepAtUs(fault.endStep()), timeline.endUs()));
+    long endUs = Timeline.nowUs();
+    for (String region : fault.regions()) {
+      router.heal(region);
+    }
+    return new FaultRow(line, startUs, endUs, null, leader.orElse(null));
+  }
+
+  private FaultRow strikeProcess(int line, Fault fault) throws IOException, InterruptedException {
     Timeline.sleepUntil(timeline.stepAtUs(fault.step()) - AIM_US);
     List<Victim> candidates = candidates(line, fault.kind());
     Timeline.sleepUntil(timeline.stepAtUs(fault.step()));

@@ -34,6 +34,11 @@ public record Sizing(int cores, int sources, int metrics) {
     return new Sizing(Runtime.getRuntime().availableProcessors(), sources, metrics);
   }
 
+  /** For a part of the fleet that has processes of its own. */
+  Sizing forSources(int count) {
+    return new Sizing(cores, count, metrics);
+  }
+
   public int fleetProcesses() {
     int toFeed = divideUp(sources * (2 + metrics), FEEDS_PER_PROCESS);
     return Math.min(threads(), Math.max(toFeed, divideUp(threads(), THREADS_PER_PROCESS)));

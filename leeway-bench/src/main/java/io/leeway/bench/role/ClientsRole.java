@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,15 +26,30 @@ import org.jspecify.annotations.Nullable;
 /**
  * Plays the 400 clients: puts and deletes the queries, watches them, and records all that comes.
  *
+ * @param share which of the clients this process plays
  * @param timeListen where to tell the time to shards of the fleet on other machines, if any
  */
 public record ClientsRole(
     Workload workload,
     Timeline timeline,
     List<URI> coordinators,
+    Share share,
     Secrets secrets,
     @Nullable InetSocketAddress timeListen,
     Parts parts) {
+
+  /** The clients are dealt in turn over {@code count} processes, and this is one of those. */
+  public record Share(int index, int count) {
+    public Share {
+      if (index < 0 || index >= count || count > Workload.CLIENTS) {
+        throw new IllegalArgumentException("N processes of clients are numbered from 0 to N-1");
+      }
+    }
+
+    boolean holds(int client) {
+      return client % count == index;
+    }
+  }
 
   /** How long a client keeps retrying an operation. */
   private static final Duration PATIENCE = Duration.ofSeconds(30);
@@ -56,45 +72,57 @@ public record ClientsRole(
   }
 
   private void play() throws IOException, InterruptedException {
-    RecordFolder part = parts.create(Parts.Role.CLIENTS, "all");
-    List<LeewayClient> clients = clients();
+    RecordFolder part = parts.create(Parts.Role.CLIENTS, String.valueOf(share.index()));
+    Map<Integer, LeewayClient> clients = clients();
+    LeewayClient first = Objects.requireNonNull(clients.get(share.index()));
     Map<String, Integer> clientByQuery = workload.clientByQuery();
     Recorder recorder = new Recorder();
     try (Background<?> writing =
         Background.run("recorder", () -> recorder.write(part, timeline.endUs() + LINGER_US))) {
-      Setup setup = new Setup(clients.get(0), workload, timeline.endUs());
+      Setup setup = new Setup(first, workload, timeline.endUs());
       setup.declareMetrics();
-      clientByQuery.keySet().stream()
-          .collect(Collectors.groupingBy(clientByQuery::get))
-          .forEach((client, ids) -> clients.get(client).watch(ids, recorder.listenerFor(client)));
+      Map<Integer, List<String>> idsByClient =
+          clientByQuery.keySet().stream().collect(Collectors.groupingBy(clientByQuery::get));
+      clients.forEach(
+          (number, client) -> {
+            if (idsByClient.containsKey(number)) {
+              client.watch(idsByClient.get(number), recorder.listenerFor(number));
+            }
+          });
       setup.awaitFleet();
       Operator operator = new Operator(workload, timeline, clients, socketThreads());
       part.operations().write(operator.sendAll());
       writing.await();
     } finally {
-      clients.forEach(LeewayClient::close);
+      clients.values().forEach(LeewayClient::close);
     }
+    // Only its own writes are known to be over. A query that nobody put is listed by the first.
     part.catalog()
         .write(
-            clients.get(0).listQueries().stream()
+            first.listQueries().stream()
+                .filter(query -> share.holds(clientByQuery.getOrDefault(query.id(), 0)))
                 .map(query -> new CatalogRow(query.id(), query.revision()))
                 .toList());
     part.writeRun(new Run(timeline.startUs(), timeline.endUs(), 0));
   }
 
   /** Real clients do not queue behind each other, so these share several socket threads. */
-  private List<LeewayClient> clients() {
+  private Map<Integer, LeewayClient> clients() {
     int threads = socketThreads();
     List<HttpClient> transports = Stream.generate(secrets::newHttpClient).limit(threads).toList();
     return IntStream.range(0, Workload.CLIENTS)
-        .mapToObj(
-            client ->
-                secrets
-                    .client(
-                        preferencesOf(client), transports.get(client * threads / Workload.CLIENTS))
-                    .timeout(PATIENCE)
-                    .build())
-        .toList();
+        .filter(share::holds)
+        .boxed()
+        .collect(
+            Collectors.toMap(
+                client -> client,
+                client ->
+                    secrets
+                        .client(
+                            preferencesOf(client),
+                            transports.get(client * threads / Workload.CLIENTS))
+                        .timeout(PATIENCE)
+                        .build()));
   }
 
   private static int socketThreads() {

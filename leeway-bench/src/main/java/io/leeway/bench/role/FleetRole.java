@@ -40,16 +40,20 @@ public record FleetRole(
   public void run() throws IOException, InterruptedException {
     Shard shard = options.shard();
     int steps = workload.outline().steps();
-    int first = shard.first(workload.fleet().size());
-    RecordFolder part = parts.create(Parts.Role.FLEET, String.valueOf(shard.index()));
-    Applied applied = part.createApplied(steps, shard.size(workload.fleet().size()));
+    int[] sources = shard.sources(workload.fleet());
+    int[] columnOf = new int[workload.fleet().size()];
+    for (int column = 0; column < sources.length; column++) {
+      columnOf[sources[column]] = column;
+    }
+    RecordFolder part = parts.create(Parts.Role.FLEET, shard.name());
+    Applied applied = part.createApplied(steps, sources.length);
     try (SimulatedFleet fleet = new SimulatedFleet(workload, timeline, options);
         Background<List<TrafficRow>> traffic = Background.start("traffic", () -> sample(fleet));
         Background<Offset> offset = Background.start("clock comparison", this::clockOffset)) {
       fleet.play(
           steps,
           (step, source, beforeUs, afterUs) ->
-              applied.set(step, source - first, beforeUs, afterUs));
+              applied.set(step, columnOf[source], beforeUs, afterUs));
       Timeline.sleepUntil(timeline.endUs() + LINGER_US);
       part.traffic().write(traffic.await());
       Json.write(

@@ -14,12 +14,14 @@ import io.leeway.workload.record.RecordFolder;
 import io.leeway.workload.record.Run;
 import io.leeway.workload.record.TrafficRow;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
 /** Puts the parts that the roles wrote together into one record. */
@@ -27,25 +29,33 @@ public record Merger(Workload workload, Parts parts, RecordFolder record) {
 
   public void merge() throws IOException {
     List<RecordFolder> found = parts.find(Parts.Role.CLIENTS);
-    if (found.size() != 1) {
-      throw new IOException(
-          "%s must hold one part from the clients, and holds %d"
-              .formatted(parts.folder(), found.size()));
+    if (found.isEmpty()) {
+      throw new IOException(parts.folder() + " holds no part from the clients");
     }
-    RecordFolder clients = found.get(0);
-    Run run = clients.readRun();
+    Run run = found.get(0).readRun();
     Timeline timeline = new Timeline(run.startUs(), workload.outline());
-    for (JsonLines<?> file :
-        List.of(clients.answers(), clients.notices(), clients.operations(), clients.catalog())) {
-      Files.copy(
-          file.path(),
-          record.path().resolve(file.path().getFileName()),
-          StandardCopyOption.REPLACE_EXISTING);
+    for (RecordFolder part : found) {
+      if (!part.readRun().equals(run)) {
+        throw new IOException(part.path() + " has another start time than " + found.get(0).path());
+      }
     }
+    concatenate(found, RecordFolder::answers);
+    concatenate(found, RecordFolder::notices);
+    concatenate(found, RecordFolder::operations);
+    concatenate(found, RecordFolder::catalog);
     Offset offsets = mergeFleet(timeline);
     mergeFaults(timeline);
     mergeTraffic(timeline);
     record.writeRun(new Run(run.startUs(), run.endUs(), offsets.widthUs()));
+  }
+
+  private void concatenate(List<RecordFolder> from, Function<RecordFolder, JsonLines<?>> file)
+      throws IOException {
+    try (OutputStream out = Files.newOutputStream(file.apply(record).path())) {
+      for (RecordFolder part : from) {
+        Files.copy(file.apply(part).path(), out);
+      }
+    }
   }
 
   /** Returns the range in which all recorders' clocks lay. */
@@ -60,15 +70,14 @@ public record Merger(Workload workload, Parts parts, RecordFolder record) {
       if (receipt.startUs() != timeline.startUs()) {
         throw new IOException(part.path() + " has another start time than the clients' part");
       }
-      int first = receipt.shard().first(sources);
-      int size = receipt.shard().size(sources);
-      Applied some = part.openApplied(steps, size);
+      int[] played = receipt.shard().sources(workload.fleet());
+      Applied some = part.openApplied(steps, played.length);
       for (int step = 0; step < steps; step++) {
-        for (int i = 0; i < size; i++) {
-          all.set(step, first + i, some.beforeUs(step, i), some.afterUs(step, i));
+        for (int i = 0; i < played.length; i++) {
+          all.set(step, played[i], some.beforeUs(step, i), some.afterUs(step, i));
         }
       }
-      covered.set(first, first + size);
+      Arrays.stream(played).forEach(covered::set);
       offsets = offsets.hull(receipt.clockOffset());
     }
     if (covered.cardinality() < sources) {
@@ -78,7 +87,7 @@ public record Merger(Workload workload, Parts parts, RecordFolder record) {
     return offsets;
   }
 
-  /** Faults of sources keep exactly to the schedule. Whoever struck a process says when. */
+  /** Faults of sources keep exactly to the schedule. Whoever carried out another says when. */
   private void mergeFaults(Timeline timeline) throws IOException {
     List<FaultRow> rows = new ArrayList<>();
     for (RecordFolder part : parts.find(Parts.Role.FAULTS)) {
@@ -86,7 +95,7 @@ public record Merger(Workload workload, Parts parts, RecordFolder record) {
     }
     for (int line = 0; line < workload.faults().size(); line++) {
       Fault fault = workload.faults().get(line);
-      if (!fault.kind().strikesProcess()) {
+      if (fault.kind().strikesSources()) {
         long startUs = timeline.stepAtUs(fault.step());
         rows.add(new FaultRow(line, startUs, timeline.stepAtUs(fault.endStep()), null));
       }

@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 
-/** Sends a workload's operations, each at its time. Those on one query go one after another. */
+/** Sends some clients' operations, each at its time. Those on one query go one after another. */
 final class Operator {
   private static final System.Logger LOG = System.getLogger(Operator.class.getName());
 
@@ -24,17 +24,18 @@ final class Operator {
   private final List<Operation> operations;
   private final Map<String, Integer> clientByQuery;
   private final Timeline timeline;
-  private final List<LeewayClient> clients;
+  private final Map<Integer, LeewayClient> clients;
 
   /** Each client keeps to one lane, and has it to itself on a large machine. */
   private final int lanes;
 
-  Operator(Workload workload, Timeline timeline, List<LeewayClient> clients, int socketThreads) {
+  Operator(
+      Workload workload, Timeline timeline, Map<Integer, LeewayClient> clients, int socketThreads) {
     this.operations = workload.operations();
     this.clientByQuery = workload.clientByQuery();
     this.timeline = timeline;
     this.clients = clients;
-    this.lanes = Math.min(clients.size(), LANES_PER_SOCKET_THREAD * socketThreads);
+    this.lanes = Math.min(Workload.CLIENTS, LANES_PER_SOCKET_THREAD * socketThreads);
   }
 
   /** Blocks until every operation is acknowledged or given up. Those of step 0 go at once. */
@@ -54,7 +55,7 @@ final class Operator {
     List<OperationRow> rows = new ArrayList<>();
     for (int line = 0; line < operations.size(); line++) {
       Operation operation = operations.get(line);
-      if (clientOf(operation) % lanes == lane) {
+      if (clientOf(operation) % lanes == lane && clients.containsKey(clientOf(operation))) {
         if (operation.step() > 0) {
           Timeline.sleepUntil(timeline.stepAtUs(operation.step()));
         }
@@ -69,7 +70,7 @@ final class Operator {
   }
 
   private OperationRow send(int line, Operation operation) {
-    LeewayClient client = clients.get(clientOf(operation));
+    LeewayClient client = Objects.requireNonNull(clients.get(clientOf(operation)));
     long sentUs = Timeline.nowUs();
     try {
       long revision =

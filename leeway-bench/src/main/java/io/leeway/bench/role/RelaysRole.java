@@ -11,6 +11,7 @@ import io.leeway.server.net.EventLoops;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.slf4j.LoggerFactory;
 
@@ -18,14 +19,14 @@ import org.slf4j.LoggerFactory;
 public record RelaysRole(
     List<RelayLayout.Seat> seats,
     List<String> coordinators,
-    Duration clockError,
+    Optional<Duration> clockError,
     int threads,
     Secrets secrets,
     TrafficMeter meter) {
 
   /** Blocks until the process is ended. */
   public void run() throws IOException, InterruptedException {
-    OptionalLong clockErrorUs = OptionalLong.of(MICROSECONDS.convert(clockError));
+    OptionalLong clockErrorUs = clockError.stream().mapToLong(MICROSECONDS::convert).findAny();
     try (EventLoops loops = new EventLoops("relays", threads)) {
       for (RelayLayout.Seat seat : seats) {
         RelayConfig config =

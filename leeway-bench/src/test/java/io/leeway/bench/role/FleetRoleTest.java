@@ -28,6 +28,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -71,7 +72,7 @@ class FleetRoleTest {
               .map(
                   shard ->
                       new SimulatedFleet.Options(
-                          relays, shard, 1, Duration.ofMillis(1), Secrets.NONE))
+                          relays, shard, 1, Optional.of(Duration.ofMillis(1)), Secrets.NONE))
               .map(options -> new FleetRole(workload, timeline, options, reference, parts))
               .<Background<?>>map(role -> Background.run("shard", role::run))
               .toList();

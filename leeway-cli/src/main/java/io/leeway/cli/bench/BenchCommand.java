@@ -4,7 +4,9 @@ import io.leeway.bench.Bench;
 import io.leeway.bench.local.Launcher;
 import io.leeway.bench.local.LocalCluster;
 import io.leeway.bench.local.TemporaryFolder;
+import io.leeway.workload.Network;
 import io.leeway.workload.Shard;
+import io.leeway.workload.WorkloadFolder;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -34,6 +36,7 @@ import picocli.CommandLine.Spec;
       "%nExamples:",
       "  leeway bench",
       "  leeway bench --sources 6000 --seconds 150 --faults",
+      "  leeway bench --planet --seconds 90 --faults",
       "  leeway bench --workload kestrel --record run1 --json"
     },
     subcommands = {
@@ -108,23 +111,13 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    LocalCluster.Shape shape =
-        new LocalCluster.Shape(
-            catalogMembers,
-            coordinators,
-            coordinatorHeapMegabytes == null
-                ? OptionalInt.empty()
-                : OptionalInt.of(coordinatorHeapMegabytes),
-            OptionalInt.empty(),
-            Optional.ofNullable(allocator),
-            fleet.clockError,
-            fleet.zoneSize);
+
     PrintWriter progress = spec.commandLine().getErr();
     try (TemporaryFolder temporary = new TemporaryFolder()) {
       Path recordFolder = Objects.requireNonNullElse(record, temporary.path());
-      Bench bench =
-          new Bench(
-              workloadFolder(recordFolder), recordFolder, shape, !noSecurity, progress::println);
+      Path workloadFolder = workloadFolder(recordFolder);
+      LocalCluster.Shape shape = shape(WorkloadFolder.readNetwork(workloadFolder));
+      Bench bench = new Bench(workloadFolder, recordFolder, shape, !noSecurity, progress::println);
       if (rollingRestart) {
         bench.addRollingRestart();
       }
@@ -134,6 +127,24 @@ public final class BenchCommand implements Callable<Integer> {
       return output.print(
           bench.run(new Launcher.Program(spec.root().userObject().getClass(), javaOptions)));
     }
+  }
+
+  private LocalCluster.Shape shape(Optional<Network> network) {
+    for (String option : List.of("--coordinators", "--catalog-members")) {
+      if (network.isPresent() && spec.commandLine().getParseResult().hasMatchedOption(option)) {
+        throw new IllegalArgumentException("the workload's network.json decides " + option);
+      }
+    }
+    return new LocalCluster.Shape(
+        network.map(n -> n.catalog().size()).orElse(catalogMembers),
+        network.map(n -> n.coordinators().size()).orElse(coordinators),
+        coordinatorHeapMegabytes == null
+            ? OptionalInt.empty()
+            : OptionalInt.of(coordinatorHeapMegabytes),
+        OptionalInt.empty(),
+        Optional.ofNullable(allocator),
+        fleet.clockErrors(network),
+        fleet.zoneSize);
   }
 
   private Path workloadFolder(Path recordFolder) throws IOException {

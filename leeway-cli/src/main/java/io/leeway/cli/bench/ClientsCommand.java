@@ -27,6 +27,18 @@ final class ClientsCommand implements Callable<Integer> {
   List<URI> coordinators;
 
   @Option(
+      names = "--processes",
+      paramLabel = "N",
+      description = "Over how many processes the clients are dealt. Default: ${DEFAULT-VALUE}.")
+  int processes = 1;
+
+  @Option(
+      names = "--index",
+      paramLabel = "I",
+      description = "Which of them this is, counting from 0. Default: ${DEFAULT-VALUE}.")
+  int index;
+
+  @Option(
       names = "--time-listen",
       paramLabel = "HOST:PORT",
       description =
@@ -40,6 +52,7 @@ final class ClientsCommand implements Callable<Integer> {
             workload,
             role.timeline(),
             coordinators,
+            new ClientsRole.Share(index, processes),
             keys.secrets(List.of()),
             timeListen,
             role.parts())

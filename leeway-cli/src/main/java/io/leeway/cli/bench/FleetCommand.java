@@ -33,7 +33,7 @@ final class FleetCommand implements Callable<Integer> {
             layout.relays(workload),
             shard.get(),
             layout.threads,
-            layout.fleet.clockError,
+            layout.fleet.clockErrors(workload.network()).fleet(),
             keys.secrets(layout.hosts));
     new FleetRole(workload, role.timeline(), options, timeReference, role.parts()).run();
     return Exit.OK.code();

@@ -2,7 +2,6 @@ package io.leeway.cli.bench;
 
 import io.leeway.bench.fleet.Secrets;
 import io.leeway.cli.Exit;
-import io.leeway.workload.Zone;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -30,7 +29,7 @@ final class IssueKeysCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Secrets.in(folder).issue(hosts, Zone.group(workload.read().fleet(), fleet.zoneSize));
+    Secrets.in(folder).issue(hosts, workload.read().zones(fleet.zoneSize));
     return Exit.OK.code();
   }
 }

@@ -1,7 +1,10 @@
 package io.leeway.cli.bench;
 
+import io.leeway.workload.Fault;
 import io.leeway.workload.Shard;
+import io.leeway.workload.WorkloadFolder;
 import io.leeway.workload.generator.Generator;
+import io.leeway.workload.generator.Planet;
 import io.leeway.workload.generator.Profile;
 import io.leeway.workload.generator.Recipe;
 import io.leeway.workload.generator.Storm;
@@ -51,6 +54,13 @@ final class RecipeOptions {
   @Option(names = "--faults", description = "A fault every 14 s; all seven kinds take 140 s.")
   boolean faults;
 
+  @Option(
+      names = "--planet",
+      description =
+          "Six regions on long, lossy links. With --faults, a coordinator is killed and a region"
+              + " cut off, which takes 75 s.")
+  boolean planet;
+
   @Option(names = "--seed", paramLabel = "N", description = "Default: 1.")
   long seed = 1;
 
@@ -61,6 +71,13 @@ final class RecipeOptions {
             .withSeed(seed)
             .withQueries(Objects.requireNonNullElse(queries, usual.queries()), boundScale, churn)
             .withValues(metrics, profile, noise);
-    Generator.write(recipe, faults ? Storm.during(recipe) : List.of(), shard, folder);
+    Generator.write(recipe, faults ? faultsOf(recipe) : List.of(), shard, folder);
+    if (planet) {
+      WorkloadFolder.writeNetwork(folder, Planet.network());
+    }
+  }
+
+  private List<Fault> faultsOf(Recipe recipe) {
+    return planet ? Planet.faults(recipe) : Storm.during(recipe);
   }
 }

@@ -3,6 +3,7 @@ package io.leeway.cli.bench;
 import io.leeway.bench.role.RelaysRole;
 import io.leeway.cli.Exit;
 import io.leeway.server.TrafficMeter;
+import io.leeway.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -44,10 +45,11 @@ final class RelaysCommand implements Callable<Integer> {
     if (index < 0 || index >= layout.hosts.size()) {
       throw new IllegalArgumentException("--index must be from 0 to " + (layout.hosts.size() - 1));
     }
+    Workload played = workload.read();
     new RelaysRole(
-            layout.relays(workload.read()).seatsOfHost(index),
+            layout.relays(played).seatsOfHost(index),
             coordinators,
-            layout.fleet.clockError,
+            layout.fleet.clockErrors(played.network()).fleet(),
             layout.threads,
             keys.secrets(layout.hosts),
             TrafficMeter.inFile(trafficFile))

@@ -10,7 +10,9 @@ final class ShardOption {
   @Option(
       names = "--shard",
       paramLabel = "I/N",
-      description = "Only this share of the sources, counting from 0. Default: ${DEFAULT-VALUE}.")
+      description =
+          "Only this share of the sources, counting from 0. I/N@REGION shares out one region."
+              + " Default: ${DEFAULT-VALUE}.")
   String text = Shard.WHOLE.toString();
 
   Shard get() {

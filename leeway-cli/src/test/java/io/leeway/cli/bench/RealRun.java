@@ -1,6 +1,7 @@
 package io.leeway.cli.bench;
 
 import io.leeway.bench.Bench;
+import io.leeway.bench.local.ClockErrors;
 import io.leeway.bench.local.Launcher;
 import io.leeway.bench.local.LocalCluster;
 import io.leeway.cli.Leeway;
@@ -35,7 +36,7 @@ record RealRun(Workload workload, RecordFolder record, Verdict verdict) {
             OptionalInt.of(256),
             OptionalInt.empty(),
             Optional.empty(),
-            Duration.ofMillis(1),
+            ClockErrors.everywhere(Duration.ofMillis(1)),
             1);
     Bench bench = new Bench(workloadFolder, folder, shape, true, progress -> {});
     Verdict verdict = bench.run(new Launcher.Program(Leeway.class, List.of())).verdict();

@@ -68,7 +68,8 @@ final class Faults {
   private Blow strike(Fault fault) {
     return switch (fault.kind()) {
       case SURGE -> new Blow(() -> {}, null);
-      case CUT_SOURCES -> impair(fault, Conditions.CUT);
+      // A replay has no regions, so all that runs in one is its sources.
+      case CUT_SOURCES, CUT_REGION -> impair(fault, Conditions.CUT);
       case LOSS -> impair(fault, Conditions.lossy(fault.percent() / 100));
       case RESTART_SOURCES -> eachSource(fault, Host::kill, Host::start);
       case SKEW_SOURCES -> skew(fault, Math.round(fault.ms() * 1_000));

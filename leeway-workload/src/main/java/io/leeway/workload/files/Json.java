@@ -22,6 +22,10 @@ public final class Json {
     return MAPPER.readValue(file.toFile(), type);
   }
 
+  public static <T> T parse(String text, Class<T> type) throws IOException {
+    return MAPPER.readValue(text, type);
+  }
+
   public static void write(Path file, Object value) throws IOException {
     Files.writeString(file, text(value) + "\n");
   }

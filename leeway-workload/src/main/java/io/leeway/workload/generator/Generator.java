@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Writes a workload folder from a recipe. */
@@ -73,7 +74,8 @@ public final class Generator {
             generator.fleet,
             values,
             Queries.make(recipe, generator.fleet, dice.split()),
-            faults));
+            faults,
+            Optional.empty()));
     return WorkloadFolder.read(folder);
   }
 
@@ -85,8 +87,7 @@ public final class Generator {
                 s -> siteTides.computeIfAbsent(s.site(), site -> Signal.tide(recipe.steps(), dice)))
             .toList();
     List<Dice> ownDice = fleet.servers().stream().map(server -> dice.split()).toList();
-    int first = shard.first(fleet.size());
-    IntStream.range(first, first + shard.size(fleet.size()))
+    IntStream.of(shard.sources(fleet))
         .parallel()
         .forEach(source -> fill(values, source, tides.get(source), ownDice.get(source)));
   }

@@ -8,7 +8,7 @@ import java.util.Map;
 
 /** Makes up a fleet: sites of uneven size, racks within them, and pools that cut across them. */
 final class Servers {
-  private static final List<String> REGIONS =
+  static final List<String> REGIONS =
       List.of("eu-west", "us-east", "apac-east", "us-west", "eu-north", "latam");
   private static final List<String> HARDWARE = List.of("gen4", "gen5", "gen5", "gen6");
   private static final int MEDIAN_SITE = 160;
@@ -33,7 +33,7 @@ final class Servers {
         Map<String, String> labels =
             Map.ofEntries(
                 Map.entry(Server.SITE, "site" + site),
-                Map.entry("region", region),
+                Map.entry(Server.REGION, region),
                 Map.entry("rack", "site" + site + "-" + slot / RACK),
                 Map.entry("pool", "p" + dice.skewedBelow(pools)),
                 Map.entry("hardware", dice.oneOf(HARDWARE)));

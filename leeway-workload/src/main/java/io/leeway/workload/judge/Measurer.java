@@ -27,6 +27,10 @@ final class Measurer {
   }
 
   Figures figures(int notices, long worstLagUs) {
+    List<Incident> foreground =
+        history.incidents.stream()
+            .filter(incident -> !history.workload.faults().get(incident.line()).background())
+            .toList();
     List<Span> troubled = history.incidents.stream().map(Measurer::withAftermath).toList();
     return new Figures(
         count(Status.BOUNDED),
@@ -54,7 +58,7 @@ final class Measurer {
             peak(measured)),
         worstLagUs / 1e6,
         history.run.clockSlackUs() / 1e6,
-        history.incidents.parallelStream().map(this::figures).toList());
+        foreground.parallelStream().map(this::figures).toList());
   }
 
   private Figures.OfFault figures(Incident incident) {

@@ -8,6 +8,7 @@ import io.leeway.workload.Metric;
 import io.leeway.workload.Operation;
 import io.leeway.workload.Shard;
 import io.leeway.workload.Workload;
+import io.leeway.workload.WorkloadFolder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -24,6 +25,21 @@ class GeneratorTest {
   private static final Recipe SMALL = Recipe.of(120, 20);
 
   @TempDir Path folder;
+
+  @Test
+  void aPlanetLinksEveryRegionOfItsFleet() throws IOException {
+    Recipe recipe = Recipe.of(300, 75);
+    Generator.write(recipe, Planet.faults(recipe), folder);
+    WorkloadFolder.writeNetwork(folder, Planet.network());
+
+    Workload workload = WorkloadFolder.read(folder);
+
+    assertThat(workload.network()).contains(Planet.network());
+    assertThat(workload.faults())
+        .extracting(Fault::kind)
+        .containsExactly(Fault.Kind.KILL_COORDINATOR, Fault.Kind.CUT_REGION);
+    assertThat(workload.faults().get(1).regions()).containsExactly("us-east");
+  }
 
   @Test
   void theSameRecipeGivesTheSameFolder() throws IOException {

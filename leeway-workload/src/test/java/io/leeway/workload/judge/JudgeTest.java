@@ -84,6 +84,26 @@ class JudgeTest {
   }
 
   @Test
+  void aRegionThatIsCutOffIsNeverVouchedFor() throws IOException {
+    passes(sum().bounded(1.5, 63, 63).cutRegion(2, 8).widened(4.8, 0, 300));
+    commits(Offence.LEASE, sum().cutRegion(2, 3).bounded(2.5, 66, 66));
+  }
+
+  @Test
+  void aBackgroundFaultIsJudgedButGetsNoFigures() throws IOException {
+    commits(Offence.LEASE, sum().cutInBackground(2, 3).bounded(2.5, 66, 66));
+
+    Figures figures =
+        sum()
+            .bounded(1.5, 63, 63)
+            .cutInBackground(2, 8)
+            .widened(3.9, 0, 300)
+            .judge(folder)
+            .figures();
+    assertThat(figures.faults()).isEmpty();
+  }
+
+  @Test
   void timestampsMayRepeatButNotGoBack() throws IOException {
     passes(sum().widened(2.5, 0, 300).bounded(2.5, 66, 66));
     commits(Offence.ORDER, sum().bounded(2.5, 66, 66).answer(BOUNDED, 1, 1.5, 3, 63, 63));

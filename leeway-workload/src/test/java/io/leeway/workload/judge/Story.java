@@ -27,6 +27,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  * seconds since the start, and each handover takes 10 ms. Times are in seconds from the start.
  */
 final class Story {
+  private static final Selector ONE = Selector.of("id", List.of("s1"));
   private static final long START_US = 1_000_000_000;
   private static final int STEPS = 20;
 
@@ -83,9 +85,21 @@ final class Story {
   }
 
   Story cut(double fromS, double untilS) {
-    Selector one = Selector.of("id", List.of("s1"));
+    return silence(Fault.ofSources((int) fromS, 1, Fault.Kind.CUT_SOURCES, ONE), fromS, untilS);
+  }
+
+  Story cutRegion(double fromS, double untilS) {
+    return silence(Fault.ofSources((int) fromS, 1, Fault.Kind.CUT_REGION, ONE), fromS, untilS);
+  }
+
+  Story cutInBackground(double fromS, double untilS) {
+    return silence(
+        new Fault((int) fromS, 1, Fault.Kind.CUT_SOURCES, ONE, 0, 0, false, true), fromS, untilS);
+  }
+
+  private Story silence(Fault fault, double fromS, double untilS) {
     faultRows.add(new FaultRow(faults.size(), us(fromS), us(untilS), null));
-    faults.add(Fault.ofSources((int) fromS, 1, Fault.Kind.CUT_SOURCES, one));
+    faults.add(fault);
     return this;
   }
 
@@ -121,7 +135,8 @@ final class Story {
                 new TrafficRow(us(10), 3, 1, 2, 100, 4),
                 new TrafficRow(us(10.5), 6, 1, 2, 100, 8),
                 new TrafficRow(us(20), 6, 3, 4, 200, 12)));
-    return Judge.judge(new Workload(outline, fleet, values, operations, faults), record);
+    return Judge.judge(
+        new Workload(outline, fleet, values, operations, faults, Optional.empty()), record);
   }
 
   private Story request(Operation operation, double sentS, @Nullable Long revision) {
