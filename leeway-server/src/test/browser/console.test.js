@@ -105,6 +105,29 @@ test("a bounded answer holds the true value and is drawn as a band", async () =>
   await seeInk("#band", ".band.bounded");
 });
 
+test("the filter chart says when values are steady", async () => {
+  await cluster.put("queries/steady", { query: 'sum(load{id="s3"}) within 1' });
+  await visit("queries/steady");
+
+  await see("#filters-chart", "Steady");
+  await fetch(`${cluster.url}/v1/queries/steady`, { method: "DELETE" });
+});
+
+test("the filter chart's labels stay inside it, however small the noise", async () => {
+  const pools = [{ zone: "ams", members: 3, noise: 1e-30, width: 2 }];
+  const json = { coordinator: "c1", unit: "", members: 3, owned_members: 3, sources: [], pools };
+  await page.route("**/filters", (route) => route.fulfill({ json }));
+  await visit("queries/total");
+  await see("#filters-chart .dot");
+
+  const overhangPx = await page.evaluate(() => {
+    const left = (element) => element.getBoundingClientRect().left;
+    const chart = document.querySelector("#filters-chart");
+    return left(chart) - Math.min(...[...chart.querySelectorAll("text")].map(left));
+  });
+  assert.ok(overhangPx <= 0, `a label sticks out by ${overhangPx} px`);
+});
+
 test("a sum shows its pool, and the filter of a server that has been seen to move", async (t) => {
   keepSetting(t, "s2", (tick) => 20 + 100 * (tick % 3));
   await visit("queries/total");

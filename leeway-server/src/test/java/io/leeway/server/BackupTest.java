@@ -15,6 +15,7 @@ import io.leeway.server.CoordinatorOptions.BuiltInRelay;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,6 +57,25 @@ class BackupTest {
       long revision = client.putQuery("q0", "max(load) within 1").revision();
       assertThat(queries).allMatch(query -> query.revision() < revision);
       assertThatThrownBy(() -> client.restore(backup)).hasMessageContainingAll("q0", "new cluster");
+    }
+  }
+
+  @Test
+  void oneLargerThanTheMemoryForBodiesIsRestoredWhileOthersAreServed() throws Exception {
+    String backup = " ".repeat(65 << 20) + Backups.ofIdleSources(3);
+    try (Cluster cluster = new Cluster(dir)) {
+      CoordinatorHost host = cluster.coordinator("c1", null);
+      Http bystander = new Http(host.httpAddress());
+      await(() -> bystander.get("/readyz").status(), status -> status == 200);
+      LeewayClient client = cluster.client(host);
+
+      CompletableFuture<Restored> restored =
+          CompletableFuture.supplyAsync(() -> client.restore(backup));
+      while (!restored.isDone()) {
+        assertThat(bystander.get("/healthz").status()).isEqualTo(200);
+      }
+
+      assertThat(restored.get()).isEqualTo(new Restored(0, 3, 0));
     }
   }
 

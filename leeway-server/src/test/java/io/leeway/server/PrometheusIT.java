@@ -8,20 +8,23 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.leeway.agent.Agent;
 import io.leeway.client.LeewayClient;
+import io.leeway.security.Access;
+import io.leeway.security.Tokens;
 import io.leeway.server.CoordinatorOptions.BuiltInRelay;
 import io.leeway.server.net.Addresses;
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.ResourceLock;
 
 /**
  * The real promtool reads a coordinator, both directly and through a Prometheus that scrapes it.
@@ -33,20 +36,34 @@ class PrometheusIT {
 
   private static final String LABELS = "{query=\"all \\\"load\\\"\"}";
 
+  private static final String PLAIN_CONFIG =
+      """
+      global: {scrape_interval: 1s}
+      scrape_configs:
+        - job_name: leeway-queries
+          metrics_path: /metrics/queries
+          static_configs: [{targets: ["%s"]}]
+      """;
+
   @TempDir Path dir;
 
   private record Run(int exitCode, String output) {}
 
-  @Test
-  void bothWaysShowTheBoundsWhileTheyHoldAndThenOnlyTheStatus() throws Exception {
+  @BeforeEach
+  void needsPrometheus() {
     assumeTrue(
         isInstalled("prometheus") && isInstalled("promtool"),
         "needs prometheus and promtool on the PATH; on Debian: apt-get install prometheus");
+  }
+
+  @Test
+  void bothWaysShowTheBoundsWhileTheyHoldAndThenOnlyTheStatus() throws Exception {
     try (Cluster cluster = new Cluster(dir.resolve("catalog"))) {
       CoordinatorHost host =
           cluster.coordinator("c1", new BuiltInRelay("ams", Cluster.ANY_PORT, null));
       String scraper = Addresses.format(Cluster.freePorts(1));
-      Process prometheus = startPrometheus(scraper, host.httpAddress());
+      Process prometheus =
+          startPrometheus(scraper, PLAIN_CONFIG.formatted(host.httpAddress().getAuthority()));
       try {
         LeewayClient client = cluster.client(host);
         client.putMetric(Cluster.LOAD);
@@ -70,6 +87,44 @@ class PrometheusIT {
         prometheus.destroyForcibly().waitFor();
       }
     }
+  }
+
+  @Test
+  @ResourceLock(SecureCluster.LOCK)
+  void theDocumentedConfigScrapesASecureClusterWhateverItsLabels() throws Exception {
+    try (SecureCluster cluster = new SecureCluster(dir)) {
+      cluster.start(
+          cluster
+              .config("s1", cluster.relay.address())
+              .label("k8s:zone", "a")
+              .label("k8s_zone", "b"),
+          42);
+      cluster.admin.putQuery(
+          ID, "sum(load) by (k8s:zone, k8s_zone, query, job, instance, __name__) within 1");
+      String scraper = Addresses.format(Cluster.freePorts(1));
+      Process prometheus = startPrometheus(scraper, documentedConfig(cluster));
+      try {
+        // One series is the whole query's, and one its group's.
+        await(() -> instant("http://" + scraper, "status"), List.of(2.0, 2.0)::equals);
+        assertThat(
+                promtool("", "query", "series", "--match=" + LABELS, "http://" + scraper).output())
+            .contains("exported_k8s_zone=\"a\"", " k8s_zone=\"b\"");
+      } finally {
+        prometheus.destroyForcibly().waitFor();
+      }
+    }
+  }
+
+  /** The one in docs/api.md, with this cluster's files and address. */
+  private String documentedConfig(SecureCluster cluster) throws IOException {
+    String page = Files.readString(Path.of("../docs/api.md"));
+    int start = page.indexOf("scrape_configs:");
+    String token = cluster.authority.issueToken(new Tokens.Holder("prometheus", Access.READ));
+    Files.writeString(dir.resolve("leeway.token"), token + "\n");
+    Files.copy(cluster.keys.authorityCertificate(), dir.resolve("leeway-ca.pem"));
+    return page.substring(start, page.indexOf("```", start))
+        .replace("/etc/prometheus", dir.toString())
+        .replace("c1:7400", cluster.coordinator.httpAddress().getAuthority());
   }
 
   private static void scrapesPassTheLinter(Http http) throws Exception {
@@ -101,16 +156,7 @@ class PrometheusIT {
     return vector.valueStream().map(sample -> sample.at("/value/1").asDouble()).toList();
   }
 
-  private Process startPrometheus(String listen, URI target) throws IOException {
-    String config =
-        """
-        global: {scrape_interval: 1s}
-        scrape_configs:
-          - job_name: leeway-queries
-            metrics_path: /metrics/queries
-            static_configs: [{targets: ["%s"]}]
-        """
-            .formatted(target.getAuthority());
+  private Process startPrometheus(String listen, String config) throws IOException {
     return new ProcessBuilder(
             "prometheus",
             "--config.file=" + Files.writeString(dir.resolve("prometheus.yml"), config),

@@ -42,6 +42,11 @@ public record FilterSurvey(
 
   private static final int MAX_LISTED = 400;
 
+  /**
+   * The estimate for a value that has stopped moving decays for ever. Below this it counts as 0.
+   */
+  private static final double LEAST_NOISE_TICKS = 0.01;
+
   /** A source has one filter for each metric, which all its queries share. */
   public record SourceFilter(String source, double noise, double width) {}
 
@@ -85,7 +90,7 @@ public record FilterSurvey(
         Sample sample = zone.mirror().last(source, zone.group().metric());
         if (passed++ % stride == 0 && sample != null && Float.isFinite(sample.noise())) {
           String id = zone.mirror().zone().members().get(source).id();
-          filters.add(new SourceFilter(id, sample.noise() * tick, sample.filter().width() * tick));
+          filters.add(new SourceFilter(id, noiseOf(sample) * tick, sample.filter().width() * tick));
         }
       }
     }
@@ -120,6 +125,10 @@ public record FilterSurvey(
     return pools;
   }
 
+  private static double noiseOf(Sample sample) {
+    return sample.noise() < LEAST_NOISE_TICKS ? 0 : sample.noise();
+  }
+
   private static ZonePool measure(Pool pool, Mirror mirror, double tick) {
     Group group = pool.group();
     long centres = 0;
@@ -128,7 +137,7 @@ public record FilterSurvey(
       Sample sample = mirror.last(group.sources().get(i), group.metric());
       if (sample != null) {
         centres += sample.centre();
-        variance += Float.isFinite(sample.noise()) ? Math.pow(sample.noise(), 2) : 0;
+        variance += Float.isFinite(sample.noise()) ? Math.pow(noiseOf(sample), 2) : 0;
       }
     }
     return new ZonePool(

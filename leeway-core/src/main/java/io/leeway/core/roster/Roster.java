@@ -167,12 +167,21 @@ public final class Roster {
     for (Matcher matcher : selector.matchers()) {
       String value = matcher.onlyValue();
       if (value != null && byNumber.length > 0) {
-        IntList having =
-            indexByLabel.computeIfAbsent(matcher.label(), ZoneIndex::new).zonesWith(value, this);
+        IntList having = zonesWith(matcher.label(), value);
         fewest = fewest == null || having.size() < fewest.size() ? having : fewest;
       }
     }
     return fewest == null ? zonesUnlike(EMPTY) : fewest.intStream().sorted().toArray();
+  }
+
+  /** An index is kept only for a label that some source has, since clients can make up names. */
+  private IntList zonesWith(String label, String value) {
+    ZoneIndex index = indexByLabel.computeIfAbsent(label, ZoneIndex::new);
+    IntList having = index.zonesWith(value, this);
+    if (index.hasOnlyEmptyValue()) {
+      indexByLabel.remove(label);
+    }
+    return having;
   }
 
   /** One with no zones has no indexes to share, so that it can be a constant. */

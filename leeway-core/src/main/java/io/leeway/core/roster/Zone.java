@@ -5,15 +5,20 @@ import io.leeway.core.query.Selector;
 import io.leeway.core.roster.Scope.Slice;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.lang.ref.WeakReference;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.WeakHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One version of what a pair of relays serves: a site, or several small ones. It is the unit that
@@ -22,15 +27,25 @@ import java.util.TreeMap;
 public final class Zone {
   public static final int MAX_SOURCES = 20_000;
 
-  /** Far more than the labels can pick out. Only lists of ids can go on making new ones. */
-  private static final int SLICES_KEPT = 10_000;
+  /** No label has this name, so its index serves for every label that no member has. */
+  private static final String ABSENT_LABEL = "";
+
+  /** As many as one query can have. Its check, its groups and its terms all ask for the same. */
+  private static final int PATTERNS_KEPT = 32;
 
   private final int number;
   private final String name;
   private final long version;
   private final List<Member> members;
   private final Map<String, Map<String, Positions>> byLabel = new HashMap<>();
-  private final Map<Positions, Slice> slices = new HashMap<>();
+
+  /** Weak, because clients can select any number of sets. A slice stays while it is in use. */
+  private final Map<Positions, WeakReference<Slice>> slices = new WeakHashMap<>();
+
+  /** Who passes the latest regular expressions, oldest first. */
+  private final Map<Matcher, BitSet> byPattern = new LinkedHashMap<>();
+
+  private @Nullable Set<String> labelNames;
 
   Zone(int number, String name, long version, Collection<Member> members) {
     this.number = number;
@@ -69,15 +84,30 @@ public final class Zone {
 
   /** The members that have each value of a label. */
   public Map<String, Positions> byValueOf(String label) {
-    return byLabel.computeIfAbsent(label, this::index);
+    return byLabel.computeIfAbsent(hasLabel(label) ? label : ABSENT_LABEL, this::index);
+  }
+
+  private boolean hasLabel(String label) {
+    if (labelNames == null) {
+      labelNames = new HashSet<>(Set.of(Member.ID_LABEL));
+      for (Member member : members) {
+        labelNames.addAll(member.labels().keySet());
+      }
+    }
+    return labelNames.contains(label);
   }
 
   /** Selectors that pick the same members here share one slice, and so the work done on it. */
   Slice sliceOf(Positions positions) {
-    if (slices.size() >= SLICES_KEPT) {
-      slices.clear();
+    WeakReference<Slice> known = slices.get(positions);
+    Slice slice = known == null ? null : known.get();
+    if (slice == null) {
+      slice = new Slice(this, positions);
+      // A put alone would keep the old key, which this slice does not keep alive.
+      slices.remove(positions);
+      slices.put(positions, new WeakReference<>(slice));
     }
-    return slices.computeIfAbsent(positions, absent -> new Slice(this, positions));
+    return slice;
   }
 
   BitSet select(Selector selector) {
@@ -92,6 +122,17 @@ public final class Zone {
   }
 
   private BitSet passing(Matcher matcher) {
+    if (matcher.instructions() == 0) {
+      return match(matcher);
+    }
+    BitSet passing = byPattern.computeIfAbsent(matcher, this::match);
+    if (byPattern.size() > PATTERNS_KEPT) {
+      byPattern.remove(byPattern.keySet().iterator().next());
+    }
+    return passing;
+  }
+
+  private BitSet match(Matcher matcher) {
     BitSet passing = new BitSet();
     Map<String, Positions> byValue = byValueOf(matcher.label());
     String onlyValue = matcher.onlyValue();

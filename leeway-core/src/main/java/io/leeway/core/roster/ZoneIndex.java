@@ -37,6 +37,10 @@ final class ZoneIndex {
     return zonesByValue.getOrDefault(value, IntList.of());
   }
 
+  boolean hasOnlyEmptyValue() {
+    return zonesByValue.keySet().stream().allMatch(String::isEmpty);
+  }
+
   private Set<String> valuesIn(@Nullable Zone zone) {
     return zone == null ? Set.of() : zone.byValueOf(label).keySet();
   }

@@ -50,7 +50,7 @@ final class AnswerEndpoints {
     Map<String, String> track = Series.trackOf(id, labels(call));
     Callable<Reply> lookUp =
         () -> Reply.json(new HistoryJson(id, history.between(track, fromUs, untilUs, limit)));
-    return gateway.requireQuery(id).compose(exists -> routes.offLoop(lookUp));
+    return gateway.requireQuery(id).compose(exists -> routes.offLoop(call, lookUp));
   }
 
   private static Map<String, String> labels(Call call) {

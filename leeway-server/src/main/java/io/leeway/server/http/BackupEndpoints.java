@@ -9,6 +9,8 @@ import io.leeway.server.http.ApiException.Code;
 import io.leeway.server.http.Backup.SavedQuery;
 import io.leeway.server.http.Routes.Reply;
 import io.vertx.core.Future;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -17,8 +19,8 @@ import java.util.stream.Collectors;
  * Saves the catalog, and restores it in a new cluster. A restore that broke off can be repeated.
  */
 final class BackupEndpoints {
-  /** Room for about half a million sources. */
-  private static final int MAX_BODY_BYTES = 96 << 20;
+  /** A restore needs several times its size: once as it is read, and again in the catalog. */
+  private static final long MAX_BODY_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
   /** As many as the coordinator can apply between two other pieces of work without being missed. */
   private static final int COMMANDS_AT_ONCE = 16;
@@ -26,7 +28,7 @@ final class BackupEndpoints {
   record Restored(int metrics, int sources, int queries) {}
 
   private record Restoration(Backup backup, List<Command> commands) {
-    static Restoration of(String text) {
+    static Restoration of(InputStream text) throws IOException {
       Backup backup = Json.read(text, Backup.class);
       return new Restoration(backup, backup.commands());
     }
@@ -34,23 +36,29 @@ final class BackupEndpoints {
 
   private final Gateway gateway;
 
-  BackupEndpoints(Gateway gateway) {
+  /** A backup is made in memory, so only one is made at a time. */
+  private final FairQueue saves;
+
+  BackupEndpoints(Gateway gateway, FairQueue saves) {
+    this.saves = saves;
     this.gateway = gateway;
   }
 
   void addTo(Routes routes) {
-    routes.add(
-        GET,
-        "/v1/backup",
-        call ->
-            gateway.read(Backup::of).compose(copy -> routes.offLoop(() -> Reply.json(copy.get()))));
+    routes.add(GET, "/v1/backup", call -> saves.submit(call, () -> save(call, routes)));
     routes.add(
         PUT,
         "/v1/backup",
         call ->
-            call.text(MAX_BODY_BYTES)
-                .compose(text -> routes.offLoop(() -> Restoration.of(text)))
+            call.stream(MAX_BODY_BYTES)
+                .compose(text -> routes.offLoop(call, () -> Restoration.of(text)))
                 .compose(restoration -> restore(call, restoration)));
+  }
+
+  private Future<Reply> save(Call call, Routes routes) {
+    return gateway
+        .readCostly(call, Backup::of)
+        .compose(copy -> routes.offLoop(call, () -> Reply.json(copy.get())));
   }
 
   private Future<Reply> restore(Call call, Restoration restoration) {

@@ -9,6 +9,13 @@ import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.ext.web.RoutingContext;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Enumeration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -19,9 +26,12 @@ final class Call {
   /** Room for the longest query, however it is escaped. */
   private static final int MAX_BODY_BYTES = 128 << 10;
 
+  private static final int MIN_CHUNK_BYTES = 4 << 10;
+
   private final RoutingContext context;
   private final String owner;
   private final Connections connections;
+  private long bodyBytes;
 
   Call(RoutingContext context, String owner, Connections connections) {
     this.context = context;
@@ -32,6 +42,11 @@ final class Call {
   /** Whose quota it draws on, or empty for nobody's. */
   String owner() {
     return owner;
+  }
+
+  /** How much of the body has been read. */
+  long bodyBytes() {
+    return bodyBytes;
   }
 
   HttpServerRequest request() {
@@ -107,31 +122,73 @@ final class Call {
     return text(MAX_BODY_BYTES).map(text -> new Body(text, List.of(fields)));
   }
 
-  /** Pays no heed to the content type, so that a plain {@code curl -d} works. */
   Future<String> text(int maxBytes) {
-    Promise<String> text = Promise.promise();
-    Buffer bytes = Buffer.buffer();
+    return chunks(maxBytes)
+        .map(
+            chunks -> {
+              Buffer whole = Buffer.buffer((int) bodyBytes);
+              chunks.forEach(whole::appendBuffer);
+              return whole.toString();
+            });
+  }
+
+  /** For a body that is too large to copy. */
+  Future<InputStream> stream(long maxBytes) {
+    return chunks(maxBytes)
+        .map(
+            chunks -> {
+              Iterator<Buffer> unread = chunks.iterator();
+              return new SequenceInputStream(
+                  new Enumeration<InputStream>() {
+                    @Override
+                    public boolean hasMoreElements() {
+                      return unread.hasNext();
+                    }
+
+                    @Override
+                    public InputStream nextElement() {
+                      Buffer chunk = unread.next();
+                      unread.remove();
+                      return new ByteArrayInputStream(chunk.getBytes());
+                    }
+                  });
+            });
+  }
+
+  /** Pays no heed to the content type, so that a plain {@code curl -d} works. */
+  private Future<Deque<Buffer>> chunks(long maxBytes) {
+    Promise<Deque<Buffer>> body = Promise.promise();
+    Deque<Buffer> chunks = new ArrayDeque<>();
     HttpConnection connection = context.request().connection();
     context
         .request()
         .handler(
             chunk -> {
-              if (bytes.length() + chunk.length() <= maxBytes) {
-                bytes.appendBuffer(chunk);
+              if (bodyBytes + chunk.length() <= maxBytes) {
+                append(chunks, chunk);
+                bodyBytes += chunk.length();
                 connections.hold(connection, chunk.length());
               } else {
-                text.tryFail(
+                body.tryFail(
                     new ApiException(
                         Code.TOO_LARGE, "send a body of at most " + maxBytes + " bytes"));
               }
             })
         .endHandler(
             end -> {
-              connections.release(connection, bytes.length());
-              text.tryComplete(bytes.toString());
+              connections.release(connection, bodyBytes);
+              body.tryComplete(chunks);
             })
-        .exceptionHandler(cause -> text.tryFail(ApiException.badRequest("the body was cut short")));
-    return text.future();
+        .exceptionHandler(cause -> body.tryFail(ApiException.badRequest("the body was cut short")));
+    return body.future();
+  }
+
+  /** Joins small chunks, each of which would otherwise take more memory than is counted for it. */
+  private static void append(Deque<Buffer> chunks, Buffer chunk) {
+    if (chunks.isEmpty() || chunks.getLast().length() >= MIN_CHUNK_BYTES) {
+      chunks.add(Buffer.buffer(chunk.length()));
+    }
+    chunks.getLast().appendBuffer(chunk);
   }
 
   private static long parseWhole(String name, @Nullable String text, long unlessGiven) {

@@ -13,8 +13,11 @@ import io.leeway.core.catalog.Command;
 import io.leeway.core.catalog.Settings;
 import io.leeway.core.catalog.StandingQuery;
 import io.leeway.core.metric.Metric;
+import io.leeway.core.query.Expression;
 import io.leeway.core.query.Query;
 import io.leeway.core.roster.LabelWarnings;
+import io.leeway.core.roster.Roster;
+import io.leeway.core.roster.Scope;
 import io.leeway.protocol.time.Rhythm;
 import io.leeway.server.http.Routes.Reply;
 import io.vertx.core.Future;
@@ -58,7 +61,7 @@ final class CatalogEndpoints {
   }
 
   void addTo(Routes routes) {
-    routes.add(GET, "/v1/queries", call -> listQueries(routes));
+    routes.add(GET, "/v1/queries", call -> listQueries(call, routes));
     routes.add(GET, "/v1/queries/:id", this::getQuery);
     routes.add(PUT, "/v1/queries/:id", this::putQuery);
     routes.add(DELETE, "/v1/queries/:id", this::deleteQuery);
@@ -68,12 +71,14 @@ final class CatalogEndpoints {
     routes.add(PUT, "/v1/settings", this::putSettings);
   }
 
-  private Future<Reply> listQueries(Routes routes) {
+  private Future<Reply> listQueries(Call call, Routes routes) {
     return gateway
-        .read(catalog -> List.copyOf(catalog.queries().values()))
+        .readCostly(call, catalog -> List.copyOf(catalog.queries().values()))
         .compose(
             queries ->
-                warnings.check().compose(check -> routes.offLoop(() -> listing(queries, check))));
+                warnings
+                    .check()
+                    .compose(check -> routes.offLoop(call, () -> listing(queries, check))));
   }
 
   private static Reply listing(List<StandingQuery> queries, LabelWarnings.Check check) {
@@ -90,7 +95,7 @@ final class CatalogEndpoints {
         .compose(
             standing ->
                 warnings
-                    .of(standing.query())
+                    .of(call, standing.query())
                     .map(found -> Reply.json(QueryJson.of(standing, found))));
   }
 
@@ -98,17 +103,42 @@ final class CatalogEndpoints {
     String id = call.id("query id");
     return call.body("query")
         .map(body -> Query.parse(body.text("query")))
+        .compose(query -> awaitTurn(call, query.expression()).map(query))
         .compose(
             query ->
                 gateway
                     .write(call, new Command.PutQuery(id, query, call.owner()))
-                    .compose(done -> acknowledge(id, query, done.revision())));
+                    .compose(done -> acknowledge(call, id, query, done.revision())));
   }
 
-  private Future<Reply> acknowledge(String id, Query query, long revision) {
+  private Future<Reply> acknowledge(Call call, String id, Query query, long revision) {
     return warnings
-        .of(query)
+        .of(call, query)
         .map(found -> Reply.json(new QueryJson(id, query.toString(), revision, found)));
+  }
+
+  /**
+   * Every coordinator stops to find a new query's members and groups. Where that may take long, the
+   * search is tried first as a costly question, which spaces such puts out by what they cost.
+   */
+  private Future<?> awaitTurn(Call call, Expression expression) {
+    boolean hasPattern =
+        expression.terms().stream()
+            .flatMap(term -> term.selector().matchers().stream())
+            .anyMatch(matcher -> matcher.instructions() > 0);
+    return hasPattern || expression.isGrouped()
+        ? gateway.askCostly(call, desk -> countMembers(desk.catalog(), expression))
+        : Future.succeededFuture();
+  }
+
+  private static int countMembers(Catalog catalog, Expression expression) {
+    if (catalog.problemWith(expression) != null) {
+      return 0;
+    }
+    Roster roster = catalog.rosters().latest();
+    return expression.terms().stream()
+        .mapToInt(term -> Scope.NONE.in(roster, term.selector()).members())
+        .sum();
   }
 
   private Future<Reply> deleteQuery(Call call) {

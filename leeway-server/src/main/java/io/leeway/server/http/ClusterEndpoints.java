@@ -59,7 +59,8 @@ final class ClusterEndpoints {
     long limit = Math.min(call.whole("limit", DEFAULT_SOURCES), MAX_SOURCES);
     return gateway
         .overview()
-        .compose(seen -> routes.offLoop(() -> Reply.json(page(seen, silentOnly, zone, limit))));
+        .compose(
+            seen -> routes.offLoop(call, () -> Reply.json(page(seen, silentOnly, zone, limit))));
   }
 
   private static SourcePage page(

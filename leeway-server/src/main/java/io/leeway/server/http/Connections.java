@@ -7,6 +7,7 @@ import io.vertx.core.http.HttpConnection;
 import io.vertx.core.net.impl.ConnectionBase;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +34,9 @@ final class Connections {
   private long heldBytes;
   private int open;
 
+  /** The one connection whose large body or reply, such as a backup, is outside the limit. */
+  private @Nullable HttpConnection exempt;
+
   Connections(long maxHeldBytes) {
     this.maxHeldBytes = maxHeldBytes;
   }
@@ -52,24 +56,28 @@ final class Connections {
     }
   }
 
-  /** One body or reply may exceed the limit, if it is all that is held. */
+  /** The first to hold over a quarter of the limit is exempt from it, until it holds nothing. */
   void hold(HttpConnection connection, long bytes) {
-    long before = heldBytes;
-    held.merge(connection, bytes, Long::sum);
+    long holding = held.merge(connection, bytes, Long::sum);
     heldBytes += bytes;
-    while (heldBytes > maxHeldBytes && before > 0) {
-      HttpConnection slowest = held.keySet().iterator().next();
-      before -= release(slowest, Long.MAX_VALUE);
+    if (exempt == null && holding > maxHeldBytes / 4) {
+      exempt = connection;
+    }
+    while (heldBytes - held.getOrDefault(exempt, 0L) > maxHeldBytes) {
+      HttpConnection slowest =
+          held.keySet().stream().filter(each -> !each.equals(exempt)).findFirst().orElseThrow();
+      release(slowest, Long.MAX_VALUE);
       hangUp(slowest, "it is too slow to send its request or read its reply, and memory is short");
     }
   }
 
-  /** Returns how much was in fact held, up to that many bytes. */
-  long release(HttpConnection connection, long bytes) {
+  void release(HttpConnection connection, long bytes) {
     long freed = Math.min(bytes, held.getOrDefault(connection, 0L));
     held.computeIfPresent(connection, (same, holding) -> holding > freed ? holding - freed : null);
     heldBytes -= freed;
-    return freed;
+    if (!held.containsKey(exempt)) {
+      exempt = null;
+    }
   }
 
   private void hangUp(HttpConnection connection, String reason) {

@@ -47,7 +47,7 @@ final class ConsoleFiles {
         .putHeader("Content-Security-Policy", POLICY)
         .putHeader("X-Content-Type-Options", "nosniff")
         .putHeader("Referrer-Policy", "no-referrer");
-    return routes.offLoop(() -> read(name));
+    return routes.offLoop(call, () -> read(name));
   }
 
   private static Reply read(String name) throws IOException {

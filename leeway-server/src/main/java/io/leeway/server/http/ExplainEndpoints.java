@@ -22,7 +22,11 @@ final class ExplainEndpoints {
   private final Gateway gateway;
   private final QueryWarnings warnings;
 
-  ExplainEndpoints(Gateway gateway, QueryWarnings warnings) {
+  /** Each makes every coordinator search its roster, so they take turns. */
+  private final FairQueue explanations;
+
+  ExplainEndpoints(Gateway gateway, QueryWarnings warnings, FairQueue explanations) {
+    this.explanations = explanations;
     this.gateway = gateway;
     this.warnings = warnings;
   }
@@ -33,24 +37,26 @@ final class ExplainEndpoints {
         "/v1/explain",
         call ->
             call.body("query")
-                .map(body -> Query.parse(body.text("query")))
-                .compose(query -> explain(query, routes)));
+                .map(body -> body.text("query"))
+                .compose(
+                    text ->
+                        explanations.submit(call, () -> explain(call, Query.parse(text), routes))));
   }
 
-  private Future<Reply> explain(Query query, Routes routes) {
-    return canvass(query)
-        .compose(canvass -> routes.offLoop(canvass::explain))
+  private Future<Reply> explain(Call call, Query query, Routes routes) {
+    return canvass(call, query)
+        .compose(canvass -> routes.offLoop(call, canvass::explain))
         .compose(
             explanation ->
                 warnings
-                    .of(query)
+                    .of(call, query)
                     .map(found -> Reply.json(new ExplanationJson(explanation, found))));
   }
 
   /** What could not be registered is refused in the same words. */
-  private Future<Canvass> canvass(Query query) {
+  private Future<Canvass> canvass(Call call, Query query) {
     return gateway
-        .read(catalog -> Optional.ofNullable(catalog.problemWith(query.expression())))
+        .readCostly(call, catalog -> Optional.ofNullable(catalog.problemWith(query.expression())))
         .compose(
             problem ->
                 problem.isEmpty()

@@ -19,6 +19,9 @@ final class Gate {
 
   private static final String BEARER = "Bearer ";
 
+  /** The owner of requests that need no token. */
+  private static final String ANONYMOUS = "(anonymous)";
+
   /** A load balancer's checks and the console's own files, which tell nothing of the fleet. */
   private static final Set<String> PUBLIC = Set.of("/healthz", "/readyz", "/");
 
@@ -46,7 +49,7 @@ final class Gate {
    */
   String admit(HttpMethod method, String path, HttpServerRequest request) {
     if (PUBLIC.contains(path) || path.startsWith("/console/")) {
-      return "";
+      return ANONYMOUS;
     }
     String header = request.getHeader(HttpHeaders.AUTHORIZATION);
     if (header == null || !header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {

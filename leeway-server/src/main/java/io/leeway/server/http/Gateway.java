@@ -7,15 +7,18 @@ import io.leeway.core.catalog.StandingQuery;
 import io.leeway.core.coordinator.Desk;
 import io.leeway.core.coordinator.Overview;
 import io.leeway.protocol.seal.Sha256;
+import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.WireWriter;
 import io.leeway.server.http.ApiException.Code;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
+import io.vertx.core.Vertx;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -30,16 +33,25 @@ final class Gateway {
   private static final int MAX_WAITING = 20_000;
   private static final int KEY_BYTES = 16;
 
+  /** Costly questions get at most a tenth of the coordinator's thread. */
+  private static final int REST_PER_WORK = 9;
+
+  private record Timed<T>(T value, long tookUs) {}
+
   private final Desk frontDesk;
   private final Executor coordinatorThread;
+  private final Vertx vertx;
   private final Executor apiLoop;
+  private final FairQueue costlyQuestions;
   private final ApiClock clock;
   private final Shared<Overview> overview = new Shared<>(() -> ask(Desk::overview));
   private final Shared<Snapshot> allAnswers =
       new Shared<>(() -> ask(desk -> Snapshot.take(desk, Set.of())));
   private int waiting;
 
-  Gateway(Desk desk, Executor coordinatorThread, Executor apiLoop, ApiClock clock) {
+  Gateway(Desk desk, Executor coordinatorThread, Vertx vertx, Executor apiLoop, ApiClock clock) {
+    this.vertx = vertx;
+    this.costlyQuestions = new FairQueue(1, apiLoop);
     this.frontDesk = desk;
     this.coordinatorThread = coordinatorThread;
     this.apiLoop = apiLoop;
@@ -49,6 +61,32 @@ final class Gateway {
   /** Asks about the coordinator as it is, whose catalog may be behind. */
   <T> Future<T> ask(Function<Desk, T> question) {
     return visit((desk, reply) -> reply.accept(question.apply(desk)));
+  }
+
+  /**
+   * Asks a question whose cost grows with the cluster or with the request. Such questions are put
+   * one at a time, and after each the thread is left alone for a multiple of the time that it took.
+   */
+  <T> Future<T> askCostly(Call call, Function<Desk, T> question) {
+    Promise<T> answer = Promise.promise();
+    costlyQuestions
+        .submit(
+            call,
+            () ->
+                ask(desk -> timed(desk, question))
+                    .compose(
+                        timed -> {
+                          answer.complete(timed.value());
+                          return rest(REST_PER_WORK * timed.tookUs());
+                        }))
+        .onFailure(answer::tryFail);
+    return answer.future();
+  }
+
+  /** Like {@link #read}, for a question that is costly. */
+  <T> Future<T> readCostly(Call call, Function<Catalog, T> question) {
+    return read(Catalog::revision)
+        .compose(current -> askCostly(call, desk -> question.apply(desk.catalog())));
   }
 
   Future<Overview> overview() {
@@ -104,6 +142,17 @@ final class Gateway {
           errand.accept(frontDesk, value -> apiLoop.execute(() -> result.complete(value)));
         });
     return result.future().andThen(done -> waiting--);
+  }
+
+  private static <T> Timed<T> timed(Desk desk, Function<Desk, T> question) {
+    long beganAtUs = Clock.SYSTEM.monotonicUs();
+    T value = question.apply(desk);
+    return new Timed<>(value, Clock.SYSTEM.monotonicUs() - beganAtUs);
+  }
+
+  private Future<Void> rest(long durationUs) {
+    long durationMs = TimeUnit.MICROSECONDS.toMillis(durationUs);
+    return durationMs == 0 ? Future.succeededFuture() : vertx.timer(durationMs);
   }
 
   private static Outcome requireDone(Outcome outcome) {

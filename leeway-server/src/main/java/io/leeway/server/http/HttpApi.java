@@ -138,14 +138,14 @@ public final class HttpApi implements AutoCloseable {
    * @param coordinatorThread runs a task as an event of the coordinator's
    */
   public void serve(Desk desk, Executor coordinatorThread, TrafficMeter traffic) {
-    Gateway gateway = new Gateway(desk, coordinatorThread, loop, clock);
-    Routes table = new Routes(vertx, gate, connections, clock);
-    new WatchEndpoints(gateway, streams, clock).addTo(table);
+    Gateway gateway = new Gateway(desk, coordinatorThread, vertx, loop, clock);
+    Routes table = new Routes(vertx, gate, connections, new FairQueue(WORKERS, loop), clock);
+    new WatchEndpoints(gateway, streams, new FairQueue(1, loop), clock).addTo(table);
     QueryWarnings warnings = new QueryWarnings(gateway, table);
     new CatalogEndpoints(gateway, warnings).addTo(table);
-    new ExplainEndpoints(gateway, warnings).addTo(table);
+    new ExplainEndpoints(gateway, warnings, new FairQueue(1, loop)).addTo(table);
     new AnswerEndpoints(gateway, freshReads, history, clock).addTo(table);
-    new BackupEndpoints(gateway).addTo(table);
+    new BackupEndpoints(gateway, new FairQueue(1, loop)).addTo(table);
     new ClusterEndpoints(gateway, clock).addTo(table);
     new InsightEndpoints(gateway, traffic).addTo(table);
     ConsoleFiles.addTo(table);

@@ -35,15 +35,15 @@ final class InsightEndpoints {
   }
 
   void addTo(Routes routes) {
-    routes.add(GET, "/v1/unbounded", call -> unbounded(routes));
-    routes.add(GET, "/v1/traffic", call -> gateway.ask(this::traffic).map(Reply::json));
+    routes.add(GET, "/v1/unbounded", call -> unbounded(call, routes));
+    routes.add(GET, "/v1/traffic", call -> gateway.askCostly(call, this::traffic).map(Reply::json));
     routes.add(GET, "/v1/queries/:id/filters", this::filters);
   }
 
-  private Future<Reply> unbounded(Routes routes) {
+  private Future<Reply> unbounded(Call call, Routes routes) {
     return gateway
         .snapshot(Set.of())
-        .compose(all -> routes.offLoop(() -> Reply.json(Unbounded.among(all.answers()))));
+        .compose(all -> routes.offLoop(call, () -> Reply.json(Unbounded.among(all.answers()))));
   }
 
   private static List<String> idsOf(List<Answer> answers, Status status) {
@@ -69,7 +69,7 @@ final class InsightEndpoints {
   private Future<Reply> filters(Call call) {
     String id = call.id("query id");
     return gateway
-        .ask(desk -> desk.surveyFilters(id))
+        .askCostly(call, desk -> desk.surveyFilters(id))
         .map(survey -> Reply.json(survey.orElseThrow(() -> ApiException.noSuchQuery(id))));
   }
 }

@@ -1,7 +1,9 @@
 package io.leeway.server.http;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -10,6 +12,8 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
+import java.io.InputStream;
 
 /** The API's JSON: records with their names in snake case, enums in lower case, and no nulls. */
 final class Json {
@@ -23,6 +27,16 @@ final class Json {
           .build()
           .setDefaultPropertyInclusion(JsonInclude.Include.NON_NULL);
 
+  /** A token of a tree takes some fifty times its text. This is more than there can be queries. */
+  private static final int MAX_TREE_TOKENS = 250_000;
+
+  private static final JsonFactory TREE_FACTORY =
+      JsonFactory.builder()
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .streamReadConstraints(
+              StreamReadConstraints.builder().maxTokenCount(MAX_TREE_TOKENS).build())
+          .build();
+
   private Json() {}
 
   static byte[] write(Object value) {
@@ -34,7 +48,7 @@ final class Json {
   }
 
   /** Every field of the record must be there. */
-  static <T> T read(String text, Class<T> type) {
+  static <T> T read(InputStream text, Class<T> type) throws IOException {
     try {
       return MAPPER
           .readerFor(type)
@@ -48,7 +62,7 @@ final class Json {
 
   static JsonNode read(String text) {
     try {
-      return MAPPER.readTree(text);
+      return MAPPER.reader().with(TREE_FACTORY).readTree(text);
     } catch (JsonProcessingException e) {
       throw ApiException.badRequest("the body is not valid JSON: " + e.getOriginalMessage());
     }

@@ -28,6 +28,9 @@ import java.util.stream.Stream;
 final class PrometheusEndpoints {
   private static final int MAX_BODY_BYTES = 64 << 10;
 
+  /** Each is run over the whole history. */
+  private static final int MAX_SELECTORS = 32;
+
   /** What Grafana asks when it tests a data source. */
   private static final String HEALTH_CHECK = "1+1";
 
@@ -42,7 +45,7 @@ final class PrometheusEndpoints {
   void addTo(Routes routes) {
     addBothWays(routes, "/api/v1/query", this::instant);
     addBothWays(routes, "/api/v1/query_range", this::range);
-    addBothWays(routes, "/api/v1/series", form -> matching(form).toList());
+    addBothWays(routes, "/api/v1/series", this::series);
     addBothWays(routes, "/api/v1/labels", this::labelNames);
     routes.add(GET, "/api/v1/label/:id/values", call -> labelValues(call, routes));
     routes.add(GET, "/api/v1/metadata", call -> serve(call, routes, form -> metadata()));
@@ -56,7 +59,7 @@ final class PrometheusEndpoints {
   private Future<Reply> serve(Call call, Routes routes, Function<PrometheusForm, Object> endpoint) {
     String inUrl = call.encodedParameters();
     return call.text(MAX_BODY_BYTES)
-        .compose(body -> routes.offLoop(() -> envelop(body + "&" + inUrl, endpoint)));
+        .compose(body -> routes.offLoop(call, () -> envelop(body + "&" + inUrl, endpoint)));
   }
 
   private static Reply envelop(String form, Function<PrometheusForm, Object> endpoint) {
@@ -104,16 +107,28 @@ final class PrometheusEndpoints {
     return Map.of("resultType", type, "result", items);
   }
 
-  private Stream<SortedMap<String, String>> matching(PrometheusForm form) {
+  /** The labels are made one series at a time, as they are written. */
+  private Iterable<SortedMap<String, String>> series(PrometheusForm form) {
+    List<Match> matches = matching(form).toList();
+    return () -> matches.stream().map(Match::labels).iterator();
+  }
+
+  private Stream<Match> matching(PrometheusForm form) {
     List<String> selectors = form.all("match[]").isEmpty() ? List.of("{}") : form.all("match[]");
+    if (selectors.size() > MAX_SELECTORS) {
+      throw new IllegalArgumentException("give match[] at most " + MAX_SELECTORS + " times");
+    }
     return selectors.stream()
         .flatMap(selector -> Selection.parse(selector).matches(history).stream())
-        .distinct()
-        .map(Match::labels);
+        .distinct();
   }
 
   private Object labelNames(PrometheusForm form) {
-    return matching(form).flatMap(labels -> labels.keySet().stream()).distinct().sorted().toList();
+    return matching(form)
+        .flatMap(match -> match.labels().keySet().stream())
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   private Future<Reply> labelValues(Call call, Routes routes) {
@@ -123,7 +138,7 @@ final class PrometheusEndpoints {
         routes,
         form ->
             matching(form)
-                .map(labels -> labels.get(name))
+                .map(match -> match.labels().get(name))
                 .filter(Objects::nonNull)
                 .distinct()
                 .sorted()

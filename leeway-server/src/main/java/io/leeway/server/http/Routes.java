@@ -27,8 +27,6 @@ final class Routes {
   /** Lets a client judge expiry by the coordinator's clock rather than its own. */
   private static final String NOW_HEADER = "Leeway-Now-Us";
 
-  private static final int MAX_OFF_LOOP = 256;
-
   /** About what the headers and the buffers of a reply that is waiting take. */
   private static final int REPLY_OVERHEAD_BYTES = 1_024;
 
@@ -53,9 +51,15 @@ final class Routes {
   private final Router router;
   private final ApiClock clock;
   private final List<String> endpoints = new ArrayList<>();
-  private int offLoopWaiting;
+  private final FairQueue workers;
 
-  Routes(Vertx vertx, @Nullable Gate gate, Connections connections, ApiClock clock) {
+  Routes(
+      Vertx vertx,
+      @Nullable Gate gate,
+      Connections connections,
+      FairQueue workers,
+      ApiClock clock) {
+    this.workers = workers;
     this.connections = connections;
     this.vertx = vertx;
     this.gate = gate;
@@ -86,12 +90,8 @@ final class Routes {
   }
 
   /** Does work whose size grows with the cluster's on a worker, so that streams do not wait. */
-  <T> Future<T> offLoop(Callable<T> work) {
-    if (offLoopWaiting >= MAX_OFF_LOOP) {
-      return Future.failedFuture(ApiException.unavailable("too many large requests are waiting"));
-    }
-    offLoopWaiting++;
-    return vertx.executeBlocking(work, false).andThen(done -> offLoopWaiting--);
+  <T> Future<T> offLoop(Call call, Callable<T> work) {
+    return workers.submit(call, () -> vertx.executeBlocking(work, false));
   }
 
   /** Each as its method and path. */

@@ -26,25 +26,25 @@ final class ScrapeEndpoints {
   }
 
   void addTo(Routes routes) {
-    routes.add(GET, "/metrics", call -> ownMetrics(routes));
+    routes.add(GET, "/metrics", call -> ownMetrics(call, routes));
     routes.add(GET, "/metrics/queries", call -> answers(call, routes));
   }
 
-  private Future<Reply> ownMetrics(Routes routes) {
+  private Future<Reply> ownMetrics(Call call, Routes routes) {
     int watches = streams.count();
     return gateway
         .overview()
-        .compose(overview -> render(routes, () -> meters.scrape(overview, watches)));
+        .compose(overview -> render(call, routes, () -> meters.scrape(overview, watches)));
   }
 
   private Future<Reply> answers(Call call, Routes routes) {
     Set<String> ids = Set.copyOf(call.allowing("query").parameters("query"));
     return gateway
         .snapshot(ids)
-        .compose(now -> render(routes, () -> Exposition.of(now.answers(), clock.nowUs())));
+        .compose(now -> render(call, routes, () -> Exposition.of(now.answers(), clock.nowUs())));
   }
 
-  private static Future<Reply> render(Routes routes, Supplier<String> text) {
-    return routes.offLoop(() -> new Reply(200, TEXT_FORMAT, text.get().getBytes(UTF_8)));
+  private static Future<Reply> render(Call call, Routes routes, Supplier<String> text) {
+    return routes.offLoop(call, () -> new Reply(200, TEXT_FORMAT, text.get().getBytes(UTF_8)));
   }
 }

@@ -9,19 +9,41 @@ import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerResponse;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 
 /** Opens streams of server-sent events. */
 final class WatchEndpoints {
   /** Room for 50,000 long ids. */
   private static final int MAX_BODY_BYTES = 6 << 20;
 
+  /** A longer list of ids is read on a worker, and waits its turn. */
+  private static final int SMALL_BODY_BYTES = 64 << 10;
+
+  private record Request(Set<String> queries, long afterUs) {
+    /** Not {@code Set.copyOf}, which takes quadratic time over ids with equal hash codes. */
+    static Request of(List<String> ids, long afterUs) {
+      ids.forEach(id -> Names.checkText("query id", id));
+      return new Request(new HashSet<>(ids), afterUs);
+    }
+
+    static Request parse(String text) {
+      Body body = new Body(text, List.of("queries", "after_us"));
+      return of(
+          body.has("queries") ? body.texts("queries") : List.of(),
+          body.has("after_us") ? body.whole("after_us") : 0);
+    }
+  }
+
   private final Gateway gateway;
+  private final FairQueue largeWatches;
   private final WatchStreams streams;
   private final ApiClock clock;
 
-  WatchEndpoints(Gateway gateway, WatchStreams streams, ApiClock clock) {
+  WatchEndpoints(Gateway gateway, WatchStreams streams, FairQueue largeWatches, ApiClock clock) {
+    this.largeWatches = largeWatches;
     this.gateway = gateway;
     this.streams = streams;
     this.clock = clock;
@@ -29,46 +51,55 @@ final class WatchEndpoints {
 
   void addTo(Routes routes) {
     routes.addStream(GET, "/v1/watch", this::watchByParameters);
-    routes.addStream(POST, "/v1/watch", this::watchByBody);
+    routes.addStream(POST, "/v1/watch", call -> watchByBody(call, routes));
   }
 
   private Future<?> watchByParameters(Call call) {
     call.allowing("query", "after_us");
-    return watch(call, call.parameters("query"), call.whole("after_us", 0));
+    return watch(
+        call, Request.of(call.parameters("query"), call.whole("after_us", 0)), gateway::snapshot);
   }
 
-  private Future<?> watchByBody(Call call) {
+  private Future<?> watchByBody(Call call, Routes routes) {
     return call.allowing()
         .text(MAX_BODY_BYTES)
-        .map(text -> new Body(text, List.of("queries", "after_us")))
         .compose(
-            body ->
-                watch(
-                    call,
-                    body.has("queries") ? body.texts("queries") : List.of(),
-                    body.has("after_us") ? body.whole("after_us") : 0));
+            text ->
+                call.bodyBytes() <= SMALL_BODY_BYTES
+                    ? watch(call, Request.parse(text), gateway::snapshot)
+                    : largeWatches.submit(call, () -> watchMany(call, routes, text)));
   }
 
-  private Future<Void> watch(Call call, List<String> ids, long afterUs) {
-    ids.forEach(id -> Names.checkText("query id", id));
-    Set<String> queries = Set.copyOf(ids);
-    long resumeUs = Math.max(afterUs, call.wholeHeader("Last-Event-ID", 0));
-    return gateway
-        .snapshot(queries)
+  private Future<Void> watchMany(Call call, Routes routes, String text) {
+    return routes
+        .offLoop(call, () -> Request.parse(text))
+        .compose(
+            request ->
+                watch(
+                    call,
+                    request,
+                    ids -> gateway.askCostly(call, desk -> Snapshot.take(desk, ids))));
+  }
+
+  private Future<Void> watch(
+      Call call, Request request, Function<Set<String>, Future<Snapshot>> takeSnapshot) {
+    long resumeUs = Math.max(request.afterUs(), call.wholeHeader("Last-Event-ID", 0));
+    return takeSnapshot
+        .apply(request.queries())
         .andThen(
             taken -> {
               if (taken.succeeded() && !call.response().closed()) {
-                open(call.response(), queries, resumeUs, taken.result());
+                open(call, request.queries(), resumeUs, taken.result());
               }
             })
         .mapEmpty();
   }
 
   /** The snapshot came by the same queue as the feed, so nothing is missed or seen out of order. */
-  private void open(
-      HttpServerResponse response, Set<String> queries, long afterUs, Snapshot snapshot) {
+  private void open(Call call, Set<String> queries, long afterUs, Snapshot snapshot) {
+    HttpServerResponse response = call.response();
     WatchStream stream = new WatchStream(new ResponseSocket(response), clock, afterUs);
-    streams.add(stream, queries);
+    streams.add(call.owner(), stream, queries);
     response
         .setChunked(true)
         .putHeader(HttpHeaders.CONTENT_TYPE, "text/event-stream")

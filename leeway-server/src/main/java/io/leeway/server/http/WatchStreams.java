@@ -4,13 +4,16 @@ import io.leeway.core.answer.Answer;
 import io.leeway.core.answer.Audience;
 import io.leeway.core.answer.Notice;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** The open streams, indexed by query. News that nobody watches is not even encoded. */
@@ -20,24 +23,31 @@ final class WatchStreams implements Audience {
   /** Each may cost an entry here and one in its stream: about 200 bytes in all. */
   static final int MAX_SUBSCRIPTIONS = 500_000;
 
-  private final Map<WatchStream, Set<String>> subscriptions = new HashMap<>();
+  private record Subscription(String owner, Set<String> queries) {}
 
-  /** Its keys are read on the coordinator's thread too. */
-  private final Map<String, List<WatchStream>> byQuery = new ConcurrentHashMap<>();
+  /** Oldest first. */
+  private final Map<WatchStream, Subscription> subscriptions = new LinkedHashMap<>();
+
+  private final Map<String, List<WatchStream>> byQuery = new HashMap<>();
+
+  /** The named queries that exist. The coordinator's thread reads it, and is spared made-up ids. */
+  private final Set<String> answered = ConcurrentHashMap.newKeySet();
 
   private final List<WatchStream> watchingAll = new ArrayList<>();
   private final Set<WatchStream> unflushed = new HashSet<>();
   private int namedQueries;
   private int queryCount;
 
-  /** Adds a stream. No queries means all. */
-  void add(WatchStream stream, Set<String> queries) {
-    int wanted = queries.isEmpty() ? queryCount : queries.size();
-    if (subscriptions.size() >= MAX_STREAMS || watched() + wanted > MAX_SUBSCRIPTIONS) {
-      throw ApiException.unavailable("this coordinator serves as many watches as it can");
+  /** Adds a stream. No queries means all. If there is no room, an owner with more may lose some. */
+  void add(String owner, WatchStream stream, Set<String> queries) {
+    while (subscriptions.size() >= MAX_STREAMS) {
+      makeRoom(owner, queries, any -> 1);
+    }
+    while (watched() + sizeOf(queries) > MAX_SUBSCRIPTIONS) {
+      makeRoom(owner, queries, this::sizeOf);
     }
     namedQueries += queries.size();
-    subscriptions.put(stream, queries);
+    subscriptions.put(stream, new Subscription(owner, queries));
     if (queries.isEmpty()) {
       watchingAll.add(stream);
     }
@@ -45,12 +55,16 @@ final class WatchStreams implements Audience {
   }
 
   void remove(WatchStream stream) {
-    Set<String> queries = Objects.requireNonNullElse(subscriptions.remove(stream), Set.of());
+    Subscription removed = subscriptions.remove(stream);
+    Set<String> queries = removed == null ? Set.of() : removed.queries();
     namedQueries -= queries.size();
     watchingAll.remove(stream);
     for (String query : queries) {
       byQuery.computeIfPresent(
           query, (q, streams) -> streams.remove(stream) && streams.isEmpty() ? null : streams);
+      if (!byQuery.containsKey(query)) {
+        answered.remove(query);
+      }
     }
   }
 
@@ -81,7 +95,7 @@ final class WatchStreams implements Audience {
   /** Any thread may ask. A watch of all queries favours none. */
   @Override
   public Stream<String> watchedQueries() {
-    return byQuery.keySet().stream();
+    return answered.stream();
   }
 
   @Override
@@ -90,6 +104,9 @@ final class WatchStreams implements Audience {
       List<WatchStream> watchers = watchersOf(answer.query());
       if (!watchers.isEmpty()) {
         offerState(watchers, answer.query(), Event.answer(answer));
+      }
+      if (byQuery.containsKey(answer.query())) {
+        answered.add(answer.query());
       }
     }
     flush();
@@ -108,11 +125,38 @@ final class WatchStreams implements Audience {
 
   @Override
   public void onDeleted(String query) {
+    answered.remove(query);
     List<WatchStream> watchers = watchersOf(query);
     if (!watchers.isEmpty()) {
       offerState(watchers, query, Event.deleted(query));
       flush();
     }
+  }
+
+  /**
+   * Closes the newest stream of the owner that has most, if that is more than this one asks for.
+   */
+  private void makeRoom(String owner, Set<String> queries, ToLongFunction<Set<String>> cost) {
+    Map<String, Long> shares = new HashMap<>();
+    Map<String, WatchStream> newest = new HashMap<>();
+    subscriptions.forEach(
+        (stream, subscription) -> {
+          shares.merge(subscription.owner(), cost.applyAsLong(subscription.queries()), Long::sum);
+          newest.put(subscription.owner(), stream);
+        });
+    long wanted = shares.merge(owner, cost.applyAsLong(queries), Long::sum);
+    Map.Entry<String, Long> largest =
+        Collections.max(shares.entrySet(), Map.Entry.comparingByValue());
+    if (largest.getValue() <= wanted) {
+      throw ApiException.unavailable("this coordinator serves as many watches as it can");
+    }
+    WatchStream evicted = Objects.requireNonNull(newest.get(largest.getKey()));
+    remove(evicted);
+    evicted.close();
+  }
+
+  private long sizeOf(Set<String> queries) {
+    return queries.isEmpty() ? queryCount : queries.size();
   }
 
   private long watched() {

@@ -18,7 +18,7 @@ import java.util.function.Predicate;
  * less far back they all reach.
  */
 public final class History implements Audience {
-  /** What the index knows of a track. It leaves the index when its newest point is overwritten. */
+  /** What the index knows of a track. It leaves the index when its newest point is dropped. */
   static final class Track {
     final Map<String, String> labels;
     long newest;
@@ -30,6 +30,9 @@ public final class History implements Audience {
     }
   }
 
+  /** A label in the index takes as much memory as this many points. */
+  private static final int POINTS_PER_LABEL = 4;
+
   private final int capacity;
   private final List<Page> pages = new ArrayList<>();
   private final Map<Map<String, String>, Track> tracks = new HashMap<>();
@@ -37,7 +40,13 @@ public final class History implements Audience {
   /** Points are numbered as they come, and the ring holds the last of them. */
   private long count;
 
-  /** Takes the memory as it is needed. The index of tracks comes on top. */
+  /** The number of the oldest point that is held. */
+  private long oldest;
+
+  /** The labels of all the tracks in the index. */
+  private long labelCount;
+
+  /** Takes the memory as it is needed. The index of tracks may take as much again. */
   public History(long maxBytes) {
     long pageCount = Math.max(1, maxBytes / (Page.POINTS * Page.BYTES_PER_POINT));
     capacity = Math.toIntExact(pageCount * Page.POINTS);
@@ -93,7 +102,7 @@ public final class History implements Audience {
       return;
     }
     long number = track.newest;
-    while (number >= count - capacity && visitor.test(page(number).get(slot(number)))) {
+    while (number >= oldest && visitor.test(page(number).get(slot(number)))) {
       int distance = page(number).distancesBack[slot(number)];
       if (distance == 0) {
         return;
@@ -115,21 +124,30 @@ public final class History implements Audience {
 
   /** Gives the next place in the ring to a track. */
   private Track extend(Map<String, String> labels) {
+    while (count - oldest >= capacity || labelCount > capacity / POINTS_PER_LABEL) {
+      dropOldest();
+    }
     long number = count++;
     if (number < capacity && slot(number) == 0) {
       pages.add(new Page());
     }
     Page page = page(number);
-    Track overwritten = page.tracks[slot(number)];
-    if (overwritten != null && overwritten.newest == number - capacity) {
-      tracks.remove(overwritten.labels);
-    }
     boolean known = tracks.containsKey(labels);
     Track track = tracks.computeIfAbsent(labels, Track::new);
+    labelCount += known ? 0 : labels.size();
     page.tracks[slot(number)] = track;
     page.distancesBack[slot(number)] = known ? (int) (number - track.newest) : 0;
     track.newest = number;
     return track;
+  }
+
+  private void dropOldest() {
+    Track track = page(oldest).removeTrack(slot(oldest));
+    if (track.newest == oldest) {
+      tracks.remove(track.labels);
+      labelCount -= track.labels.size();
+    }
+    oldest++;
   }
 
   private Page page(long number) {

@@ -2,6 +2,8 @@ package io.leeway.server.series;
 
 import io.leeway.core.answer.Reason;
 import io.leeway.core.answer.Status;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A run of the history's points, in arrays so that millions of them are no work to collect. */
 final class Page {
@@ -13,7 +15,7 @@ final class Page {
   private static final byte NO_REASON = -1;
 
   /** Each point's track. */
-  final History.Track[] tracks = new History.Track[POINTS];
+  final History.@Nullable Track[] tracks = new History.Track[POINTS];
 
   /** How far back in the history the track's point before is, or 0 if it has none. */
   final int[] distancesBack = new int[POINTS];
@@ -34,6 +36,12 @@ final class Page {
     his[slot] = point.hi() == null ? Double.NaN : point.hi();
     statuses[slot] = (byte) point.status().ordinal();
     reasons[slot] = point.reason() == null ? NO_REASON : (byte) point.reason().ordinal();
+  }
+
+  History.Track removeTrack(int slot) {
+    History.Track track = Objects.requireNonNull(tracks[slot]);
+    tracks[slot] = null;
+    return track;
   }
 
   Point get(int slot) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -52,8 +53,18 @@ public enum Series {
   /** The track of one of a query's groups, or with no labels that of the whole query. */
   public static Map<String, String> trackOf(String query, Map<String, String> labels) {
     Map<String, String> track = new TreeMap<>(trackOf(query));
-    // To Prometheus an empty label is no label, which would make this the whole query's track.
-    labels.forEach((name, value) -> track.put(exported(name), value.isEmpty() ? NO_VALUE : value));
+    // Names that need no change come first, so that they keep them.
+    labels.forEach(
+        (name, value) -> {
+          if (isExportable(name)) {
+            track.put(name, exportedValue(value));
+          }
+        });
+    for (Map.Entry<String, String> label : new TreeMap<>(labels).entrySet()) {
+      if (!isExportable(label.getKey())) {
+        track.put(freeName(label.getKey(), track.keySet()), exportedValue(label.getValue()));
+      }
+    }
     return track;
   }
 
@@ -72,9 +83,26 @@ public enum Series {
     return samples;
   }
 
-  /** As Prometheus itself renames a label that would clash with one of its own. */
-  private static String exported(String label) {
-    return label.equals(QUERY_LABEL) || label.startsWith("__") ? "exported_" + label : label;
+  /** Prometheus drops a whole scrape for a colon in a label's name, and reserves a leading __. */
+  private static boolean isExportable(String name) {
+    return !name.contains(":") && !name.startsWith("__") && !name.equals(QUERY_LABEL);
+  }
+
+  /** Adds a prefix until the name is free, as Prometheus does when labels clash. */
+  private static String freeName(String name, Set<String> taken) {
+    String free = name.replace(':', '_');
+    while (!isExportable(free) || taken.contains(free)) {
+      free = "exported_" + free;
+    }
+    return free;
+  }
+
+  /** An empty label is no label to Prometheus. Values that differ here must differ there too. */
+  private static String exportedValue(String value) {
+    if (value.isEmpty()) {
+      return NO_VALUE;
+    }
+    return value.startsWith(NO_VALUE) ? value + "_" : value;
   }
 
   private static Point pointOf(Answer answer, Estimate estimate) {

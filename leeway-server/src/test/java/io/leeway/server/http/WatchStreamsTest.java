@@ -134,6 +134,29 @@ class WatchStreamsTest {
   }
 
   @Test
+  void aTokenThatTakesAllTheRoomGivesWayToAnother() {
+    streams.setQueryCount(WatchStreams.MAX_SUBSCRIPTIONS / 2);
+    Client older = new Client("greedy", 0);
+    Client newer = new Client("greedy", 0);
+
+    Client bystander = new Client("bystander", 0, "a");
+
+    assertThat(List.of(older.closed, newer.closed, bystander.closed))
+        .containsExactly(false, true, false);
+    assertThatThrownBy(() -> new Client("greedy", 0)).hasMessageContaining("as many watches");
+  }
+
+  @Test
+  void theCoordinatorIsToldOnlyOfWatchedQueriesThatExist() {
+    Client client = new Client(0, "a", "made up");
+    streams.onAnswers(List.of(bounded("a", 1), bounded("b", 1)));
+    assertThat(streams.watchedQueries()).containsExactly("a");
+
+    client.close();
+    assertThat(streams.watchedQueries()).isEmpty();
+  }
+
+  @Test
   void aFeedThatFallsBehindEndsTheStreamsRatherThanGrow() {
     Client client = new Client(0, "a");
     List<Runnable> stuckLoop = new ArrayList<>();
@@ -155,9 +178,13 @@ class WatchStreamsTest {
     boolean closed;
 
     Client(long afterUs, String... queries) {
+      this("", afterUs, queries);
+    }
+
+    Client(String owner, long afterUs, String... queries) {
       room.complete();
       stream = new WatchStream(this, clock, afterUs);
-      streams.add(stream, Set.of(queries));
+      streams.add(owner, stream, Set.of(queries));
     }
 
     Client stall() {

@@ -118,6 +118,40 @@ class HistoryTest {
     assertThat(history.isDeleted(track)).isTrue();
   }
 
+  @Test
+  void everNewQueriesDoNotGrowTheIndexWithTheRing() {
+    for (int i = 0; i < 2 * Page.POINTS; i++) {
+      history.onAnswers(List.of(answer("q" + i, i, Status.BOUNDED)));
+    }
+
+    assertThat(history.tracks()).hasSizeLessThan(Page.POINTS);
+    assertThat(points("q" + (2 * Page.POINTS - 1))).hasSize(1);
+  }
+
+  @Test
+  void labelsAreExportedUnderLegalNamesThatDoNotCollide() {
+    Map<String, String> labels =
+        Map.of("a:b", "1", "a_b", "2", "query", "3", "exported_query", "4", ":_x", "5");
+
+    assertThat(Series.trackOf("q", labels))
+        .isEqualTo(
+            Map.of(
+                "query",
+                "q",
+                "exported_a_b",
+                "1",
+                "a_b",
+                "2",
+                "exported_exported_query",
+                "3",
+                "exported_query",
+                "4",
+                "exported___x",
+                "5"));
+    assertThat(Series.trackOf("q", Map.of("a", "")))
+        .isNotEqualTo(Series.trackOf("q", Map.of("a", "(none)")));
+  }
+
   private List<Point> points(String query) {
     return history.between(Series.trackOf(query), 0, Long.MAX_VALUE, Integer.MAX_VALUE);
   }

@@ -7,6 +7,9 @@ const TIME_STEPS_S = [5, 10, 15, 30, 60, 120, 300, 600];
 /** In powers of ten. */
 const LOGARITHMIC_ROOM = 0.3;
 
+/** Written out, anything smaller would not fit in an axis's margin. */
+const LEAST_PLAIN_LABEL = 0.001;
+
 export function linear(lo, hi, fromPx, toPx) {
   const scale = (value) => fromPx + ((value - lo) / (hi - lo)) * (toPx - fromPx);
   scale.ticks = (count) => {
@@ -42,7 +45,7 @@ export function logarithmic(values, fromPx, toPx, unit = "") {
     return multiples(Math.ceil((hi - lo) / (count + 1)), Math.floor(lo), hi)
       .flatMap((power) => factors.map((factor) => factor * 10 ** power))
       .filter((value) => value >= 10 ** lo && value <= 10 ** hi)
-      .map((value) => ({ value, label: brief(value) + unit }));
+      .map((value) => ({ value, label: shortLabel(value) + unit }));
   };
   return scale;
 }
@@ -52,6 +55,10 @@ export function padded(values) {
   const [lo, hi] = values.length > 0 ? [Math.min(...values), Math.max(...values)] : [0, 1];
   const padding = Math.max(0.12 * (hi - lo), 1e-6 * Math.abs(hi)) || 0.5;
   return [lo >= 0 ? Math.max(0, lo - padding) : lo - padding, hi + padding];
+}
+
+function shortLabel(value) {
+  return value < LEAST_PLAIN_LABEL ? value.toExponential(0) : brief(value);
 }
 
 function roundStep(least) {

@@ -42,7 +42,7 @@ export class Filters {
       return this.#poll.problem && empty("Not known", this.#poll.problem);
     }
     return reply.owned_members > 0
-      ? empty("Not known yet", "A server's noise is known once it has been seen to move.")
+      ? empty("Steady", "No server has been seen to move lately, so there is no noise to show.")
       : empty("None here", `${reply.coordinator} owns none of this query's servers.`);
   }
 }
