@@ -27,7 +27,7 @@ only way for a relay to stop a coordinator. [docs/fuzzing.md](../docs/fuzzing.md
 | --- | --- | --- |
 | `query` | JSON can spell half of a surrogate pair. It was accepted in a regular expression, written to the log as `?`, and was then a syntax error for every reader. | refused |
 | `query` | RE2/J never finishes compiling some ranges under `(?i)`. | `(?i)` is for ASCII only |
-| `liar` | A digest with an enormous reading overflowed a sum, and the coordinator threw. | values beyond the metric's range cost the relay its link |
+| `liar` | A digest with an enormous reading overflowed a sum, and the coordinator threw. | such a value costs the relay its link; [there was a second way](damage-stays-local.md) |
 | `liar` | An absurd time from a relay overflowed an agent's clock, and it sent alarms that could not be decoded. | ignored |
 | `liar` | A relay can enrol an id before its owner does. | by design, and stated in SECURITY.md; the target allows for it |
 | `snapshot` | A zone whose number was not its place was read, and threw later. | malformed |

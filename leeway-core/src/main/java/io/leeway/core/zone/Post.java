@@ -15,6 +15,7 @@ import io.leeway.core.metric.Metric;
 import io.leeway.core.roster.Zone;
 import io.leeway.protocol.datagram.FilterRule;
 import io.leeway.protocol.time.Rhythm;
+import io.leeway.protocol.time.TokenBucket;
 import io.leeway.protocol.wire.WireReader;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -33,7 +34,13 @@ public final class Post {
   /** After a failover the relay that agents already report to is worth a short wait. */
   private static final long INCUMBENT_WAIT_US = 300_000;
 
+  /** Each spike can make a notice for many clients, and is passed to every other coordinator. */
+  private static final int SPIKES_AT_ONCE = 2_000;
+
+  private static final int SPIKES_PER_SECOND = 200;
+
   private final int number;
+  private final TokenBucket spikeBudget;
   private final long spreadUs;
   private final LongSupplier sessionNumbers;
   private final List<Caller> relays = new ArrayList<>();
@@ -53,8 +60,9 @@ public final class Post {
   private boolean everActive;
 
   /** A link can outlive a post, so session numbers come from outside and are never used twice. */
-  Post(int number, long spreadUs, LongSupplier sessionNumbers) {
+  Post(int number, long spreadUs, LongSupplier sessionNumbers, long nowUs) {
     this.number = number;
+    this.spikeBudget = new TokenBucket(SPIKES_AT_ONCE, SPIKES_PER_SECOND, nowUs);
     this.spreadUs = spreadUs;
     this.sessionNumbers = sessionNumbers;
   }
@@ -115,6 +123,11 @@ public final class Post {
     if (!digest.present().isEmpty()) {
       sourcesHeardAtUs = nowUs;
     }
+  }
+
+  /** A spike that is dropped still rides on its source's next report. */
+  boolean mayPassOnSpike(long nowUs) {
+    return spikeBudget.tryTake(nowUs);
   }
 
   /** What an earlier coordinator ordered. */

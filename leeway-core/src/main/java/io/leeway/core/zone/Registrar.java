@@ -35,9 +35,29 @@ public final class Registrar {
 
   private static final int COMMANDS_PER_SECOND = 20;
 
+  /**
+   * The same in bytes. The burst holds the largest zone with the longest labels that agents can
+   * send.
+   */
+  private static final int BYTES_IN_A_BURST = 32 << 20;
+
+  private static final int BYTES_PER_SECOND = 64 << 10;
+
+  private record Allowance(TokenBucket commands, TokenBucket bytes) {
+    Allowance(long nowUs) {
+      this(
+          new TokenBucket(COMMANDS_IN_A_BURST, COMMANDS_PER_SECOND, nowUs),
+          new TokenBucket(BYTES_IN_A_BURST, BYTES_PER_SECOND, nowUs));
+    }
+
+    boolean tryTake(Command command, long nowUs) {
+      return commands.tryTake(nowUs) && bytes.tryTake(Command.WIRE.encode(command).length, nowUs);
+    }
+  }
+
   private final CatalogReplica replica;
   private final Set<String> opening = new HashSet<>();
-  private final Map<String, TokenBucket> allowances = new HashMap<>();
+  private final Map<String, Allowance> allowances = new HashMap<>();
   private final TokenBucket warnings;
   private Map<String, Long> silentSinceUs = Map.of();
 
@@ -81,11 +101,9 @@ public final class Registrar {
     List<String> leaving = applications.leaving().stream().filter(id -> isIn(id, zone)).toList();
     List<Command> commands = inBatches(joining, members -> new Enrol(zone, members));
     commands.addAll(inBatches(leaving, Retire::new));
-    TokenBucket allowance =
-        allowances.computeIfAbsent(
-            zone, first -> new TokenBucket(COMMANDS_IN_A_BURST, COMMANDS_PER_SECOND, nowUs));
+    Allowance allowance = allowances.computeIfAbsent(zone, first -> new Allowance(nowUs));
     for (Command command : commands) {
-      if (allowance.tryTake(nowUs)) {
+      if (allowance.tryTake(command, nowUs)) {
         replica.propose(command);
       }
     }

@@ -222,7 +222,7 @@ public final class Switchboard {
       Zone zone = rosters.zoneNamed(caller.hello().zone());
       listener.onSpikes(
           spikes.spikes().stream()
-              .filter(spike -> rosters.zoneOf(spike.source()) == zone)
+              .filter(spike -> rosters.zoneOf(spike.source()) == zone && post.mayPassOnSpike(nowUs))
               .toList());
     }
   }
@@ -263,7 +263,7 @@ public final class Switchboard {
     } else if (zone != null && owner != null && owner.id().equals(self)) {
       Post post =
           posts.computeIfAbsent(
-              name, absent -> new Post(zone.number(), spreadUs, () -> ++sessions));
+              name, absent -> new Post(zone.number(), spreadUs, () -> ++sessions, nowUs));
       // A relay that lost power left its old link open.
       List.copyOf(post.relays()).stream()
           .filter(other -> other.hello().relay().equals(caller.hello().relay()))

@@ -8,7 +8,9 @@ import io.leeway.core.link.Applications;
 import io.leeway.core.roster.Member;
 import io.leeway.protocol.time.Clock;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ApplicationFloodTest implements Clock {
@@ -30,6 +32,24 @@ class ApplicationFloodTest implements Clock {
     assertThat(replica.catalog().rosters().zoneOf("m")).isNotNull();
     assertThat(replica.catalog().rosters().zoneOf("later")).isNotNull();
     assertThat(replica.catalog().rosters().latest().sources()).isEqualTo(202);
+  }
+
+  @Test
+  void aRelayThatAppliesWithLongLabelsPutsLimitedBytesInTheLog() {
+    SortedMap<String, String> labels = new TreeMap<>();
+    IntStream.range(0, 12).forEach(label -> labels.put("l" + label, "x".repeat(100)));
+    List<Member> joining =
+        IntStream.range(0, 300).mapToObj(number -> new Member("g" + number, labels)).toList();
+    for (int repeat = 0; repeat < 200; repeat++) {
+      registrar.onApplications("greedy", new Applications(joining, List.of()), 0);
+    }
+
+    for (int index = 0; replica.poll(0) != Long.MAX_VALUE; index++) {
+      replica.onEntry(index + 1, lone.appended.get(index));
+    }
+
+    assertThat(lone.appended.stream().mapToInt(entry -> entry.length).sum())
+        .isBetween(30 << 20, 33 << 20);
   }
 
   private void apply(String zone, String id, long nowUs) {

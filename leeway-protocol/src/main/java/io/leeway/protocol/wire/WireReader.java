@@ -19,8 +19,11 @@ import org.jspecify.annotations.Nullable;
 public final class WireReader {
   private final ByteBuffer bytes;
 
-  private WireReader(ByteBuffer bytes) {
+  private int elementsLeft;
+
+  private WireReader(ByteBuffer bytes, int maxElements) {
     this.bytes = bytes;
+    this.elementsLeft = maxElements;
   }
 
   /**
@@ -30,8 +33,18 @@ public final class WireReader {
    *     that its type refuses
    */
   public static <T> T decode(ByteBuffer bytes, Function<WireReader, T> read) {
+    return decode(bytes, Integer.MAX_VALUE, read);
+  }
+
+  /**
+   * The same, for a large message from a sender that is not trusted. An element can take one byte
+   * on the wire and fifty in memory.
+   *
+   * @param maxElements in all its lists and maps together
+   */
+  public static <T> T decode(ByteBuffer bytes, int maxElements, Function<WireReader, T> read) {
     try {
-      T message = read.apply(new WireReader(bytes));
+      T message = read.apply(new WireReader(bytes, maxElements));
       require(!bytes.hasRemaining(), "bytes are left over");
       return message;
     } catch (BufferUnderflowException e) {
@@ -93,13 +106,14 @@ public final class WireReader {
 
   /** The length of something whose every element takes at least a byte. */
   public int length() {
-    int length = index();
-    require(length <= bytes.remaining(), "a length exceeds the message");
+    int length = lengthInBytes();
+    elementsLeft -= length;
+    require(elementsLeft >= 0, "a message has too many elements");
     return length;
   }
 
   public byte[] bytes() {
-    byte[] value = new byte[length()];
+    byte[] value = new byte[lengthInBytes()];
     bytes.get(value);
     return value;
   }
@@ -142,6 +156,12 @@ public final class WireReader {
 
   public <T> @Nullable T optional(Function<WireReader, T> read) {
     return flag() ? read.apply(this) : null;
+  }
+
+  private int lengthInBytes() {
+    int length = index();
+    require(length <= bytes.remaining(), "a length exceeds the message");
+    return length;
   }
 
   private long raw() {

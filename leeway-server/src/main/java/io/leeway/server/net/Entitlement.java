@@ -8,10 +8,12 @@ import io.leeway.core.link.PeerHello;
 import io.leeway.core.link.RelayHello;
 import io.leeway.core.roster.Member;
 import io.leeway.protocol.wire.MalformedMessageException;
+import io.leeway.protocol.wire.WireReader;
 import io.leeway.security.Identity;
 import io.leeway.security.Role;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
+import java.nio.ByteBuffer;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,20 +37,31 @@ final class Entitlement {
 
   /** Call it once something has been read, and so after any handshake. */
   static Entitlement of(Channel channel, MalformedInput refusals) {
+    return new Entitlement(senderOn(channel), refusals);
+  }
+
+  /** Null on a link without TLS. */
+  static @Nullable Identity senderOn(Channel channel) {
     SslHandler tls = channel.pipeline().get(SslHandler.class);
     if (tls == null) {
-      return new Entitlement(null, refusals);
+      return null;
     }
     try {
       X509Certificate shown = (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
-      return new Entitlement(Identity.of(shown), refusals);
+      return Identity.of(shown);
     } catch (SSLPeerUnverifiedException e) {
       throw new IllegalStateException("a link was read before its peer had shown a certificate", e);
     }
   }
 
   /** Returns as much of the frame as may be believed, or throws if the link must end. */
-  Frame vet(Frame frame) {
+  Frame read(ByteBuffer bytes) {
+    boolean fromRelay = sender != null && sender.role() == Role.RELAY;
+    int maxElements = fromRelay ? RelayQuota.MAX_FRAME_ELEMENTS : Integer.MAX_VALUE;
+    return vet(WireReader.decode(bytes, maxElements, Frame.WIRE::read));
+  }
+
+  private Frame vet(Frame frame) {
     if (sender == null) {
       return frame;
     }

@@ -155,7 +155,7 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
 
   private void receive(ByteBuf bytes, Entitlement sender) {
     try {
-      Frame frame = sender.vet(Frame.WIRE.decode(bytes.nioBuffer()));
+      Frame frame = sender.read(bytes.nioBuffer());
       links.tally().received(TcpLinks.LENGTH_BYTES + bytes.readableBytes(), frame.reports());
       knownToListener = true;
       links.listener().onFrame(this, frame);

@@ -3,6 +3,7 @@ package io.leeway.server.net;
 import io.leeway.core.link.Frame;
 import io.leeway.core.link.Link;
 import io.leeway.protocol.text.Notation;
+import io.leeway.protocol.time.Clock;
 import io.leeway.security.Credentials;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -15,11 +16,12 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
@@ -48,6 +50,9 @@ public final class TcpLinks implements Link.Dialer {
   private final ChannelGroup channels;
 
   // The rest belongs to the loop.
+  /** By zone. A certificate names one zone, so a relay cannot add entries. */
+  private final Map<String, RelayQuota> quotas = new HashMap<>();
+
   private Link.@Nullable Listener listener;
   private @Nullable Channel server;
   private @Nullable Frame lastEncoded;
@@ -124,6 +129,10 @@ public final class TcpLinks implements Link.Dialer {
     return loops;
   }
 
+  RelayQuota quotaOf(String zone) {
+    return quotas.computeIfAbsent(zone, first -> new RelayQuota(Clock.SYSTEM.monotonicUs()));
+  }
+
   Link.Listener listener() {
     return Objects.requireNonNull(listener);
   }
@@ -174,11 +183,7 @@ public final class TcpLinks implements Link.Dialer {
         if (tls != null) {
           channel.pipeline().addLast(tls.handlerFor(channel));
         }
-        channel
-            .pipeline()
-            .addLast(
-                new LengthFieldBasedFrameDecoder(Frame.MAX_BYTES, 0, LENGTH_BYTES, 0, LENGTH_BYTES))
-            .addLast(link.get());
+        channel.pipeline().addLast(new FrameSplitter(TcpLinks.this)).addLast(link.get());
       }
     };
   }
