@@ -22,8 +22,8 @@ bounded answers to a bystander's `every 450ms` query over ten beats, of 40, in t
 | raise 100 alarms with each report | 1,004 passed on | under 30 | each source has a budget, and each zone |
 | send digests of made-up instants | each opened a round at every coordinator, of 128 allowed | none | only a beat or a poll opens one |
 | report for the earliest possible instant | the relay's beat overflowed, and it digested again | ignored | a check before the arithmetic |
-| send rules, addresses and applications without end | memory doubled in 20 beats | within 5% | rules are cut to the metrics, and dropped with their source |
-| relabel with long labels | 74 MiB into the log at once | 32 MiB | a budget in bytes as well as in commands |
+| send rules, addresses and applications without end | rules were kept for ever | memory within 5% over 20 beats, once its 40,000 addresses are full | rules are cut to the metrics, and dropped with their source |
+| relabel with long labels | 72 MiB into the log at once | 32 MiB | a budget in bytes as well as in commands |
 | send huge frames, or very many | 64 MiB and 64 million elements each, at any rate | the link is broken | a quota for each zone, charged before a frame is buffered |
 
     mvn -pl leeway-simulation,leeway-server -am test -Dsurefire.failIfNoSpecifiedTests=false \

@@ -97,6 +97,8 @@ class HostileRelayTest {
 
   @Test
   void aRelayThatSendsMoreOfEverythingLeavesMemoryFlat() {
+    // So that it also speaks between a source's retirement and the end of the session.
+    scene.put("hostile", "sum(load{site=\"" + hostile + "\"}) within 20% every 450ms");
     followEachDigestWith(digest -> List.of(newListings(), manyRules(digest), churn()));
     assertBystanderIsAnswered();
     assertBystanderIsAnswered();
@@ -150,11 +152,12 @@ class HostileRelayTest {
         List.of());
   }
 
+  /** Enough to reach the limit on a zone's addresses before memory is first measured. */
   private Directory newListings() {
     InetSocketAddress address = scene.world.relaysOf(hostile).get(0).address();
     return new Directory(
         Stream.generate(() -> new Directory.Listing("s" + serial++, address))
-            .limit(4_000)
+            .limit(1_000)
             .toList());
   }
 
