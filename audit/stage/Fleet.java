@@ -25,7 +25,6 @@ public final class Fleet {
   private static final long BEAT_US = 1_800_000;
   private static final long CLEARANCE_US = 25_000;
   private static final String TWIN = "+twin";
-  private static final double[] BAD_VALUES = {Double.NaN, 1e9, -1e9};
 
   private final Map<String, Server> servers = new HashMap<>();
   private final Random random;
@@ -162,7 +161,7 @@ public final class Fleet {
 
     /** Sixty-fourths add up exactly in floating point, and fall between the metrics' ticks. */
     void set(String metric, double wanted) {
-      double value = spoilt ? BAD_VALUES[random.nextInt(3)] : Math.rint(wanted * 64) / 64;
+      double value = spoilt ? Double.NaN : Math.rint(wanted * 64) / 64;
       long beforeUs = nowUs();
       source.gauge(metric).set(value);
       note(id, metric, beforeUs, value);

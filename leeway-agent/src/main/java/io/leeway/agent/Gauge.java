@@ -13,9 +13,12 @@ public final class Gauge {
     this.wakeUp = wakeUp;
   }
 
-  /** Sets the value, which stands until the next call. Neither blocks nor allocates. */
+  /**
+   * Sets the value, which stands until the next call. Neither blocks nor allocates. An infinite
+   * value is kept as the largest double, for which answers are open on that side too.
+   */
   public void set(double value) {
-    history.add(value);
+    history.add(Math.max(-Double.MAX_VALUE, Math.min(Double.MAX_VALUE, value)));
     if ((value > tripAbove || value < tripBelow) && !tripped) {
       tripped = true;
       wakeUp.run();

@@ -95,11 +95,10 @@ class AlarmTest {
   }
 
   @Test
-  void anInfiniteValueIsUnknownAndDoesNotHideASpikeThatFollows() {
+  void anInfiniteValueIsASpikeToTheLargestDouble() {
     spike(scene.load, Double.POSITIVE_INFINITY);
-    spike(scene.load, 200);
 
-    assertThat(scene.take(Alarm.class)).extracting(Alarm::value).containsExactly(200.0);
+    assertThat(scene.take(Alarm.class)).extracting(Alarm::value).containsExactly(Double.MAX_VALUE);
   }
 
   @Test

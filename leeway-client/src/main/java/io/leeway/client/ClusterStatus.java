@@ -21,7 +21,10 @@ public record ClusterStatus(
     int queries,
     AnswerCounts answers,
     List<Coordinator> coordinators,
-    List<Zone> zones) {
+    List<Zone> zones,
+    List<OutOfRange> outOfRange) {
+  /** How many sources were last heard outside a metric's declared range, and the ids of a few. */
+  public record OutOfRange(String metric, int sources, List<String> examples) {}
 
   /** How many queries' latest answers have each status. */
   public record AnswerCounts(int bounded, int widened, int unavailable) {}

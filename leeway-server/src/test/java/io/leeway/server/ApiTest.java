@@ -353,4 +353,22 @@ class ApiTest {
     String body = "{\"query\":\"" + query + "\"}";
     return http.send("PUT", "/v1/queries/" + id, body, "Idempotency-Key", key);
   }
+
+  @Test
+  void aValueOutsideItsRangeCountsAndIsReportedToTheOperator(@TempDir Path dir) throws Exception {
+    try (Cluster own = new Cluster(dir)) {
+      CoordinatorHost only = own.coordinator("c1", null);
+      LeewayClient operator = own.client(only);
+      operator.putMetric(Cluster.LOAD);
+      own.agent("s1", own.relay("ams", only).address(), Double.POSITIVE_INFINITY);
+      operator.putQuery("total", "sum(load) within 1");
+
+      await(() -> operator.answer("total"), seen -> "value_too_large".equals(seen.reason()));
+      assertThat(await(() -> operator.answer("total").hi(), hi -> hi != null)).isInfinite();
+      await(operator::status, status -> !status.outOfRange().isEmpty());
+      assertThat(operator.status().outOfRange().get(0).examples()).containsExactly("s1");
+      assertThat(new Http(only.httpAddress()).get("/metrics").text())
+          .contains("leeway_out_of_range_values 1");
+    }
+  }
 }

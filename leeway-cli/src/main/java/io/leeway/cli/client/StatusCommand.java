@@ -21,7 +21,9 @@ public final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     ClusterStatus status = options.client().status();
-    options.print(status, () -> summary(status) + "\n\n" + coordinators(status) + zones(status));
+    options.print(
+        status,
+        () -> summary(status) + "\n\n" + coordinators(status) + zones(status) + outOfRange(status));
     return (status.healthy() ? Exit.OK : Exit.FAILED).code();
   }
 
@@ -62,6 +64,14 @@ public final class StatusCommand implements Callable<Integer> {
       return coordinator.zones() > 0 ? "draining" : "drained";
     }
     return coordinator.active() ? "active" : "inactive";
+  }
+
+  private static String outOfRange(ClusterStatus status) {
+    Table table = new Table("OUTSIDE ITS DECLARED RANGE", "SOURCES", "SUCH AS");
+    for (ClusterStatus.OutOfRange breach : status.outOfRange()) {
+      table.row(breach.metric(), breach.sources(), String.join(", ", breach.examples()));
+    }
+    return table.isEmpty() ? "" : "\n\n" + table;
   }
 
   private String zones(ClusterStatus status) {

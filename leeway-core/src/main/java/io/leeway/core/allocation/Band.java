@@ -69,8 +69,8 @@ final class Band {
     Allowance allowance = term.allowance(new Interval(level, level), metric, 1);
     Band band = new Band(direction, index, bottom.getAsLong(), allowance, metric.tick());
     Interval any = metric.anyValue();
-    // At the end of the metric's range, the range itself shows that the max is no lower.
-    boolean needsWitness = bottom.getAsLong() > (direction > 0 ? any.lo() : -any.hi());
+    // At the end of the metric's range the relay's cut of each filter shows the max is no lower.
+    boolean needsWitness = bottom.getAsLong() != (direction > 0 ? any.lo() : -any.hi());
     band.apply(own, zones, needsWitness);
   }
 

@@ -3,12 +3,14 @@ package io.leeway.core.answer;
 import io.leeway.core.metric.Interval;
 import io.leeway.core.metric.Metric;
 import io.leeway.core.metric.Range;
+import io.leeway.core.metric.Sides;
 import io.leeway.core.query.Aggregate;
 import io.leeway.core.query.Bound;
 import io.leeway.core.query.Query;
 import io.leeway.core.reduction.Gist.Leader;
 import io.leeway.core.reduction.Gist.Leaders;
 import io.leeway.core.reduction.Gist.Peaked;
+import io.leeway.core.reduction.Gist.Total;
 import io.leeway.core.reduction.Reduction;
 import io.leeway.core.reduction.Top;
 import java.util.ArrayList;
@@ -19,8 +21,15 @@ import org.jspecify.annotations.Nullable;
  * All that is known of a term at one instant, from every coordinator.
  *
  * @param members how many sources the roster says it has
+ * @param assumed where each missing member is taken to be
  */
-public record Finding(long instantUs, long expiresUs, Metric metric, int members, Summary summary) {
+public record Finding(
+    long instantUs, long expiresUs, Metric metric, int members, Summary summary, Interval assumed) {
+  /** With the missing members taken to be in the metric's declared range. */
+  public Finding(long instantUs, long expiresUs, Metric metric, int members, Summary summary) {
+    this(instantUs, expiresUs, metric, members, summary, metric.anyValue());
+  }
+
   public int missing() {
     return members - summary.reporting();
   }
@@ -39,9 +48,11 @@ public record Finding(long instantUs, long expiresUs, Metric metric, int members
       return unavailable(reason());
     }
     Reduction reduction = query.expression().terms().get(0).reduction();
-    Range range = aggregate.rangeOf(withMissing(reduction), metric, members);
+    Range range = rangeOf(aggregate, reduction);
     Range reported =
-        missing() > 0 ? aggregate.rangeOf(summary.value(), metric, summary.reporting()) : null;
+        missing() > 0
+            ? aggregate.rangeOf(summary.value(), openInReported(), metric, summary.reporting())
+            : null;
     return label(query.bound(), range, reported, peak(aggregate), ranking(reduction));
   }
 
@@ -71,16 +82,19 @@ public record Finding(long instantUs, long expiresUs, Metric metric, int members
       @Nullable Double peak,
       List<Ranked> ranking) {
     boolean bounded = missing() == 0 && fits(value, bound);
+    boolean open = value.isOpen();
     for (Ranked ranked : ranking) {
       bounded &= fits(ranked.range(), bound);
+      open |= ranked.range().isOpen();
     }
+    Reason reason = open && missing() == 0 ? Reason.VALUE_TOO_LARGE : reason();
     return new Estimate(
         bounded ? Status.BOUNDED : Status.WIDENED,
         value,
         bound.allowedWidth(value),
         members,
         missing(),
-        bounded ? null : reason(),
+        bounded ? null : reason,
         summary.absence().names(),
         reported,
         peak,
@@ -90,7 +104,7 @@ public record Finding(long instantUs, long expiresUs, Metric metric, int members
 
   private static boolean fits(Range range, Bound bound) {
     double allowedWidth = bound.allowedWidth(range);
-    return range.width() <= allowedWidth;
+    return !range.isOpen() && range.width() <= allowedWidth;
   }
 
   private Estimate unavailable(Reason reason) {
@@ -103,13 +117,19 @@ public record Finding(long instantUs, long expiresUs, Metric metric, int members
     return members > 0 && summary.reporting() == 0;
   }
 
-  /** A member of which there is no evidence may have had any value in the metric's range. */
-  private Interval withMissing(Reduction reduction) {
-    return reduction.withMissing(summary.gist(), missing(), metric);
+  /** Over all the members, the missing included. */
+  private Range rangeOf(Aggregate aggregate, Reduction reduction) {
+    Interval result = reduction.withMissing(summary.gist(), missing(), assumed, metric);
+    Sides openInMissing = missing() > 0 ? Sides.openIn(assumed) : Sides.NONE;
+    return aggregate.rangeOf(result, openInReported().or(openInMissing), metric, members);
+  }
+
+  private Sides openInReported() {
+    return summary.gist() instanceof Total total ? total.open() : Sides.NONE;
   }
 
   private Range total() {
-    return metric.range(withMissing(Reduction.SUM));
+    return rangeOf(Aggregate.SUM, Reduction.SUM);
   }
 
   private Reason reason() {
@@ -123,8 +143,9 @@ public record Finding(long instantUs, long expiresUs, Metric metric, int members
     if (!(summary.gist() instanceof Peaked peaked)) {
       return null;
     }
-    Range peak = metric.range(new Interval(peaked.peak(), peaked.peak()));
-    return aggregate == Aggregate.MAX ? peak.lo() : peak.hi();
+    Range peak = metric.rangeOfOne(new Interval(peaked.peak(), peaked.peak()));
+    double reached = aggregate == Aggregate.MAX ? peak.lo() : peak.hi();
+    return Double.isFinite(reached) ? reached : null;
   }
 
   private List<Ranked> ranking(Reduction reduction) {
@@ -136,7 +157,7 @@ public record Finding(long instantUs, long expiresUs, Metric metric, int members
       ranking.add(
           new Ranked(
               leader.source(),
-              metric.range(leader.value()),
+              metric.rangeOfOne(leader.value()),
               top.bestRank(leader, leaders),
               top.worstRank(leader, leaders, summary.reporting(), missing())));
     }

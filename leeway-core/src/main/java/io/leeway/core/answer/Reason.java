@@ -7,7 +7,9 @@ public enum Reason {
   /** A ratio's denominator is zero, or too near it to tell. */
   DIVISION_BY_ZERO,
 
-  /** A member is alive, but its value is unset, too old, NaN or outside the metric's range. */
+  /** A member's value is infinite or too large for ticks, so the interval is open on that side. */
+  VALUE_TOO_LARGE,
+  /** A member is alive, but its value is unset, too old or NaN. */
   VALUE_UNKNOWN,
 
   /** A member did not report. */

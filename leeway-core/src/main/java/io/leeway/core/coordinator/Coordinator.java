@@ -36,6 +36,7 @@ import io.leeway.core.roster.Zone;
 import io.leeway.core.round.Attendance;
 import io.leeway.core.round.Bulletin;
 import io.leeway.core.round.Lookout;
+import io.leeway.core.round.OutlierBook;
 import io.leeway.core.round.Rounds;
 import io.leeway.core.round.Surroundings;
 import io.leeway.core.terms.LiveQuery;
@@ -76,6 +77,7 @@ public final class Coordinator implements Machine, Link.Listener {
   private final TermBook book = new TermBook();
   private final Bulletin bulletin;
   private final Rounds rounds;
+  private final OutlierBook outliers = new OutlierBook();
   private final Lookout lookout;
   private final Planner planner;
   private final Inquiries inquiries;
@@ -308,6 +310,11 @@ public final class Coordinator implements Machine, Link.Listener {
     @Override
     public void whenCurrent(Consumer<Boolean> done) {
       replica.whenCurrent(done);
+    }
+
+    @Override
+    public OutlierBook outliers() {
+      return outliers;
     }
 
     @Override

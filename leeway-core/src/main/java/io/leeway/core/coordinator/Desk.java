@@ -191,7 +191,14 @@ public final class Desk {
       zones.add(new ZoneState(zone, owner == null ? null : owner.id(), attendance.silentIn(zone)));
     }
     int growth = catalog().rosters().latest().sources() - attendance.roster().sources();
-    return new Overview(id, problem(), Math.max(0, growth), answers, colleagues, zones);
+    return new Overview(
+        id,
+        problem(),
+        Math.max(0, growth),
+        answers,
+        colleagues,
+        zones,
+        rounds.outliers().breaches(attendance.roster()));
   }
 
   /** Empty if there is no such query. */

@@ -3,6 +3,7 @@ package io.leeway.core.coordinator;
 import io.leeway.core.answer.Status;
 import io.leeway.core.catalog.Seat;
 import io.leeway.core.roster.Zone;
+import io.leeway.core.round.OutlierBook.Breach;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param problem why clients should turn to another coordinator, or null if they need not
  * @param joiningSources how many more the roster will have, once the changes so far count
  * @param answers how many queries now have each status
+ * @param outOfRange the metrics whose declared ranges are exceeded
  */
 public record Overview(
     String coordinator,
@@ -21,7 +23,8 @@ public record Overview(
     int joiningSources,
     Map<Status, Integer> answers,
     List<Colleague> coordinators,
-    List<ZoneState> zones) {
+    List<ZoneState> zones,
+    List<Breach> outOfRange) {
 
   /** A coordinator, this one included. */
   public record Colleague(Seat seat, boolean reachable) {}

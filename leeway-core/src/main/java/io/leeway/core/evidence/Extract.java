@@ -3,6 +3,7 @@ package io.leeway.core.evidence;
 import io.leeway.core.answer.Absence;
 import io.leeway.core.link.Group;
 import io.leeway.core.metric.Interval;
+import io.leeway.core.metric.Sides;
 import io.leeway.core.reduction.Extreme;
 import io.leeway.core.reduction.Gist.Peaked;
 import io.leeway.core.reduction.Readings;
@@ -63,6 +64,11 @@ public final class Extract implements Readings {
       sum = addUp();
     }
     return sum;
+  }
+
+  @Override
+  public Sides openSides() {
+    return zone.isExceeded(group.metric()) ? Readings.super.openSides() : Sides.NONE;
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.leeway.core.link.Digest;
 import io.leeway.core.link.Digest.Update;
 import io.leeway.core.link.Plan;
 import io.leeway.core.link.Sample;
+import io.leeway.core.metric.Interval;
 import io.leeway.core.metric.Metric;
 import io.leeway.core.roster.Positions;
 import io.leeway.core.roster.Roster;
@@ -31,6 +32,7 @@ public final class Mirror {
   private final long session;
   private final Zone zone;
   private final List<Metric> metrics;
+  private final List<Interval> declaredRanges;
 
   private final NavigableMap<Long, Plan> plans = new TreeMap<>(Map.of(0L, Plan.NONE));
 
@@ -46,6 +48,7 @@ public final class Mirror {
     this.session = session;
     this.zone = zone;
     this.metrics = metrics;
+    this.declaredRanges = metrics.stream().map(Metric::anyValue).toList();
 
     this.held = new Sample[zone.size()][];
     this.centres = new Centres(zone.size(), metrics.size());
@@ -166,6 +169,10 @@ public final class Mirror {
     List<Extract> taken = extractsAsked;
     extractsAsked = new ArrayList<>();
     return taken;
+  }
+
+  Interval declaredRange(int metric) {
+    return declaredRanges.get(metric);
   }
 
   /** No pools, for a plan that has been forgotten. */

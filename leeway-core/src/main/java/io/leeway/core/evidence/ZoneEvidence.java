@@ -6,10 +6,12 @@ import io.leeway.core.link.Digest;
 import io.leeway.core.link.Digest.Sum;
 import io.leeway.core.link.Digest.Update;
 import io.leeway.core.link.Group;
+import io.leeway.core.link.Outliers;
 import io.leeway.core.link.Plan.Pool;
 import io.leeway.core.link.Probe;
 import io.leeway.core.link.Sample;
 import io.leeway.core.metric.Interval;
+import io.leeway.core.metric.Sides;
 import io.leeway.core.roster.Positions;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -35,6 +37,9 @@ public final class ZoneEvidence {
 
   /** Of the few values that spiked, by the same index. */
   private final Map<Integer, Interval> spiked = new HashMap<>();
+
+  /** The metrics of which some value is outside the declared range, or has saturated. */
+  private final BitSet exceeded = new BitSet();
 
   private final BitSet present = new BitSet();
   private final BitSet updated = new BitSet();
@@ -128,6 +133,27 @@ public final class ZoneEvidence {
     return withValues[metric].get(source) ? knownValue(source, metric) : null;
   }
 
+  /** Who is outside a metric's range. A source with no value here stays as it was known earlier. */
+  public Outliers outliers(int metric, @Nullable Outliers earlier) {
+    BitSet above = new BitSet();
+    BitSet below = new BitSet();
+    BitSet unheard = new BitSet();
+    if (earlier != null) {
+      unheard.or(earlier.all());
+      unheard.andNot(withValues[metric]);
+      unheard.stream().filter(earlier.above()::get).forEach(above::set);
+      unheard.stream().filter(earlier.below()::get).forEach(below::set);
+    }
+    if (isExceeded(metric)) {
+      Interval range = mirror.declaredRange(metric);
+      for (int source : withValues[metric].stream().toArray()) {
+        above.set(source, knownValue(source, metric).hi() > range.hi());
+        below.set(source, knownValue(source, metric).lo() < range.lo());
+      }
+    }
+    return new Outliers(metric, above, below, unheard);
+  }
+
   /** Whether a probe could add nothing. */
   public boolean isSharp(int source) {
     return updated.get(source);
@@ -145,6 +171,10 @@ public final class ZoneEvidence {
     return extract;
   }
 
+  boolean isExceeded(int metric) {
+    return exceeded.get(metric);
+  }
+
   BitSet withValues(int metric) {
     return withValues[metric];
   }
@@ -156,7 +186,7 @@ public final class ZoneEvidence {
 
   /** The sharpest that is known of the sum of a group's members that have values. */
   Interval sum(Group group, Interval ofValues, boolean allKnown) {
-    return narrower(narrower(ofValues, pooled.get(group)), allKnown ? probed.get(group) : null);
+    return sharpen(sharpen(ofValues, pooled.get(group)), allKnown ? probed.get(group) : null);
   }
 
   /** Null unless the value spiked since the last beat. */
@@ -214,6 +244,10 @@ public final class ZoneEvidence {
       withValues[metric].set(source, value != null);
       bounds[index] = value == null ? 0 : value.lo();
       bounds[index + 1] = value == null ? 0 : value.hi();
+      if (value != null
+          && (!mirror.declaredRange(metric).contains(value) || Sides.openIn(value) != Sides.NONE)) {
+        exceeded.set(metric);
+      }
       if (exactly && sample != null && !sample.extremes().equals(value)) {
         spiked.put(index, sample.extremes());
       }
@@ -224,7 +258,8 @@ public final class ZoneEvidence {
     return 2 * (metric * sources + source);
   }
 
-  private static Interval narrower(Interval known, @Nullable Interval other) {
-    return other != null && other.width() < known.width() ? other : known;
+  /** Both hold the sum, and the narrower may still reach where the other rules it out. */
+  private static Interval sharpen(Interval known, @Nullable Interval other) {
+    return other != null && other.overlaps(known) ? known.intersection(other) : known;
   }
 }

@@ -1,5 +1,6 @@
 package io.leeway.core.link;
 
+import io.leeway.core.metric.Ticks;
 import io.leeway.protocol.wire.WireReader;
 
 /**
@@ -7,8 +8,6 @@ import io.leeway.protocol.wire.WireReader;
  * session, and change it in the same way at each digest, so the copies stay equal to the tick.
  */
 public final class Centres {
-  /** Keeps a centre that is scaled again and again within the reach of exact sums. */
-  private static final long LIMIT = 1L << 40;
 
   private final int metrics;
   private final long[] centres;
@@ -36,7 +35,8 @@ public final class Centres {
     }
   }
 
+  /** Keeps a centre that is scaled again and again within the reach of exact sums. */
   private static long limited(long centre) {
-    return Math.max(-LIMIT, Math.min(LIMIT, centre));
+    return Math.max(-Ticks.LIMIT, Math.min(Ticks.LIMIT, centre));
   }
 }

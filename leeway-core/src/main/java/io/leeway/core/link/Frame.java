@@ -7,7 +7,7 @@ public interface Frame extends Vocabulary.Message {
   int MAX_BYTES = 64 << 20;
 
   Vocabulary<Frame> WIRE =
-      new Vocabulary<Frame>(3)
+      new Vocabulary<Frame>(4)
           .with(1, RelayHello.class, RelayHello::read)
           .with(2, Redirect.class, Redirect::read)
           .with(3, Pulse.class, Pulse::read)

@@ -17,8 +17,16 @@ public record Partial(
     long instantUs, long rosterVersion, boolean first, List<Covered> zones, List<Entry> entries)
     implements Frame {
 
-  /** A zone, and the positions of its sources that are silent. */
-  public record Covered(int zone, BitSet silent) {}
+  /** A zone, the positions of its silent sources, and its outliers for each metric that has any. */
+  public record Covered(int zone, BitSet silent, List<Outliers> outliers) {
+    void write(WireWriter out) {
+      out.unsigned(zone).bits(silent).list(outliers, Outliers::write);
+    }
+
+    static Covered read(WireReader in) {
+      return new Covered(in.index(), in.bits(), in.list(Outliers::read));
+    }
+  }
 
   /**
    * The sender's part of one term.
@@ -40,16 +48,12 @@ public record Partial(
   @Override
   public void write(WireWriter out) {
     out.signed(instantUs).unsigned(rosterVersion).flag(first);
-    out.list(zones, (covered, o) -> o.unsigned(covered.zone()).bits(covered.silent()));
+    out.list(zones, Covered::write);
     out.list(entries, Entry::write);
   }
 
   static Partial read(WireReader in) {
     return new Partial(
-        in.signed(),
-        in.unsigned(),
-        in.flag(),
-        in.list(i -> new Covered(i.index(), i.bits())),
-        in.list(Entry::read));
+        in.signed(), in.unsigned(), in.flag(), in.list(Covered::read), in.list(Entry::read));
   }
 }

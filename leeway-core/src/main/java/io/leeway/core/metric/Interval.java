@@ -29,6 +29,15 @@ public record Interval(long lo, long hi) {
     return new Interval(lo + other.lo, hi + other.hi);
   }
 
+  /** The part of this that is also in the other. They must overlap. */
+  public Interval intersection(Interval other) {
+    return new Interval(Math.max(lo, other.lo), Math.min(hi, other.hi));
+  }
+
+  public boolean overlaps(Interval other) {
+    return lo <= other.hi && other.lo <= hi;
+  }
+
   public Interval times(int count) {
     return new Interval(lo * count, hi * count);
   }

@@ -5,15 +5,15 @@ import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 
 /**
- * A declared metric. A value outside its range counts as unknown, and an unknown value may be
- * anywhere in the range.
+ * A declared metric. Its range is an assumption about members whose values are missing. A value
+ * that is reported counts as it is, inside the range or not.
  *
  * <p>Beyond the relay, values are whole numbers of ticks. A tick is a fraction of the resolution
  * where the range allows, so that rounding does not use up the bound of a sum that is near zero.
  */
 public record Metric(String name, String unit, double min, double max, double resolution) {
-  /** So that a sum over {@code Roster.MAX_SOURCES}, and its width, fit a long. */
-  private static final double MAX_TICKS = 0x1p40;
+  /** Ticks are made finer than the resolution only while so many times the range still fits. */
+  private static final int HEADROOM = 1_024;
 
   private static final int MAX_TICKS_PER_STEP = 256;
   private static final double FINEST_RESOLUTION = 1e-12;
@@ -28,7 +28,7 @@ public record Metric(String name, String unit, double min, double max, double re
     if (!(min < max && magnitude <= LARGEST_MAGNITUDE)) {
       throw new IllegalArgumentException(name + " needs a min below its max, both within 1e30");
     }
-    double finest = Math.max(FINEST_RESOLUTION, magnitude / MAX_TICKS);
+    double finest = Math.max(FINEST_RESOLUTION, magnitude / Ticks.LIMIT);
     if (!(resolution >= finest && resolution <= LARGEST_MAGNITUDE)) {
       throw new IllegalArgumentException(
           "%s needs a resolution of at least %.3g, or a smaller range".formatted(name, finest));
@@ -41,25 +41,28 @@ public record Metric(String name, String unit, double min, double max, double re
    */
   public double tick() {
     double step = binaryStep();
-    double room = MAX_TICKS * step / Math.max(Math.abs(min), Math.abs(max));
+    double room = Ticks.LIMIT * step / Math.max(Math.abs(min), Math.abs(max));
     return room < 1
         ? resolution
-        : step / Integer.highestOneBit((int) Math.min(room, MAX_TICKS_PER_STEP));
+        : step
+            / Integer.highestOneBit(
+                (int) Math.max(1, Math.min(room / HEADROOM, MAX_TICKS_PER_STEP)));
   }
 
-  public boolean admits(double lo, double hi) {
-    return min <= lo && hi <= max;
-  }
-
-  /** The least interval of ticks that holds what lies both between lo and hi and in the range. */
+  /** The least interval of {@link Ticks} that holds all from lo to hi, which may be infinite. */
   public Interval ticks(double lo, double hi) {
     double tick = tick();
-    return new Interval(floor(Math.max(lo, min), tick), -floor(-Math.min(hi, max), tick));
+    return new Interval(lowerEnd(lo, tick), -lowerEnd(-hi, tick));
   }
 
-  /** All that can be said of an unknown value. */
+  /** The declared range: what is assumed of a missing value. */
   public Interval anyValue() {
     return ticks(min, max);
+  }
+
+  /** Of one source's value, which is open on a side where it has saturated. */
+  public Range rangeOfOne(Interval value) {
+    return Sides.openIn(value).open(range(value));
   }
 
   public Range range(Interval ticks) {
@@ -84,6 +87,11 @@ public record Metric(String name, String unit, double min, double max, double re
     return resolution == Math.rint(resolution)
         ? resolution
         : Math.scalb(1.0, Math.getExponent(resolution));
+  }
+
+  /** It stops short of the upper limit, so that a value which saturates is never taken as exact. */
+  private static long lowerEnd(double value, double tick) {
+    return Math.max(-Ticks.LIMIT, Math.min(Ticks.LIMIT - 1, floor(value, tick)));
   }
 
   /** A fused multiply-add rounds once, so its sign tells exactly which way a division erred. */

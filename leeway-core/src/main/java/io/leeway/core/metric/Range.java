@@ -2,10 +2,16 @@ package io.leeway.core.metric;
 
 import org.jspecify.annotations.Nullable;
 
-/** A closed interval in a metric's own unit. Its arithmetic rounds outwards. */
+/**
+ * An interval in a metric's own unit, whose ends may be infinite. Its arithmetic rounds outwards.
+ */
 public record Range(double lo, double hi) {
   public double width() {
     return lo == hi ? 0 : Math.nextUp(hi - lo);
+  }
+
+  public boolean isOpen() {
+    return Double.isInfinite(lo) || Double.isInfinite(hi);
   }
 
   /** The least magnitude of any value in the range. */

@@ -3,6 +3,7 @@ package io.leeway.core.query;
 import io.leeway.core.metric.Interval;
 import io.leeway.core.metric.Metric;
 import io.leeway.core.metric.Range;
+import io.leeway.core.metric.Sides;
 import java.util.Locale;
 
 /** How a query combines its members' values. */
@@ -21,12 +22,17 @@ public enum Aggregate {
     return this == SUM || this == COUNT;
   }
 
-  /** What its reduction's result over so many members means to the user. */
-  public Range rangeOf(Interval result, Metric metric, int members) {
+  /**
+   * What its reduction's result over so many members means to the user.
+   *
+   * @param openSum the sides on which the result has no bound, if it is a sum
+   */
+  public Range rangeOf(Interval result, Sides openSum, Metric metric, int members) {
     return switch (this) {
       case COUNT -> new Range((double) result.lo(), (double) result.hi());
-      case AVG -> metric.range(result).dividedBy(members);
-      case SUM, MIN, MAX, QUANTILE, TOPK, BOTTOMK -> metric.range(result);
+      case SUM -> openSum.open(metric.range(result));
+      case AVG -> openSum.open(metric.range(result).dividedBy(members));
+      case MIN, MAX, QUANTILE, TOPK, BOTTOMK -> metric.rangeOfOne(result);
     };
   }
 

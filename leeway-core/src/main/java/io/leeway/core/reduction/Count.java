@@ -33,8 +33,8 @@ public record Count(Threshold threshold) implements Fenced {
   }
 
   @Override
-  public Interval withMissing(Gist gist, int missing, Metric metric) {
-    return gist.value().plus(vote(metric.anyValue(), divide(metric)).times(missing));
+  public Interval withMissing(Gist gist, int missing, Interval assumed, Metric metric) {
+    return gist.value().plus(vote(assumed, divide(metric)).times(missing));
   }
 
   @Override
@@ -74,9 +74,7 @@ public record Count(Threshold threshold) implements Fenced {
   /** The last tick that is on the lower side of the threshold. */
   private long divide(Metric metric) {
     double level = threshold.level();
-    if (!metric.admits(level, level)) {
-      return level < metric.min() ? metric.anyValue().lo() - 1 : metric.anyValue().hi();
-    }
+
     Interval around = metric.ticks(level, level);
     boolean levelIsLower = threshold.passes(level) != threshold.isUpward();
     return levelIsLower ? around.lo() : around.hi() - 1;

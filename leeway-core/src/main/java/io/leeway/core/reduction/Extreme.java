@@ -42,8 +42,8 @@ public record Extreme(int direction) implements Selective {
   }
 
   @Override
-  public Interval withMissing(Gist gist, int missing, Metric metric) {
-    return missing == 0 ? gist.value() : further(gist.value(), metric.anyValue());
+  public Interval withMissing(Gist gist, int missing, Interval assumed, Metric metric) {
+    return missing == 0 ? gist.value() : further(gist.value(), assumed);
   }
 
   /** Only a member that might lie further out than the bound allows can be to blame. */

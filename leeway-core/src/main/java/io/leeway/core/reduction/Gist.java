@@ -1,6 +1,7 @@
 package io.leeway.core.reduction;
 
 import io.leeway.core.metric.Interval;
+import io.leeway.core.metric.Sides;
 import io.leeway.protocol.wire.Vocabulary;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
@@ -10,7 +11,7 @@ import java.util.List;
 public sealed interface Gist extends Vocabulary.Message {
   Vocabulary<Gist> WIRE =
       new Vocabulary<Gist>(1)
-          .with(1, Total.class, in -> new Total(Interval.read(in)))
+          .with(1, Total.class, in -> new Total(Interval.read(in), in.choice(Sides.values())))
           .with(2, Peaked.class, in -> new Peaked(Interval.read(in), in.signed()))
           .with(3, Spread.class, Spread::read)
           .with(4, Leaders.class, Leaders::read);
@@ -18,11 +19,20 @@ public sealed interface Gist extends Vocabulary.Message {
   /** The result over these members alone. */
   Interval value();
 
-  /** Of a sum or a count. */
-  record Total(Interval value) implements Gist {
+  /**
+   * Of a sum or a count.
+   *
+   * @param open the sides on which a saturated value went into it
+   */
+  record Total(Interval value, Sides open) implements Gist {
+    public Total(Interval value) {
+      this(value, Sides.NONE);
+    }
+
     @Override
     public void write(WireWriter out) {
       value.write(out);
+      out.choice(open);
     }
   }
 

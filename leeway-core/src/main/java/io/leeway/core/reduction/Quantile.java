@@ -50,15 +50,12 @@ public record Quantile(BigDecimal q) implements Fenced {
     return spread(one.lows().plus(other.lows()), one.highs().plus(other.highs()));
   }
 
-  /** For the lower end the missing are all below the rest, and for the upper end all above. */
+  /** For the lower end the missing are all as low as they may be, and for the upper end as high. */
   @Override
-  public Interval withMissing(Gist gist, int missing, Metric metric) {
+  public Interval withMissing(Gist gist, int missing, Interval assumed, Metric metric) {
     Spread spread = (Spread) gist;
-    int known = spread.lows().size();
-    int rank = rankAmong(known + missing);
     return new Interval(
-        rank > missing ? spread.lows().at(rank - missing) : metric.anyValue().lo(),
-        rank <= known ? spread.highs().at(rank) : metric.anyValue().hi());
+        among(spread.lows(), missing, assumed.lo()), among(spread.highs(), missing, assumed.hi()));
   }
 
   /** A result is never wider than the widest of the intervals that reach into it. */
@@ -83,6 +80,14 @@ public record Quantile(BigDecimal q) implements Fenced {
   @Override
   public String spell(String series) {
     return "quantile(" + q.toPlainString() + ", " + series + ")";
+  }
+
+  /** The quantile of some numbers together with so many copies of one more. */
+  private long among(Runs known, int copies, long extra) {
+    int rank = rankAmong(known.size() + copies);
+    long ifAllBelow = rank > copies ? known.at(rank - copies) : Long.MIN_VALUE;
+    long ifAllAbove = rank <= known.size() ? known.at(rank) : Long.MAX_VALUE;
+    return Math.min(ifAllAbove, Math.max(ifAllBelow, extra));
   }
 
   private Spread spread(Runs lows, Runs highs) {

@@ -1,6 +1,7 @@
 package io.leeway.core.reduction;
 
 import io.leeway.core.metric.Interval;
+import io.leeway.core.metric.Sides;
 import io.leeway.core.reduction.Gist.Peaked;
 
 /** What is known, for one instant, of those members in one zone that have a value. */
@@ -17,6 +18,15 @@ public interface Readings {
 
   /** Their sum, which a relay may have vouched for more sharply than the values add up. */
   Interval sum();
+
+  /** The sides on which some value has saturated, so that their sum is no bound there. */
+  default Sides openSides() {
+    Sides open = Sides.NONE;
+    for (int member = 0; member < size(); member++) {
+      open = open.or(Sides.openIn(value(member)));
+    }
+    return open;
+  }
 
   /** How far they go in one direction. There must be some. */
   default Peaked furthest(Extreme extreme) {

@@ -24,8 +24,8 @@ public sealed interface Reduction permits Sum, Selective {
   /** The gist of both, which must be of this reduction and cover different members. */
   Gist merge(Gist a, Gist b);
 
-  /** The result, counting some more members that may each have any value in the metric's range. */
-  Interval withMissing(Gist gist, int missing, Metric metric);
+  /** The result, counting some more members that may each have any value in an interval. */
+  Interval withMissing(Gist gist, int missing, Interval assumed, Metric metric);
 
   /** As it is written in a query, around a metric and its selector. */
   String spell(String series);

@@ -2,6 +2,7 @@ package io.leeway.core.reduction;
 
 import io.leeway.core.metric.Interval;
 import io.leeway.core.metric.Metric;
+import io.leeway.core.metric.Sides;
 import io.leeway.core.reduction.Gist.Total;
 import java.util.List;
 
@@ -10,20 +11,22 @@ record Sum() implements Reduction {
   @Override
   public Gist reduce(List<Readings> zones, Metric metric, Interval focus) {
     Interval sum = Interval.ZERO;
+    Sides open = Sides.NONE;
     for (Readings zone : zones) {
       sum = sum.plus(zone.sum());
+      open = open.or(zone.openSides());
     }
-    return new Total(sum);
+    return new Total(sum, open);
   }
 
   @Override
   public Gist merge(Gist a, Gist b) {
-    return new Total(a.value().plus(b.value()));
+    return new Total(a.value().plus(b.value()), ((Total) a).open().or(((Total) b).open()));
   }
 
   @Override
-  public Interval withMissing(Gist gist, int missing, Metric metric) {
-    return gist.value().plus(metric.anyValue().times(missing));
+  public Interval withMissing(Gist gist, int missing, Interval assumed, Metric metric) {
+    return gist.value().plus(assumed.times(missing));
   }
 
   @Override

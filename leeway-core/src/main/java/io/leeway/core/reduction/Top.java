@@ -2,6 +2,7 @@ package io.leeway.core.reduction;
 
 import io.leeway.core.metric.Interval;
 import io.leeway.core.metric.Metric;
+import io.leeway.core.metric.Ticks;
 import io.leeway.core.reduction.Gist.Leader;
 import io.leeway.core.reduction.Gist.Leaders;
 import io.leeway.protocol.datagram.Reach;
@@ -48,13 +49,14 @@ public record Top(int k, int direction) implements Fenced {
 
   /** A missing member may be beyond them all, and if few are named it may be the k-th itself. */
   @Override
-  public Interval withMissing(Gist gist, int missing, Metric metric) {
+  public Interval withMissing(Gist gist, int missing, Interval assumed, Metric metric) {
     if (missing == 0) {
       return gist.value();
     }
-    Interval any = metric.anyValue();
+    Interval cutOff = gist.value();
     boolean full = ((Leaders) gist).named().size() == k;
-    return span(inner(full ? gist.value() : any), outer(any));
+    long inner = full ? inner(cutOff) : Math.min(inner(cutOff), inner(assumed));
+    return span(inner, Math.max(outer(cutOff), outer(assumed)));
   }
 
   @Override
@@ -69,10 +71,10 @@ public record Top(int k, int direction) implements Fenced {
     double tick = metric.tick();
     double edge = direction * (inner(lately) - MARGIN * width);
     Reach close = Reach.of(CLOSE * width * tick, lately.middle() * tick, allowance.relative());
-    Interval any = metric.anyValue();
+
     return direction > 0
-        ? new Fence(edge, any.hi() + 1.0, TOLERANCE * width, close)
-        : new Fence(any.lo() - 1.0, edge, TOLERANCE * width, close);
+        ? new Fence(edge, (double) Ticks.LIMIT, TOLERANCE * width, close)
+        : new Fence((double) -Ticks.LIMIT, edge, TOLERANCE * width, close);
   }
 
   @Override

@@ -221,7 +221,11 @@ final class Answering {
     if (verdict.isGiven() && summary.reporting() < scope.members()) {
       summary = summary.with(Summary.ofAbsent(tally.uncovered(scope)), term.reduction());
     }
-    return new Finding(instantUs, expiresUs, metric, scope.members(), summary);
+    Interval assumed =
+        summary.reporting() < scope.members()
+            ? around.outliers().assumedOfMissing(scope, metric, instantUs)
+            : metric.anyValue();
+    return new Finding(instantUs, expiresUs, metric, scope.members(), summary, assumed);
   }
 
   private void remember(LiveTerm term, Finding finding) {

@@ -68,10 +68,9 @@ public final class Lookout {
     return noticed;
   }
 
-  /** The metric must have been declared, and the value in its range, when the spike happened. */
+  /** The metric must have been declared when the spike happened. */
   private static boolean counts(Spike spike, Roster roster) {
-    int metric = roster.metricIndex(spike.metric());
-    return metric >= 0 && roster.metrics().get(metric).admits(spike.value(), spike.value());
+    return roster.metricIndex(spike.metric()) >= 0 && Double.isFinite(spike.value());
   }
 
   private boolean tell(Spike spike, List<LiveTerm> watching, long nowUs) {
@@ -110,7 +109,7 @@ public final class Lookout {
     if (latest == null) {
       return false;
     }
-    Range known = latest.metric().range(latest.summary().value());
+    Range known = latest.metric().rangeOfOne(latest.summary().value());
     Told last = told.get(term);
     boolean recent = last != null && nowUs - last.atUs() < QUIET_US;
     double toldValue = last != null && recent ? last.value() : Double.NaN;

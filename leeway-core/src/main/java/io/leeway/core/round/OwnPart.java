@@ -50,6 +50,7 @@ final class OwnPart {
 
   private final long instantUs;
   private final Roster roster;
+  private final OutlierBook outliers;
   private final FailureListener failures;
   private final @Nullable ZoneEvidence[] byZone;
   private final int[] digestsByZone;
@@ -67,10 +68,11 @@ final class OwnPart {
   private long quietUntilUs = Long.MIN_VALUE;
   private long patientUntilUs = Long.MIN_VALUE;
 
-  OwnPart(long instantUs, Roster roster, FailureListener failures) {
+  OwnPart(long instantUs, Roster roster, OutlierBook outliers, FailureListener failures) {
     this.failures = failures;
     this.instantUs = instantUs;
     this.roster = roster;
+    this.outliers = outliers;
     this.byZone = new ZoneEvidence[roster.zones().size()];
     this.digestsByZone = new int[byZone.length];
   }
@@ -85,7 +87,7 @@ final class OwnPart {
 
   /** The same evidence, as far as it still applies, under a roster that has come to light late. */
   OwnPart movedTo(Roster other) {
-    OwnPart moved = new OwnPart(instantUs, other, failures);
+    OwnPart moved = new OwnPart(instantUs, other, outliers, failures);
     for (int zone : heardZones.stream().toArray()) {
       if (heard(zone).mirror().matches(other)) {
         moved.byZone[zone] = heard(zone);
@@ -202,8 +204,7 @@ final class OwnPart {
       }
       roster.progress().onStep();
     }
-    covered =
-        heardZones.stream().mapToObj(zone -> new Covered(zone, heard(zone).silent())).toList();
+    covered = heardZones.stream().mapToObj(this::cover).toList();
     Partial partial = new Partial(instantUs, roster.version(), !published, covered, changed);
     published = true;
     changedZones.clear();
@@ -243,6 +244,11 @@ final class OwnPart {
     Set<LiveTerm> terms = new LinkedHashSet<>(addedTerms);
     terms.addAll(probedTerms);
     return terms;
+  }
+
+  private Covered cover(int zone) {
+    return new Covered(
+        zone, heard(zone).silent(), outliers.describe(heard(zone), roster.zones().get(zone)));
   }
 
   private ZoneEvidence heard(int zone) {

@@ -39,7 +39,7 @@ final class Round {
     this.book = book;
     this.remit = new Remit(instantUs, rhythm().isBeat(instantUs), book);
     this.verdict = new Verdict(instantUs);
-    this.own = new OwnPart(instantUs, roster, around);
+    this.own = new OwnPart(instantUs, roster, around.outliers(), around);
     this.answering = new Answering(remit, own, tally, verdict, around, book, bulletin);
     book.admit(roster);
   }
@@ -106,6 +106,9 @@ final class Round {
   void onPartial(String sender, Partial partial) {
     tally.add(sender, partial);
     recount(sender);
+    if (tally.counts(sender) && partial.rosterVersion() == roster().version()) {
+      around.outliers().learn(partial, roster());
+    }
     partial.entries().forEach(entry -> answering.onSummary(entry.term()));
   }
 

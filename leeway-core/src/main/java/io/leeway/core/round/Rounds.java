@@ -106,6 +106,10 @@ public final class Rounds {
     return new Attendance(around.catalog().rosters().latest(), Map.of());
   }
 
+  public OutlierBook outliers() {
+    return around.outliers();
+  }
+
   public long poll(TimeFix now) {
     long earliestUs = now.time().earliestUs();
     long beatUs = rhythm().beatAtOrBefore(earliestUs);

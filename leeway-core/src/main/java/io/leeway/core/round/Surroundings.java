@@ -25,6 +25,8 @@ public interface Surroundings extends FailureListener {
   /** The sessions with the active relays of its zones, by zone number. */
   Map<Integer, Mirror> mirrors();
 
+  OutlierBook outliers();
+
   /** Does nothing if the session has ended. */
   void sendToRelay(Mirror mirror, Frame frame);
 

@@ -5,6 +5,7 @@ import io.leeway.core.answer.Finding;
 import io.leeway.core.metric.Interval;
 import io.leeway.core.metric.Metric;
 import io.leeway.core.metric.Range;
+import io.leeway.core.metric.Sides;
 import io.leeway.core.query.Aggregate;
 import io.leeway.core.query.Query;
 import io.leeway.core.query.RatioWidths;
@@ -49,7 +50,7 @@ public final class LiveGroup {
       return partOfRatio(term, metric.range(value).smallestMagnitude(), metric);
     }
     int divisor = asked.aggregate() == Aggregate.AVG ? Math.max(1, members) : 1;
-    Range range = asked.aggregate().rangeOf(value, metric, divisor);
+    Range range = asked.aggregate().rangeOf(value, Sides.NONE, metric, divisor);
     double ticks = asked.bound().allowedWidth(range) * divisor / metric.tick();
     return new Allowance(ticks, asked.bound().isRelativeAt(range));
   }

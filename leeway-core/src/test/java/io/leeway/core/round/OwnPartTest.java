@@ -34,8 +34,9 @@ class OwnPartTest {
 
   @Test
   void aSupplementProvesNothingWithoutTheDigestThatItSupplements() {
-    OwnPart missedTheFirst = new OwnPart(BEAT_US, roster, FailureListener.RETHROW);
-    OwnPart sawBoth = new OwnPart(BEAT_US, roster, FailureListener.RETHROW);
+    OwnPart missedTheFirst =
+        new OwnPart(BEAT_US, roster, new OutlierBook(), FailureListener.RETHROW);
+    OwnPart sawBoth = new OwnPart(BEAT_US, roster, new OutlierBook(), FailureListener.RETHROW);
 
     sawBoth.add(mirror, applied(BEAT_US, true, List.of(update(100))), 0);
     applied(BEAT_US / 2, true, List.of(update(50)));
@@ -51,7 +52,7 @@ class OwnPartTest {
 
   @Test
   void aZoneWhoseDigestThrowsCountsAsNotHeard() {
-    OwnPart own = new OwnPart(BEAT_US, roster, FailureListener.RETHROW);
+    OwnPart own = new OwnPart(BEAT_US, roster, new OutlierBook(), FailureListener.RETHROW);
     own.add(mirror, applied(BEAT_US, true, List.of(update(100))), 0);
     BitSet unknown = BitSet.valueOf(new long[] {2});
     Digest unchecked =
@@ -72,7 +73,8 @@ class OwnPartTest {
     LiveTerm failing = termOf(book, "sum(other) within 1");
     LiveTerm sound = termOf(book, "sum(load) within 1");
     List<String> failures = new ArrayList<>();
-    OwnPart own = new OwnPart(BEAT_US, wider, (work, failure) -> failures.add(work));
+    OwnPart own =
+        new OwnPart(BEAT_US, wider, new OutlierBook(), (work, failure) -> failures.add(work));
     own.add(mirror, applied(BEAT_US, true, List.of(update(100))), 0);
 
     own.amend(book.terms(), 0);
@@ -84,7 +86,7 @@ class OwnPartTest {
 
   @Test
   void endlessDigestsOfOneInstantStopCausingAmendments() {
-    OwnPart own = new OwnPart(BEAT_US, roster, FailureListener.RETHROW);
+    OwnPart own = new OwnPart(BEAT_US, roster, new OutlierBook(), FailureListener.RETHROW);
     for (int repeat = 0; repeat < 1_000; repeat++) {
       own.add(mirror, applied(BEAT_US, true, List.of(update(repeat))), 0);
     }

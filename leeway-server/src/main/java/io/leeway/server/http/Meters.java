@@ -41,7 +41,7 @@ final class Meters implements Audience {
 
   /** As of the scrape that is being served. */
   private Overview overview =
-      new Overview("", "not scraped yet", 0, Map.of(), List.of(), List.of());
+      new Overview("", "not scraped yet", 0, Map.of(), List.of(), List.of(), List.of());
 
   private int openStreams;
 
@@ -112,6 +112,10 @@ final class Meters implements Audience {
         "leeway.silent.sources",
         "Sources in the whole cluster that missed the last beat.",
         seen -> seen.zones().stream().mapToInt(state -> state.silent().cardinality()).sum());
+    addGauge(
+        "leeway.out.of.range.values",
+        "Values in the whole cluster that were last heard outside their metric's declared range.",
+        seen -> seen.outOfRange().stream().mapToInt(breach -> breach.sources().size()).sum());
     addGauge(
         "leeway.unreachable.coordinators",
         "Coordinators that this one does not hear from.",

@@ -155,6 +155,13 @@ final class PrometheusEndpoints {
 
   private static List<Object> pair(Value value) {
     BigDecimal seconds = BigDecimal.valueOf(value.instantUs() / 1_000, 3);
-    return List.of(seconds, BigDecimal.valueOf(value.value()).stripTrailingZeros().toPlainString());
+    return List.of(seconds, spell(value.value()));
+  }
+
+  private static String spell(double number) {
+    if (Double.isInfinite(number)) {
+      return number > 0 ? "+Inf" : "-Inf";
+    }
+    return BigDecimal.valueOf(number).stripTrailingZeros().toPlainString();
   }
 }

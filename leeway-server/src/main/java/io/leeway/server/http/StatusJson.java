@@ -1,10 +1,12 @@
 package io.leeway.server.http;
 
+import io.leeway.core.answer.Absence;
 import io.leeway.core.answer.Status;
 import io.leeway.core.catalog.Seat;
 import io.leeway.core.coordinator.Overview;
 import io.leeway.core.coordinator.Overview.Colleague;
 import io.leeway.core.coordinator.Overview.ZoneState;
+import io.leeway.core.round.OutlierBook.Breach;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +23,15 @@ record StatusJson(
     int queries,
     Answers answers,
     List<CoordinatorJson> coordinators,
-    List<ZoneJson> zones) {
+    List<ZoneJson> zones,
+    List<OutOfRangeJson> outOfRange) {
+  record OutOfRangeJson(String metric, int sources, List<String> examples) {
+    static OutOfRangeJson of(Breach breach) {
+      List<String> sources = breach.sources();
+      return new OutOfRangeJson(
+          breach.metric(), sources.size(), sources.stream().limit(Absence.MAX_NAMES).toList());
+    }
+  }
 
   record Answers(int bounded, int widened, int unavailable) {}
 
@@ -53,7 +63,8 @@ record StatusJson(
             answers.getOrDefault(Status.WIDENED, 0),
             answers.getOrDefault(Status.UNAVAILABLE, 0)),
         overview.coordinators().stream().map(colleague -> describe(colleague, zones)).toList(),
-        zones);
+        zones,
+        overview.outOfRange().stream().map(OutOfRangeJson::of).toList());
   }
 
   private static ZoneJson describe(ZoneState state) {

@@ -607,7 +607,8 @@ components:
     Reason:
       type: string
       description: Why an answer is not bounded.
-      enum: [too_wide, division_by_zero, value_unknown, source_silent, duplicate_source, zone_silent,
+      enum: [too_wide, division_by_zero, value_too_large, value_unknown, source_silent,
+             duplicate_source, zone_silent,
              no_members, too_many_groups, catalog_unconfirmed, no_current_answer,
              internal_error]
 
@@ -620,8 +621,8 @@ components:
         status: {$ref: "#/components/schemas/Status"}
         timestamp_us: {type: integer, format: int64}
         expires_us: {type: integer, format: int64, description: From then on it is not current.}
-        lo: {type: number}
-        hi: {type: number}
+        lo: {$ref: "#/components/schemas/End"}
+        hi: {$ref: "#/components/schemas/End"}
         allowed_width: {type: number, description: The most that the bound allows hi - lo to be.}
         members: {type: integer}
         missing: {type: integer, description: The members of which there is no evidence.}
@@ -642,8 +643,8 @@ components:
       properties:
         labels: {type: object, additionalProperties: {type: string}}
         status: {$ref: "#/components/schemas/Status"}
-        lo: {type: number}
-        hi: {type: number}
+        lo: {$ref: "#/components/schemas/End"}
+        hi: {$ref: "#/components/schemas/End"}
         allowed_width: {type: number}
         members: {type: integer}
         missing: {type: integer}
@@ -659,8 +660,8 @@ components:
       description: The aggregate over the members that are not missing, if some are.
       required: [lo, hi]
       properties:
-        lo: {type: number}
-        hi: {type: number}
+        lo: {$ref: "#/components/schemas/End"}
+        hi: {$ref: "#/components/schemas/End"}
 
     Ranking:
       type: array
@@ -673,8 +674,8 @@ components:
         required: [source, lo, hi, best_rank, worst_rank]
         properties:
           source: {type: string}
-          lo: {type: number}
-          hi: {type: number}
+          lo: {$ref: "#/components/schemas/End"}
+          hi: {$ref: "#/components/schemas/End"}
           best_rank: {type: integer}
           worst_rank: {type: integer}
 
@@ -729,9 +730,15 @@ components:
         expires_us: {type: integer, format: int64}
         revision: {type: integer, format: int64}
         status: {$ref: "#/components/schemas/Status"}
-        lo: {type: number}
-        hi: {type: number}
+        lo: {$ref: "#/components/schemas/End"}
+        hi: {$ref: "#/components/schemas/End"}
         reason: {$ref: "#/components/schemas/Reason"}
+
+    End:
+      description: An end of an interval. Only a widened answer can have one that is open.
+      oneOf:
+        - {type: number}
+        - {type: string, enum: ["Infinity", "-Infinity"]}
 
     Notice:
       type: object
@@ -877,7 +884,7 @@ components:
     ClusterStatus:
       type: object
       required: [coordinator, healthy, now_us, sources, silent_sources, joining_sources, queries,
-                 answers, coordinators, zones]
+                 answers, coordinators, zones, out_of_range]
       properties:
         coordinator: {type: string}
         healthy: {type: boolean}
@@ -885,6 +892,16 @@ components:
         now_us: {type: integer, format: int64}
         sources: {type: integer}
         silent_sources: {type: integer}
+        out_of_range:
+          type: array
+          description: The metrics of which some source was last heard outside the declared range.
+          items:
+            type: object
+            required: [metric, sources, examples]
+            properties:
+              metric: {type: string}
+              sources: {type: integer}
+              examples: {type: array, items: {type: string}}
         joining_sources:
           type: integer
           description: How many more sources there will be once the enrolments so far count.

@@ -33,6 +33,17 @@ record Claim(
     return moments.stream().filter(moment -> moment.hasMembers(answer.members()));
   }
 
+  /** The versions of an account that allow for the range that is assumed of missing members. */
+  Stream<Moment> assuming(Moment moment) {
+    if (answer.missing() == 0) {
+      return Stream.of(moment);
+    }
+    List<String> named = answer.missingSources();
+    // A ratio names the missing of only one of its sums.
+    boolean namesAll = named.size() == answer.missing() && moment.denominator() == null;
+    return moment.assumingRangeOf(source -> !namesAll || named.contains(source));
+  }
+
   @Override
   public String toString() {
     return "\n  answer: " + answer + "\n  truth: " + (moments.isEmpty() ? revision : moments);

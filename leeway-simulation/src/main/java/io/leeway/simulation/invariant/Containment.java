@@ -14,7 +14,14 @@ final class Containment implements Invariant {
     Range range = answer.range();
     if (range != null) {
       require(
-          claim.matching().anyMatch(moment -> moment.isWithin(range)),
+          claim
+              .matching()
+              .anyMatch(
+                  moment ->
+                      claim.assuming(moment).anyMatch(assumed -> assumed.isAtLeast(range.lo()))
+                          && claim
+                              .assuming(moment)
+                              .anyMatch(assumed -> assumed.isAtMost(range.hi()))),
           "the true value is outside the range",
           claim);
     }

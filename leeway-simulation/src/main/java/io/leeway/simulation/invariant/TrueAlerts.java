@@ -40,7 +40,7 @@ final class TrueAlerts implements Invariant {
         "it has no members, yet is decided",
         claim);
     boolean firing = state == AlertState.FIRING;
-    LongPredicate bearsOut = instantUs -> isCertain(claim.query(), alert, instantUs, firing);
+    LongPredicate bearsOut = instantUs -> isCertain(claim, alert, instantUs, firing);
     require(
         truth.ledger().rhythmsSince(timestampUs).stream()
             .map(rhythm -> window(alert, timestampUs, rhythm))
@@ -49,9 +49,15 @@ final class TrueAlerts implements Invariant {
         claim);
   }
 
-  private boolean isCertain(Query query, Alert alert, long instantUs, boolean holds) {
+  /** Who was missing at an earlier instant is not known here, so anyone may have been. */
+  private boolean isCertain(Claim claim, Alert alert, long instantUs, boolean holds) {
     Predicate<BigDecimal> agrees = value -> TrueValue.passes(value, alert.threshold()) == holds;
-    return truth.moments(query, instantUs).stream().anyMatch(moment -> moment.isCertainly(agrees));
+    boolean aloneDecides = alert.forUs() == 0;
+    return truth.moments(claim.query(), instantUs).stream()
+        .flatMap(
+            moment ->
+                aloneDecides ? claim.assuming(moment) : moment.assumingRangeOf(source -> true))
+        .anyMatch(moment -> moment.isCertainly(agrees));
   }
 
   /** The instant, and then beat after beat until the whole duration has been covered. */

@@ -38,7 +38,9 @@ final class TrueRanking implements Invariant {
             .anyMatch(
                 moment ->
                     ranking.stream().allMatch(ranked -> isTrue(ranked, moment, sign))
-                        && noneBeats(cutOff, moment.without(named), sign)),
+                        && claim
+                            .assuming(moment.without(named))
+                            .anyMatch(others -> noneBeats(cutOff, others, sign))),
         "its ranking is not true",
         claim);
   }

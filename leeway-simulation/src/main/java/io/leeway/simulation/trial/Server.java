@@ -1,6 +1,7 @@
 package io.leeway.simulation.trial;
 
 import io.leeway.core.metric.Metric;
+import io.leeway.core.metric.Ticks;
 import io.leeway.simulation.truth.Values;
 import io.leeway.simulation.world.SourceHost;
 import java.util.List;
@@ -93,7 +94,9 @@ final class Server {
     return () -> surge = 1;
   }
 
-  /** Its input fails: values are cleared, or are far out of range. */
+  /**
+   * Its input fails: values are cleared, or are far out of range, too large for ticks, or infinite.
+   */
   Runnable blackOut() {
     blackouts++;
     sample();
@@ -149,6 +152,9 @@ final class Server {
 
   private double nonsense(Metric metric) {
     double far = 10 * (Math.abs(metric.min()) + Math.abs(metric.max()));
-    return chance.pick(List.of(Double.NaN, Double.NaN, Double.POSITIVE_INFINITY, far, -far));
+    double huge = Ticks.LIMIT * metric.tick();
+    double size =
+        chance.pick(List.of(far, far, huge - metric.tick(), huge, 1e300, Double.POSITIVE_INFINITY));
+    return chance.of(0.4) ? Double.NaN : chance.pick(List.of(size, -size));
   }
 }

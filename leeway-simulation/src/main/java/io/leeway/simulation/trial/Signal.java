@@ -17,6 +17,7 @@ final class Signal {
   private final Chance chance;
   private final Shape shape;
   private final double noise;
+  private final double overshoot;
   private double level;
 
   Signal(Metric metric, Chance chance) {
@@ -24,10 +25,11 @@ final class Signal {
     this.chance = chance;
     this.shape = chance.of(0.5) ? Shape.WANDERING : chance.pick(List.of(Shape.values()));
     this.noise = chance.spread(1e-4, 2e-2) * (metric.max() - metric.min());
+    this.overshoot = chance.of(0.05) ? metric.max() - metric.min() : 0;
     this.level = anyLevel();
   }
 
-  /** The next value, which is in the metric's range. A surge multiplies it. */
+  /** The next value. A few signals stay above the metric's range, and a surge takes others out. */
   double next(double surge) {
     double move = noise * chance.uniform(-1, 1);
     double value =
@@ -38,7 +40,7 @@ final class Signal {
           case SPIKY -> chance.of(0.1) ? chance.uniform(metric.min(), metric.max()) : level;
           case JUMPY -> moveTo(chance.of(0.1) ? anyLevel() : level + move);
         };
-    return clamp(value * surge);
+    return (clamp(value) + overshoot) * surge;
   }
 
   private double moveTo(double newLevel) {

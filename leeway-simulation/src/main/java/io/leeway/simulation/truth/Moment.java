@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.DoubleUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -43,10 +44,34 @@ public record Moment(
 
   /** Whether the range holds the query's value, wherever in the metric's range the unknown lie. */
   public boolean isWithin(Range range) {
+    return isAtLeast(range.lo()) && isAtMost(range.hi());
+  }
+
+  public boolean isAtLeast(double lo) {
     return isCertainly(
-        value ->
-            new BigDecimal(range.lo()).compareTo(value) <= 0
-                && value.compareTo(new BigDecimal(range.hi())) <= 0);
+        value -> lo == Double.NEGATIVE_INFINITY || new BigDecimal(lo).compareTo(value) <= 0);
+  }
+
+  public boolean isAtMost(double hi) {
+    return isCertainly(
+        value -> hi == Double.POSITIVE_INFINITY || value.compareTo(new BigDecimal(hi)) <= 0);
+  }
+
+  /**
+   * What an answer may go by if these members could be among its missing, of whom it assumes the
+   * declared range: the facts, and the facts with those members brought back to either end of it.
+   */
+  public Stream<Moment> assumingRangeOf(Predicate<String> mayBeMissing) {
+    Stream<Moment> own =
+        Stream.of(
+                this,
+                changing(mayBeMissing, value -> Math.min(value, metric.max())),
+                changing(mayBeMissing, value -> Math.max(value, metric.min())))
+            .distinct();
+    Moment divisor = denominator;
+    return divisor == null
+        ? own
+        : own.flatMap(sum -> divisor.assumingRangeOf(mayBeMissing).map(sum::over));
   }
 
   /** Whether the query has a value, and both the least and the greatest that it can be pass. */
@@ -74,6 +99,13 @@ public record Moment(
 
   Moment over(Moment other) {
     return new Moment(query, metric, values, other);
+  }
+
+  private Moment changing(Predicate<String> sources, DoubleUnaryOperator change) {
+    SortedMap<String, Double> changed = new TreeMap<>(values);
+    changed.replaceAll(
+        (source, value) -> sources.test(source) ? change.applyAsDouble(value) : value);
+    return new Moment(query, metric, changed, denominator);
   }
 
   /** Every aggregate is at its extremes when the unknown are. None if it may have no value. */

@@ -46,10 +46,10 @@ public record Truth(Timeline timeline, Values values, Ledger ledger, Hearing hea
     return moments;
   }
 
-  /** Whether a source held a value that is in the metric's range and passes the test. */
+  /** Whether a source held a value that passes the test. */
   public boolean reached(String source, Metric metric, Bracket when, Predicate<Double> test) {
     return values.held(source, metric.name(), when.earliestUs(), when.latestUs()).stream()
-        .anyMatch(value -> isKnown(value, metric) && test.test(value));
+        .anyMatch(value -> !value.isNaN() && test.test(value));
   }
 
   private List<Moment> moments(Query query, Term term, Roster roster, long instantUs) {
@@ -60,10 +60,7 @@ public record Truth(Timeline timeline, Values values, Ledger ledger, Hearing hea
     Metric metric = roster.metrics().get(index);
     List<Moment> moments = List.of(new Moment(query, metric, new TreeMap<>(), null));
     for (String member : TrueValue.members(term, roster).map(Member::id).toList()) {
-      List<Double> held =
-          values.held(member, metric.name(), instantUs, instantUs).stream()
-              .map(value -> isKnown(value, metric) ? value : Double.NaN)
-              .toList();
+      List<Double> held = values.held(member, metric.name(), instantUs, instantUs);
       List<Moment> forks = new ArrayList<>(moments);
       for (Double twin : held.subList(1, held.size())) {
         moments.forEach(moment -> forks.add(moment.with(member, twin)));
@@ -72,9 +69,5 @@ public record Truth(Timeline timeline, Values values, Ledger ledger, Hearing hea
       moments = forks;
     }
     return moments;
-  }
-
-  private static boolean isKnown(double value, Metric metric) {
-    return metric.min() <= value && value <= metric.max();
   }
 }

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 
 /** Every value that was handed to a source. Twins share an id, and each has a series of its own. */
 public final class Values {
-  /** The values of one server. NaN stands for none. */
+  /** The values of one server. NaN stands for none, and the largest double for infinity. */
   public static final class Series {
     private final Map<String, NavigableMap<Long, Double>> byMetric = new HashMap<>();
     private final long fromUs;
@@ -22,7 +22,8 @@ public final class Values {
     }
 
     public void add(String metric, long atUs, double value) {
-      byMetric.computeIfAbsent(metric, name -> new TreeMap<>()).put(atUs, value);
+      double finite = Math.max(-Double.MAX_VALUE, Math.min(Double.MAX_VALUE, value));
+      byMetric.computeIfAbsent(metric, name -> new TreeMap<>()).put(atUs, finite);
     }
 
     /** The server is gone for good. */

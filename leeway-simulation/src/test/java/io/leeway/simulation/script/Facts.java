@@ -45,6 +45,8 @@ final class Facts {
       case "reason" -> is(estimate.reason(), words[1]);
       case "holds" -> covers(estimate.range(), parseDouble(words[1]), parseDouble(words[1]));
       case "from" -> isAbout(estimate.range(), parseDouble(words[1]), parseDouble(words[3]));
+      case "above" -> estimate.range() != null && estimate.range().lo() > parseDouble(words[1]);
+      case "below" -> estimate.range() != null && estimate.range().hi() < parseDouble(words[1]);
       case "reported" -> covers(estimate.reported(), parseDouble(words[1]), parseDouble(words[1]));
       case "members" -> estimate.members() == Integer.parseInt(words[1]);
       case "missing" ->

@@ -93,7 +93,7 @@ class PlantedBugsTest {
         "Membership",
         new Patch(
             "core.round.Answering",
-            "return new Finding(instantUs, expiresUs, metric, scope.members(), summary);",
+            "return new Finding(instantUs, expiresUs, metric, scope.members(), summary, assumed);",
             """
             int members = scope.members();
             for (var slice : scope.slices()) {
@@ -105,7 +105,7 @@ class PlantedBugsTest {
               }
             }
             if (members != summary.reporting()) members = scope.members();
-            return new Finding(instantUs, expiresUs, metric, members, summary);
+            return new Finding(instantUs, expiresUs, metric, members, summary, assumed);
             """)),
 
     /** The partials of two coordinators that both have a zone are both added in. */
@@ -178,6 +178,22 @@ class PlantedBugsTest {
               estimates.add(new Answer.Group(group.labels(), estimate));
             }
             """)),
+
+    A_VALUE_OUTSIDE_ITS_RANGE_IS_TAKEN_TO_BE_INSIDE(
+        "Containment|TrueAlerts|TrueRanking",
+        new Patch(
+            "core.relay.Testimony",
+            "Interval value = metric.ticks(reading.lo(), reading.hi());",
+            """
+            if (reading.lo() > metric.max()) {
+              float none = Float.NaN;
+              reading = new Reading(metric.max(), metric.max(), none, none, none, none);
+            }
+            Interval value = metric.ticks(reading.lo(), reading.hi());
+            """)),
+
+    A_SUM_WITH_A_SATURATED_VALUE_IS_CLOSED(
+        "Containment", new Patch("core.reduction.Sum", "open = open.or(zone.openSides());", "")),
 
     A_NOTICE_IS_DATED_BY_ITS_ARRIVAL(
         "TrueNotices",

@@ -1,5 +1,6 @@
 // Requests to the coordinator that served the page. URLs are relative, so a proxy may add a prefix.
 
+import { parse } from "./json.js";
 import { moment, noteTime } from "./clock.js";
 
 const TOKEN_KEY = "leeway-token";
@@ -47,7 +48,8 @@ export async function open(method, path, body, signal) {
 }
 
 export async function call(method, path, body) {
-  return (await open(method, path, body, AbortSignal.timeout(TIMEOUT_MS))).json();
+  const response = await open(method, path, body, AbortSignal.timeout(TIMEOUT_MS));
+  return parse(await response.text());
 }
 
 export function get(path) {

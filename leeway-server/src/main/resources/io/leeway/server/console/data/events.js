@@ -1,5 +1,7 @@
 // Server-sent events, read from a fetch because an EventSource cannot send a token.
 
+import { parse } from "./json.js";
+
 /** Yields the name and the JSON of each event, until the stream ends. */
 export async function* eventsOf(response) {
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
@@ -11,7 +13,7 @@ export async function* eventsOf(response) {
       const lines = block.split("\n");
       const field = (prefix) => lines.find((line) => line.startsWith(prefix))?.slice(prefix.length);
       if (field("data: ")) {
-        yield { name: field("event: "), data: JSON.parse(field("data: ")) };
+        yield { name: field("event: "), data: parse(field("data: ")) };
       }
     }
   }

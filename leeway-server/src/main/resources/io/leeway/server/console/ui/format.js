@@ -53,6 +53,9 @@ export function claimOf(notice) {
 
 /** The texts of a middle, and of a margin that reaches both ends from it. */
 export function middleAndMargin(interval) {
+  if (!Number.isFinite(interval.hi - interval.lo)) {
+    return { middle: span(interval), margin: fixed(Infinity) };
+  }
   const { lo, hi, text } = outwards(interval);
   const middle = Math.round((lo + hi) / 2);
   return { middle: text(middle), margin: text(Math.max(middle - lo, hi - middle)) };
@@ -64,7 +67,7 @@ export function middleAndMargin(interval) {
  */
 function outwards({ lo, hi, allowed_width: allowed = 0 }) {
   const scale = Math.max((hi - lo) / 2, allowed / 2 || USUAL_SHARE * Math.abs(lo));
-  const exact = Number.isInteger(lo) && Number.isInteger(hi);
+  const exact = scale === Infinity || (Number.isInteger(lo) && Number.isInteger(hi));
   const wanted = exact ? 0 : 2 - Math.floor(Math.log10(scale));
   const decimals = Math.min(Math.max(wanted, 0), MAX_DECIMALS);
   const steps = 10 ** decimals;

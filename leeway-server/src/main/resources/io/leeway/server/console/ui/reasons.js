@@ -11,10 +11,15 @@ const REASONS = {
     meaning: "The ratio's denominator is zero, or too near it to tell.",
     advice: "Nothing, if that is expected. Otherwise check the denominator's selector.",
   },
+  value_too_large: {
+    title: "Value too large",
+    meaning: "A value is infinite, or too large to add up exactly, so one end is open.",
+    advice: "Check that server's input. If the value is real, declare a wider range for the metric.",
+  },
   value_unknown: {
     title: "Value unknown",
-    meaning: "An agent is alive, but its value is unset, too old or outside the metric's range.",
-    advice: "Check the agent's input on that server, and the metric's declared range.",
+    meaning: "An agent is alive, but its value is unset, too old or not a number.",
+    advice: "Check the agent's input on that server.",
   },
   source_silent: {
     title: "Source silent",
