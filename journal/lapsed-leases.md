@@ -38,6 +38,22 @@ made it possible is that such an answer outlived the *second* beat after it. So 
 misses a whole beat then always leaves a gap, even for a client that was changing coordinator, and nobody has to remember anything. Such an answer is
 still current for at least 1.2 s. A coordinator also answers a beat that it slept through, for the one case in which the lease changes as well.
 
+## One rule for a change of the lease
+
+All of that left a gap when the lease and the relay both changed: the new relay knew neither when the silence began nor that the beats had
+moved. `LeaseChangeTest` shows it. The cause of every case above was the same: an answer of the new beats could follow an answer of the old
+without a break. So now **no answer is given after a change of the lease until every earlier one has expired** (`LeaseChange`). The relay's
+second half and its case for a changed lease are gone, and it keeps two numbers for a source.
+
+We considered, and did not build:
+
+- Telling relays of the change. It would cost nothing unless a relay were replaced, but keeps a second rule in every lease.
+- Counting the wait from the change's stamp. A stalled catalog commits it later, and answers under the old lease go on meanwhile.
+- A timer in each coordinator alone. One that has just started cannot tell how old the change is.
+
+So the catalog holds the change until a coordinator that has seen it for long enough completes it. The price is a pause of 3 s in answers
+when the default lease is changed, and of 61 s when the longest is.
+
 ## The length of the beat
 
 The beat is the lease less 200 ms. That gap is all the time there is to ask again for a lost report, and a fleet-wide

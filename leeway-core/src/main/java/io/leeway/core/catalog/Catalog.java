@@ -3,6 +3,7 @@ package io.leeway.core.catalog;
 import io.leeway.core.catalog.Command.Activate;
 import io.leeway.core.catalog.Command.Adopt;
 import io.leeway.core.catalog.Command.Announce;
+import io.leeway.core.catalog.Command.CompleteLeaseChange;
 import io.leeway.core.catalog.Command.Configure;
 import io.leeway.core.catalog.Command.DeclareMetric;
 import io.leeway.core.catalog.Command.DeleteQuery;
@@ -32,7 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The state that the log adds up to. Read it only on its coordinator's thread. */
 public final class Catalog {
-  private static final int SNAPSHOT_VERSION = 2;
+  private static final int SNAPSHOT_VERSION = 3;
+  private static final int FIRST_VERSION_WITH_LEASE_CHANGE = 3;
 
   /** A paused coordinator can wake with a write that its client has long since made elsewhere. */
   private static final int OUTCOMES_KEPT = 100_000;
@@ -45,6 +47,7 @@ public final class Catalog {
   private final Rosters rosters;
   private final Placement placement;
   private Settings settings;
+  private @Nullable LeaseChange leaseChange;
   private long revision;
 
   Catalog(Progress progress) {
@@ -78,6 +81,11 @@ public final class Catalog {
 
   public Settings settings() {
     return settings;
+  }
+
+  /** Null unless one is under way. */
+  public @Nullable LeaseChange leaseChange() {
+    return leaseChange;
   }
 
   /** Why an expression could not be registered as things stand, or null if it could. */
@@ -125,8 +133,9 @@ public final class Catalog {
       queries.remove(delete.id());
       return Outcome.done(revision);
     } else if (command instanceof Configure configure) {
-      settings = configure.settings();
-      return Outcome.done(revision);
+      return configure(configure.settings());
+    } else if (command instanceof CompleteLeaseChange complete) {
+      return complete(complete);
     } else if (command instanceof DeclareMetric declare) {
       return rosters.declare(declare.metric(), occasion);
     } else if (command instanceof Retire retire) {
@@ -145,6 +154,22 @@ public final class Catalog {
       return thenEvenOut(placement.drain(drain.coordinator(), drain.draining(), revision), stampUs);
     }
     return placement.forget(((Forget) command).coordinator(), revision);
+  }
+
+  private Outcome configure(Settings next) {
+    if (!next.rhythm().equals(settings.rhythm())) {
+      LeaseChange change = new LeaseChange(revision, settings.rhythm());
+      leaseChange = leaseChange == null ? change : change.after(leaseChange);
+    }
+    settings = next;
+    return Outcome.done(revision);
+  }
+
+  private Outcome complete(CompleteLeaseChange command) {
+    if (leaseChange != null && leaseChange.revision() == command.revision()) {
+      leaseChange = null;
+    }
+    return Outcome.done(revision);
   }
 
   private Outcome thenPlaceOrphans(Outcome outcome, long stampUs) {
@@ -196,6 +221,7 @@ public final class Catalog {
     placement.write(out);
     out.list(queries().values(), StandingQuery::write);
     out.list(outcomes.entrySet(), (entry, o) -> entry.getValue().write(o.text(entry.getKey())));
+    out.optional(leaseChange, LeaseChange::write);
     return out.toBytes();
   }
 
@@ -215,6 +241,9 @@ public final class Catalog {
     in.list(StandingQuery::read).forEach(catalog.queries::put);
     for (int left = in.length(); left > 0; left--) {
       catalog.outcomes.put(in.text(), Outcome.read(in));
+    }
+    if (version >= FIRST_VERSION_WITH_LEASE_CHANGE) {
+      catalog.leaseChange = in.optional(LeaseChange::read);
     }
     return catalog;
   }

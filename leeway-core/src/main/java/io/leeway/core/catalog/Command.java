@@ -25,7 +25,8 @@ public sealed interface Command extends Vocabulary.Message {
           .with(11, Forget.class, in -> new Forget(in.text()))
           .with(
               12, Reinstate.class, in -> new Reinstate(in.unsigned(), in.list(StandingQuery::read)))
-          .with(13, Adopt.class, in -> new Adopt(in.text(), in.text(), in.index()));
+          .with(13, Adopt.class, in -> new Adopt(in.text(), in.text(), in.index()))
+          .with(14, CompleteLeaseChange.class, in -> new CompleteLeaseChange(in.unsigned()));
 
   /**
    * Registers a query or replaces it. Putting the same query again makes no new revision.
@@ -106,6 +107,16 @@ public sealed interface Command extends Vocabulary.Message {
     @Override
     public void write(WireWriter out) {
       settings.write(out);
+    }
+  }
+
+  /**
+   * Ends the {@link LeaseChange} of this revision. Does nothing if there has been another since.
+   */
+  record CompleteLeaseChange(long revision) implements Command {
+    @Override
+    public void write(WireWriter out) {
+      out.unsigned(revision);
     }
   }
 

@@ -78,6 +78,7 @@ public final class Coordinator implements Machine, Link.Listener {
   private final Bulletin bulletin;
   private final Rounds rounds;
   private final OutlierBook outliers = new OutlierBook();
+  private final LeaseChangeTimer leaseChangeTimer;
   private final Lookout lookout;
   private final Planner planner;
   private final Inquiries inquiries;
@@ -108,6 +109,7 @@ public final class Coordinator implements Machine, Link.Listener {
     this.signsOfLife = new SignsOfLife(clock, wallClock, peers, fitness, switchboard);
     this.bulletin = new Bulletin(audience);
     this.rounds = new Rounds(wiring, book, bulletin);
+    this.leaseChangeTimer = new LeaseChangeTimer(replica);
     this.lookout = new Lookout(book, audience);
     this.planner = new Planner(config.allocator(), book, failures);
     this.inquiries = new Inquiries(wiring, peers, random);
@@ -180,6 +182,7 @@ public final class Coordinator implements Machine, Link.Listener {
     Roster roster = rounds.rosterInFocus(now);
     nextUs = Math.min(nextUs, switchboard.poll(now, roster));
     nextUs = Math.min(nextUs, planner.poll(now, rhythm(), roster, switchboard.posts()));
+    nextUs = Math.min(nextUs, leaseChangeTimer.poll(now));
     nextUs = Math.min(nextUs, inquiries.poll(now.monotonicUs()));
     return Math.min(nextUs, replica.poll(now.time().earliestUs()));
   }

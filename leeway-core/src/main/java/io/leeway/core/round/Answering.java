@@ -117,7 +117,10 @@ final class Answering {
       narrowAgainAtUs = Long.MAX_VALUE;
       agenda.addTooWide();
     }
-    boolean mayAnswer = around.trustsClock() && now.time().latestUs() < expiresUs;
+    boolean mayAnswer =
+        around.trustsClock()
+            && now.time().latestUs() < expiresUs
+            && around.catalog().leaseChange() == null;
     if (mayAnswer && (confirmed || verdict.isGiven()) && !agenda.isEmpty()) {
       conclude(nowUs);
       narrowing.flush(instantUs, around::sendToRelay);

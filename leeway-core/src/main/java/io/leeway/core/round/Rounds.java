@@ -113,7 +113,7 @@ public final class Rounds {
   public long poll(TimeFix now) {
     long earliestUs = now.time().earliestUs();
     long beatUs = rhythm().beatAtOrBefore(earliestUs);
-    // The one before too, if it was slept through: a relay may count on it to show a lapsed lease.
+    // The one before too, if it was slept through or held back: its answers may still be current.
     open(beatUs - rhythm().beatUs(), now);
     open(beatUs, now);
     long nextUs = now.monotonicAfter(scheduleFrequent(now));

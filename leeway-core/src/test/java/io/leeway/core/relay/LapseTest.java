@@ -45,40 +45,19 @@ class LapseTest {
   }
 
   @Test
-  void aSilenceAcrossAChangeOfLeaseIsNotTakenAsAnsweredFor() {
-    counts(23_400, 23_410);
-    Report report = new Report("s", 1, 0, 27_600_000, 0, false, false, List.of());
-    TimeFix now = new TimeFix(27_610_000, new Bracket(27_610_000, 27_610_000));
-
-    assertThat(tenant.renew(report, now, new Rhythm(2_500_000))).isFalse();
-  }
-
-  @Test
-  void aLapseUnderOneLeaseIsNotMendedByTheNextBeatOfAnother() {
-    counts(23_400, 23_410);
-    assertThat(counts(25_200, 26_190)).isFalse();
-
-    Rhythm longer = new Rhythm(2_500_000);
-    assertThat(counts(26_100, 26_233, longer)).as("while the last answer stands").isFalse();
-  }
-
-  @Test
-  void aSourceThatWasPolledBetweenBeatsIsLeftOutUntilThoseAnswersHaveExpired() {
+  void aSourceThatWasPolledBetweenBeatsCountsAgainOnlyAfterThoseAnswersHaveExpired() {
     counts(1_800, 1_820);
     counts(3_150, 3_170);
 
-    assertThat(counts(5_400, 5_420)).isFalse();
-    assertThat(counts(5_850, 5_870)).isFalse();
-    assertThat(counts(6_300, 6_320)).isTrue();
+    assertThat(counts(5_350, 5_370)).isFalse();
+    assertThat(counts(5_400, 5_420)).isTrue();
+    assertThat(Rhythm.DEFAULT.expiryOf(3_150_000)).isLessThan(5_400_000);
   }
 
   private boolean counts(long instantMs, long arrivesMs) {
-    return counts(instantMs, arrivesMs, Rhythm.DEFAULT);
-  }
 
-  private boolean counts(long instantMs, long arrivesMs, Rhythm rhythm) {
     long nowUs = arrivesMs * 1_000;
     Report report = new Report("s", 1, 0, instantMs * 1_000, 0, false, false, List.of());
-    return tenant.renew(report, new TimeFix(nowUs, new Bracket(nowUs, nowUs)), rhythm);
+    return tenant.renew(report, new TimeFix(nowUs, new Bracket(nowUs, nowUs)), Rhythm.DEFAULT);
   }
 }

@@ -147,7 +147,7 @@ class PlantedBugsTest {
             "return true;")),
 
     A_LATE_REPORT_HIDES_A_LAPSED_LEASE(
-        "Lease", new Patch("core.relay.Lease", "return counts;", "return true;")),
+        "Lease", new Patch("core.relay.Lease", "return beatUs > missedBeatUs;", "return true;")),
 
     A_BOUND_IS_TAKEN_AS_TWICE_AS_LOOSE(
         "Width",
