@@ -9,7 +9,8 @@ not notice.
 ## What we chose
 
 - **Ticks have a limit of their own,** 2^40 (`Ticks`), so that sums over 4 million sources fit a long. Ticks are made finer than the
-  resolution only while 1,024 times the range still fits.
+  resolution only while 16 times the range still fits. We tried 1,024 times, and seed 398 showed the cost: with a range of 1e12 and
+  a resolution of 1,000, rounding alone used up a bound of 4,800 on a sum of 11.
 - **A larger value saturates,** and an end at the limit means "open". Saturating keeps order, so a max, a quantile or a ranking needs
   nothing more. A sum carries the sides on which it is open. We did not take the alternative, to call such a member missing: an alert
   could then not fire on an infinite value.

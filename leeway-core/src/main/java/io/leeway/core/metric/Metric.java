@@ -13,7 +13,7 @@ import io.leeway.protocol.wire.WireWriter;
  */
 public record Metric(String name, String unit, double min, double max, double resolution) {
   /** Ticks are made finer than the resolution only while so many times the range still fits. */
-  private static final int HEADROOM = 1_024;
+  private static final int HEADROOM = 16;
 
   private static final int MAX_TICKS_PER_STEP = 256;
   private static final double FINEST_RESOLUTION = 1e-12;
