@@ -53,9 +53,6 @@ export function claimOf(notice) {
 
 /** The texts of a middle, and of a margin that reaches both ends from it. */
 export function middleAndMargin(interval) {
-  if (!Number.isFinite(interval.hi - interval.lo)) {
-    return { middle: span(interval), margin: fixed(Infinity) };
-  }
   const { lo, hi, text } = outwards(interval);
   const middle = Math.round((lo + hi) / 2);
   return { middle: text(middle), margin: text(Math.max(middle - lo, hi - middle)) };
