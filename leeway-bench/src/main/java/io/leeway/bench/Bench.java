@@ -2,25 +2,18 @@ package io.leeway.bench;
 
 import io.leeway.bench.fleet.Secrets;
 import io.leeway.bench.fleet.Timeline;
-import io.leeway.bench.local.Arguments;
 import io.leeway.bench.local.Child;
-import io.leeway.bench.local.Duty;
 import io.leeway.bench.local.Launcher;
 import io.leeway.bench.local.LocalCluster;
 import io.leeway.bench.local.Placement;
 import io.leeway.bench.local.RollingRestart;
 import io.leeway.bench.local.Saboteur;
 import io.leeway.bench.local.Sizing;
-import io.leeway.bench.network.Host;
 import io.leeway.bench.network.RouterReport;
 import io.leeway.bench.role.Background;
 import io.leeway.bench.role.Merger;
 import io.leeway.bench.role.MeterRole;
 import io.leeway.bench.role.Parts;
-import io.leeway.security.authority.KeyFolder;
-import io.leeway.workload.Fault;
-import io.leeway.workload.Network;
-import io.leeway.workload.Shard;
 import io.leeway.workload.Workload;
 import io.leeway.workload.WorkloadFolder;
 import io.leeway.workload.files.Folders;
@@ -30,9 +23,7 @@ import io.leeway.workload.record.Applied;
 import io.leeway.workload.record.FaultRow;
 import io.leeway.workload.record.RecordFolder;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -44,7 +35,6 @@ public final class Bench {
   private static final String LOGS = "logs";
   private static final String ROUTER_REPORT = "router.json";
   private static final String SCRATCH = "scratch";
-  private static final int CLIENTS_HEAP_MEGABYTES = 1_024;
   private static final long CHECK_EVERY_US = 250_000;
 
   /** After the end, the clients may still be retrying a write or listing the queries. */
@@ -88,7 +78,9 @@ public final class Bench {
     if (workload.outline().durationUs() > Applied.LONGEST_RUN_US) {
       throw new IllegalArgumentException("a record holds at most 71 minutes: shorten the workload");
     }
-    checkNetwork(workload, secure);
+    if (workload.network().isPresent() && !secure) {
+      throw new IllegalArgumentException("a workload with a network.json runs with security on");
+    }
     this.record = RecordFolder.create(recordFolder);
     this.shape = shape;
     this.secrets =
@@ -148,20 +140,6 @@ public final class Bench {
     return Outcome.of(Judge.judge(workload, record), usage, coldStart);
   }
 
-  private static void checkNetwork(Workload workload, boolean secure) {
-    if (workload.network().isPresent() && !secure) {
-      throw new IllegalArgumentException("a workload with a network.json runs with security on");
-    }
-    List<String> regions = workload.network().map(Network::regions).orElse(List.of());
-    for (Fault fault : workload.faults()) {
-      if (fault.kind() == Fault.Kind.CUT_REGION
-          && (fault.regions().isEmpty() || !regions.containsAll(fault.regions()))) {
-        throw new IllegalArgumentException(
-            "a cut_region must name regions of the workload's network.json");
-      }
-    }
-  }
-
   private Opening open(LocalCluster cluster, Launcher launcher)
       throws IOException, InterruptedException {
     Background<ColdStart.Launch> launch = launchCore(cluster);
@@ -169,23 +147,29 @@ public final class Bench {
     cluster.startRelays(workloadFolder);
     long firstPuts =
         workload.operations().stream().filter(operation -> operation.step() == 0).count();
-    Timeline timeline =
-        new Timeline(Timeline.nowUs() + sizing.leadUs(firstPuts), workload.outline());
-    List<Child> roles = startFleet(cluster, launcher, timeline);
-    roles.addAll(startClients(cluster, launcher, timeline));
+    Timeline timeline = startingIn(sizing.leadUs(firstPuts), cluster);
+    RoleLauncher starter = new RoleLauncher(cluster, launcher, workloadFolder, timeline, parts);
+    List<Child> roles = starter.startFleet(workload.fleet());
+    roles.addAll(starter.startClients());
     return new Opening(timeline, roles, launch);
   }
 
   /** The fleet stands for servers that are running anyway, so it alone has a head start. */
   private Opening openCold(LocalCluster cluster, Launcher launcher)
       throws IOException, InterruptedException {
-    Timeline timeline = new Timeline(Timeline.nowUs() + sizing.fleetStartUs(), workload.outline());
-    List<Child> roles = startFleet(cluster, launcher, timeline);
+    Timeline timeline = startingIn(sizing.fleetStartUs(), cluster);
+    RoleLauncher starter = new RoleLauncher(cluster, launcher, workloadFolder, timeline, parts);
+    List<Child> roles = starter.startFleet(workload.fleet());
     superviseUntil(timeline.startUs(), launcher);
     Background<ColdStart.Launch> launch = launchCore(cluster);
     cluster.startRelays(workloadFolder);
-    roles.addAll(startClients(cluster, launcher, timeline));
+    roles.addAll(starter.startClients());
     return new Opening(timeline, roles, launch);
+  }
+
+  private Timeline startingIn(long leadUs, LocalCluster cluster) {
+    long regionsUs = sizing.regionsStartUs(cluster.placement().groups().size());
+    return new Timeline(Timeline.nowUs() + leadUs + regionsUs, workload.outline());
   }
 
   private static Background<ColdStart.Launch> launchCore(LocalCluster cluster) throws IOException {
@@ -208,15 +192,7 @@ public final class Bench {
       Usage.Reading warm = superviseUntil(timeline.warmUs(), launcher);
       Usage.Reading end = superviseUntil(timeline.endUs(), launcher);
       List<Usage> usage = Usage.between(warm, end, launcher.children());
-      List<FaultRow> faults = saboteur.await();
-      parts.create(Parts.Role.FAULTS, "local").faults().write(faults);
-      faults.stream()
-          .filter(row -> row.catalogLeader() != null)
-          .forEach(
-              row ->
-                  progress.accept(
-                      "At the cut of fault %d, the catalog's leader was in %s"
-                          .formatted(row.line(), row.catalogLeader())));
+      recordFaults(saboteur.await());
       restarting.await();
       metering.await();
       telling.await();
@@ -228,53 +204,14 @@ public final class Bench {
     }
   }
 
-  private List<Child> startFleet(LocalCluster cluster, Launcher launcher, Timeline timeline)
-      throws IOException {
-    List<Child> roles = new ArrayList<>();
-    for (Placement.Group group : cluster.placement().groups()) {
-      int processes = group.sizing().fleetProcesses();
-      for (int index = 0; index < processes; index++) {
-        Shard shard = new Shard(index, processes, group.region());
-        Arguments arguments =
-            cluster
-                .withLayout(roleArguments("fleet", timeline))
-                .with("--shard", shard)
-                .with("--threads", group.sizing().threadsPerFleetProcess());
-        int heap = sizing.heapMegabytes(shard.sources(workload.fleet()).length);
-        roles.add(
-            launcher.start(Duty.FLEET, "fleet-" + shard.name(), group.host(), heap, arguments));
+  private void recordFaults(List<FaultRow> faults) throws IOException {
+    parts.create(Parts.Role.FAULTS, "local").faults().write(faults);
+    for (FaultRow row : faults) {
+      if (row.catalogLeader() != null) {
+        progress.accept(
+            "At the cut of a region, the catalog's leader was in " + row.catalogLeader());
       }
     }
-    return roles;
-  }
-
-  private List<Child> startClients(LocalCluster cluster, Launcher launcher, Timeline timeline)
-      throws IOException {
-    List<Child> roles = new ArrayList<>();
-    List<Host> hosts = cluster.placement().clients();
-    for (int index = 0; index < hosts.size(); index++) {
-      Arguments arguments =
-          roleArguments("clients", timeline)
-              .with("--server", cluster.urlsForClients())
-              .with("--index", index)
-              .with("--processes", hosts.size());
-      roles.add(
-          launcher.start(
-              Duty.CLIENTS,
-              "clients-" + index,
-              hosts.get(index),
-              CLIENTS_HEAP_MEGABYTES,
-              arguments));
-    }
-    return roles;
-  }
-
-  private Arguments roleArguments(String role, Timeline timeline) {
-    return new Arguments("bench", role)
-        .with("--workload", workloadFolder)
-        .with("--start", BigDecimal.valueOf(timeline.startUs(), 6))
-        .with("--keys", secrets.folder().map(KeyFolder::root))
-        .with("--parts", parts.folder());
   }
 
   /** Gives up as soon as a process fails by itself. */

@@ -9,7 +9,6 @@ import io.leeway.client.LeewayClient;
 import io.leeway.client.LeewayException;
 import io.leeway.security.authority.KeyFolder;
 import io.leeway.workload.Workload;
-import io.leeway.workload.Zone;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -17,15 +16,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeMap;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** A catalog, coordinators and relays for one workload's fleet, each in processes of their own. */
 public final class LocalCluster {
@@ -34,7 +29,6 @@ public final class LocalCluster {
 
   private static final String MEMBER_LEADS = MEMBER_READY + ", and leading";
 
-  private static final int PORTS_PER_CATALOG_MEMBER = 4;
   private static final int CATALOG_HEAP_MEGABYTES = 512;
   private static final long STARTUP_US = 90_000_000;
   private static final long POLL_US = 100_000;
@@ -74,11 +68,7 @@ public final class LocalCluster {
   private final Optional<Duration> spread;
   private final Path data;
   private final int coordinatorHeapMegabytes;
-  private final List<InetSocketAddress> catalogAddresses;
-  private final List<InetSocketAddress> coordinatorAddresses;
-  private final List<InetSocketAddress> httpAddresses;
-  private final RelayLayout relays;
-  private final List<Placement.Group> relayGroups = new ArrayList<>();
+  private final Addresses addresses;
   private final List<Path> trafficFiles = new ArrayList<>();
 
   /** Chooses the ports and makes the keys, and starts nothing yet. */
@@ -104,33 +94,11 @@ public final class LocalCluster {
             .orElse(
                 sizing.coordinatorHeapMegabytes(
                     shape.coordinators(), workload.clientByQuery().size()));
-    Ports ports = new Ports();
-    httpAddresses =
-        moveTo(
-            placement::coordinator,
-            shape.firstHttpPort().isPresent()
-                ? Ports.exactly(shape.firstHttpPort().getAsInt(), shape.coordinators())
-                : ports.blocks(shape.coordinators(), 1));
+    this.addresses = Addresses.choose(shape, workload, placement);
     for (int index = 0; index < shape.coordinators(); index++) {
-      placement.expose(index, httpAddresses.get(index).getPort());
+      placement.expose(index, addresses.http().get(index).getPort());
     }
-    catalogAddresses =
-        moveTo(
-            placement::catalogMember,
-            ports.blocks(shape.catalogMembers(), PORTS_PER_CATALOG_MEMBER));
-    coordinatorAddresses = moveTo(placement::coordinator, ports.blocks(shape.coordinators(), 1));
-    placement
-        .groups()
-        .forEach(
-            group ->
-                relayGroups.addAll(Collections.nCopies(group.sizing().relayProcesses(), group)));
-    relays = layOutRelays(workload, ports);
-    Stream<String> hosts =
-        Stream.concat(httpAddresses.stream(), catalogAddresses.stream())
-            .map(InetSocketAddress::getHostString);
-    secrets.issue(
-        Stream.concat(Stream.of(Host.LOOPBACK.address()), hosts).distinct().toList(),
-        relays.zones());
+    secrets.issue(addresses.certifiedHosts(), relays().zones());
   }
 
   /** Starts the catalog and the coordinators, and does not wait for them. */
@@ -144,7 +112,7 @@ public final class LocalCluster {
   }
 
   public void startRelays(Path workloadFolder) throws IOException {
-    for (int host = 0; host < relays.hosts().size(); host++) {
+    for (int host = 0; host < relays().hosts().size(); host++) {
       relayHosts.add(startRelayHost(host, workloadFolder));
     }
   }
@@ -173,19 +141,21 @@ public final class LocalCluster {
 
   /** Where this process reaches the coordinators. */
   public List<URI> urls() {
-    return httpAddresses.stream().map(address -> url(Host.LOOPBACK.at(address.getPort()))).toList();
+    return addresses.http().stream()
+        .map(address -> url(Host.LOOPBACK.at(address.getPort())))
+        .toList();
   }
 
   /** Where the other processes of the run reach them. */
   public List<URI> urlsForClients() {
-    return httpAddresses.stream().map(this::url).toList();
+    return addresses.http().stream().map(this::url).toList();
   }
 
   /** The options with which a process of agents or of relays finds its place. */
   public Arguments withLayout(Arguments arguments) {
-    List<String> regions = relayRegions();
+    List<String> regions = placement.relayRegions();
     return arguments
-        .with("--relays", relays.hosts())
+        .with("--relays", relays().hosts())
         .with("--relay-regions", regions.isEmpty() ? Optional.empty() : Optional.of(regions))
         .with("--zone-size", shape.zoneSize())
         .withFleetClock(shape.clockErrors());
@@ -224,7 +194,7 @@ public final class LocalCluster {
   }
 
   public RelayLayout relays() {
-    return relays;
+    return addresses.relays();
   }
 
   public List<Path> trafficFiles() {
@@ -240,36 +210,12 @@ public final class LocalCluster {
     return URI.create(secrets.scheme() + address.getHostString() + ":" + address.getPort());
   }
 
-  /** The same ports, each on the host of its index. */
-  private static List<InetSocketAddress> moveTo(
-      IntFunction<Host> hosts, List<InetSocketAddress> ports) {
-    return IntStream.range(0, ports.size())
-        .mapToObj(index -> hosts.apply(index).at(ports.get(index).getPort()))
-        .toList();
-  }
-
-  /** Empty if the workload has no network. */
-  private List<String> relayRegions() {
-    return relayGroups.stream().map(Placement.Group::region).filter(Objects::nonNull).toList();
-  }
-
-  private RelayLayout layOutRelays(Workload workload, Ports ports) throws IOException {
-    List<Zone> zones = workload.zones(shape.zoneSize());
-    int hosts = relayGroups.size();
-    if (workload.network().isEmpty()) {
-      return new RelayLayout(zones, ports.blocks(hosts, RelayLayout.portsPerHost(zones, hosts)));
-    }
-    List<InetSocketAddress> firsts =
-        moveTo(host -> relayGroups.get(host).host(), ports.blocks(hosts, zones.size()));
-    return RelayLayout.inRegions(workload.fleet(), zones, firsts, relayRegions());
-  }
-
   private Child startCatalogMember(int member) throws IOException {
     String name = "catalog-" + (member + 1);
     Arguments arguments =
         new Arguments("catalog")
             .with("--id", member + 1)
-            .with("--members", catalogAddresses)
+            .with("--members", addresses.catalog())
             .with("--data", diskOf(name))
             .with("--credentials", secrets.folder().map(KeyFolder::catalog))
             .atFirst("--bootstrap");
@@ -282,10 +228,10 @@ public final class LocalCluster {
     Arguments arguments =
         new Arguments("coordinator")
             .with("--id", name)
-            .with("--listen", coordinatorAddresses.get(index))
-            .with("--http", httpAddresses.get(index))
+            .with("--listen", addresses.coordinators().get(index))
+            .with("--http", addresses.http().get(index))
             .with("--spread", spread)
-            .with("--catalog", catalogAddresses)
+            .with("--catalog", addresses.catalog())
             .with("--credentials", secrets.folder().map(KeyFolder::coordinator))
             .with("--clock-error", shape.clockErrors().coordinators())
             .with("--allocator", shape.allocator())
@@ -296,16 +242,16 @@ public final class LocalCluster {
 
   private Child startRelayHost(int host, Path workloadFolder) throws IOException {
     String name = "relays-" + host;
-    Placement.Group group = relayGroups.get(host);
+    Placement.Group group = placement.relayProcesses().get(host);
     Arguments arguments =
         withLayout(new Arguments("bench", "relays"))
             .with("--workload", workloadFolder)
             .with("--index", host)
             .with("--keys", secrets.folder().map(KeyFolder::root))
             .with("--threads", group.sizing().threadsPerRelayProcess())
-            .with("--coordinators", coordinatorAddresses)
+            .with("--coordinators", addresses.coordinators())
             .with("--traffic-file", newTrafficFile(name));
-    int held = relays.seatsOfHost(host).stream().mapToInt(s -> s.zone().sources().size()).sum();
+    int held = relays().seatsOfHost(host).stream().mapToInt(s -> s.zone().sources().size()).sum();
     return launcher.start(Duty.RELAYS, name, group.host(), sizing.heapMegabytes(held), arguments);
   }
 

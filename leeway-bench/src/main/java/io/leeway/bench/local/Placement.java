@@ -2,11 +2,14 @@ package io.leeway.bench.local;
 
 import io.leeway.bench.network.Host;
 import io.leeway.bench.network.Router;
+import io.leeway.workload.Fault;
 import io.leeway.workload.Network;
 import io.leeway.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +29,7 @@ public final class Placement implements AutoCloseable {
 
   /** Sets up the workload's network, if it has one, with the router's files in the folder. */
   public Placement(Workload workload, Sizing sizing, Path folder) throws IOException {
+    checkCuts(workload);
     if (workload.network().isEmpty()) {
       regions = Optional.empty();
       groups = List.of(new Group(null, Host.LOOPBACK, sizing));
@@ -59,6 +63,18 @@ public final class Placement implements AutoCloseable {
         .orElse(List.of(Host.LOOPBACK));
   }
 
+  /** The group that each process of relays serves. */
+  List<Group> relayProcesses() {
+    return groups.stream()
+        .flatMap(group -> Collections.nCopies(group.sizing.relayProcesses(), group).stream())
+        .toList();
+  }
+
+  /** The region of each process of relays, or an empty list without a network. */
+  List<String> relayRegions() {
+    return relayProcesses().stream().map(Group::region).filter(Objects::nonNull).toList();
+  }
+
   Host coordinator(int index) {
     return regions
         .map(r -> r.router.host(r.network.coordinators().get(index)))
@@ -83,5 +99,16 @@ public final class Placement implements AutoCloseable {
   @Override
   public void close() {
     router().ifPresent(Router::close);
+  }
+
+  private static void checkCuts(Workload workload) {
+    List<String> known = workload.network().map(Network::regions).orElse(List.of());
+    for (Fault fault : workload.faults()) {
+      if (fault.kind() == Fault.Kind.CUT_REGION
+          && (fault.regions().isEmpty() || !known.containsAll(fault.regions()))) {
+        throw new IllegalArgumentException(
+            "a cut_region must name regions of the workload's network.json");
+      }
+    }
   }
 }

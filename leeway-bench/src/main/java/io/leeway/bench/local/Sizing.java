@@ -88,6 +88,11 @@ public record Sizing(int cores, int sources, int metrics) {
     return 4_000_000 + sources * 1_000_000L / Math.min(30_000, 1_000 * cores);
   }
 
+  /** How much longer a start takes because every region has processes of its own. */
+  public long regionsStartUs(int regions) {
+    return (regions - 1) * Math.max(1_000_000L, 12_000_000L / cores);
+  }
+
   /** How long the fleet needs to start and enrol, and the first queries to be put. */
   public long leadUs(long firstPuts) {
     return 8_000_000 + sources * 1_000_000L / Math.min(6_000, 500 * cores) + firstPuts * 700;

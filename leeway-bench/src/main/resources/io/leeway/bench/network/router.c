@@ -31,7 +31,6 @@
 #include <string.h>
 #include <sys/ioctl.h>
 #include <sys/prctl.h>
-#include <sys/resource.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -43,7 +42,6 @@ enum {
   MAX_IN_FLIGHT = 50000, /* on one direction of a link */
   BATCH = 64,            /* packets read or written before the other gets a turn */
   LATE_US = 2000,
-  NICENESS = -15,
 };
 
 struct packet {
@@ -302,7 +300,7 @@ int main(int argc, char **argv) {
   setlinebuf(stdout);
   signal(SIGPIPE, SIG_IGN);
   /* These keep delays accurate on a busy machine. Without them, the counters show the lateness. */
-  setpriority(PRIO_PROCESS, 0, NICENESS);
+  sched_setscheduler(0, SCHED_FIFO, &(struct sched_param){.sched_priority = 1});
   prctl(PR_SET_TIMERSLACK, 1000);
 
   pthread_barrier_init(&region_ready, NULL, 2);

@@ -3,14 +3,19 @@ package io.leeway.bench.fleet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.bench.fleet.RelayLayout.Seat;
+import io.leeway.workload.Fleet;
+import io.leeway.workload.Server;
 import io.leeway.workload.Zone;
 import java.net.InetSocketAddress;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
 
 class RelayLayoutTest {
   private static final int FIRST_PORT = 1_000;
@@ -41,6 +46,32 @@ class RelayLayoutTest {
 
   private static List<Zone> zonesOfOne(int zones) {
     return IntStream.range(0, zones).mapToObj(i -> new Zone("z" + i, List.of(i))).toList();
+  }
+
+  @Test
+  void onANetworkAZoneHasTwoProcessesOfItsOwnRegion() {
+    Fleet fleet =
+        new Fleet(
+            IntStream.range(0, 12)
+                .mapToObj(
+                    i -> new Server("s" + i, 0, Map.of("region", i % 3 == 0 ? "east" : "west")))
+                .toList());
+    List<String> regions = List.of("west", "west", "west", "west", "east", "east");
+    List<InetSocketAddress> hosts =
+        Collections.nCopies(6, new InetSocketAddress("127.0.0.1", 20_000));
+
+    RelayLayout layout = RelayLayout.inRegions(fleet, zonesOfOne(12), hosts, regions);
+
+    for (int zone = 0; zone < 12; zone++) {
+      String region = fleet.server(zone).region();
+      assertThat(layout.seatsOfZone(zone))
+          .extracting(Seat::host)
+          .hasSize(2)
+          .doesNotHaveDuplicates()
+          .allMatch(host -> regions.get(host).equals(region));
+    }
+    assertThat(IntStream.range(0, 6).mapToObj(layout::seatsOfHost))
+        .allMatch(seats -> seats.size() == 4);
   }
 
   private static RelayLayout layout(int zones, int hosts) {
