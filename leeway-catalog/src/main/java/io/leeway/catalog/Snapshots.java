@@ -34,6 +34,9 @@ final class Snapshots {
   /** Kept behind a snapshot, so that a reader that is a moment late need not fetch it. */
   static final int SPARE_ENTRIES = 128;
 
+  /** Fewer are kept if they are large, since ZooKeeper holds them in memory. */
+  private static final long SPARE_BYTES = 2 << 20;
+
   private static final int DELETIONS_AT_ONCE = 256;
 
   record Snapshot(long index, byte[] state) {}
@@ -66,7 +69,7 @@ final class Snapshots {
     }
     Manifest inForce = manifestInForce();
     try {
-      dropEntriesUpTo(inForce.index() - SPARE_ENTRIES);
+      dropEntriesUpTo(inForce.index() - spareEntriesUpTo(inForce.index()));
       dropChunksReplacedBy(inForce);
     } catch (KeeperException.NoNodeException e) {
       // Another coordinator is clearing up. Whatever it leaves goes with the next snapshot.
@@ -119,6 +122,23 @@ final class Snapshots {
         // Someone else published first: see whether ours is still the newer.
       }
     }
+  }
+
+  private int spareEntriesUpTo(long lastIndex) throws KeeperException, InterruptedException {
+    long firstIndex = Nodes.firstIndex(await(ensemble.call(Request.stat(Nodes.LOG))));
+    List<CompletableFuture<Stat>> newestFirst =
+        LongStream.iterate(lastIndex, index -> index >= firstIndex, index -> index - 1)
+            .limit(SPARE_ENTRIES)
+            .mapToObj(index -> ensemble.callMemberWith(index, Request.stat(Nodes.entry(index))))
+            .toList();
+    long bytes = 0;
+    for (int spare = 0; spare < newestFirst.size(); spare++) {
+      bytes += await(newestFirst.get(spare)).getDataLength();
+      if (bytes > SPARE_BYTES) {
+        return spare;
+      }
+    }
+    return newestFirst.size();
   }
 
   private void dropEntriesUpTo(long lastIndex) throws KeeperException, InterruptedException {

@@ -151,6 +151,17 @@ class ZooKeeperLogTest {
     assertThat(veteran.delivered()).noneMatch(entry -> entry.startsWith("other"));
   }
 
+  @Test
+  void fewerEntriesAreKeptBehindASnapshotIfTheyAreLarge() throws Exception {
+    startMembers(Ports.forMembers(1), "data");
+    Client writer = newClient();
+    write(writer, "x".repeat(400_000), 20);
+
+    writer.compact();
+
+    awaitOneSnapshotAndAtMost(10);
+  }
+
   private void startMembers(List<InetSocketAddress> addresses, String folder) throws IOException {
     for (int id = 1; id <= addresses.size(); id++) {
       MemberConfig config = new MemberConfig(id, addresses, dir.resolve(folder + id), true);
@@ -170,9 +181,13 @@ class ZooKeeperLogTest {
   }
 
   private void awaitOneSnapshotAndAShortLog() throws Exception {
+    awaitOneSnapshotAndAtMost(Snapshots.SPARE_ENTRIES + 10);
+  }
+
+  private void awaitOneSnapshotAndAtMost(int entries) throws Exception {
     long deadlineNs = System.nanoTime() + Client.PATIENCE.toNanos();
     try (ZooKeeper zooKeeper = new ZooKeeper(connectString, 30_000, event -> {})) {
-      while (zooKeeper.getChildren(Nodes.LOG, false).size() > Snapshots.SPARE_ENTRIES + 10
+      while (zooKeeper.getChildren(Nodes.LOG, false).size() > entries
           || snapshotsIn(zooKeeper.getChildren(Nodes.SNAPSHOT, false)) != 1) {
         assertThat(System.nanoTime()).as("time to drop what was replaced").isLessThan(deadlineNs);
         Thread.sleep(20);

@@ -20,6 +20,7 @@ public record ClusterStatus(
     int joiningSources,
     int queries,
     AnswerCounts answers,
+    @Nullable QueryMemory queryMemory,
     List<Coordinator> coordinators,
     List<Zone> zones,
     List<OutOfRange> outOfRange) {
@@ -28,6 +29,15 @@ public record ClusterStatus(
 
   /** How many queries' latest answers have each status. */
   public record AnswerCounts(int bounded, int widened, int unavailable) {}
+
+  /**
+   * The heap that each coordinator sets aside for queries.
+   *
+   * @param tokenLimitBytes what the queries of one token may take, unless it is an administrator's
+   * @param suspendedQueries how many are registered, but not served for lack of room
+   */
+  public record QueryMemory(
+      long capacityBytes, long usedBytes, long tokenLimitBytes, int suspendedQueries) {}
 
   /** A coordinator, with the number of zones and of sources that it owns. */
   public record Coordinator(

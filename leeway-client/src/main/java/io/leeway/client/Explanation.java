@@ -30,8 +30,17 @@ public record Explanation(
     List<Cost> costs,
     List<Costly> costliest,
     double clockShare,
+    @Nullable Memory memory,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<String> warnings) {
+
+  /**
+   * The heap that the query takes at each coordinator.
+   *
+   * @param costBytes if it shared nothing with other queries
+   * @param roomBytes what is left for this client's token
+   */
+  public record Memory(long costBytes, long roomBytes) {}
 
   /** The reports that reach the coordinators. */
   public record Cost(String bound, double reportsPerS) {}

@@ -142,6 +142,7 @@ public final class CoordinatorHost implements AutoCloseable {
         Addresses.format(InetSocketAddress.createUnresolved(httpHost.getHostString(), httpPort)),
         MICROSECONDS.convert(options.clockError()),
         MICROSECONDS.convert(options.spread()),
-        options.allocator());
+        options.allocator(),
+        Runtime.getRuntime().maxMemory());
   }
 }

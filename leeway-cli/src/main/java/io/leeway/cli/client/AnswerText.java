@@ -7,6 +7,7 @@ import io.leeway.client.Group;
 import io.leeway.client.Notice;
 import io.leeway.client.Ranked;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.math.RoundingMode;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -148,5 +149,11 @@ final class AnswerText {
 
   private static String words(String... parts) {
     return String.join(" ", parts).strip();
+  }
+
+  /** To three significant digits. */
+  static String megabytes(long bytes) {
+    BigDecimal megabytes = BigDecimal.valueOf(bytes, 6).round(new MathContext(3));
+    return megabytes.stripTrailingZeros().toPlainString() + " MB";
   }
 }

@@ -68,6 +68,15 @@ public final class ExplainCommand implements Runnable {
           "\"every\" adds",
           brief(explanation.extraSourceMessagesPerS()) + " messages a second from sources");
     }
+    Explanation.Memory memory = explanation.memory();
+    if (memory != null) {
+      table.row(
+          "memory",
+          "up to %s at each coordinator; this token has room for %s more"
+              .formatted(
+                  AnswerText.megabytes(memory.costBytes()),
+                  AnswerText.megabytes(memory.roomBytes())));
+    }
     String advice =
         explanation.clockShare() > 1 ? ": loosen the bound, or discipline the clocks" : "";
     return table.row("clock error", percent(explanation.clockShare()) + " of the width" + advice);

@@ -31,16 +31,35 @@ public final class StatusCommand implements Callable<Integer> {
     ClusterStatus.AnswerCounts answers = status.answers();
     String health = status.healthy() ? "healthy" : "NOT HEALTHY: " + status.problem();
     String hint = status.silentSources() > 0 ? " (see 'leeway source list --silent')" : "";
-    return new Table()
-        .row("seen by", status.coordinator() + ", " + health)
-        .row(
-            "sources",
-            "%d, of which %d silent%s".formatted(status.sources(), status.silentSources(), hint))
-        .row(
-            "queries",
-            "%d: %d bounded, %d widened, %d unavailable"
-                .formatted(
-                    status.queries(), answers.bounded(), answers.widened(), answers.unavailable()));
+    Table table =
+        new Table()
+            .row("seen by", status.coordinator() + ", " + health)
+            .row(
+                "sources",
+                "%d, of which %d silent%s"
+                    .formatted(status.sources(), status.silentSources(), hint))
+            .row(
+                "queries",
+                "%d: %d bounded, %d widened, %d unavailable"
+                    .formatted(
+                        status.queries(),
+                        answers.bounded(),
+                        answers.widened(),
+                        answers.unavailable()));
+    ClusterStatus.QueryMemory memory = status.queryMemory();
+    return memory == null ? table : table.row("query memory", describe(memory));
+  }
+
+  private static String describe(ClusterStatus.QueryMemory memory) {
+    String use =
+        "%s of %s; a token may use %s"
+            .formatted(
+                AnswerText.megabytes(memory.usedBytes()),
+                AnswerText.megabytes(memory.capacityBytes()),
+                AnswerText.megabytes(memory.tokenLimitBytes()));
+    return memory.suspendedQueries() == 0
+        ? use
+        : use + "; no room to serve " + memory.suspendedQueries() + " of the queries";
   }
 
   private static Table coordinators(ClusterStatus status) {

@@ -26,6 +26,9 @@ public enum Reason {
   /** The roster has grown to make more groups than a query may have. */
   TOO_MANY_GROUPS,
 
+  /** The queries no longer all fit in memory, and this is among the costliest. */
+  OVER_CAPACITY,
+
   /** The coordinator could not confirm that it knows the latest queries and roster. */
   CATALOG_UNCONFIRMED,
 

@@ -5,6 +5,7 @@ import io.leeway.core.catalog.Command.Adopt;
 import io.leeway.core.catalog.Command.Announce;
 import io.leeway.core.catalog.Command.CompleteLeaseChange;
 import io.leeway.core.catalog.Command.Configure;
+import io.leeway.core.catalog.Command.DeclareHeap;
 import io.leeway.core.catalog.Command.DeclareMetric;
 import io.leeway.core.catalog.Command.DeleteQuery;
 import io.leeway.core.catalog.Command.Drain;
@@ -12,6 +13,7 @@ import io.leeway.core.catalog.Command.Enrol;
 import io.leeway.core.catalog.Command.Evict;
 import io.leeway.core.catalog.Command.Forget;
 import io.leeway.core.catalog.Command.PutQuery;
+import io.leeway.core.catalog.Command.Refuse;
 import io.leeway.core.catalog.Command.Reinstate;
 import io.leeway.core.catalog.Command.Retire;
 import io.leeway.core.catalog.LogEntry.Request;
@@ -33,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The state that the log adds up to. Read it only on its coordinator's thread. */
 public final class Catalog {
-  private static final int SNAPSHOT_VERSION = 3;
+  private static final int SNAPSHOT_VERSION = 4;
   private static final int FIRST_VERSION_WITH_LEASE_CHANGE = 3;
 
   /** A paused coordinator can wake with a write that its client has long since made elsewhere. */
@@ -110,12 +112,12 @@ public final class Catalog {
   Outcome apply(Request request, long stampUs) {
     Outcome earlier = outcomes.get(request.key());
     if (earlier != null) {
-      return earlier;
+      return earlier.recalled();
     }
     revision++;
     Outcome outcome = apply(request.command(), stampUs);
     if (!request.key().isEmpty()) {
-      outcomes.put(request.key(), outcome);
+      outcomes.put(request.key(), outcome.withoutProblem());
       if (outcomes.size() > OUTCOMES_KEPT) {
         outcomes.remove(outcomes.keySet().iterator().next());
       }
@@ -129,6 +131,8 @@ public final class Catalog {
       return put(put, stampUs);
     } else if (command instanceof Reinstate backup) {
       return reinstate(backup, stampUs);
+    } else if (command instanceof Refuse) {
+      return Outcome.failed(Kind.INVALID, "the query was not admitted");
     } else if (command instanceof DeleteQuery delete) {
       queries.remove(delete.id());
       return Outcome.done(revision);
@@ -144,6 +148,8 @@ public final class Catalog {
       return thenPlaceOrphans(rosters.enrol(enrol.zone(), enrol.members(), occasion), stampUs);
     } else if (command instanceof Announce announce) {
       return placement.announce(announce, revision);
+    } else if (command instanceof DeclareHeap heap) {
+      return placement.declareHeap(heap.coordinator(), heap.bytes(), revision);
     } else if (command instanceof Activate activate) {
       return thenEvenOut(placement.activate(activate.coordinator(), revision), stampUs);
     } else if (command instanceof Evict evict) {
@@ -240,7 +246,7 @@ public final class Catalog {
             Placement.read(in, version));
     in.list(StandingQuery::read).forEach(catalog.queries::put);
     for (int left = in.length(); left > 0; left--) {
-      catalog.outcomes.put(in.text(), Outcome.read(in));
+      catalog.outcomes.put(in.text(), Outcome.read(in).withoutProblem());
     }
     if (version >= FIRST_VERSION_WITH_LEASE_CHANGE) {
       catalog.leaseChange = in.optional(LeaseChange::read);

@@ -17,8 +17,11 @@ public final class CatalogReplica implements CatalogLog.Listener {
   private static final long PATIENCE_US = 2_000_000;
   private static final long RETRY_US = 300_000;
 
-  /** The log is compacted when it has grown by this many entries. */
-  private static final int ENTRIES_PER_SNAPSHOT = 5_000;
+  /**
+   * An entry takes no more writes from clients once it has this much of them. ZooKeeper keeps its
+   * last 500 transactions in memory, whatever their size.
+   */
+  private static final int MAX_CLIENT_BYTES = 48 * 1024;
 
   /** Leaves room for the entry's own fields. */
   private static final int MAX_BATCH_BYTES = CatalogLog.MAX_ENTRY_BYTES - 64;
@@ -64,6 +67,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
   private final Deque<Write> waiting = new ArrayDeque<>();
   private final List<Write> inFlight = new ArrayList<>();
   private final Deque<Read> reads = new ArrayDeque<>();
+  private final Compaction compaction = new Compaction();
   private Catalog catalog;
   private long ticket;
   private long appendedAtUs;
@@ -156,12 +160,18 @@ public final class CatalogReplica implements CatalogLog.Listener {
 
   private void fillBatch() {
     int bytes = 0;
+    int clientBytes = 0;
     while (!waiting.isEmpty()
+        && clientBytes < MAX_CLIENT_BYTES
         && inFlight.size() < MAX_BATCH_WRITES
         && bytes + waiting.element().bytes() <= MAX_BATCH_BYTES) {
       bytes += waiting.element().bytes();
+      clientBytes += waiting.element().request().key().isEmpty() ? 0 : waiting.element().bytes();
       inFlight.add(waiting.remove());
       ticket = random.nextLong();
+    }
+    if (!inFlight.isEmpty()) {
+      compaction.onProposed(ticket);
     }
   }
 
@@ -182,6 +192,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
   @Override
   public void onSnapshot(long index, byte[] snapshot) {
     catalog = Catalog.fromSnapshot(snapshot, observer::onProgress);
+    compaction.onSnapshot();
     observer.onReplaced();
   }
 
@@ -199,17 +210,19 @@ public final class CatalogReplica implements CatalogLog.Listener {
       }
       observer.onProgress();
     }
-    if (inFlight.isEmpty() || entry.ticket() != ticket) {
-      return;
+    if (!inFlight.isEmpty() && entry.ticket() == ticket) {
+      complete(outcomes);
     }
+    if (compaction.onEntry(entry.ticket(), bytes.length, catalog.rosters().sources())) {
+      log.compact(index, catalog.toSnapshot());
+    }
+  }
+
+  private void complete(List<Outcome> outcomes) {
     List<Write> done = List.copyOf(inFlight);
     inFlight.clear();
     for (int i = 0; i < done.size(); i++) {
       done.get(i).done().accept(outcomes.get(i));
-    }
-    // Left to the entry's proposer, so that the coordinators do not all write the same snapshot.
-    if (index % ENTRIES_PER_SNAPSHOT == 0) {
-      log.compact(index, catalog.toSnapshot());
     }
   }
 

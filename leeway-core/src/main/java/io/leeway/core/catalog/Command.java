@@ -8,7 +8,7 @@ import io.leeway.protocol.wire.Vocabulary;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
 
-/** A change to the catalog. Whether it is allowed is decided when it is applied, in log order. */
+/** A change to the catalog. Whether it is valid is decided when it is applied, in log order. */
 public sealed interface Command extends Vocabulary.Message {
   Vocabulary<Command> WIRE =
       new Vocabulary<Command>(1)
@@ -26,7 +26,9 @@ public sealed interface Command extends Vocabulary.Message {
           .with(
               12, Reinstate.class, in -> new Reinstate(in.unsigned(), in.list(StandingQuery::read)))
           .with(13, Adopt.class, in -> new Adopt(in.text(), in.text(), in.index()))
-          .with(14, CompleteLeaseChange.class, in -> new CompleteLeaseChange(in.unsigned()));
+          .with(14, CompleteLeaseChange.class, in -> new CompleteLeaseChange(in.unsigned()))
+          .with(15, Refuse.class, in -> new Refuse())
+          .with(16, DeclareHeap.class, in -> new DeclareHeap(in.text(), in.unsigned()));
 
   /**
    * Registers a query or replaces it. Putting the same query again makes no new revision.
@@ -64,6 +66,15 @@ public sealed interface Command extends Vocabulary.Message {
     public void write(WireWriter out) {
       out.unsigned(revision).list(queries, StandingQuery::write);
     }
+  }
+
+  /**
+   * Stands in for a put that was not admitted. It uses up the write's key, so that an earlier try
+   * of the same write cannot take effect after its client has been refused.
+   */
+  record Refuse() implements Command {
+    @Override
+    public void write(WireWriter out) {}
   }
 
   /** Succeeds whether or not the query exists. */
@@ -125,6 +136,14 @@ public sealed interface Command extends Vocabulary.Message {
     @Override
     public void write(WireWriter out) {
       out.text(coordinator).text(address).text(httpAddress);
+    }
+  }
+
+  /** A coordinator gives the size of its heap. The smallest decides how many queries fit. */
+  record DeclareHeap(String coordinator, long bytes) implements Command {
+    @Override
+    public void write(WireWriter out) {
+      out.text(coordinator).unsigned(bytes);
     }
   }
 

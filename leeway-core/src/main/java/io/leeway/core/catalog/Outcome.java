@@ -28,6 +28,19 @@ public record Outcome(Kind kind, long revision, long effectiveUs, String problem
     return new Outcome(kind, 0, 0, problem);
   }
 
+  /** As it is remembered for retries. A problem can quote the command, and so be as long. */
+  Outcome withoutProblem() {
+    return new Outcome(kind, revision, effectiveUs, "");
+  }
+
+  /** As it is told to a retry. */
+  Outcome recalled() {
+    return kind == Kind.DONE
+        ? this
+        : failed(
+            kind, "an earlier try of this write was refused; send it with a new key to see why");
+  }
+
   void write(WireWriter out) {
     out.choice(kind).unsigned(revision).signed(effectiveUs).text(problem);
   }

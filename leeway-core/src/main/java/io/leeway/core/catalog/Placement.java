@@ -43,6 +43,12 @@ public final class Placement {
   private final List<String> owners = new ArrayList<>();
 
   private final SortedMap<String, Long> shunnedUntilUs = new TreeMap<>();
+  private final SortedMap<String, Long> heapBytes = new TreeMap<>();
+
+  /** By coordinator, for those that have declared it, whether or not they are active. */
+  public SortedMap<String, Long> heapBytes() {
+    return Collections.unmodifiableSortedMap(heapBytes);
+  }
 
   public Collection<Seat> seats() {
     return Collections.unmodifiableCollection(seats.values());
@@ -84,6 +90,14 @@ public final class Placement {
             old != null && old.draining(),
             revision),
         revision);
+  }
+
+  Outcome declareHeap(String id, long bytes, long revision) {
+    if (!seats.containsKey(id)) {
+      return unknown(id);
+    }
+    heapBytes.put(id, bytes);
+    return Outcome.done(revision);
   }
 
   Outcome activate(String id, long revision) {
@@ -128,6 +142,7 @@ public final class Placement {
       return Outcome.failed(Kind.CONFLICT, id + " is active; drain it and stop it first");
     }
     shunnedUntilUs.remove(id);
+    heapBytes.remove(id);
     return seats.remove(id) == null ? unknown(id) : Outcome.done(revision);
   }
 
@@ -233,6 +248,7 @@ public final class Placement {
     out.list(seats.values(), Seat::write).texts(owners);
     out.list(
         shunnedUntilUs.entrySet(), (until, o) -> o.text(until.getKey()).signed(until.getValue()));
+    out.list(heapBytes.entrySet(), (heap, o) -> o.text(heap.getKey()).unsigned(heap.getValue()));
   }
 
   static Placement read(WireReader in, int snapshotVersion) {
@@ -241,6 +257,9 @@ public final class Placement {
     placement.owners.addAll(in.texts());
     for (int left = snapshotVersion > 1 ? in.length() : 0; left > 0; left--) {
       placement.shunnedUntilUs.put(in.text(), in.signed());
+    }
+    for (int left = snapshotVersion > 3 ? in.length() : 0; left > 0; left--) {
+      placement.heapBytes.put(in.text(), in.unsigned());
     }
     return placement;
   }

@@ -60,6 +60,11 @@ public final class Rosters {
     return byStart.lastEntry().getValue();
   }
 
+  /** In the latest roster. */
+  int sources() {
+    return zoneBySource.size();
+  }
+
   /** The beat from which the latest roster counts. */
   public long latestStartUs() {
     return byStart.lastKey();

@@ -1,5 +1,8 @@
 package io.leeway.core.coordinator;
 
+import io.leeway.core.admission.Admission;
+import io.leeway.core.admission.Capacity;
+import io.leeway.core.admission.QueryBudget;
 import io.leeway.core.allocation.Allocator;
 import io.leeway.core.allocation.Planner;
 import io.leeway.core.answer.Audience;
@@ -8,11 +11,14 @@ import io.leeway.core.catalog.CatalogLog;
 import io.leeway.core.catalog.CatalogReplica;
 import io.leeway.core.catalog.Command;
 import io.leeway.core.catalog.Command.Announce;
+import io.leeway.core.catalog.Command.DeclareHeap;
 import io.leeway.core.catalog.Command.DeleteQuery;
 import io.leeway.core.catalog.Command.Evict;
 import io.leeway.core.catalog.Command.PutQuery;
+import io.leeway.core.catalog.Command.Refuse;
 import io.leeway.core.catalog.Command.Reinstate;
 import io.leeway.core.catalog.Command.Retire;
+import io.leeway.core.catalog.Placement;
 import io.leeway.core.catalog.StandingQuery;
 import io.leeway.core.cluster.Fitness;
 import io.leeway.core.cluster.Peers;
@@ -74,7 +80,8 @@ public final class Coordinator implements Machine, Link.Listener {
   private final Registrar registrar;
   private final Switchboard switchboard;
   private final SignsOfLife signsOfLife;
-  private final TermBook book = new TermBook();
+  private final QueryBudget budget;
+  private final TermBook book;
   private final Bulletin bulletin;
   private final Rounds rounds;
   private final OutlierBook outliers = new OutlierBook();
@@ -107,6 +114,8 @@ public final class Coordinator implements Machine, Link.Listener {
     this.switchboard =
         new Switchboard(config.id(), config.spreadUs(), replica, peers, fitness, registrar, wiring);
     this.signsOfLife = new SignsOfLife(clock, wallClock, peers, fitness, switchboard);
+    this.budget = new QueryBudget(capacity(), wiring::onProgress);
+    this.book = new TermBook(budget);
     this.bulletin = new Bulletin(audience);
     this.rounds = new Rounds(wiring, book, bulletin);
     this.leaseChangeTimer = new LeaseChangeTimer(replica);
@@ -118,6 +127,7 @@ public final class Coordinator implements Machine, Link.Listener {
             config.id(),
             wallClock,
             replica,
+            new Admission(replica, budget),
             peers,
             fitness,
             switchboard,
@@ -195,6 +205,7 @@ public final class Coordinator implements Machine, Link.Listener {
     }
     tidiedBeatUs = beatUs;
     desk.onQuiet();
+    maybeDeclareHeap();
     if (fitness.isFit()) {
       switchboard.afterVerdict(now.monotonicBefore(beatUs), now.monotonicUs());
       Attendance attendance = rounds.attendance();
@@ -204,6 +215,18 @@ public final class Coordinator implements Machine, Link.Listener {
               .toList();
       registrar.retireTheDead(owned, attendance, now.monotonicUs());
     }
+  }
+
+  private void maybeDeclareHeap() {
+    Placement placement = replica.catalog().placement();
+    if (placement.seat(config.id()) != null
+        && placement.heapBytes().getOrDefault(config.id(), 0L) != config.heapBytes()) {
+      replica.propose(new DeclareHeap(config.id(), config.heapBytes()));
+    }
+  }
+
+  private Capacity capacity() {
+    return Capacity.of(replica.catalog().placement(), config.heapBytes());
   }
 
   private List<Spike> notice(List<Spike> spikes) {
@@ -225,8 +248,7 @@ public final class Coordinator implements Machine, Link.Listener {
     StandingQuery query = replica.catalog().queries().get(id);
     if (query != null) {
       LiveQuery live = book.put(query);
-      // Now, or thousands of new queries would all have their members looked up at one beat.
-      live.terms().forEach(term -> term.scope(replica.catalog().rosters().latest()));
+      book.findMembers(live);
       rounds.onQueryChanged(live, clock.monotonicUs());
     } else if (book.remove(id)) {
       bulletin.delete(id);
@@ -244,7 +266,8 @@ public final class Coordinator implements Machine, Link.Listener {
         backup.queries().forEach(query -> syncQuery(query.id()));
       } else if (command instanceof DeleteQuery delete) {
         syncQuery(delete.id());
-      } else {
+      } else if (!(command instanceof Refuse)) {
+        budget.setCapacity(capacity());
         peers.sync(replica.catalog().placement(), clock.monotonicUs());
         switchboard.onCatalogChanged();
       }
@@ -259,6 +282,8 @@ public final class Coordinator implements Machine, Link.Listener {
 
     @Override
     public void onReplaced() {
+      budget.setCapacity(capacity());
+      book.admit(replica.catalog().rosters().latest());
       List.copyOf(book.queryIds()).forEach(Coordinator.this::syncQuery);
       replica.catalog().queries().keySet().forEach(Coordinator.this::syncQuery);
       peers.sync(replica.catalog().placement(), clock.monotonicUs());

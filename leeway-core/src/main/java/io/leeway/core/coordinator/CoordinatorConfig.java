@@ -11,6 +11,7 @@ import io.leeway.protocol.time.Rhythm;
  * @param httpAddress where clients reach it
  * @param clockErrorUs how far its wall clock is trusted to be from true time
  * @param spreadUs over how long after a beat the sources of its zones report
+ * @param heapBytes the most memory that its process may use
  */
 public record CoordinatorConfig(
     String id,
@@ -18,7 +19,8 @@ public record CoordinatorConfig(
     String httpAddress,
     long clockErrorUs,
     long spreadUs,
-    Allocator allocator) {
+    Allocator allocator,
+    long heapBytes) {
   public CoordinatorConfig {
     Names.checkText("coordinator id", id);
     if (clockErrorUs < 0) {

@@ -1,11 +1,14 @@
 package io.leeway.core.coordinator;
 
+import io.leeway.core.admission.Admission;
+import io.leeway.core.admission.Quote;
 import io.leeway.core.answer.Answer;
 import io.leeway.core.answer.Status;
 import io.leeway.core.catalog.Catalog;
 import io.leeway.core.catalog.CatalogReplica;
 import io.leeway.core.catalog.Command;
 import io.leeway.core.catalog.Command.Drain;
+import io.leeway.core.catalog.Command.PutQuery;
 import io.leeway.core.catalog.Outcome;
 import io.leeway.core.catalog.Placement;
 import io.leeway.core.catalog.Seat;
@@ -47,6 +50,7 @@ public final class Desk {
   private final String id;
   private final WallClock wallClock;
   private final CatalogReplica replica;
+  private final Admission admission;
   private final Peers peers;
   private final Fitness fitness;
   private final Switchboard switchboard;
@@ -61,6 +65,7 @@ public final class Desk {
       String id,
       WallClock wallClock,
       CatalogReplica replica,
+      Admission admission,
       Peers peers,
       Fitness fitness,
       Switchboard switchboard,
@@ -71,6 +76,7 @@ public final class Desk {
     this.id = id;
     this.wallClock = wallClock;
     this.replica = replica;
+    this.admission = admission;
     this.peers = peers;
     this.fitness = fitness;
     this.switchboard = switchboard;
@@ -108,6 +114,8 @@ public final class Desk {
       done.accept(Outcome.failed(Outcome.Kind.UNCERTAIN, "try another coordinator: " + problem));
     } else if (command instanceof Drain) {
       whenQuiet.add(() -> replica.submit(key, command, done));
+    } else if (command instanceof PutQuery put) {
+      admission.submit(key, put, done);
     } else {
       replica.submit(key, command, done);
     }
@@ -168,6 +176,11 @@ public final class Desk {
         done);
   }
 
+  /** The catalog must have no problem with the query's expression. */
+  public Quote quote(Query query, String owner) {
+    return admission.quote(query, owner);
+  }
+
   public Overview overview() {
     Placement placement = catalog().placement();
     long nowUs = nowUs();
@@ -196,6 +209,7 @@ public final class Desk {
         problem(),
         Math.max(0, growth),
         answers,
+        admission.use(),
         colleagues,
         zones,
         rounds.outliers().breaches(attendance.roster()));

@@ -1,5 +1,6 @@
 package io.leeway.core.coordinator;
 
+import io.leeway.core.admission.MemoryUse;
 import io.leeway.core.answer.Status;
 import io.leeway.core.catalog.Seat;
 import io.leeway.core.roster.Zone;
@@ -22,6 +23,7 @@ public record Overview(
     @Nullable String problem,
     int joiningSources,
     Map<Status, Integer> answers,
+    MemoryUse queryMemory,
     List<Colleague> coordinators,
     List<ZoneState> zones,
     List<Breach> outOfRange) {

@@ -2,6 +2,7 @@ package io.leeway.core.query;
 
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
+import java.lang.ref.SoftReference;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -35,6 +36,35 @@ final class Patterns {
 
   /** Throws {@link PatternSyntaxException} if it is wrong, or costs too much. */
   static Compiled compile(String pattern) {
+    Compiled compiled = build(pattern);
+    return new Compiled(new Evictable(pattern, compiled), compiled.instructions());
+  }
+
+  /**
+   * A compiled pattern can take hundreds of times the memory of its text. The catalog holds every
+   * query, even those that there is no room to serve, so the collector may take it when it must.
+   */
+  private static final class Evictable implements Predicate<String> {
+    private final String pattern;
+    private volatile SoftReference<Predicate<String>> cached;
+
+    Evictable(String pattern, Compiled compiled) {
+      this.pattern = pattern;
+      this.cached = new SoftReference<>(compiled.matches());
+    }
+
+    @Override
+    public boolean test(String value) {
+      Predicate<String> matches = cached.get();
+      if (matches == null) {
+        matches = build(pattern).matches();
+        cached = new SoftReference<>(matches);
+      }
+      return matches.test(value);
+    }
+  }
+
+  private static Compiled build(String pattern) {
     Set<String> listed = asList(pattern);
     if (listed != null) {
       return new Compiled(listed::contains, 0);

@@ -177,7 +177,7 @@ final class Answering {
     StandingQuery standing = query.standing();
     Optional<List<LiveGroup>> groups = query.groupsIn(roster);
     if (!confirmed || groups.isEmpty()) {
-      Reason reason = confirmed ? Reason.TOO_MANY_GROUPS : Reason.CATALOG_UNCONFIRMED;
+      Reason reason = confirmed ? whyNoGroups(query) : Reason.CATALOG_UNCONFIRMED;
       bulletin.offer(Answer.unavailable(standing, instantUs, expiresUs, reason));
     } else if (isWorthDrafting(query)) {
       Drafts.Draft draft = drafts.of(standing, groups.get());
@@ -191,6 +191,10 @@ final class Answering {
         agenda.markFinished(query.number());
       }
     }
+  }
+
+  private static Reason whyNoGroups(LiveQuery query) {
+    return query.isSuspended() ? Reason.OVER_CAPACITY : Reason.TOO_MANY_GROUPS;
   }
 
   private boolean lacksASource(LiveQuery query) {

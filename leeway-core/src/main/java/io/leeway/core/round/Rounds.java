@@ -152,6 +152,9 @@ public final class Rounds {
       if (roster != null && (rounds.size() < LIMIT || rhythm().isBeat(instantUs))) {
         round = new Round(instantUs, roster, around, book, bulletin);
         rounds.put(instantUs, round);
+        if (round.isBeat()) {
+          book.keepOnly(rounds.values().stream().map(Round::roster).toList());
+        }
       }
     }
     return round;

@@ -25,23 +25,23 @@ public final class LiveQuery {
 
   private final TermBook book;
   private final int number;
-  private final Grouping grouping;
+  private Grouping grouping;
   private final Map<SortedMap<String, String>, LiveGroup> groups = new LinkedHashMap<>();
 
   /** By the roster's version. Empty where there are too many. */
   private final Map<Long, Optional<List<LiveGroup>>> byRoster = new HashMap<>();
 
-  private final @Nullable List<LiveGroup> ungrouped;
+  private @Nullable List<LiveGroup> ungrouped;
+  private boolean suspended = true;
   private List<LiveTerm> terms = List.of();
   private StandingQuery standing;
 
+  /** It begins suspended. */
   LiveQuery(StandingQuery standing, int number, TermBook book) {
     this.number = number;
     this.standing = standing;
     this.book = book;
     this.grouping = new Grouping(expression());
-    this.ungrouped = expression().isGrouped() ? null : List.of(group(EVERYONE));
-    listTerms();
   }
 
   /** Small, and no other query's while this one is in the book. */
@@ -53,8 +53,18 @@ public final class LiveQuery {
     return standing;
   }
 
-  /** In a roster that the book has admitted, in order; nothing if there are too many. */
+  /** Whether it has no groups and no terms, for lack of memory. */
+  public boolean isSuspended() {
+    return suspended;
+  }
+
+  /**
+   * In a roster that the book has admitted, in order; nothing if suspended or they are too many.
+   */
   public Optional<List<LiveGroup>> groupsIn(Roster roster) {
+    if (suspended) {
+      return Optional.empty();
+    }
     return ungrouped == null
         ? requireNonNull(byRoster.get(roster.version()), "the roster was not admitted")
         : Optional.of(ungrouped);
@@ -78,7 +88,7 @@ public final class LiveQuery {
 
   /** Keeps the groups that have members in any of these rosters, and no others. */
   void regroup(Collection<Roster> rosters) {
-    if (ungrouped != null) {
+    if (suspended || ungrouped != null) {
       return;
     }
     byRoster.keySet().retainAll(rosters.stream().map(Roster::version).toList());
@@ -92,8 +102,21 @@ public final class LiveQuery {
     listTerms();
   }
 
-  void close() {
+  void resume(Collection<Roster> rosters) {
+    suspended = false;
+    ungrouped = expression().isGrouped() ? null : List.of(group(EVERYONE));
+    listTerms();
+    regroup(rosters);
+  }
+
+  /** Gives up all that grows with the fleet. */
+  void suspend() {
+    suspended = true;
     List.copyOf(groups.values()).forEach(this::drop);
+    byRoster.clear();
+    grouping = new Grouping(expression());
+    ungrouped = null;
+    listTerms();
   }
 
   private void listTerms() {

@@ -1,5 +1,8 @@
 package io.leeway.core.terms;
 
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.core.admission.QueryBudget;
 import io.leeway.core.catalog.StandingQuery;
 import io.leeway.core.query.Query;
 import io.leeway.core.query.Selector;
@@ -10,6 +13,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,7 +39,12 @@ public final class TermBook {
   /** By version, with the least recently admitted first. */
   private final Map<Long, Roster> rosters = new LinkedHashMap<>(ROSTERS_KEPT, 1, true);
 
+  private final QueryBudget budget;
   private long version;
+
+  public TermBook(QueryBudget budget) {
+    this.budget = budget;
+  }
 
   /** The oldest first. */
   public Collection<LiveTerm> terms() {
@@ -79,30 +88,47 @@ public final class TermBook {
       if (rosters.size() > ROSTERS_KEPT) {
         rosters.remove(rosters.keySet().iterator().next());
       }
+      review();
       queries.values().forEach(query -> query.regroup(rosters.values()));
     }
   }
 
+  /**
+   * Once a beat: forgets the rosters that are older than all of these, which must not be none, and
+   * suspends or resumes queries as the budget now has it.
+   */
+  public void keepOnly(Collection<Roster> inUse) {
+    long oldest = inUse.stream().mapToLong(Roster::version).min().orElseThrow();
+    if (rosters.keySet().removeIf(admitted -> admitted < oldest)) {
+      queries.values().forEach(query -> query.regroup(rosters.values()));
+    }
+    review();
+  }
+
+  /** Now, or thousands of new queries would all have their members looked up at one beat. */
+  public void findMembers(LiveQuery query) {
+    rosters.values().stream()
+        .max(Comparator.comparingLong(Roster::version))
+        .ifPresent(newest -> query.terms().forEach(term -> term.scope(newest)));
+  }
+
   public LiveQuery put(StandingQuery standing) {
+    budget.put(standing);
     LiveQuery query = queries.get(standing.id());
     if (query != null && query.standing().query().asksTheSameAs(standing.query())) {
       query.revise(standing);
+      followBudget(query);
     } else {
       LiveQuery old = query;
       query = new LiveQuery(standing, old == null ? takeNumber() : old.number(), this);
-      query.regroup(rosters.values());
+      followBudget(query);
       queries.put(standing.id(), query);
       byNumber.set(query.number(), query);
       // Only now, so that a term that both need keeps its experience.
       if (old != null) {
-        old.close();
+        old.suspend();
       }
     }
-    frequent.remove(standing.id());
-    if (standing.query().everyUs() != Query.EVERY_BEAT) {
-      frequent.put(standing.id(), standing);
-    }
-    version++;
     return query;
   }
 
@@ -112,7 +138,8 @@ public final class TermBook {
     if (query == null) {
       return false;
     }
-    query.close();
+    budget.remove(id);
+    query.suspend();
     byNumber.set(query.number(), null);
     numbers.clear(query.number());
     frequent.remove(id);
@@ -134,6 +161,24 @@ public final class TermBook {
       }
       version++;
     }
+  }
+
+  private void review() {
+    budget.review(rosters.values()).forEach(id -> followBudget(requireNonNull(queries.get(id))));
+  }
+
+  private void followBudget(LiveQuery query) {
+    StandingQuery standing = query.standing();
+    if (!budget.serves(standing.id())) {
+      query.suspend();
+    } else if (query.isSuspended()) {
+      query.resume(rosters.values());
+    }
+    frequent.remove(standing.id());
+    if (!query.isSuspended() && standing.query().everyUs() != Query.EVERY_BEAT) {
+      frequent.put(standing.id(), standing);
+    }
+    version++;
   }
 
   private int takeNumber() {

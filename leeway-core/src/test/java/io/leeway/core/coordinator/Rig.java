@@ -83,6 +83,7 @@ final class Rig implements Clock, CatalogLog {
   final List<String> failures = new ArrayList<>();
   boolean peerRuns = true;
   boolean logConfirms = true;
+  long loggedBytes;
   final Wire fromPeer = new Wire();
   private final Deque<Runnable> fromLog = new ArrayDeque<>();
   private long nowUs;
@@ -94,7 +95,8 @@ final class Rig implements Clock, CatalogLog {
   /** Returns with both coordinators active, a query standing, and the rush of starting over. */
   Rig() {
     CoordinatorConfig config =
-        new CoordinatorConfig("a", "a:1", "a:2", MS, Rhythm.SPREAD_US, Allocator.POOLED);
+        new CoordinatorConfig(
+            "a", "a:1", "a:2", MS, Rhythm.SPREAD_US, Allocator.POOLED, 512L << 20);
     coordinator =
         new Coordinator(
             config,
@@ -185,6 +187,7 @@ final class Rig implements Clock, CatalogLog {
 
   @Override
   public void append(byte[] entry) {
+    loggedBytes += entry.length;
     fromLog.add(() -> coordinator.logListener().onEntry(++entries, entry));
   }
 

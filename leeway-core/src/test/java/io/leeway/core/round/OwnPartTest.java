@@ -3,6 +3,8 @@ package io.leeway.core.round;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.leeway.core.admission.Capacity;
+import io.leeway.core.admission.QueryBudget;
 import io.leeway.core.answer.Reason;
 import io.leeway.core.catalog.StandingQuery;
 import io.leeway.core.evidence.Mirror;
@@ -14,6 +16,7 @@ import io.leeway.core.metric.Interval;
 import io.leeway.core.metric.Metric;
 import io.leeway.core.query.Query;
 import io.leeway.core.roster.Member;
+import io.leeway.core.roster.Progress;
 import io.leeway.core.roster.Roster;
 import io.leeway.core.terms.LiveTerm;
 import io.leeway.core.terms.TermBook;
@@ -69,7 +72,7 @@ class OwnPartTest {
   void aTermThatThrowsCostsOnlyItself() {
     // The session lacks the second metric, which a round would never allow.
     Roster wider = roster.withMetric(3, new Metric("other", "", 0, 1, 1));
-    TermBook book = new TermBook();
+    TermBook book = new TermBook(new QueryBudget(new Capacity(512L << 20, 1), Progress.IGNORED));
     LiveTerm failing = termOf(book, "sum(other) within 1");
     LiveTerm sound = termOf(book, "sum(load) within 1");
     List<String> failures = new ArrayList<>();

@@ -5,6 +5,7 @@ import static io.vertx.core.http.HttpMethod.POST;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.leeway.core.admission.Quote;
 import io.leeway.core.explain.Canvass;
 import io.leeway.core.explain.Explanation;
 import io.leeway.core.query.Query;
@@ -17,6 +18,7 @@ import java.util.Optional;
 final class ExplainEndpoints {
   record ExplanationJson(
       @JsonUnwrapped Explanation explanation,
+      Quote memory,
       @JsonInclude(Include.NON_EMPTY) List<String> warnings) {}
 
   private final Gateway gateway;
@@ -48,9 +50,15 @@ final class ExplainEndpoints {
         .compose(canvass -> routes.offLoop(call, canvass::explain))
         .compose(
             explanation ->
-                warnings
-                    .of(call, query)
-                    .map(found -> Reply.json(new ExplanationJson(explanation, found))));
+                gateway
+                    .askCostly(call, desk -> desk.quote(query, call.owner()))
+                    .compose(quote -> reply(call, query, explanation, quote)));
+  }
+
+  private Future<Reply> reply(Call call, Query query, Explanation explanation, Quote quote) {
+    return warnings
+        .of(call, query)
+        .map(found -> Reply.json(new ExplanationJson(explanation, quote, found)));
   }
 
   /** What could not be registered is refused in the same words. */

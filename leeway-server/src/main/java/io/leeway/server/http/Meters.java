@@ -1,5 +1,6 @@
 package io.leeway.server.http;
 
+import io.leeway.core.admission.MemoryUse;
 import io.leeway.core.answer.Answer;
 import io.leeway.core.answer.Audience;
 import io.leeway.core.answer.Notice;
@@ -41,7 +42,15 @@ final class Meters implements Audience {
 
   /** As of the scrape that is being served. */
   private Overview overview =
-      new Overview("", "not scraped yet", 0, Map.of(), List.of(), List.of(), List.of());
+      new Overview(
+          "",
+          "not scraped yet",
+          0,
+          Map.of(),
+          new MemoryUse(0, 0, 0, 0),
+          List.of(),
+          List.of(),
+          List.of());
 
   private int openStreams;
 
@@ -60,6 +69,7 @@ final class Meters implements Audience {
       addMetersOf(status);
     }
     addClusterGauges();
+    addQueryMemoryGauges();
   }
 
   synchronized String scrape(Overview seen, int streams) {
@@ -84,6 +94,19 @@ final class Meters implements Audience {
 
   @Override
   public void onDeleted(String query) {}
+
+  private void addQueryMemoryGauges() {
+    Gauge.builder("leeway.query.memory.used.bytes", () -> overview.queryMemory().usedBytes())
+        .description("The estimated heap of the queries that are served.")
+        .register(registry);
+    Gauge.builder(
+            "leeway.query.memory.capacity.bytes", () -> overview.queryMemory().capacityBytes())
+        .description("The heap that is set aside for queries.")
+        .register(registry);
+    Gauge.builder("leeway.suspended.queries", () -> overview.queryMemory().suspendedQueries())
+        .description("Queries that are not served, for lack of memory.")
+        .register(registry);
+  }
 
   private void addMetersOf(Status status) {
     String name = status.name().toLowerCase(Locale.ROOT);

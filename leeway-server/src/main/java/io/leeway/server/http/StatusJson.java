@@ -1,5 +1,6 @@
 package io.leeway.server.http;
 
+import io.leeway.core.admission.MemoryUse;
 import io.leeway.core.answer.Absence;
 import io.leeway.core.answer.Status;
 import io.leeway.core.catalog.Seat;
@@ -22,6 +23,7 @@ record StatusJson(
     int joiningSources,
     int queries,
     Answers answers,
+    MemoryUse queryMemory,
     List<CoordinatorJson> coordinators,
     List<ZoneJson> zones,
     List<OutOfRangeJson> outOfRange) {
@@ -62,6 +64,7 @@ record StatusJson(
             answers.getOrDefault(Status.BOUNDED, 0),
             answers.getOrDefault(Status.WIDENED, 0),
             answers.getOrDefault(Status.UNAVAILABLE, 0)),
+        overview.queryMemory(),
         overview.coordinators().stream().map(colleague -> describe(colleague, zones)).toList(),
         zones,
         overview.outOfRange().stream().map(OutOfRangeJson::of).toList());

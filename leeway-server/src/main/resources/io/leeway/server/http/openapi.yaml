@@ -609,7 +609,7 @@ components:
       description: Why an answer is not bounded.
       enum: [too_wide, division_by_zero, value_too_large, value_unknown, source_silent,
              duplicate_source, zone_silent,
-             no_members, too_many_groups, catalog_unconfirmed, no_current_answer,
+             no_members, too_many_groups, over_capacity, catalog_unconfirmed, no_current_answer,
              internal_error]
 
     Answer:
@@ -707,6 +707,13 @@ components:
             properties:
               bound: {type: string}
               reports_per_s: {type: number}
+        memory:
+          type: object
+          description: The heap that the query takes at each coordinator.
+          required: [cost_bytes, room_bytes]
+          properties:
+            cost_bytes: {type: integer, format: int64, description: If it shared nothing.}
+            room_bytes: {type: integer, format: int64, description: What is left for this token.}
         costliest:
           type: array
           maxItems: 10
@@ -913,6 +920,15 @@ components:
             bounded: {type: integer}
             widened: {type: integer}
             unavailable: {type: integer}
+        query_memory:
+          type: object
+          description: The heap that each coordinator sets aside for queries.
+          required: [capacity_bytes, used_bytes, token_limit_bytes, suspended_queries]
+          properties:
+            capacity_bytes: {type: integer, format: int64}
+            used_bytes: {type: integer, format: int64}
+            token_limit_bytes: {type: integer, format: int64}
+            suspended_queries: {type: integer, description: Registered but not served.}
         coordinators:
           type: array
           items:

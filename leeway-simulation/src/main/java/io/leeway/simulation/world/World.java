@@ -19,6 +19,7 @@ public final class World {
   public static final long START_US = 1_800_000_000_000_000L;
 
   private static final int COORDINATOR_PORT = 7410;
+  private static final long COORDINATOR_HEAP_BYTES = 8L << 30;
   private static final int HTTP_PORT = 7480;
 
   private final Timeline timeline = new Timeline(START_US);
@@ -75,7 +76,8 @@ public final class World {
             id + ":" + HTTP_PORT,
             clockErrorUs,
             spreadUs,
-            allocator);
+            allocator,
+            COORDINATOR_HEAP_BYTES);
     CoordinatorHost host = new CoordinatorHost(this, config, audience);
     coordinators.add(host);
     return host;

@@ -47,6 +47,11 @@ const REASONS = {
     meaning: "The fleet has grown to make more than 1,000 groups.",
     advice: "Select fewer servers, or group by fewer labels.",
   },
+  over_capacity: {
+    title: "Over capacity",
+    meaning: "The queries no longer all fit in memory, and this is among the costliest.",
+    advice: "Delete or narrow some queries, or give every coordinator a larger heap.",
+  },
   catalog_unconfirmed: {
     title: "Catalog unconfirmed",
     meaning: "The coordinator could not confirm that it knows the latest queries and servers.",
