@@ -48,6 +48,14 @@ These are estimates for fleets and queries drawn as in the reference workload, i
 | 240,000 | 50,000 | 4 | 1,785 MiB | 864 MB | 448 MB |
 | 1,000,000 | 50,000 | 16 | 3,547 MiB | 1,560 MB | 573 MB |
 
+## An old catalog
+
+The old version was flooded until its coordinators ran out of memory, and restarted on that catalog all three did so
+again. After a second such flood, the new version started on the old catalog's 262 queries. Each coordinator answered 59
+bounded and the same 203 `over_capacity`. With all but 25 deleted, those were all bounded within 6 s.
+
+`./leeway bench --sources 60000 --queries 5000 --seconds 60 --churn --seed 41` was 100.00% bounded, with no put refused.
+
 **What failed.** The first version worked out every query's cost again for each new roster. That took 300 to 400 ms for
 50,000 queries on 240,000 sources, at the start of a beat. Doing so only for those whose sizes changed takes 15 to 40 ms.
 
