@@ -27,6 +27,8 @@ record AnswerJson(
   record GroupJson(
       Map<String, String> labels, Status status, @JsonUnwrapped EstimateJson estimate) {}
 
+  record RangeJson(double lo, double hi) {}
+
   record RankedJson(String source, double lo, double hi, int bestRank, int worstRank) {
     static RankedJson of(Ranked ranked) {
       Range range = ranked.range();
@@ -45,12 +47,13 @@ record AnswerJson(
       int missing,
       @Nullable Reason reason,
       @JsonInclude(Include.NON_EMPTY) List<String> missingSources,
-      @Nullable Range reported,
+      @Nullable RangeJson reported,
       @Nullable Double peak,
       @JsonInclude(Include.NON_EMPTY) List<RankedJson> ranking) {
 
     static EstimateJson of(Estimate estimate) {
       Range range = estimate.range();
+      Range reported = estimate.reported();
       return new EstimateJson(
           estimate.alert(),
           range == null ? null : range.lo(),
@@ -60,7 +63,7 @@ record AnswerJson(
           estimate.missing(),
           estimate.reason(),
           estimate.missingSources(),
-          estimate.reported(),
+          reported == null ? null : new RangeJson(reported.lo(), reported.hi()),
           estimate.peak(),
           estimate.ranking().stream().map(RankedJson::of).toList());
     }
