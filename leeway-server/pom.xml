@@ -80,6 +80,10 @@
     <plugins>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
+        <configuration>
+          <!-- Queries are admitted by the size of the heap, so give it a coordinator's usual one. -->
+          <argLine>${argLine} -Xmx512m</argLine>
+        </configuration>
         <executions>
           <execution>
             <goals>

@@ -107,6 +107,19 @@ final class HostileClient {
                           explain("sum(load) > 1e308 within 1e308% every 1e-999999999s"))
                       .get(n)));
 
+  static final Attack LONG_REFUSED_PUTS =
+      new Attack(
+          "long puts that are refused",
+          25_000,
+          n -> put("refused", "sum(undeclared{site=\"" + "x".repeat(16_000) + n + "\"}) within 1"));
+
+  /** Each is legal, and has a thousand groups. */
+  static final Attack COSTLY_QUERIES =
+      new Attack(
+          "more groups than fit",
+          312,
+          n -> put("groups-" + n, "count(load{id=~\"idle-1...\"} > " + n + ") by (id) within 0"));
+
   private final HttpClient http;
   private final URI coordinator;
   private final String readToken;
@@ -127,8 +140,8 @@ final class HostileClient {
     Set<Integer> statuses = ConcurrentHashMap.newKeySet();
     List<Callable<Boolean>> requests = new ArrayList<>();
     for (int n = 0; n < attack.requests(); n++) {
-      Request request = attack.request().apply(n);
-      requests.add(() -> statuses.add(send(request)));
+      int number = n;
+      requests.add(() -> statuses.add(send(attack.request().apply(number))));
     }
     ExecutorService senders = Executors.newFixedThreadPool(CONNECTIONS);
     try {

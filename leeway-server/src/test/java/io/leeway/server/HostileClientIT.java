@@ -34,7 +34,22 @@ class HostileClientIT {
   @TempDir Path dir;
 
   @Test
-  void aBystanderGetsEveryBeatBoundedAndTheHeapStaysFlat() throws Exception {
+  void costlyAndMalformedRequests() throws Exception {
+    assertHarmless(HostileClient.ATTACKS, MAX_GROWTH_BYTES);
+  }
+
+  @Test
+  void refusedPuts() throws Exception {
+    assertHarmless(List.of(HostileClient.LONG_REFUSED_PUTS), MAX_GROWTH_BYTES);
+  }
+
+  /** Those that are admitted stay, within the token's share of the heap. */
+  @Test
+  void moreQueriesThanFit() throws Exception {
+    assertHarmless(List.of(HostileClient.COSTLY_QUERIES), Runtime.getRuntime().maxMemory() / 3);
+  }
+
+  private void assertHarmless(List<Attack> attacks, long maxGrowthBytes) throws Exception {
     try (SecureCluster cluster = new SecureCluster(dir)) {
       cluster.admin.restore(Backups.ofIdleSources(IDLE_SOURCES));
       cluster.start(cluster.config("s1", cluster.relay.address()).maxAge(Duration.ofHours(1)), 42);
@@ -50,11 +65,11 @@ class HostileClientIT {
       cluster.own(bystander.watch(List.of(QUERY), seen::add));
 
       SoftAssertions softly = new SoftAssertions();
-      for (Attack attack : HostileClient.ATTACKS) {
+      for (Attack attack : attacks) {
         long before = liveBytes();
         softly.assertThat(hostile.run(attack)).as(attack.name()).doesNotContain(401, 403, 500);
         await(hostile::openWatches, watches -> watches <= 1);
-        softly.assertThat(liveBytes() - before).as(attack.name()).isLessThan(MAX_GROWTH_BYTES);
+        softly.assertThat(liveBytes() - before).as(attack.name()).isLessThan(maxGrowthBytes);
         softly.assertThat(bystander.listQueries()).as(attack.name()).isNotEmpty();
       }
       int answers = seen.size();
