@@ -46,7 +46,7 @@ daemon does not keep under 1%.
   value was announced as a spike, and moved the trip point out of reach until the next report. A slot now keeps its known
   values apart from whether all were known.
 - A relative reach of zero came off the wire as an absolute one. They mean the same, and are now the same.
-- The property that a `Timekeeper` always holds the true time failed when a host asked the time, slept, and noticed the
+- The property that a `ClockSync` always holds the true time failed when a host asked the time, slept, and noticed the
   sleep, all at one reading of its monotonic clock: the late answer was taken for one asked after waking. The fault was
   the model's, since no host can suspend and resume in under a microsecond of its own running time. Its sleeps now take
   2 microseconds, and with nothing else changed it passed 30,000 histories.

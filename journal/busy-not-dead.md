@@ -26,7 +26,7 @@ It collapsed as the machines had, and stayed so. Samples of the stack, taken whi
 2. **Heartbeats from another thread.** They would vouch for a coordinator that is stuck.
 3. **Cut every long job into turns,** as drafting and planning are. A partial, a snapshot or a search would have to be resumable, with the evidence changing
    under it. And hundreds of short events in one turn of reading would still add up.
-4. **Let the work itself send the heartbeats** (chosen, with the first). Long loops tell a `Progress` of each step, and `SignsOfLife` sends what is overdue.
+4. **Let the work itself send the heartbeats** (chosen, with the first). Long loops tell a `Progress` of each step, and `BusyHeartbeats` sends what is overdue.
    It only sends, so it cannot disturb the work. No step, no heartbeat: one that is paused or stuck is as silent as before.
 
 Three rules go with it:

@@ -18,7 +18,7 @@ query had no bounded answer.
 ## What we changed
 
 1. **A slow follower is not a silent one.** ZooKeeper has one limit, ours 0.6 s, both for answering a ping and for acknowledging
-   a write. `PatientLeader` allows 10 s for the second. A longer limit for both would have slowed the replacing of a paused leader.
+   a write. `DiskAwareLeader` allows 10 s for the second. A longer limit for both would have slowed the replacing of a paused leader.
 2. **A member does not wait for its socket to close.** Closing a TLS socket may read from the other end, for as long again as the
    limit that has just run out. Our [first measurements](catalog-log.md) of elections were without TLS.
 3. **The last beat's answers stand while the next waits for the catalog.** They are good until 1.2 s after that beat, and elections

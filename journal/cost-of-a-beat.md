@@ -19,7 +19,7 @@ lines were trivial getters: the time went in cache misses. Counting pointers gav
 
 ## What we did
 
-- **Turns.** `Agenda` hands out 1,500 queries at a time, those that this coordinator's own clients watch first. One with too much to do
+- **Turns.** `QueryQueue` hands out 1,500 queries at a time, those that this coordinator's own clients watch first. One with too much to do
   is now late, and not dead.
 - **Selectors that pick the same members of a zone share one slice.** Its sum, highest and lowest are found once, as its digest comes in.
 - **Sets of queries are bitmaps, and maps of terms have primitive keys.** A term remembers its scope, and six numbers in place of six findings.

@@ -1,7 +1,7 @@
 # Freshness without clocks, disks or extra messages
 
 **The problem.** A tag proves who wrote a datagram, and not when. Reports name their instant, so an old one renews no lease. But
-an old `Hello` displaces the live run, whose next report then makes it look twinned; and an old `Ask` moves an agent's reports to
+an old `Hello` displaces the live run, whose next report then makes it look twinned; and an old `ReportRequest` moves an agent's reports to
 whoever replays it. Agents' wall clocks may be wrong, neither end has a disk, a standby must take over within a beat, and there
 is no budget for messages in the steady state.
 
@@ -33,9 +33,9 @@ for each source.
 **What we got wrong on the way.**
 
 - We first meant to limit challenges by rate. A flood of replays would use up the budget and shut out an agent that restarts.
-  `Bygones` answers each distinct packet once instead.
+  `ReplayCache` answers each distinct packet once instead.
 - A challenge made its receiver send its last datagram again, however old and however often. The other relay will challenge any
-  copy, so an attacker could have kept an agent sending, or revived a standby's stale `Ask`. `Letter` allows twice, within a second.
+  copy, so an attacker could have kept an agent sending, or revived a standby's stale `ReportRequest`. `SentDatagram` allows twice, within a second.
 - The flood test first demanded no reply to any replay. It failed, rightly: a restarted agent cannot tell a recording from a
   takeover. It now demands no reply to garbage or forgeries, and to replays only challenges, from that one agent, and fewer than
   the packets recorded. SECURITY.md lists this.

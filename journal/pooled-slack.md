@@ -37,7 +37,7 @@ about. With that mended and fewer orders, priced is 7.33. Pooling still wins by 
 slack. Acting on that made things a third worse. Out of curiosity we turned the sign round, and it was a large gain, which
 meant that the cost model was wrong. It was: we had treated a pool as one random walk with its members' noise combined,
 so a pool with one noisy member looked hopeless and got nothing, and then its quiet members had to report every beat too.
-The ladder (`Savings`) counts each member as saved once the slack covers it and those quieter. With it, weighting by
+The ladder (`MarginalSavings`) counts each member as saved once the slack covers it and those quieter. With it, weighting by
 past reports changes nothing (1.86 against 1.88), which is how we know that it was the missing piece.
 
 **Tides** cost one report a zone (0.056) and save 0.4. A site's demand moves all its servers together, and common moves never

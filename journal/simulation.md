@@ -11,7 +11,7 @@ meetings a minute, and never the same one twice.
   object is shared between hosts. A frame that its receiver calls malformed fails the seed: no process here lies.
 - **Truth is worked out apart from the system**: each value is recorded as it is set, and each query is evaluated by brute
   force in `BigDecimal`. The roster is the exception. It comes from the production fold over the log, in a replica that
-  nothing can disturb, so `Tenure` and `Durability` check that fold against what users asked for and were told.
+  nothing can disturb, so `RosterRetention` and `Durability` check that fold against what users asked for and were told.
 - **Each seed uses only some kinds of fault.** With all at once nothing is bounded, and every promise is kept too easily.
   The command prints how many answers were bounded: a little over half.
 - **Faults and changes of value cluster around beats**, at distances from 10 µs to 550 ms, since the races are there.
@@ -44,7 +44,7 @@ The fix for the two accounts has a price: a coordinator whose clock is stepped a
 30 s, where it used to return at once. A step and its correction look just like a sleep and a wrong step.
 
 That fix missed the other order: a wall clock that is set back, on a host that then sleeps. Both accounts are then too early.
-`TimekeeperTest` met it by chance, in 89 of 1,200,000 runs; the simulation cannot, since it gives a clock one fault at a
+`ClockSyncTest` met it by chance, in 89 of 1,200,000 runs; the simulation cannot, since it gives a clock one fault at a
 time. Now a leap forwards also moves the end of every earlier account, and none of those runs fails. Our first guess, a
 question asked at the very reading at which the host fell asleep, was wrong.
 
@@ -67,7 +67,7 @@ unavailable answers. They also passed at e47f986 and 82049ec, each of which had 
 
 - **That a failing seed could be kept as a regression test.** A seed tells another story as soon as anything draws one
   more random number or sends one more message. So the bugs are scripts in `RegressionsTest`, and each was seen to fail
-  with its fix undone. The two rarest have `OwnPartTest` and `LapseTest`. The stale lease has no script, and is left to the seeds.
+  with its fix undone. The two rarest have `LocalAggregatorTest` and `LapseTest`. The stale lease has no script, and is left to the seeds.
 - **The simulation had two bugs of its own.** A sleeping host's monotonic clock could wake slightly behind where it
   stopped. And `TruePeaks` allowed one beat of the present lease, though just after the lease is shortened the previous
   beat was a long one; it now allows each member the beat that its agent was last told.

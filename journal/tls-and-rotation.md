@@ -34,7 +34,7 @@ of 70, fell behind its own replay and had 25% bounded. We had no run without sec
 
 **What failed.** On two crowded cores the fault tests left writes unacknowledged for 30 s. A handshake costs the JDK's client 5 to
 10 ms, and the client cancelled an attempt after a second and began another, so with enough of them queued none could finish. Now
-a slow attempt goes on beside the next (`Attempts`). That ended the unacknowledged writes.
+a slow attempt goes on beside the next (`HedgedRequest`). That ended the unacknowledged writes.
 
 Watches had the same trouble for other reasons: see [two-cores.md](two-cores.md).
 

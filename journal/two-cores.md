@@ -8,7 +8,7 @@ socket thread still taking 60% of a core 8 s after the last fault. Reading the c
 - A handshake counted as doubt about the coordinator's clock, and a stream with over 0.4 s of doubt is opened anew.
 - While the catalog holds an election every coordinator is unhealthy, and each watch tried all of them, and then one a second.
 
-**What we did.** The watches of a process share a `Doorway` to each coordinator. Four connect at a time, and the wait is not held
+**What we did.** The watches of a process share a `ConnectionLimiter` to each coordinator. Four connect at a time, and the wait is not held
 against the coordinator so long as others are getting through. Nobody leaves a stream for a coordinator that was heard to be
 unhealthy in the last 0.5 s. Doubt is counted from when the request's body leaves. A coordinator also rests between probes of a
 catalog member for four times what a probe took, since those are handshakes too. The changes were measured only together.

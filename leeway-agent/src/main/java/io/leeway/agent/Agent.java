@@ -52,8 +52,8 @@ public final class Agent implements AutoCloseable {
   }
 
   /** For a thread that polls for values, at least as often as the interval. */
-  public Pacer pacer(Duration interval) {
-    return new Pacer(source::pulse, interval);
+  public SamplingScheduler pacer(Duration interval) {
+    return new SamplingScheduler(source::pulse, interval);
   }
 
   /** Whether the server counts towards answers, as far as it has been told. */

@@ -1,7 +1,7 @@
 package io.leeway.agent;
 
 import io.leeway.protocol.datagram.Datagram;
-import io.leeway.protocol.seal.Courier;
+import io.leeway.protocol.seal.PacketCodec;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.TokenBucket;
 import io.leeway.protocol.wire.MalformedMessageException;
@@ -144,7 +144,7 @@ public final class AgentLoop implements AutoCloseable {
         return;
       }
       try {
-        Hosted entry = hosted.get(Courier.claimedSource(received.flip()));
+        Hosted entry = hosted.get(PacketCodec.claimedSource(received.flip()));
         if (entry != null) {
           entry.receive(from, received);
         }
@@ -201,17 +201,17 @@ public final class AgentLoop implements AutoCloseable {
   private final class Hosted {
     final Source source;
     final Predicate<Datagram> passes;
-    final Courier courier;
+    final PacketCodec codec;
     final AtomicBoolean isWoken = new AtomicBoolean();
     @Nullable Hosted nextWoken;
     long dueUs = Long.MAX_VALUE;
 
     Hosted(SourceConfig config, Clock clock, Predicate<Datagram> passes) {
       this.passes = passes;
-      this.courier =
+      this.codec =
           config.keys() == null
-              ? Courier.plain(this::transmit)
-              : Courier.atSource(config.id(), config.keys(), clock, this::transmit);
+              ? PacketCodec.plain(this::transmit)
+              : PacketCodec.atSource(config.id(), config.keys(), clock, this::transmit);
       this.source = new Source(config, clock, new SplittableRandom(seed()), this::send, this::wake);
     }
 
@@ -236,7 +236,7 @@ public final class AgentLoop implements AutoCloseable {
     }
 
     void receive(InetSocketAddress from, ByteBuffer packet) {
-      Datagram datagram = courier.receive(from, packet);
+      Datagram datagram = codec.receive(from, packet);
       if (datagram != null && passes.test(datagram)) {
         source.onDatagram(from, datagram);
         poll();
@@ -245,7 +245,7 @@ public final class AgentLoop implements AutoCloseable {
 
     private void send(InetSocketAddress to, Datagram datagram) {
       if (passes.test(datagram)) {
-        courier.send(to, datagram);
+        codec.send(to, datagram);
       } else {
         sent.incrementAndGet();
       }

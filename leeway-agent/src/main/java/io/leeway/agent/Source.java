@@ -1,21 +1,21 @@
 package io.leeway.agent;
 
-import io.leeway.agent.Tracker.Spike;
+import io.leeway.agent.GaugeTracker.Spike;
 import io.leeway.protocol.datagram.Alarm;
-import io.leeway.protocol.datagram.Ask;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Reading;
 import io.leeway.protocol.datagram.Report;
-import io.leeway.protocol.datagram.StandingBy;
-import io.leeway.protocol.time.Bracket;
+import io.leeway.protocol.datagram.ReportRequest;
+import io.leeway.protocol.datagram.StandbyReply;
 import io.leeway.protocol.time.Clock;
-import io.leeway.protocol.time.Machine;
-import io.leeway.protocol.time.Rhythm;
+import io.leeway.protocol.time.ClockSync;
+import io.leeway.protocol.time.StateMachine;
 import io.leeway.protocol.time.TimeFix;
-import io.leeway.protocol.time.Timekeeper;
+import io.leeway.protocol.time.TimeInterval;
+import io.leeway.protocol.time.Timetable;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +28,7 @@ import java.util.random.RandomGenerator;
  * <p>Reports are not acknowledged, since that would double the traffic. The relay asks again for
  * one that is overdue, and the source reports to whichever relay last spoke to it.
  */
-public final class Source implements Machine {
+public final class Source implements StateMachine {
   private static final long FIRST_HELLO_RETRY_US = 50_000;
   private static final long LAST_HELLO_RETRY_US = 1_000_000;
 
@@ -66,16 +66,16 @@ public final class Source implements Machine {
   private final Clock clock;
   private final RandomGenerator random;
   private final DatagramPort port;
-  private final Timekeeper time;
+  private final ClockSync time;
   private final AlarmBudget alarms;
-  private final List<Tracker> trackers = new ArrayList<>();
+  private final List<GaugeTracker> trackers = new ArrayList<>();
   private final long incarnation;
   private final long lookAheadUs;
 
   private final Runnable wakeUp;
 
   private InetSocketAddress relay;
-  private Rhythm rhythm = Rhythm.DEFAULT;
+  private Timetable timetable = Timetable.DEFAULT;
   private long offsetUs;
   private long orderId;
   private long nextBeatUs = NEVER;
@@ -90,7 +90,7 @@ public final class Source implements Machine {
   private int unansweredBeats;
   private volatile boolean leaving;
   private volatile boolean enrolled;
-  private volatile Pulse pulse = Pulse.UNKNOWN;
+  private volatile BeatPhase pulse = BeatPhase.UNKNOWN;
 
   /**
    * Makes a source that has not yet said anything.
@@ -108,16 +108,16 @@ public final class Source implements Machine {
     this.random = random;
     this.port = port;
     this.wakeUp = wakeUp;
-    this.time = new Timekeeper(clock, config.clockErrorUs());
+    this.time = new ClockSync(clock, config.clockErrorUs());
     this.alarms = new AlarmBudget(config.gauges().size(), clock.monotonicUs());
     this.incarnation = random.nextLong();
-    this.offsetUs = random.nextLong(Rhythm.SPREAD_US);
+    this.offsetUs = random.nextLong(Timetable.SPREAD_US);
     this.lookAheadUs = LOOK_AHEAD_US + Math.floorMod(incarnation, 2 * LOOK_AHEAD_US);
     this.relay = config.relays().get(0);
     this.nextHelloAtUs = clock.monotonicUs();
     for (int i = 0; i < config.gauges().size(); i++) {
       Gauge gauge = new Gauge(new History(clock, config.historySlots()), wakeUp);
-      trackers.add(new Tracker(gauge, config.maxAgeUs()));
+      trackers.add(new GaugeTracker(gauge, config.maxAgeUs()));
     }
   }
 
@@ -141,7 +141,7 @@ public final class Source implements Machine {
   }
 
   /** Where the beats fall, as of the last one. Any thread may ask. */
-  Pulse pulse() {
+  BeatPhase pulse() {
     return pulse;
   }
 
@@ -152,12 +152,12 @@ public final class Source implements Machine {
   }
 
   public void onDatagram(InetSocketAddress from, Datagram datagram) {
-    if (datagram instanceof Ask ask) {
+    if (datagram instanceof ReportRequest ask) {
       onAsk(from, ask);
     } else if (datagram instanceof Order order && order.incarnation() == incarnation) {
       relay = from;
       obey(order);
-    } else if (datagram instanceof StandingBy && from.equals(relay)) {
+    } else if (datagram instanceof StandbyReply && from.equals(relay)) {
       greet(config.relays());
     }
   }
@@ -172,7 +172,7 @@ public final class Source implements Machine {
     return Math.min(pollBeat(now), pollAsk(now));
   }
 
-  private void onAsk(InetSocketAddress from, Ask ask) {
+  private void onAsk(InetSocketAddress from, ReportRequest ask) {
     if (ask.introduce() || !from.equals(relay)) {
       reportedForUs = NEVER;
     }
@@ -199,7 +199,7 @@ public final class Source implements Machine {
       nextHelloAtUs = now.monotonicUs();
       unansweredBeats = 0;
     }
-    rhythm = order.rhythm();
+    timetable = order.timetable();
     enrolled = order.enrolled();
     offsetUs = order.offsetUs();
     if (order.id() != orderId && order.rules().size() == trackers.size()) {
@@ -224,13 +224,14 @@ public final class Source implements Machine {
 
   private long pollBeat(TimeFix now) {
     long earliestUs = now.time().earliestUs();
-    if (nextBeatUs > rhythm.beatAfter(now.time().latestUs()) || !rhythm.isBeat(nextBeatUs)) {
-      nextBeatUs = rhythm.beatAfter(earliestUs);
+    if (nextBeatUs > timetable.beatAfter(now.time().latestUs()) || !timetable.isBeat(nextBeatUs)) {
+      nextBeatUs = timetable.beatAfter(earliestUs);
     }
     if (now.monotonicUs() >= reportDueAtUs(now)) {
-      lastBeatUs = rhythm.beatAtOrBefore(earliestUs);
-      nextBeatUs = rhythm.beatAfter(lastBeatUs);
-      pulse = new Pulse(rhythm, now.monotonicBefore(lastBeatUs), now.monotonicAfter(lastBeatUs));
+      lastBeatUs = timetable.beatAtOrBefore(earliestUs);
+      nextBeatUs = timetable.beatAfter(lastBeatUs);
+      pulse =
+          new BeatPhase(timetable, now.monotonicBefore(lastBeatUs), now.monotonicAfter(lastBeatUs));
       trackers.forEach(tracker -> tracker.closeBeat(now.monotonicUs()));
       boolean wantsTime = wantsTime(now);
       report(now, lastBeatUs, wantsTime);
@@ -278,10 +279,10 @@ public final class Source implements Machine {
     // If the host has slept since the instant, that was at a later reading than it now seems.
     long untilUs = Math.max(now.monotonicAfter(instantUs), time.soundSinceUs());
     long previousBeatUs =
-        Math.max(now.monotonicAfter(instantUs - rhythm.beatUs()), time.soundSinceUs());
+        Math.max(now.monotonicAfter(instantUs - timetable.beatUs()), time.soundSinceUs());
     long spikesSinceUs = instantUs == lastBeatUs ? previousBeatUs : NEVER;
     List<Reading> readings = new ArrayList<>(trackers.size());
-    for (Tracker tracker : trackers) {
+    for (GaugeTracker tracker : trackers) {
       readings.add(tracker.read(fromUs, untilUs, spikesSinceUs));
     }
     reportedForUs = instantUs;
@@ -298,8 +299,9 @@ public final class Source implements Machine {
       if (spike != null
           && spike.fromUs() >= time.soundSinceUs()
           && alarms.tryTake(i, now.monotonicUs())) {
-        Bracket when =
-            new Bracket(now.at(spike.fromUs()).earliestUs(), now.at(spike.untilUs()).latestUs());
+        TimeInterval when =
+            new TimeInterval(
+                now.at(spike.fromUs()).earliestUs(), now.at(spike.untilUs()).latestUs());
         port.send(relay, new Alarm(id(), incarnation, i, spike.value(), when));
       }
     }

@@ -1,12 +1,12 @@
 package io.leeway.agent;
 
-import static io.leeway.agent.Scene.MS;
-import static io.leeway.agent.Scene.SECOND;
+import static io.leeway.agent.SourceFixture.MS;
+import static io.leeway.agent.SourceFixture.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.protocol.datagram.Alarm;
 import io.leeway.protocol.datagram.FilterRule;
-import io.leeway.protocol.datagram.Reach;
+import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.datagram.Reading;
 import io.leeway.protocol.datagram.Report;
 import org.junit.jupiter.api.BeforeEach;
@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /** Both gauges start at 100, in a filter from 95 to 105, and trip below 85 and above 115. */
 class AlarmTest {
-  private final Scene scene = new Scene();
+  private final SourceFixture scene = new SourceFixture();
 
   @BeforeEach
   void enrol() {
@@ -114,8 +114,8 @@ class AlarmTest {
   }
 
   private static FilterRule withCeiling(float ceiling) {
-    Reach reach = new Reach(5, false);
-    Reach margin = new Reach(10, false);
+    HalfWidth reach = new HalfWidth(5, false);
+    HalfWidth margin = new HalfWidth(10, false);
     return new FilterRule(reach, 95, ceiling, reach, margin, margin);
   }
 

@@ -1,14 +1,14 @@
 package io.leeway.agent;
 
-import io.leeway.protocol.datagram.Ask;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Report;
-import io.leeway.protocol.time.Bracket;
+import io.leeway.protocol.datagram.ReportRequest;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.Echo;
-import io.leeway.protocol.time.Rhythm;
+import io.leeway.protocol.time.TimeInterval;
+import io.leeway.protocol.time.Timetable;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
@@ -42,7 +42,7 @@ public final class FakeRelay implements AutoCloseable {
       if (datagram instanceof Hello hello) {
         order(hello.source(), hello.incarnation(), hello.sentAtUs(), true);
       }
-      reply(new Ask(datagram.source(), Clock.SYSTEM.wallUs() + 100_000, false));
+      reply(new ReportRequest(datagram.source(), Clock.SYSTEM.wallUs() + 100_000, false));
       if (datagram instanceof Report report && wanted.test(report)) {
         return report;
       }
@@ -62,8 +62,8 @@ public final class FakeRelay implements AutoCloseable {
   private void order(String source, long incarnation, long askedAtUs, boolean enrolled)
       throws IOException {
     long nowUs = Clock.SYSTEM.wallUs();
-    Echo echo = new Echo(askedAtUs, 0, new Bracket(nowUs, nowUs));
-    reply(new Order(source, incarnation, echo, Rhythm.DEFAULT, 0, enrolled, 0, List.of()));
+    Echo echo = new Echo(askedAtUs, 0, new TimeInterval(nowUs, nowUs));
+    reply(new Order(source, incarnation, echo, Timetable.DEFAULT, 0, enrolled, 0, List.of()));
   }
 
   private void reply(Datagram datagram) throws IOException {

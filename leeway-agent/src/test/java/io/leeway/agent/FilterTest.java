@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.History.Hull;
 import io.leeway.protocol.datagram.FilterRule;
-import io.leeway.protocol.datagram.Reach;
+import io.leeway.protocol.datagram.HalfWidth;
 import java.util.List;
 import java.util.Random;
 import net.jqwik.api.Example;
@@ -28,7 +28,12 @@ class FilterTest {
       float ceiling = (float) number(random);
       subject.obey(
           new FilterRule(
-              reach(random), floor, ceiling, reach(random), Reach.UNLIMITED, Reach.UNLIMITED));
+              reach(random),
+              floor,
+              ceiling,
+              reach(random),
+              HalfWidth.UNLIMITED,
+              HalfWidth.UNLIMITED));
       assertHoldsOrIsExact(subject, values);
     }
   }
@@ -49,7 +54,7 @@ class FilterTest {
 
   @Example
   void aRelativeReachFollowsTheValue() {
-    filter.obey(FilterRule.ofReach(new Reach(0.25f, true)));
+    filter.obey(FilterRule.ofReach(new HalfWidth(0.25f, true)));
     assertThat(admit(100)).containsExactly(75f, 125f);
     assertThat(admit(-400)).containsExactly(-500f, -300f);
   }
@@ -70,8 +75,9 @@ class FilterTest {
 
   @Example
   void roamsUnderACeilingAndFitsCloselyAboveIt() {
-    Reach any = Reach.UNLIMITED;
-    filter.obey(new FilterRule(any, Float.NEGATIVE_INFINITY, 10, new Reach(0.5f, false), any, any));
+    HalfWidth any = HalfWidth.UNLIMITED;
+    filter.obey(
+        new FilterRule(any, Float.NEGATIVE_INFINITY, 10, new HalfWidth(0.5f, false), any, any));
 
     assertThat(admit(2)).containsExactly(Float.NEGATIVE_INFINITY, 10f);
     assertThat(admit(30)).containsExactly(29.5f, 30.5f);
@@ -80,10 +86,10 @@ class FilterTest {
 
   @Example
   void aLoweredCeilingAppliesAtOnce() {
-    Reach any = Reach.UNLIMITED;
-    filter.obey(new FilterRule(any, Float.NEGATIVE_INFINITY, 10, Reach.NONE, any, any));
+    HalfWidth any = HalfWidth.UNLIMITED;
+    filter.obey(new FilterRule(any, Float.NEGATIVE_INFINITY, 10, HalfWidth.NONE, any, any));
     admit(2);
-    filter.obey(new FilterRule(any, Float.NEGATIVE_INFINITY, 4, Reach.NONE, any, any));
+    filter.obey(new FilterRule(any, Float.NEGATIVE_INFINITY, 4, HalfWidth.NONE, any, any));
 
     assertThat(filter.hi()).isEqualTo(4);
   }
@@ -98,7 +104,7 @@ class FilterTest {
   }
 
   private static FilterRule within(float amount) {
-    return FilterRule.ofReach(new Reach(amount, false));
+    return FilterRule.ofReach(new HalfWidth(amount, false));
   }
 
   /** Of any size, including those that a float can only round, flush to zero or overflow. */
@@ -106,9 +112,10 @@ class FilterTest {
     return random.nextGaussian() * Math.pow(10, random.nextBoolean() ? 1 : random.nextInt(-60, 60));
   }
 
-  private static Reach reach(Random random) {
-    Reach some = new Reach((float) Math.pow(10, random.nextInt(-12, 3)), random.nextBoolean());
-    return List.of(Reach.NONE, Reach.UNLIMITED, some, some).get(random.nextInt(4));
+  private static HalfWidth reach(Random random) {
+    HalfWidth some =
+        new HalfWidth((float) Math.pow(10, random.nextInt(-12, 3)), random.nextBoolean());
+    return List.of(HalfWidth.NONE, HalfWidth.UNLIMITED, some, some).get(random.nextInt(4));
   }
 
   private static void assertHoldsOrIsExact(Filter filter, Hull values) {

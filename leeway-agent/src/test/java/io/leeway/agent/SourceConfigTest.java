@@ -23,7 +23,7 @@ class SourceConfigTest {
 
   @Test
   void theLargestHelloThatIsAcceptedFitsADatagram() {
-    SourceConfig.Builder builder = SourceConfig.builder("s1").relay(Scene.RELAY);
+    SourceConfig.Builder builder = SourceConfig.builder("s1").relay(SourceFixture.RELAY);
     for (int i = 0; i < 13; i++) {
       builder.label("label" + i, "x".repeat(Names.MAX_LENGTH - 7));
     }
@@ -42,7 +42,7 @@ class SourceConfigTest {
 
   @Test
   void aDistantRelayNeedsAKeyOrConsent() {
-    SourceConfig.Builder builder = SourceConfig.builder("s1").relay(Scene.RELAY);
+    SourceConfig.Builder builder = SourceConfig.builder("s1").relay(SourceFixture.RELAY);
 
     assertThatIllegalArgumentException()
         .isThrownBy(builder.build()::checkSecurity)
@@ -56,10 +56,10 @@ class SourceConfigTest {
         .isThrownBy(SourceConfig.builder("s1")::build)
         .withMessageContaining("relay");
     assertThatIllegalArgumentException()
-        .isThrownBy(SourceConfig.builder("s1").relay(Scene.RELAY).gauges("a", "a")::build)
+        .isThrownBy(SourceConfig.builder("s1").relay(SourceFixture.RELAY).gauges("a", "a")::build)
         .withMessageContaining("twice");
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> new Scene().source.gauge("lode"))
+        .isThrownBy(() -> new SourceFixture().source.gauge("lode"))
         .withMessageContaining("[load, errors]");
   }
 }

@@ -1,28 +1,28 @@
 package io.leeway.agent;
 
-import static io.leeway.agent.Scene.MS;
-import static io.leeway.agent.Scene.OTHER_RELAY;
-import static io.leeway.agent.Scene.RELAY;
-import static io.leeway.agent.Scene.SECOND;
+import static io.leeway.agent.SourceFixture.MS;
+import static io.leeway.agent.SourceFixture.OTHER_RELAY;
+import static io.leeway.agent.SourceFixture.RELAY;
+import static io.leeway.agent.SourceFixture.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leeway.agent.Scene.Sent;
-import io.leeway.protocol.datagram.Ask;
+import io.leeway.agent.SourceFixture.Sent;
 import io.leeway.protocol.datagram.FilterRule;
+import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.Order;
-import io.leeway.protocol.datagram.Reach;
 import io.leeway.protocol.datagram.Reading;
 import io.leeway.protocol.datagram.Report;
-import io.leeway.protocol.datagram.StandingBy;
-import io.leeway.protocol.time.Rhythm;
+import io.leeway.protocol.datagram.ReportRequest;
+import io.leeway.protocol.datagram.StandbyReply;
+import io.leeway.protocol.time.Timetable;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Exchanges between a source and its relays. Each starts with it enrolled, and its load at 100. */
 class SourceTest {
-  private final Scene scene = new Scene();
+  private final SourceFixture scene = new SourceFixture();
 
   @BeforeEach
   void enrol() {
@@ -34,7 +34,7 @@ class SourceTest {
 
   @Test
   void aNewSourceGreetsEveryRelayLessAndLessOftenAndReportsNothing() {
-    Scene fresh = new Scene();
+    SourceFixture fresh = new SourceFixture();
     fresh.pass(0);
     assertThat(fresh.take()).extracting(Sent::to).containsExactly(RELAY, OTHER_RELAY);
 
@@ -59,7 +59,7 @@ class SourceTest {
     scene.pass(beatUs + 4 * MS - scene.clock.trueUs);
     assertThat(scene.take()).isEmpty();
     scene.load.set(900);
-    scene.pass(Rhythm.SPREAD_US);
+    scene.pass(Timetable.SPREAD_US);
 
     Report report = onlyReport();
     assertThat(report.instantUs()).isEqualTo(beatUs);
@@ -117,7 +117,7 @@ class SourceTest {
             "s1",
             order.incarnation() + 1,
             order.echo(),
-            order.rhythm(),
+            order.timetable(),
             0,
             true,
             2,
@@ -131,14 +131,14 @@ class SourceTest {
     Report lost = nextReport();
     scene.load.set(500);
     scene.pass(50 * MS);
-    scene.deliver(RELAY, new Ask("s1", lost.instantUs(), false));
+    scene.deliver(RELAY, new ReportRequest("s1", lost.instantUs(), false));
 
     assertThat(onlyReport().readings()).isEqualTo(lost.readings());
   }
 
   @Test
   void anAskForTheFutureWaitsUntilThatHasCertainlyPassed() {
-    scene.deliver(RELAY, new Ask("s1", scene.clock.trueUs + 300 * MS, false));
+    scene.deliver(RELAY, new ReportRequest("s1", scene.clock.trueUs + 300 * MS, false));
     scene.pass(200 * MS);
     scene.load.set(500);
     scene.pass(100 * MS);
@@ -150,7 +150,7 @@ class SourceTest {
 
   @Test
   void anAskThatCrossedItsAnswerIsNotAnsweredTwice() {
-    Ask ask = new Ask("s1", scene.clock.trueUs - 10 * MS, false);
+    ReportRequest ask = new ReportRequest("s1", scene.clock.trueUs - 10 * MS, false);
     scene.deliver(RELAY, ask);
     scene.deliver(RELAY, ask);
     assertThat(scene.take()).hasSize(1);
@@ -162,7 +162,7 @@ class SourceTest {
 
   @Test
   void aRelayThatTakesOverGetsAHelloAReportAndAllThatFollows() {
-    scene.deliver(OTHER_RELAY, new Ask("s1", scene.clock.trueUs - 100 * MS, true));
+    scene.deliver(OTHER_RELAY, new ReportRequest("s1", scene.clock.trueUs - 100 * MS, true));
     scene.passBeat();
 
     List<Sent> sent = scene.take();
@@ -174,7 +174,7 @@ class SourceTest {
 
   @Test
   void toldThatItsRelayOnlyStandsByItGreetsTheOthers() {
-    scene.deliver(RELAY, new StandingBy("s1"));
+    scene.deliver(RELAY, new StandbyReply("s1"));
     assertThat(scene.take()).extracting(Sent::to).contains(OTHER_RELAY);
   }
 
@@ -229,7 +229,7 @@ class SourceTest {
     scene.load.set(500);
     long asleepUs = scene.clock.trueUs + 100 * MS;
     scene.clock.trueUs += 300 * MS;
-    scene.deliver(RELAY, new Ask("s1", asleepUs, false));
+    scene.deliver(RELAY, new ReportRequest("s1", asleepUs, false));
     scene.order(1);
 
     Reading reading = load(onlyReport());
@@ -238,7 +238,7 @@ class SourceTest {
 
   @Test
   void aNewLeaseMovesItsBeats() {
-    scene.rhythm = new Rhythm(10 * SECOND);
+    scene.timetable = new Timetable(10 * SECOND);
     scene.order(1);
     long beatUs = scene.nextBeatUs();
 
@@ -273,6 +273,6 @@ class SourceTest {
   }
 
   private static FilterRule within(float amount) {
-    return FilterRule.ofReach(new Reach(amount, false));
+    return FilterRule.ofReach(new HalfWidth(amount, false));
   }
 }

@@ -6,8 +6,8 @@ import io.leeway.bench.local.Child;
 import io.leeway.bench.local.Launcher;
 import io.leeway.bench.local.LocalCluster;
 import io.leeway.bench.local.Placement;
+import io.leeway.bench.local.ProcessFaults;
 import io.leeway.bench.local.RollingRestart;
-import io.leeway.bench.local.Saboteur;
 import io.leeway.bench.local.Sizing;
 import io.leeway.bench.network.RouterReport;
 import io.leeway.bench.role.Background;
@@ -185,14 +185,14 @@ public final class Bench {
     Progress teller = new Progress(timeline, workload.faults(), cluster, progress);
     Background.Chore restarts =
         rollingRestart ? new RollingRestart(cluster, timeline, progress)::run : () -> {};
-    try (Saboteur saboteur = new Saboteur(cluster, timeline, workload.faults());
+    try (ProcessFaults processFaults = new ProcessFaults(cluster, timeline, workload.faults());
         Background<?> restarting = Background.run("rolling restart", restarts);
         Background<?> metering = Background.run("meter", meter::run);
         Background<?> telling = Background.run("progress", teller::tell)) {
       Usage.Reading warm = superviseUntil(timeline.warmUs(), launcher);
       Usage.Reading end = superviseUntil(timeline.endUs(), launcher);
       List<Usage> usage = Usage.between(warm, end, launcher.children());
-      recordFaults(saboteur.await());
+      recordFaults(processFaults.await());
       restarting.await();
       metering.await();
       telling.await();

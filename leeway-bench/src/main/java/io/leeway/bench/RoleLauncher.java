@@ -3,10 +3,10 @@ package io.leeway.bench;
 import io.leeway.bench.fleet.Timeline;
 import io.leeway.bench.local.Arguments;
 import io.leeway.bench.local.Child;
-import io.leeway.bench.local.Duty;
 import io.leeway.bench.local.Launcher;
 import io.leeway.bench.local.LocalCluster;
 import io.leeway.bench.local.Placement;
+import io.leeway.bench.local.ProcessRole;
 import io.leeway.bench.network.Host;
 import io.leeway.bench.role.Parts;
 import io.leeway.security.authority.KeyFolder;
@@ -36,7 +36,7 @@ record RoleLauncher(
                 .with("--threads", group.sizing().threadsPerFleetProcess());
         int heap = group.sizing().heapMegabytes(shard.sources(fleet).length);
         String name = "fleet-" + shard.name();
-        roles.add(launcher.start(Duty.FLEET, name, group.host(), heap, arguments));
+        roles.add(launcher.start(ProcessRole.FLEET, name, group.host(), heap, arguments));
       }
     }
     return roles;
@@ -53,7 +53,8 @@ record RoleLauncher(
               .with("--processes", hosts.size());
       String name = "clients-" + index;
       roles.add(
-          launcher.start(Duty.CLIENTS, name, hosts.get(index), CLIENTS_HEAP_MEGABYTES, arguments));
+          launcher.start(
+              ProcessRole.CLIENTS, name, hosts.get(index), CLIENTS_HEAP_MEGABYTES, arguments));
     }
     return roles;
   }

@@ -1,7 +1,7 @@
 package io.leeway.bench;
 
 import io.leeway.bench.local.Child;
-import io.leeway.bench.local.Duty;
+import io.leeway.bench.local.ProcessRole;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
  * @param cores their mean use together, after the warm-up
  * @param peakMegabytes the most memory that any one of them held
  */
-public record Usage(Duty role, int processes, double cores, long peakMegabytes) {
+public record Usage(ProcessRole role, int processes, double cores, long peakMegabytes) {
 
   /** The processor time that each child had used at one moment. */
   record Reading(long atUs, Map<Child, Duration> cpu) {

@@ -2,7 +2,7 @@ package io.leeway.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leeway.bench.local.Duty;
+import io.leeway.bench.local.ProcessRole;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -11,11 +11,11 @@ class UsageTest {
   void centralCoresCountRelaysAndTheCatalogButNotTheLoad() {
     List<Usage> roles =
         List.of(
-            new Usage(Duty.CATALOG, 3, 1, 0),
-            new Usage(Duty.COORDINATORS, 4, 2, 0),
-            new Usage(Duty.RELAYS, 4, 4, 0),
-            new Usage(Duty.FLEET, 4, 8, 0),
-            new Usage(Duty.CLIENTS, 1, 16, 0));
+            new Usage(ProcessRole.CATALOG, 3, 1, 0),
+            new Usage(ProcessRole.COORDINATORS, 4, 2, 0),
+            new Usage(ProcessRole.RELAYS, 4, 4, 0),
+            new Usage(ProcessRole.FLEET, 4, 8, 0),
+            new Usage(ProcessRole.CLIENTS, 1, 16, 0));
 
     assertThat(Usage.centralCores(roles)).isEqualTo(7);
   }

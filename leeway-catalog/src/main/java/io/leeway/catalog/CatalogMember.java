@@ -21,7 +21,7 @@ public final class CatalogMember implements AutoCloseable {
   private static final long RELEASE_CHECK_MS = 20;
 
   private final MemberConfig config;
-  private final StandingServer standingServer;
+  private final MemberStatusServer standingServer;
   private final MemberDisk disk;
   private final GuardedPeer peer;
   private final Thread thread;
@@ -29,7 +29,7 @@ public final class CatalogMember implements AutoCloseable {
   /** Completes when the member is to stop, with what went wrong if it was not asked to. */
   private final CompletableFuture<Optional<String>> end = new CompletableFuture<>();
 
-  private CatalogMember(MemberConfig config, StandingServer standingServer) throws IOException {
+  private CatalogMember(MemberConfig config, MemberStatusServer standingServer) throws IOException {
     this.config = config;
     this.standingServer = standingServer;
     this.disk = new MemberDisk(Files.createDirectories(config.dataDir()), this::onDiskFailure);
@@ -44,8 +44,8 @@ public final class CatalogMember implements AutoCloseable {
       MemberTls.applyToProcess(config.credentials());
     }
     // The port comes first, so that a member started twice fails before it touches the folder.
-    StandingServer standingServer =
-        new StandingServer(
+    MemberStatusServer standingServer =
+        new MemberStatusServer(
             config.id(), config.standingAddress(config.id()), MemberTls.amongMembers(config));
     try {
       CatalogMember member = new CatalogMember(config, standingServer);

@@ -16,7 +16,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A ZooKeeper server that puts each election's result to its {@link Guard}, until it has caught up.
+ * A ZooKeeper server that puts each election's result to its {@link VoteGuard}, until it has caught
+ * up.
  *
  * <p>ZooKeeper's election only nominates. A leader gets its authority afterwards, from a majority
  * that connects to it and accepts its history, and that is the step which is withheld here.
@@ -27,14 +28,14 @@ final class GuardedPeer extends QuorumPeer {
   private static final int OWN_PROPOSALS_TIMEOUT_MS = 1_000;
 
   private final MemberDisk disk;
-  private final Guard guard;
+  private final VoteGuard guard;
   private volatile @Nullable Leader leading;
   private volatile boolean caughtUp;
 
   /** Reads the disk. The server is started once {@link #awaitEvidence} has returned. */
   GuardedPeer(MemberConfig config, MemberDisk disk) throws IOException {
     this.disk = disk;
-    this.guard = new Guard(config, this::standing);
+    this.guard = new VoteGuard(config, this::standing);
     PeerSettings.apply(this, config, disk);
     // A copy to throw away: the server loads its own when it starts, and cannot load it twice.
     settleAt(new ZKDatabase(disk).loadDataBase());
@@ -45,10 +46,10 @@ final class GuardedPeer extends QuorumPeer {
   }
 
   /** May be called on any thread. */
-  Standing standing() throws IOException, InterruptedException {
+  MemberStatus standing() throws IOException, InterruptedException {
     awaitOwnProposals();
     long epochStart = ZxidUtils.makeZxid(getCurrentEpoch(), 0);
-    return new Standing(Math.max(epochStart, disk.durableZxid()), getAcceptedEpoch());
+    return new MemberStatus(Math.max(epochStart, disk.durableZxid()), getAcceptedEpoch());
   }
 
   @Override
@@ -74,7 +75,7 @@ final class GuardedPeer extends QuorumPeer {
 
   @Override
   protected Leader makeLeader(FileTxnSnapLog log) throws IOException {
-    return new PatientLeader(this, new LeaderZooKeeperServer(log, this, getZkDb()));
+    return new DiskAwareLeader(this, new LeaderZooKeeperServer(log, this, getZkDb()));
   }
 
   @Override
@@ -114,7 +115,7 @@ final class GuardedPeer extends QuorumPeer {
       // Until the guard agrees, nobody should hear that this member leads or follows.
       ServerState role = getPeerState();
       setPeerState(ServerState.LOOKING);
-      Optional<RollCall> roll = guard.vet((int) vote.getId());
+      Optional<StatusSurvey> roll = guard.vet((int) vote.getId());
       if (roll.isPresent()) {
         promiseAtLeast(roll.get().greatestPromisedEpoch());
         setCurrentVote(vote);

@@ -33,7 +33,7 @@ final class LogReader {
 
   private final Ensemble ensemble;
   private final Snapshots snapshots;
-  private final Continuity continuity;
+  private final HistoryCheck continuity;
   private final ScheduledExecutorService loop;
   private final Executor snapshotThread;
   private final Executor listenerThread;
@@ -49,7 +49,7 @@ final class LogReader {
 
   LogReader(
       Ensemble ensemble,
-      Continuity continuity,
+      HistoryCheck continuity,
       ScheduledExecutorService loop,
       Executor snapshotThread,
       Executor listenerThread,

@@ -48,7 +48,7 @@ final class MemberLink implements AutoCloseable {
   private final InetSocketAddress member;
   private final String connectString;
   private final ClientSettings settings;
-  private final Continuity continuity;
+  private final HistoryCheck continuity;
   private final Events events;
   private final Thread thread;
   private volatile boolean closed;
@@ -57,7 +57,7 @@ final class MemberLink implements AutoCloseable {
       InetSocketAddress member,
       String chroot,
       ClientSettings settings,
-      Continuity continuity,
+      HistoryCheck continuity,
       Events events) {
     this.member = member;
     this.connectString = Addresses.format(member) + chroot;

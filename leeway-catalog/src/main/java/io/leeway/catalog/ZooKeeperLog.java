@@ -43,7 +43,7 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
   private final ScheduledExecutorService loop = Threads.loop("catalog-log");
   private final ExecutorService snapshotThread = Threads.loop("catalog-snapshots");
   private final Ensemble ensemble = new Ensemble(loop);
-  private final Continuity continuity = new Continuity();
+  private final HistoryCheck continuity = new HistoryCheck();
   private final Executor listenerThread;
   private final List<MemberLink> links;
 

@@ -6,7 +6,8 @@
  * and leaves delivery to {@code LogReader} and compaction to {@code Snapshots}.
  *
  * <p>A {@link io.leeway.catalog.CatalogMember} is one server of the ensemble that Leeway bundles: a
- * {@code GuardedPeer} on a {@code MemberDisk}. Its {@code Guard} keeps it from voting after a start
- * until a {@code RollCall} of the others' {@code Standing} shows that this can lose nothing.
+ * {@code GuardedPeer} on a {@code MemberDisk}. Its {@code VoteGuard} keeps it from voting after a
+ * start until a {@code StatusSurvey} of the others' {@code MemberStatus} shows that this can lose
+ * nothing.
  */
 package io.leeway.catalog;

@@ -35,19 +35,19 @@ class CatalogMemberTest {
   void backsNoLeaderThatLacksAWriteAndKeepsPromisesThatItHearsOf() throws IOException {
     List<InetSocketAddress> addresses = Ports.forMembers(3);
     MemberConfig third = config(3, addresses, true);
-    AtomicReference<Standing> claim = new AtomicReference<>(new Standing(0, 0));
-    try (StandingServer server = new StandingServer(3, third.standingAddress(3), null);
+    AtomicReference<MemberStatus> claim = new AtomicReference<>(new MemberStatus(0, 0));
+    try (MemberStatusServer server = new MemberStatusServer(3, third.standingAddress(3), null);
         Client client = new Client(third.connectString())) {
       server.serve(() -> Objects.requireNonNull(claim.get()));
       start(2, addresses, true);
       client.write("founded");
       stop();
 
-      claim.set(new Standing(ZxidUtils.makeZxid(20, 1), 20));
+      claim.set(new MemberStatus(ZxidUtils.makeZxid(20, 1), 20));
       start(2, addresses, true);
       assertThat(client.tryConfirm(SEVERAL_ELECTIONS)).isFalse();
 
-      claim.set(new Standing(1, 20));
+      claim.set(new MemberStatus(1, 20));
       assertThat(client.read()).contains("founded");
       assertThat(promisedEpochOf(config(1, addresses, true))).isGreaterThan(20);
     }
@@ -118,7 +118,7 @@ class CatalogMemberTest {
   }
 
   private static long promisedEpochOf(MemberConfig member) {
-    return StandingServer.ask(member.id(), member.standingAddress(member.id()), null)
+    return MemberStatusServer.ask(member.id(), member.standingAddress(member.id()), null)
         .orElseThrow()
         .promisedEpoch();
   }

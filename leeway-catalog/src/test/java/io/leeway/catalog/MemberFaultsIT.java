@@ -110,7 +110,7 @@ class MemberFaultsIT {
       restarted.acceptLoss();
       cluster.awaitWrites(20);
       cluster.assertNothingLost(members.subList(0, 2));
-      assertThat(restarted.countFiles(Guard.ACCEPT_LOSS_FILE)).isZero();
+      assertThat(restarted.countFiles(VoteGuard.ACCEPT_LOSS_FILE)).isZero();
     }
   }
 

@@ -90,7 +90,7 @@ final class MemberProcess {
   }
 
   void acceptLoss() throws IOException {
-    Files.createFile(config.dataDir().resolve(Guard.ACCEPT_LOSS_FILE));
+    Files.createFile(config.dataDir().resolve(VoteGuard.ACCEPT_LOSS_FILE));
   }
 
   long countFiles(String prefix) throws IOException {
@@ -101,7 +101,8 @@ final class MemberProcess {
 
   /** Whether it has started, voting or not. */
   boolean answersRollCall() {
-    return StandingServer.ask(config.id(), config.standingAddress(config.id()), null).isPresent();
+    return MemberStatusServer.ask(config.id(), config.standingAddress(config.id()), null)
+        .isPresent();
   }
 
   boolean isServing() {

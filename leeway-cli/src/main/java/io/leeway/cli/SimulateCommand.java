@@ -3,10 +3,10 @@ package io.leeway.cli;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import io.leeway.simulation.trial.Campaign;
-import io.leeway.simulation.trial.Findings;
-import io.leeway.simulation.trial.Findings.Failure;
-import io.leeway.simulation.trial.Tally;
+import io.leeway.simulation.trial.CheckCounts;
 import io.leeway.simulation.trial.Trial;
+import io.leeway.simulation.trial.TrialResults;
+import io.leeway.simulation.trial.TrialResults.Failure;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Map;
@@ -63,11 +63,11 @@ final class SimulateCommand implements Callable<Integer> {
     // The simulated processes would warn of every fault that is done to them.
     ((Logger) LoggerFactory.getLogger("io.leeway.core")).setLevel(Level.OFF);
     PrintWriter out = spec.commandLine().getOut();
-    Findings findings =
+    TrialResults findings =
         trace
             ? Trial.run(firstSeed, out::println)
             : Campaign.run(firstSeed, seeds, threads, this::showProgress);
-    Tally checked = findings.checked();
+    CheckCounts checked = findings.checked();
     out.printf(
         "Through %,d faults: %,d bounded, %,d widened and %,d unavailable answers, and %,d notices.%n",
         checked.faults(),

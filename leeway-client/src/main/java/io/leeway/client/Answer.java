@@ -42,7 +42,7 @@ public record Answer(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Ranked> ranking,
     @Nullable Alert alert,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Group> groups)
-    implements Estimate {
+    implements Result {
 
   /** The reason given for an answer that expired before a newer one came. */
   public static final String EXPIRED = "expired";

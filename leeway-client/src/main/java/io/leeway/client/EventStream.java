@@ -39,7 +39,7 @@ final class EventStream {
   private final LocalClock clock;
   private final Executor executor;
   private final Owner owner;
-  private final Doorway doorway;
+  private final ConnectionLimiter limiter;
   private final Runnable turn;
   private final EventParser parser = new EventParser(this::handleEvent);
   private final ArrayList<Event> heldBack = new ArrayList<>();
@@ -65,14 +65,14 @@ final class EventStream {
     this.clock = clock;
     this.executor = executor;
     this.owner = owner;
-    this.doorway = Doorway.of(transport.http(), coordinator);
+    this.limiter = ConnectionLimiter.of(transport.http(), coordinator);
     this.turn = () -> executor.execute(() -> connect(transport));
     this.openedUs = clock.nowUs();
     this.heardUs = openedUs;
   }
 
   void open() {
-    doorway.join(turn);
+    limiter.join(turn);
   }
 
   private void connect(Transport transport) {
@@ -102,7 +102,7 @@ final class EventStream {
 
   void close() {
     closed = true;
-    doorway.leave(turn);
+    limiter.leave(turn);
     if (bytes != null) {
       bytes.cancel();
     }
@@ -125,7 +125,7 @@ final class EventStream {
 
   /** While this stream waits its turn, those that go ahead of it hear on its behalf. */
   long heardUs() {
-    return exchange == null ? Math.max(heardUs, clock.nowUs() - doorway.stalledUs()) : heardUs;
+    return exchange == null ? Math.max(heardUs, clock.nowUs() - limiter.stalledUs()) : heardUs;
   }
 
   boolean healthy() {
@@ -191,7 +191,7 @@ final class EventStream {
             : time.having(heartbeat.nowUs(), heardUs);
     doubtUs = time.latestAt(heardUs) - heartbeat.nowUs();
     healthy = heartbeat.healthy();
-    doorway.onHeartbeat(healthy);
+    limiter.onHeartbeat(healthy);
     owner.onHeartbeat(this);
     if (!closed) {
       heldBack.forEach(event -> owner.onEvent(this, event));
@@ -226,7 +226,7 @@ final class EventStream {
     @Override
     public void subscribe(Flow.Subscriber<? super ByteBuffer> subscriber) {
       long nowUs = clock.nowUs();
-      doorway.pass(turn);
+      limiter.pass(turn);
       executor.execute(
           () -> {
             openedUs = nowUs;

@@ -23,7 +23,7 @@ public record Group(
     @Nullable Double peak,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Ranked> ranking,
     @Nullable Alert alert)
-    implements Estimate {
+    implements Result {
 
   public Group {
     missingSources = missingSources == null ? List.of() : List.copyOf(missingSources);

@@ -260,11 +260,12 @@ public final class LeewayClient implements AutoCloseable {
 
     /** Trusts the cluster's {@code ca.pem} alone. It takes the place of {@link #httpClient}. */
     public Builder authority(Path file) throws IOException {
-      return httpClient(Transport.httpWith(Trust.inAuthority(file)));
+      return httpClient(Transport.httpWith(TlsTrust.inAuthority(file)));
     }
 
     /**
-     * For a proxy, or to share a {@link Trust}. By default all the clients of a process share one.
+     * For a proxy, or to share a {@link TlsTrust}. By default all the clients of a process share
+     * one.
      */
     public Builder httpClient(HttpClient http) {
       this.http = http;

@@ -3,7 +3,7 @@ package io.leeway.client;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.leeway.client.Attempts.Attempt;
+import io.leeway.client.HedgedRequest.Attempt;
 import io.leeway.client.LeewayException.Kind;
 import java.io.IOException;
 import java.net.URI;
@@ -96,7 +96,7 @@ final class Requests {
       HttpRequest.Builder request, String path, Class<T> type, long attemptUs) {
     long deadlineUs = clock.nowUs() + timeoutUs;
     Map<URI, String> failures = new LinkedHashMap<>();
-    try (Attempts attempts = new Attempts(transport.http(), clock)) {
+    try (HedgedRequest attempts = new HedgedRequest(transport.http(), clock)) {
       for (int round = 1; clock.nowUs() < deadlineUs; round++) {
         for (URI coordinator : coordinators.inOrder()) {
           if (clock.nowUs() >= deadlineUs) {

@@ -35,7 +35,7 @@ final class Subscription implements EventStream.Owner {
   private final LocalClock clock;
   private final Transport transport;
   private final Executor executor;
-  private final Display display;
+  private final ListenerDispatcher display;
 
   private @Nullable EventStream candidate;
   private @Nullable EventStream current;
@@ -55,7 +55,7 @@ final class Subscription implements EventStream.Owner {
       LocalClock clock,
       Transport transport,
       Executor executor,
-      Display display) {
+      ListenerDispatcher display) {
     this.coordinators = coordinators;
     this.clock = clock;
     this.transport = transport;
@@ -148,7 +148,7 @@ final class Subscription implements EventStream.Owner {
   private boolean isNoBetter(URI coordinator, Selection wanted) {
     return current != null
         && current.selection() == wanted
-        && Doorway.of(transport.http(), coordinator).isKnownUnhealthy();
+        && ConnectionLimiter.of(transport.http(), coordinator).isKnownUnhealthy();
   }
 
   private void openCandidate(URI coordinator, Selection wanted) {

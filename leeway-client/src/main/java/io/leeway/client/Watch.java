@@ -15,7 +15,7 @@ public final class Watch implements AutoCloseable {
   private final LocalClock clock;
   private final ScheduledExecutorService scheduler;
   private final SerialExecutor executor;
-  private final Display display;
+  private final ListenerDispatcher display;
   private final Subscription subscription;
   private final Consumer<Watch> onClose;
 
@@ -41,7 +41,7 @@ public final class Watch implements AutoCloseable {
     this.onClose = onClose;
     this.scheduler = transport.scheduler();
     this.executor = new SerialExecutor(scheduler);
-    this.display = new Display(listener, () -> wanted, latest, clock);
+    this.display = new ListenerDispatcher(listener, () -> wanted, latest, clock);
     this.subscription =
         new Subscription(coordinators, clock, transport, this::runThenPoll, display);
   }

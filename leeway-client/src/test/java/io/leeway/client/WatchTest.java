@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(30)
 class WatchTest {
-  private static final int CROWD = 5 * Doorway.AT_A_TIME;
+  private static final int CROWD = 5 * ConnectionLimiter.AT_A_TIME;
 
   private final FakeCoordinator first = new FakeCoordinator();
   private final FakeCoordinator second = new FakeCoordinator();

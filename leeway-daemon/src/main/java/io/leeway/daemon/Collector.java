@@ -1,7 +1,7 @@
 package io.leeway.daemon;
 
 import io.leeway.agent.Agent;
-import io.leeway.agent.Pacer;
+import io.leeway.agent.SamplingScheduler;
 import io.leeway.daemon.input.Input;
 import io.leeway.daemon.input.Sample;
 import io.leeway.daemon.input.Sampling;
@@ -51,7 +51,7 @@ final class Collector {
   }
 
   private void run() {
-    Pacer pacer = agent.pacer(sampling.interval());
+    SamplingScheduler pacer = agent.pacer(sampling.interval());
     try (input) {
       while (true) {
         Sample sample = takeSample();

@@ -5,10 +5,10 @@ import io.leeway.core.link.Sample;
 import io.leeway.core.metric.Interval;
 import io.leeway.core.roster.Positions;
 import io.leeway.protocol.datagram.Datagram;
-import io.leeway.protocol.time.Rhythm;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.MalformedMessageException;
-import io.leeway.protocol.wire.Vocabulary;
-import io.leeway.protocol.wire.Vocabulary.Message;
+import io.leeway.protocol.wire.MessageCodec;
+import io.leeway.protocol.wire.MessageCodec.Message;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.RecordComponent;
 import java.nio.ByteBuffer;
@@ -28,7 +28,7 @@ record Distortion(Choices choices) {
   private static final List<Long> LONGS =
       List.of(0L, 1L, -1L, 1L << 31, 1L << 40, 1L << 62, -1L << 62, Long.MAX_VALUE, Long.MIN_VALUE);
   private static final List<Long> STEPS =
-      List.of(1L, -1L, 50_000L, -900_000L, Rhythm.DEFAULT.beatUs(), -Rhythm.DEFAULT.beatUs());
+      List.of(1L, -1L, 50_000L, -900_000L, Timetable.DEFAULT.beatUs(), -Timetable.DEFAULT.beatUs());
   private static final List<Integer> INDEXES =
       List.of(0, 1, 2, 3, 4, 64, 19_999, Integer.MAX_VALUE);
   private static final List<Integer> BITS = List.of(0, 1, 2, 3, 4, 64, 19_999, 1_000_000);
@@ -56,7 +56,7 @@ record Distortion(Choices choices) {
         : asReceived(Datagram.WIRE, (Datagram) distorted);
   }
 
-  private static <M extends Message> List<Message> asReceived(Vocabulary<M> wire, M message) {
+  private static <M extends Message> List<Message> asReceived(MessageCodec<M> wire, M message) {
     try {
       return List.of(wire.decode(ByteBuffer.wrap(wire.encode(message))));
     } catch (MalformedMessageException refused) {

@@ -1,7 +1,7 @@
 package io.leeway.fuzz;
 
 import io.leeway.core.link.RelayHello;
-import io.leeway.protocol.wire.Vocabulary.Message;
+import io.leeway.protocol.wire.MessageCodec.Message;
 import io.leeway.simulation.world.Host;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,15 +21,15 @@ final class LiarTarget implements Target {
   @Override
   public void accept(byte[] input) {
     Choices choices = new Choices(input);
-    Village village = new Village();
-    village.runBeats(choices.below(Village.BEATS_TO_SETTLE + 1));
+    SmallCluster cluster = new SmallCluster();
+    cluster.runBeats(choices.below(SmallCluster.BEATS_TO_SETTLE + 1));
     boolean relaysLie = choices.below(3) > 0;
-    for (Host liar : relaysLie ? village.restlessRelays() : village.restlessAgents()) {
+    for (Host liar : relaysLie ? cluster.restlessRelays() : cluster.restlessAgents()) {
       List<Message> said = new ArrayList<>();
-      village.network().corrupt(liar, message -> lie(message, said, choices));
+      cluster.network().corrupt(liar, message -> lie(message, said, choices));
     }
-    village.runBeats(BEATS_OF_LIES);
-    if (!village.honestZoneIsAnswered()) {
+    cluster.runBeats(BEATS_OF_LIES);
+    if (!cluster.honestZoneIsAnswered()) {
       throw new AssertionError("the honest zone has no bounded answer");
     }
   }

@@ -19,12 +19,12 @@ final class LogTarget implements Target {
           new Command.Announce("c2", "c2:1", "c2:2"),
           new Command.Activate("c1"),
           new Command.Activate("c2"),
-          new Command.DeclareMetric(Village.LOAD),
+          new Command.DeclareMetric(SmallCluster.LOAD),
           new Command.Enrol("a", List.of(member("a1"), member("a2"))),
           new Command.Enrol("b", List.of(member("b1"))),
           new Command.PutQuery("q", Query.parse("sum(load{site=~\"a.*\"}) within 1% every 1s")),
           new Command.PutQuery("r", Query.parse("max(load) within 1")),
-          new Command.Reinstate(
+          new Command.RestoreQueries(
               9, List.of(new StandingQuery("s", Query.parse("min(load) within 1"), 7, 0, "t"))),
           new Command.DeleteQuery("r"),
           new Command.Configure(Settings.DEFAULT),

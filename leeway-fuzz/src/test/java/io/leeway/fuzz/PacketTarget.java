@@ -1,8 +1,8 @@
 package io.leeway.fuzz;
 
 import io.leeway.protocol.datagram.Hello;
-import io.leeway.protocol.seal.Courier;
 import io.leeway.protocol.seal.KeyRing;
+import io.leeway.protocol.seal.PacketCodec;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.MalformedMessageException;
 import java.net.InetAddress;
@@ -18,8 +18,8 @@ final class PacketTarget implements Target {
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 1);
 
   private final KeyRing zoneKeys = KeyRing.random();
-  private final Courier relay =
-      Courier.atRelay(
+  private final PacketCodec relay =
+      PacketCodec.atRelay(
           () -> zoneKeys,
           1,
           Clock.SYSTEM,
@@ -42,7 +42,7 @@ final class PacketTarget implements Target {
   public List<byte[]> seeds() {
     KeyRing wrongKeys = KeyRing.random().forSource("s1");
     List<byte[]> packets = new ArrayList<>();
-    Courier.atSource("s1", () -> wrongKeys, Clock.SYSTEM, (to, packet) -> packets.add(packet))
+    PacketCodec.atSource("s1", () -> wrongKeys, Clock.SYSTEM, (to, packet) -> packets.add(packet))
         .send(SOMEWHERE, new Hello("s1", 1, 0, false, new TreeMap<>(), List.of("load")));
     return packets;
   }

@@ -36,7 +36,7 @@ final class QueryTarget implements Target {
         Stream.of(
             "avg(a{b!='c\\'', d=~\"(?i)(x|y{2,3})+[^z]\\d\\pL\", e!~\"p|q\\.r\",}) width 1e-3 or 2.5%",
             "quantile(0.999, a:b) within 1e20 every 0.25s");
-    return Stream.concat(Village.QUERIES.stream(), spellings)
+    return Stream.concat(SmallCluster.QUERIES.stream(), spellings)
         .map(text -> text.getBytes(UTF_8))
         .toList();
   }

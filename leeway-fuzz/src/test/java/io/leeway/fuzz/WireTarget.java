@@ -1,7 +1,7 @@
 package io.leeway.fuzz;
 
 import io.leeway.protocol.wire.MalformedMessageException;
-import io.leeway.protocol.wire.Vocabulary;
+import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.Wiretap;
 import java.nio.ByteBuffer;
@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 
 /** A decoder may throw nothing but "malformed", and what it accepts must be fit to pass on. */
-record WireTarget<M extends Vocabulary.Message>(Vocabulary<M> wire, Class<M> family)
+record WireTarget<M extends MessageCodec.Message>(MessageCodec<M> wire, Class<M> family)
     implements Target {
   @Override
   public void accept(byte[] input) {
@@ -27,19 +27,19 @@ record WireTarget<M extends Vocabulary.Message>(Vocabulary<M> wire, Class<M> fam
   @Override
   public List<byte[]> seeds() {
     Map<Class<?>, byte[]> lastOfKind = new LinkedHashMap<>();
-    Village village = new Village();
-    village
+    SmallCluster cluster = new SmallCluster();
+    cluster
         .network()
         .tap(
             new Wiretap() {
               @Override
-              public void onSent(Host from, Host to, Vocabulary.Message message, int bytes) {
+              public void onSent(Host from, Host to, MessageCodec.Message message, int bytes) {
                 if (family.isInstance(message)) {
                   lastOfKind.put(message.getClass(), wire.encode(family.cast(message)));
                 }
               }
             });
-    village.runBeats(Village.BEATS_TO_SETTLE + 3);
+    cluster.runBeats(SmallCluster.BEATS_TO_SETTLE + 3);
     return List.copyOf(lastOfKind.values());
   }
 }

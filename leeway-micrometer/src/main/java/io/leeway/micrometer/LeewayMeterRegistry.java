@@ -3,8 +3,8 @@ package io.leeway.micrometer;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.agent.Agent;
-import io.leeway.agent.Pacer;
 import io.leeway.agent.Rate;
+import io.leeway.agent.SamplingScheduler;
 import io.leeway.agent.SourceConfig;
 import io.leeway.protocol.time.Clock;
 import io.micrometer.core.instrument.Tags;
@@ -61,7 +61,7 @@ public final class LeewayMeterRegistry extends SimpleMeterRegistry {
   }
 
   private void sampleUntilClosed() {
-    Pacer pacer = agent.pacer(INTERVAL);
+    SamplingScheduler pacer = agent.pacer(INTERVAL);
     try {
       while (true) {
         pacer.awaitSample();

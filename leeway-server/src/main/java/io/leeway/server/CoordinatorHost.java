@@ -13,8 +13,8 @@ import io.leeway.security.Credentials;
 import io.leeway.server.CoordinatorOptions.BuiltInRelay;
 import io.leeway.server.http.HttpApi;
 import io.leeway.server.net.Addresses;
-import io.leeway.server.net.Driver;
 import io.leeway.server.net.EventLoops;
+import io.leeway.server.net.MachineRunner;
 import io.leeway.server.net.TcpLinks;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -89,12 +89,12 @@ public final class CoordinatorHost implements AutoCloseable {
 
   private CoordinatorConfig startCoordinator(
       CoordinatorOptions options, EventLoops loops, TrafficMeter meter) throws IOException {
-    Driver driver = loops.newDriver();
+    MachineRunner runner = loops.newRunner();
     Credentials forCatalog = options.externalZooKeeper() ? null : options.credentials();
-    ZooKeeperLog log = new ZooKeeperLog(options.catalog(), forCatalog, driver);
+    ZooKeeperLog log = new ZooKeeperLog(options.catalog(), forCatalog, runner);
     closers.push(log::close);
-    TcpLinks links = new TcpLinks(loops, driver, meter.atCoordinator(), options.credentials());
-    closers.push(() -> driver.stop(links::close));
+    TcpLinks links = new TcpLinks(loops, runner, meter.atCoordinator(), options.credentials());
+    closers.push(() -> runner.stop(links::close));
 
     CoordinatorConfig identity =
         identify(
@@ -103,17 +103,23 @@ public final class CoordinatorHost implements AutoCloseable {
             api.listen(options.http(), options.credentials()));
     SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
     Coordinator coordinator =
-        driver.call(
+        runner.call(
             () -> {
               Coordinator made =
                   new Coordinator(
-                      identity, Clock.SYSTEM, random, links, log, api.audience(), new FailureLog());
+                      identity,
+                      Clock.SYSTEM,
+                      random,
+                      links,
+                      log,
+                      api.answerListener(),
+                      new FailureLog());
               log.start(made.logListener());
               links.start(made);
-              driver.start(made);
+              runner.start(made);
               return made;
             });
-    api.serve(coordinator.desk(), driver, meter);
+    api.serve(coordinator.coordinatorApi(), runner, meter);
     return identity;
   }
 

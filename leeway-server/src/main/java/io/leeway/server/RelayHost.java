@@ -6,10 +6,10 @@ import io.leeway.protocol.seal.KeyRing;
 import io.leeway.protocol.text.Notation;
 import io.leeway.protocol.time.Clock;
 import io.leeway.security.Credentials;
-import io.leeway.server.net.Driver;
 import io.leeway.server.net.EventLoops;
-import io.leeway.server.net.Tally;
+import io.leeway.server.net.MachineRunner;
 import io.leeway.server.net.TcpLinks;
+import io.leeway.server.net.TrafficCounter;
 import io.leeway.server.net.UdpPort;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -20,12 +20,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A running relay, with a UDP port and a link of its own, on loops that others may share. */
 public final class RelayHost implements AutoCloseable {
-  private final Driver driver;
+  private final MachineRunner runner;
   private final UdpPort port;
   private final TcpLinks links;
 
-  private RelayHost(Driver driver, UdpPort port, TcpLinks links) {
-    this.driver = driver;
+  private RelayHost(MachineRunner runner, UdpPort port, TcpLinks links) {
+    this.runner = runner;
     this.port = port;
     this.links = links;
   }
@@ -62,8 +62,8 @@ public final class RelayHost implements AutoCloseable {
       InetSocketAddress listen,
       @Nullable Credentials credentials,
       EventLoops loops,
-      Tally datagrams,
-      Tally frames)
+      TrafficCounter datagrams,
+      TrafficCounter frames)
       throws IOException {
     config.coordinators().forEach(Notation::address);
     if (credentials != null && !credentials.identity().zone().equals(config.zone())) {
@@ -72,13 +72,13 @@ public final class RelayHost implements AutoCloseable {
               .formatted(credentials.folder(), credentials.identity(), config.zone()));
     }
     Supplier<KeyRing> zoneKeys = credentials == null ? null : credentials.watchZoneKeys();
-    Driver driver = loops.newDriver();
+    MachineRunner runner = loops.newRunner();
     RelayHost host =
         new RelayHost(
-            driver,
-            new UdpPort(listen, zoneKeys, loops, driver, datagrams),
-            new TcpLinks(loops, driver, frames, credentials));
-    return driver.call(() -> host.run(config));
+            runner,
+            new UdpPort(listen, zoneKeys, loops, runner, datagrams),
+            new TcpLinks(loops, runner, frames, credentials));
+    return runner.call(() -> host.run(config));
   }
 
   public InetSocketAddress address() {
@@ -88,7 +88,7 @@ public final class RelayHost implements AutoCloseable {
   /** Stops without a word to anyone, as a crash would. */
   @Override
   public void close() {
-    driver.stop(
+    runner.stop(
         () -> {
           port.close();
           links.close();
@@ -100,7 +100,7 @@ public final class RelayHost implements AutoCloseable {
     Relay relay = new Relay(config, Clock.SYSTEM, random, port, links);
     links.start(relay);
     port.start(relay::onDatagram);
-    driver.start(
+    runner.start(
         () -> {
           port.drain();
           return relay.poll();

@@ -4,7 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.leeway.server.net.Tally;
+import io.leeway.server.net.TrafficCounter;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -80,12 +80,12 @@ public final class TrafficMeter {
   }
 
   /** For the sockets of a relay. */
-  Tally atRelay() {
+  TrafficCounter atRelay() {
     return new SocketTally(false);
   }
 
   /** For the sockets on which a coordinator's process hears from others. */
-  Tally atCoordinator() {
+  TrafficCounter atCoordinator() {
     return new SocketTally(true);
   }
 
@@ -97,7 +97,7 @@ public final class TrafficMeter {
     return Math.max(1, (bytes + BYTES_PER_MESSAGE - 1) / BYTES_PER_MESSAGE);
   }
 
-  private final class SocketTally implements Tally {
+  private final class SocketTally implements TrafficCounter {
     private final boolean atCoordinator;
 
     SocketTally(boolean atCoordinator) {

@@ -7,10 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leeway.client.LeewayClient;
 import io.leeway.client.LeewayException;
-import io.leeway.client.Trust;
+import io.leeway.client.TlsTrust;
 import io.leeway.core.link.Frame;
 import io.leeway.core.link.PeerHello;
-import io.leeway.core.link.Pulse;
+import io.leeway.core.link.RelayHeartbeat;
 import io.leeway.core.link.RelayHello;
 import io.leeway.protocol.text.Notation;
 import io.leeway.security.Access;
@@ -59,7 +59,7 @@ class AccessTest {
     cluster = new SecureCluster(dir);
     http =
         HttpClient.newBuilder()
-            .sslContext(Trust.inAuthority(cluster.keys.authorityCertificate()))
+            .sslContext(TlsTrust.inAuthority(cluster.keys.authorityCertificate()))
             .build();
   }
 
@@ -191,7 +191,7 @@ class AccessTest {
     try (Socket socket = caller.createSocket(address.getHostString(), address.getPort())) {
       socket.setSoTimeout(5_000);
       DataOutputStream out = new DataOutputStream(socket.getOutputStream());
-      for (Frame frame : List.of(hello, new Pulse(0))) {
+      for (Frame frame : List.of(hello, new RelayHeartbeat(0))) {
         byte[] bytes = Frame.WIRE.encode(frame);
         out.writeInt(bytes.length);
         out.write(bytes);

@@ -2,7 +2,7 @@ package io.leeway.server;
 
 import static java.util.stream.Collectors.joining;
 
-import io.leeway.client.Trust;
+import io.leeway.client.TlsTrust;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -128,7 +128,7 @@ final class HostileClient {
   HostileClient(SecureCluster cluster, String readToken, String writeToken) throws IOException {
     this.http =
         HttpClient.newBuilder()
-            .sslContext(Trust.inAuthority(cluster.keys.authorityCertificate()))
+            .sslContext(TlsTrust.inAuthority(cluster.keys.authorityCertificate()))
             .build();
     this.coordinator = cluster.coordinator.httpAddress();
     this.readToken = readToken;

@@ -13,8 +13,8 @@ import io.leeway.client.Answer;
 import io.leeway.client.LeewayClient;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.Hello;
-import io.leeway.protocol.seal.Courier;
 import io.leeway.protocol.seal.KeyRing;
+import io.leeway.protocol.seal.PacketCodec;
 import io.leeway.protocol.time.Clock;
 import io.leeway.security.authority.Rotation;
 import io.leeway.server.Wiretap.Captured;
@@ -177,7 +177,7 @@ class SealedFleetTest {
   }
 
   private static String sourceOf(byte[] packet) {
-    return Courier.claimedSource(ByteBuffer.wrap(packet));
+    return PacketCodec.claimedSource(ByteBuffer.wrap(packet));
   }
 
   private static boolean isChallenge(byte[] packet) {
@@ -186,7 +186,7 @@ class SealedFleetTest {
 
   private static ByteBuffer forgery(String id, InetSocketAddress relay) {
     List<byte[]> sealed = new ArrayList<>();
-    Courier.atSource(id, KeyRing::random, Clock.SYSTEM, (to, packet) -> sealed.add(packet))
+    PacketCodec.atSource(id, KeyRing::random, Clock.SYSTEM, (to, packet) -> sealed.add(packet))
         .send(relay, new Hello(id, 1, 0, false, new TreeMap<>(), List.of(LOAD.name())));
     return ByteBuffer.wrap(sealed.get(0));
   }

@@ -1,7 +1,7 @@
 package io.leeway.bench.fleet;
 
 import io.leeway.client.LeewayClient;
-import io.leeway.client.Trust;
+import io.leeway.client.TlsTrust;
 import io.leeway.protocol.seal.KeyRing;
 import io.leeway.protocol.seal.SecretFile;
 import io.leeway.security.Credentials;
@@ -73,7 +73,7 @@ public record Secrets(Optional<KeyFolder> folder) {
         HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).executor(Runnable::run);
     try {
       if (folder.isPresent()) {
-        http.sslContext(Trust.inAuthority(folder.get().authorityCertificate()));
+        http.sslContext(TlsTrust.inAuthority(folder.get().authorityCertificate()));
       }
       return http.build();
     } catch (IOException e) {

@@ -141,7 +141,7 @@ public final class SimulatedFleet implements AutoCloseable {
                 source,
                 server.phaseUs(),
                 config(server, relays, zoneKeys, options.clockError()),
-                new Troubles(own, timeline),
+                new SourceFaults(own, timeline),
                 loops.get(inPhaseOrder.size() % loops.size())));
       }
     }

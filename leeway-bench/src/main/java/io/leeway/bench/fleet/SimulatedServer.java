@@ -12,14 +12,15 @@ final class SimulatedServer {
 
   final int index;
   final long phaseUs;
-  final Troubles troubles;
+  final SourceFaults troubles;
 
   private final SourceConfig config;
   private final AgentLoop loop;
   private @Nullable Source agent;
   private Gauge[] gauges = NO_GAUGES;
 
-  SimulatedServer(int index, long phaseUs, SourceConfig config, Troubles troubles, AgentLoop loop) {
+  SimulatedServer(
+      int index, long phaseUs, SourceConfig config, SourceFaults troubles, AgentLoop loop) {
     this.index = index;
     this.phaseUs = phaseUs;
     this.config = config;

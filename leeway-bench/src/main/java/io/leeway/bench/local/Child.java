@@ -22,7 +22,7 @@ public final class Child {
 
   private static final int LOG_LINES_SHOWN = 12;
 
-  private final Duty duty;
+  private final ProcessRole duty;
   private final String name;
   private final List<String> command;
   private final Path log;
@@ -38,7 +38,7 @@ public final class Child {
    * @param command for every life
    * @param firstLifeOnly further arguments
    */
-  Child(Duty duty, String name, List<String> command, List<String> firstLifeOnly, Path log)
+  Child(ProcessRole duty, String name, List<String> command, List<String> firstLifeOnly, Path log)
       throws IOException {
     this.duty = duty;
     this.name = name;
@@ -47,7 +47,7 @@ public final class Child {
     this.process = spawn(Stream.concat(command.stream(), firstLifeOnly.stream()).toList(), log);
   }
 
-  public Duty duty() {
+  public ProcessRole duty() {
     return duty;
   }
 

@@ -29,7 +29,8 @@ public final class Launcher implements AutoCloseable {
     this.logs = Files.createDirectories(logs);
   }
 
-  public Child start(Duty duty, String name, Host host, int heapMegabytes, Arguments arguments)
+  public Child start(
+      ProcessRole duty, String name, Host host, int heapMegabytes, Arguments arguments)
       throws IOException {
     List<String> command = new ArrayList<>(host.commandPrefix());
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());

@@ -220,7 +220,11 @@ public final class LocalCluster {
             .with("--credentials", secrets.folder().map(KeyFolder::catalog))
             .atFirst("--bootstrap");
     return launcher.start(
-        Duty.CATALOG, name, placement.catalogMember(member), CATALOG_HEAP_MEGABYTES, arguments);
+        ProcessRole.CATALOG,
+        name,
+        placement.catalogMember(member),
+        CATALOG_HEAP_MEGABYTES,
+        arguments);
   }
 
   private Child startCoordinator(int index) throws IOException {
@@ -237,7 +241,11 @@ public final class LocalCluster {
             .with("--allocator", shape.allocator())
             .with("--traffic-file", newTrafficFile(name));
     return launcher.start(
-        Duty.COORDINATORS, name, placement.coordinator(index), coordinatorHeapMegabytes, arguments);
+        ProcessRole.COORDINATORS,
+        name,
+        placement.coordinator(index),
+        coordinatorHeapMegabytes,
+        arguments);
   }
 
   private Child startRelayHost(int host, Path workloadFolder) throws IOException {
@@ -252,7 +260,8 @@ public final class LocalCluster {
             .with("--coordinators", addresses.coordinators())
             .with("--traffic-file", newTrafficFile(name));
     int held = relays().seatsOfHost(host).stream().mapToInt(s -> s.zone().sources().size()).sum();
-    return launcher.start(Duty.RELAYS, name, group.host(), sizing.heapMegabytes(held), arguments);
+    return launcher.start(
+        ProcessRole.RELAYS, name, group.host(), sizing.heapMegabytes(held), arguments);
   }
 
   private Path newTrafficFile(String name) {

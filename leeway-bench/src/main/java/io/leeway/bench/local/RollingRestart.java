@@ -3,7 +3,7 @@ package io.leeway.bench.local;
 import io.leeway.bench.fleet.Timeline;
 import io.leeway.client.ClusterStatus;
 import io.leeway.client.LeewayClient;
-import io.leeway.protocol.time.Rhythm;
+import io.leeway.protocol.time.Timetable;
 import java.io.IOException;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -11,7 +11,7 @@ import java.util.function.Predicate;
 /** Restarts every process of a cluster in turn, step for step as docs/operating.md says to. */
 public final class RollingRestart {
   private static final long POLL_US = 100_000;
-  private static final long RELAY_SETTLING_US = 2 * Rhythm.DEFAULT.beatUs();
+  private static final long RELAY_SETTLING_US = 2 * Timetable.DEFAULT.beatUs();
 
   private interface Condition {
     boolean holds() throws IOException;

@@ -1,6 +1,6 @@
 package io.leeway.bench.local;
 
-import io.leeway.protocol.time.Rhythm;
+import io.leeway.protocol.time.Timetable;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -51,9 +51,9 @@ public record Sizing(int cores, int sources, int metrics) {
   Duration spread() {
     long burstUs = (long) sources * (REPORT_US + metrics * READING_US) / cores;
     return Duration.of(
-        burstUs < 2 * Rhythm.SPREAD_US
-            ? Rhythm.SPREAD_US
-            : Math.min(Rhythm.WIDEST_SPREAD_US, burstUs),
+        burstUs < 2 * Timetable.SPREAD_US
+            ? Timetable.SPREAD_US
+            : Math.min(Timetable.WIDEST_SPREAD_US, burstUs),
         ChronoUnit.MICROS);
   }
 
@@ -103,7 +103,7 @@ public record Sizing(int cores, int sources, int metrics) {
    * thousands of agents or dozens of relays would pause them all at once, as no real fleet does, so
    * it gets a concurrent collector.
    */
-  List<String> collectorOptions(Duty duty) {
+  List<String> collectorOptions(ProcessRole duty) {
     if (cores < ROOMY_CORES) {
       return List.of("-XX:+UseSerialGC");
     }

@@ -71,6 +71,6 @@ class ChildTest {
   }
 
   private static Child shell(String script, Path log) throws IOException {
-    return new Child(Duty.FLEET, "name", List.of("sh", "-c", script), List.of(), log);
+    return new Child(ProcessRole.FLEET, "name", List.of("sh", "-c", script), List.of(), log);
   }
 }

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.cli.Exit;
 import io.leeway.core.allocation.Allocator;
-import io.leeway.protocol.time.Rhythm;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.replay.Replay;
 import io.leeway.simulation.replay.ReplayText;
 import io.leeway.workload.Workload;
@@ -66,7 +66,7 @@ public final class ReplayCommand implements Callable<Integer> {
         new Replay.Setup(
             allocator,
             MICROSECONDS.convert(clockError),
-            new Rhythm(MICROSECONDS.convert(lease)),
+            new Timetable(MICROSECONDS.convert(lease)),
             MICROSECONDS.convert(roundTrip));
     Workload workload = workloadOption.read();
     Replay.Result result =

@@ -1,6 +1,6 @@
 package io.leeway.cli.bench;
 
-import io.leeway.bench.Playground;
+import io.leeway.bench.DemoCluster;
 import io.leeway.bench.local.Launcher;
 import io.leeway.cli.Exit;
 import java.io.IOException;
@@ -21,7 +21,7 @@ public final class UpCommand implements Callable<Integer> {
       names = "--port",
       paramLabel = "N",
       description = "The first of the three coordinators' HTTP ports. Default: ${DEFAULT-VALUE}.")
-  int port = Playground.USUAL_PORT;
+  int port = DemoCluster.USUAL_PORT;
 
   @Option(
       names = "--sources",
@@ -31,7 +31,7 @@ public final class UpCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    new Playground(port, sources, spec.commandLine().getOut()::println)
+    new DemoCluster(port, sources, spec.commandLine().getOut()::println)
         .run(new Launcher.Program(spec.root().userObject().getClass(), List.of()));
     return Exit.OK.code();
   }

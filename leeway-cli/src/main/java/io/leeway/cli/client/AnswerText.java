@@ -2,10 +2,10 @@ package io.leeway.cli.client;
 
 import io.leeway.cli.Table;
 import io.leeway.client.Answer;
-import io.leeway.client.Estimate;
 import io.leeway.client.Group;
 import io.leeway.client.Notice;
 import io.leeway.client.Ranked;
+import io.leeway.client.Result;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
@@ -32,7 +32,7 @@ final class AnswerText {
 
   private AnswerText() {}
 
-  static String interval(Estimate answer) {
+  static String interval(Result answer) {
     Double lo = answer.lo();
     Double hi = answer.hi();
     return lo == null || hi == null ? "-" : interval(lo, hi);
@@ -68,12 +68,12 @@ final class AnswerText {
   }
 
   /** Why the answer is not bounded, and who is missing; empty if there is nothing to say. */
-  static String caveat(Estimate answer) {
+  static String caveat(Result answer) {
     String reason = Objects.requireNonNullElse(answer.reason(), "");
     return answer.missing() == 0 ? reason : reason + " (missing " + missing(answer) + ")";
   }
 
-  static String missing(Estimate answer) {
+  static String missing(Result answer) {
     String count = answer.missing() + " of " + answer.members();
     if (answer.missingSources().isEmpty()) {
       return count;
@@ -120,7 +120,7 @@ final class AnswerText {
     return exact.setScale(places, direction).stripTrailingZeros().toPlainString();
   }
 
-  private static void addRanking(Table table, Estimate estimate, String labels) {
+  private static void addRanking(Table table, Result estimate, String labels) {
     for (Ranked ranked : estimate.ranking()) {
       boolean certain = ranked.bestRank() == ranked.worstRank();
       String rank = ranked.bestRank() + (certain ? "" : " to " + ranked.worstRank());
@@ -137,7 +137,7 @@ final class AnswerText {
     return bounded + " of " + answer.groups().size() + " groups bounded";
   }
 
-  private static String alert(Estimate estimate) {
+  private static String alert(Result estimate) {
     return Objects.toString(estimate.alert(), "");
   }
 

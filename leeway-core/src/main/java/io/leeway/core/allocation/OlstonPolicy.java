@@ -2,8 +2,8 @@ package io.leeway.core.allocation;
 
 import static java.util.Objects.requireNonNull;
 
-import io.leeway.core.evidence.Mirror;
-import io.leeway.core.link.Group;
+import io.leeway.core.evidence.RelaySession;
+import io.leeway.core.link.SourceSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -29,7 +29,7 @@ final class OlstonPolicy implements WidthPolicy {
   /** As a share of its width. Unrationed, the first few in line take all of a large sum's room. */
   private static final double MOST_GROWTH = 0.5;
 
-  private record Key(Mirror mirror, Group group) {}
+  private record Key(RelaySession relaySession, SourceSet group) {}
 
   /**
    * @param parts its slack, in equal parts. Budgets rise and fall from beat to beat, and slack that
@@ -42,18 +42,19 @@ final class OlstonPolicy implements WidthPolicy {
   private int beats;
 
   @Override
-  public void share(List<Budget> budgets, List<Unit> units, Chores chores) {
+  public void share(List<WidthBudget> budgets, List<AllocationUnit> units, TaskQueue chores) {
     boolean periodEnds = ++beats % PERIOD_BEATS == 0;
-    Map<Unit, Double> burdens = new LinkedHashMap<>();
-    Map<Unit, Integer> counted = new IdentityHashMap<>();
-    for (Unit unit : units) {
-      int escapes = unit.zone.mirror().escapes(unit.group.sources().get(0), unit.group.metric());
+    Map<AllocationUnit, Double> burdens = new LinkedHashMap<>();
+    Map<AllocationUnit, Integer> counted = new IdentityHashMap<>();
+    for (AllocationUnit unit : units) {
+      int escapes =
+          unit.zone.relaySession().escapes(unit.group.sources().get(0), unit.group.metric());
       Past past = pasts.getOrDefault(key(unit), new Past(1, escapes));
       unit.slack = past.parts() * UniformPolicy.equalPart(unit) * (periodEnds ? 1 - SHRINK : 1);
       burdens.put(unit, (escapes - past.escapes()) / Math.max(1, unit.slack));
       counted.put(unit, periodEnds ? escapes : past.escapes());
     }
-    Budget.fit(budgets, units, 1);
+    WidthBudget.fit(budgets, units, 1);
     if (periodEnds) {
       setTargets(budgets, burdens);
       grow(budgets, burdens);
@@ -65,11 +66,11 @@ final class OlstonPolicy implements WidthPolicy {
   }
 
   /** At the optimum each burden is the sum of its queries' targets, which are kept as prices. */
-  private static void setTargets(List<Budget> budgets, Map<Unit, Double> burdens) {
+  private static void setTargets(List<WidthBudget> budgets, Map<AllocationUnit, Double> burdens) {
     for (int round = 0; round < TARGET_ROUNDS; round++) {
-      for (Budget budget : budgets) {
+      for (WidthBudget budget : budgets) {
         double unexplained = 0;
-        for (Unit unit : budget.units) {
+        for (AllocationUnit unit : budget.units) {
           unexplained += deviation(unit, burdens);
         }
         budget.price = Math.max(0, budget.price + unexplained / budget.units.size());
@@ -77,13 +78,13 @@ final class OlstonPolicy implements WidthPolicy {
     }
   }
 
-  private static void grow(List<Budget> budgets, Map<Unit, Double> burdens) {
-    Map<Budget, Double> room = new IdentityHashMap<>();
+  private static void grow(List<WidthBudget> budgets, Map<AllocationUnit, Double> burdens) {
+    Map<WidthBudget, Double> room = new IdentityHashMap<>();
     budgets.forEach(budget -> room.put(budget, budget.limit - budget.spent()));
-    List<Unit> neediestFirst = new ArrayList<>(burdens.keySet());
+    List<AllocationUnit> neediestFirst = new ArrayList<>(burdens.keySet());
     neediestFirst.removeIf(unit -> requireNonNull(burdens.get(unit)) == 0);
     neediestFirst.sort(Comparator.comparingDouble(unit -> -deviation(unit, burdens)));
-    for (Unit unit : neediestFirst) {
+    for (AllocationUnit unit : neediestFirst) {
       double free = unit.budgets.stream().mapToDouble(room::get).min().orElseThrow();
       double ration = MOST_GROWTH * Math.max(unit.slack, UniformPolicy.equalPart(unit));
       double growth = Math.max(0, Math.min(free, ration));
@@ -92,15 +93,15 @@ final class OlstonPolicy implements WidthPolicy {
     }
   }
 
-  private static double deviation(Unit unit, Map<Unit, Double> burdens) {
+  private static double deviation(AllocationUnit unit, Map<AllocationUnit, Double> burdens) {
     double deviation = requireNonNull(burdens.get(unit));
-    for (Budget budget : unit.budgets) {
+    for (WidthBudget budget : unit.budgets) {
       deviation -= budget.price;
     }
     return deviation;
   }
 
-  private static Key key(Unit unit) {
-    return new Key(unit.zone.mirror(), unit.group);
+  private static Key key(AllocationUnit unit) {
+    return new Key(unit.zone.relaySession(), unit.group);
   }
 }

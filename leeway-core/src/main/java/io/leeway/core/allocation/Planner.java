@@ -2,17 +2,17 @@ package io.leeway.core.allocation;
 
 import static java.util.Objects.requireNonNull;
 
-import io.leeway.core.evidence.Mirror;
+import io.leeway.core.evidence.RelaySession;
 import io.leeway.core.failure.FailureListener;
-import io.leeway.core.reduction.Fenced;
+import io.leeway.core.reduction.BandedReduction;
 import io.leeway.core.reduction.Reduction;
 import io.leeway.core.roster.Roster;
 import io.leeway.core.roster.Zone;
 import io.leeway.core.terms.LiveTerm;
-import io.leeway.core.terms.TermBook;
-import io.leeway.core.zone.Post;
-import io.leeway.protocol.time.Rhythm;
+import io.leeway.core.terms.TermRegistry;
+import io.leeway.core.zone.OwnedZone;
 import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.time.TokenBucket;
 import java.util.Collection;
 import java.util.HashMap;
@@ -36,19 +36,19 @@ public final class Planner {
   static final int TERMS_PER_CHORE = 200;
   static final int ZONES_PER_CHORE = 16;
 
-  private final TermBook book;
+  private final TermRegistry registry;
   private final SumAllocation sums;
-  private final Chores chores;
-  private final Map<Mirror, TokenBucket> orderBudgets = new HashMap<>();
+  private final TaskQueue chores;
+  private final Map<RelaySession, TokenBucket> orderBudgets = new HashMap<>();
   private long plannedBeatUs = Long.MIN_VALUE;
   private boolean replanned;
   private long plannedVersion;
   private boolean sessionsChanged;
   private long plansSinceChange;
 
-  public Planner(Allocator allocator, TermBook book, FailureListener failures) {
-    this.book = book;
-    this.chores = new Chores(failures);
+  public Planner(Allocator allocator, TermRegistry registry, FailureListener failures) {
+    this.registry = registry;
+    this.chores = new TaskQueue(failures);
     this.sums = new SumAllocation(allocator);
   }
 
@@ -57,23 +57,24 @@ public final class Planner {
   }
 
   /** Plans if it is time to, and returns when to be called again. */
-  public long poll(TimeFix now, Rhythm rhythm, Roster roster, Collection<Post> posts) {
+  public long poll(
+      TimeFix now, Timetable timetable, Roster roster, Collection<OwnedZone> ownedZones) {
     if (!chores.isEmpty()) {
       chores.doNext();
       return now.monotonicUs() + 1;
     }
     long earliestUs = now.time().earliestUs();
-    long beatUs = rhythm.beatAtOrBefore(earliestUs);
-    long firstUs = beatUs + Rhythm.VERDICT_US;
-    long secondUs = beatUs + rhythm.beatUs() - LAST_CALL_US;
+    long beatUs = timetable.beatAtOrBefore(earliestUs);
+    long firstUs = beatUs + Timetable.DEADLINE_US;
+    long secondUs = beatUs + timetable.beatUs() - LAST_CALL_US;
     if (beatUs != plannedBeatUs && earliestUs >= firstUs) {
       plannedBeatUs = beatUs;
       replanned = false;
-      plan(roster, posts, rhythm, now.monotonicUs());
+      plan(roster, ownedZones, timetable, now.monotonicUs());
     } else if (!replanned && earliestUs >= secondUs) {
       replanned = true;
-      if (sessionsChanged || book.version() != plannedVersion) {
-        plan(roster, posts, rhythm, now.monotonicUs());
+      if (sessionsChanged || registry.version() != plannedVersion) {
+        plan(roster, ownedZones, timetable, now.monotonicUs());
       }
     }
     if (!chores.isEmpty()) {
@@ -82,17 +83,18 @@ public final class Planner {
     if (earliestUs < firstUs) {
       return now.monotonicAfter(firstUs);
     }
-    return now.monotonicAfter(earliestUs < secondUs ? secondUs : firstUs + rhythm.beatUs());
+    return now.monotonicAfter(earliestUs < secondUs ? secondUs : firstUs + timetable.beatUs());
   }
 
-  private void plan(Roster roster, Collection<Post> posts, Rhythm rhythm, long nowUs) {
-    boolean changed = sessionsChanged || book.version() != plannedVersion;
+  private void plan(
+      Roster roster, Collection<OwnedZone> ownedZones, Timetable timetable, long nowUs) {
+    boolean changed = sessionsChanged || registry.version() != plannedVersion;
     plansSinceChange = changed ? 0 : plansSinceChange + 1;
-    plannedVersion = book.version();
+    plannedVersion = registry.version();
     sessionsChanged = false;
-    ZoneDrafts zones = new ZoneDrafts(roster, posts);
+    ZonePlanBuilders zones = new ZonePlanBuilders(roster, ownedZones);
     Map<Boolean, List<LiveTerm>> byBeingSum =
-        book.terms().stream()
+        registry.terms().stream()
             .filter(term -> term.metricIn(roster) >= 0)
             .collect(Collectors.partitioningBy(term -> term.reduction() == Reduction.SUM));
     chores.forEach(
@@ -104,32 +106,34 @@ public final class Planner {
     }
     orderBudgets
         .keySet()
-        .retainAll(zones.all().stream().map(ZoneDraft::mirror).collect(Collectors.toSet()));
+        .retainAll(
+            zones.all().stream().map(ZonePlanBuilder::relaySession).collect(Collectors.toSet()));
     chores.forEach(
         zones.all(),
         ZONES_PER_CHORE,
         zone ->
             zone.sendOrders(
                 orderBudgets.computeIfAbsent(
-                    zone.mirror(), mirror -> orderBudget(mirror.zone(), rhythm, nowUs)),
+                    zone.relaySession(),
+                    relaySession -> orderBudget(relaySession.zone(), timetable, nowUs)),
                 nowUs));
   }
 
-  private static void constrain(LiveTerm term, ZoneDrafts zones) {
+  private static void constrain(LiveTerm term, ZonePlanBuilders zones) {
     if (term.groups().isEmpty()) {
       return;
     }
-    if (term.reduction() instanceof Fenced fenced) {
-      Fences.allocate(term, fenced, zones);
+    if (term.reduction() instanceof BandedReduction fenced) {
+      ExclusionFilters.allocate(term, fenced, zones);
     } else {
-      Band.allocate(term, zones);
+      ExtremeFilters.allocate(term, zones);
     }
   }
 
   /** Enough to order every source twice at the start, as its filters are first learned. */
-  private static TokenBucket orderBudget(Zone zone, Rhythm rhythm, long nowUs) {
+  private static TokenBucket orderBudget(Zone zone, Timetable timetable, long nowUs) {
     double perBeat = ORDERS_PER_BEAT * zone.size() + SPARE_ORDERS;
     return new TokenBucket(
-        2.0 * zone.size() + SPARE_ORDERS, perBeat * 1e6 / rhythm.beatUs(), nowUs);
+        2.0 * zone.size() + SPARE_ORDERS, perBeat * 1e6 / timetable.beatUs(), nowUs);
   }
 }

@@ -7,9 +7,9 @@ import java.util.Map;
 
 /**
  * Shares width by price. Each budget has a price for a tick of slack. Each unit buys slack until
- * one more tick would save fewer reports ({@link Savings}) than it costs at the sum of its budgets'
- * prices. Prices rise where a budget is overspent and fall where it is not. The prices are the
- * Lagrange multipliers of the cheapest split, so that is where this settles.
+ * one more tick would save fewer reports ({@link MarginalSavings}) than it costs at the sum of its
+ * budgets' prices. Prices rise where a budget is overspent and fall where it is not. The prices are
+ * the Lagrange multipliers of the cheapest split, so that is where this settles.
  *
  * <p>Units and prices each take half a step at a time, on a logarithmic scale. Full steps make a
  * unit on the flat part of its curve swing between everything and nothing.
@@ -25,13 +25,13 @@ final class PricedPolicy implements WidthPolicy {
   private Map<LiveTerm, Double> prices = Map.of();
 
   @Override
-  public void share(List<Budget> budgets, List<Unit> units, Chores chores) {
+  public void share(List<WidthBudget> budgets, List<AllocationUnit> units, TaskQueue chores) {
     units.forEach(unit -> unit.slack = UniformPolicy.equalPart(unit));
     // A budget with one unit is only a cap on it.
-    List<Budget> shared = budgets.stream().filter(budget -> budget.units.size() > 1).toList();
+    List<WidthBudget> shared = budgets.stream().filter(budget -> budget.units.size() > 1).toList();
     double[] floors = new double[shared.size()];
     for (int i = 0; i < shared.size(); i++) {
-      Budget budget = shared.get(i);
+      WidthBudget budget = shared.get(i);
       double alone = priceAlone(budget);
       floors[i] = LOWEST_PRICE_SHARE * alone;
       budget.price = prices.getOrDefault(budget.term, alone);
@@ -43,25 +43,26 @@ final class PricedPolicy implements WidthPolicy {
         () -> {
           prices = new HashMap<>();
           shared.forEach(budget -> prices.put(budget.term, budget.price));
-          Budget.fit(budgets, units, 1);
-          Budget.fit(budgets, units, LARGEST_STEP);
+          WidthBudget.fit(budgets, units, 1);
+          WidthBudget.fit(budgets, units, LARGEST_STEP);
         });
   }
 
-  private static void trade(List<Budget> budgets, double[] floors, List<Unit> units) {
+  private static void trade(
+      List<WidthBudget> budgets, double[] floors, List<AllocationUnit> units) {
     units.forEach(PricedPolicy::buy);
     for (int i = 0; i < budgets.size(); i++) {
-      Budget budget = budgets.get(i);
+      WidthBudget budget = budgets.get(i);
       double step = Math.sqrt(budget.spent() / budget.limit);
       step = Math.max(1 / LARGEST_STEP, Math.min(LARGEST_STEP, step));
       budget.price = Math.max(floors[i], budget.price * step);
     }
   }
 
-  private static void buy(Unit unit) {
+  private static void buy(AllocationUnit unit) {
     double price = 0;
     double cap = Double.POSITIVE_INFINITY;
-    for (Budget budget : unit.budgets) {
+    for (WidthBudget budget : unit.budgets) {
       price += budget.price;
       cap = Math.min(cap, budget.limit);
     }
@@ -71,10 +72,10 @@ final class PricedPolicy implements WidthPolicy {
   }
 
   /** About what the price would be if the budget's units were in no other. */
-  private static double priceAlone(Budget budget) {
+  private static double priceAlone(WidthBudget budget) {
     double part = budget.limit / budget.units.size();
     double saved = 0;
-    for (Unit unit : budget.units) {
+    for (AllocationUnit unit : budget.units) {
       saved += unit.savings.atMargin(part);
     }
     return saved / budget.units.size();

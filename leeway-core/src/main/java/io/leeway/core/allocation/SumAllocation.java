@@ -2,16 +2,16 @@ package io.leeway.core.allocation;
 
 import static java.util.Objects.requireNonNull;
 
-import io.leeway.core.answer.Finding;
-import io.leeway.core.link.Group;
+import io.leeway.core.answer.TermResult;
+import io.leeway.core.link.SourceSet;
 import io.leeway.core.metric.Interval;
-import io.leeway.core.reduction.Allowance;
+import io.leeway.core.reduction.AllowedWidth;
+import io.leeway.core.roster.MemberSet;
+import io.leeway.core.roster.MemberSet.Slice;
 import io.leeway.core.roster.Positions;
 import io.leeway.core.roster.Roster;
-import io.leeway.core.roster.Scope;
-import io.leeway.core.roster.Scope.Slice;
-import io.leeway.core.terms.Experience;
 import io.leeway.core.terms.LiveTerm;
+import io.leeway.core.terms.TermStatistics;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -35,14 +35,14 @@ final class SumAllocation {
     return pooled;
   }
 
-  void allocate(List<LiveTerm> sums, ZoneDrafts zones, Chores chores) {
-    List<Budget> budgets = new ArrayList<>();
-    List<ZoneDraft> drafts = zones.all();
+  void allocate(List<LiveTerm> sums, ZonePlanBuilders zones, TaskQueue chores) {
+    List<WidthBudget> budgets = new ArrayList<>();
+    List<ZonePlanBuilder> drafts = zones.all();
     chores.forEach(
         sums,
         Planner.TERMS_PER_CHORE,
         term -> {
-          Budget budget = term.groups().isEmpty() ? null : budget(term, zones);
+          WidthBudget budget = term.groups().isEmpty() ? null : budget(term, zones);
           if (budget != null) {
             budgets.add(budget);
           }
@@ -54,13 +54,13 @@ final class SumAllocation {
     chores.forEach(drafts, Planner.ZONES_PER_CHORE, this::grant);
   }
 
-  private @Nullable Budget budget(LiveTerm term, ZoneDrafts zones) {
+  private @Nullable WidthBudget budget(LiveTerm term, ZonePlanBuilders zones) {
     Roster roster = zones.roster();
     int metric = term.metricIn(roster);
-    Scope scope = term.scope(roster);
-    List<Unit> units = new ArrayList<>();
+    MemberSet scope = term.scope(roster);
+    List<AllocationUnit> units = new ArrayList<>();
     for (Slice slice : zones.slicesOf(term)) {
-      addUnits(zones.of(slice), new Group(metric, slice.positions()), units);
+      addUnits(zones.of(slice), new SourceSet(metric, slice.positions()), units);
     }
     if (units.isEmpty()) {
       return null;
@@ -68,43 +68,44 @@ final class SumAllocation {
     double ownMembers = units.stream().mapToInt(unit -> unit.group.sources().size()).sum();
     double memberShare = ownMembers / scope.members();
     long total = estimateTotal(term, units, memberShare);
-    Allowance allowance =
+    AllowedWidth allowance =
         term.allowance(new Interval(total, total), roster.metrics().get(metric), scope.members());
     double width = allowance.ticks();
     if (allowance.relative()) {
       // A relative bound is a share of the interval's nearer end, not of its middle.
       width /= 1 + width / 2 / Math.abs(total);
     }
-    double share = claimShare(term.experience(), units, memberShare);
-    Budget budget =
-        new Budget(term, units, Math.max(1, width / 2 * share * term.experience().trust()));
-    for (Unit unit : units) {
+    double share = claimShare(term.statistics(), units, memberShare);
+    WidthBudget budget =
+        new WidthBudget(term, units, Math.max(1, width / 2 * share * term.statistics().trust()));
+    for (AllocationUnit unit : units) {
       unit.budgets.add(budget);
       unit.relative &= allowance.relative();
     }
     return budget;
   }
 
-  private void addUnits(ZoneDraft zone, Group group, List<Unit> units) {
+  private void addUnits(ZonePlanBuilder zone, SourceSet group, List<AllocationUnit> units) {
     if (pooled) {
       addUnit(zone.unit(group), units);
       return;
     }
     for (int i = 0; i < group.sources().size(); i++) {
-      addUnit(zone.unit(new Group(group.metric(), Positions.only(group.sources().get(i)))), units);
+      addUnit(
+          zone.unit(new SourceSet(group.metric(), Positions.only(group.sources().get(i)))), units);
     }
   }
 
   /** There is no unit for members of which nothing is known yet. */
-  private static void addUnit(@Nullable Unit unit, List<Unit> units) {
+  private static void addUnit(@Nullable AllocationUnit unit, List<AllocationUnit> units) {
     if (unit != null) {
       units.add(unit);
     }
   }
 
   /** By the last beat, or for a new query by the members that this coordinator has. */
-  private static long estimateTotal(LiveTerm term, List<Unit> units, double memberShare) {
-    Finding latest = term.experience().latest();
+  private static long estimateTotal(LiveTerm term, List<AllocationUnit> units, double memberShare) {
+    TermResult latest = term.statistics().latest();
     if (latest != null) {
       return latest.summary().value().middle();
     }
@@ -112,25 +113,26 @@ final class SumAllocation {
   }
 
   /** Coordinators share a width as one would share it among all their units: by the cube root. */
-  private static double claimShare(Experience experience, List<Unit> units, double memberShare) {
+  private static double claimShare(
+      TermStatistics statistics, List<AllocationUnit> units, double memberShare) {
     double demand = 0;
-    for (Unit unit : units) {
+    for (AllocationUnit unit : units) {
       demand += Math.cbrt(unit.savings.noise() * unit.savings.noise());
     }
-    experience.demand(demand);
-    double others = experience.othersDemand();
+    statistics.demand(demand);
+    double others = statistics.othersDemand();
     return Double.isNaN(others) ? memberShare : demand / (demand + others);
   }
 
-  private void grant(ZoneDraft zone) {
+  private void grant(ZonePlanBuilder zone) {
     if (pooled) {
       zone.sendPools();
       return;
     }
-    for (Unit unit : zone.units()) {
+    for (AllocationUnit unit : zone.units()) {
       int metric = unit.group.metric();
       requireNonNull(zone.limits(unit.group.sources().get(0), metric))
-          .reachAtMost(unit.reach(zone.mirror().metrics().get(metric).tick()));
+          .reachAtMost(unit.reach(zone.relaySession().metrics().get(metric).tick()));
     }
   }
 }

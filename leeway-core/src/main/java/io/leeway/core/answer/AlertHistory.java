@@ -2,7 +2,7 @@ package io.leeway.core.answer;
 
 import io.leeway.core.metric.Range;
 import io.leeway.core.query.Alert;
-import io.leeway.protocol.time.Rhythm;
+import io.leeway.protocol.time.Timetable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class AlertHistory {
   private static final long NEVER = Long.MIN_VALUE;
 
-  private Rhythm rhythm = Rhythm.DEFAULT;
+  private Timetable timetable = Timetable.DEFAULT;
   private long failedAtUs = NEVER;
 
   /** The first and the last of the latest beats in a row at which it held. */
@@ -29,27 +29,27 @@ public final class AlertHistory {
    *
    * @param range null if nothing is known of the value
    */
-  public AlertState observe(Alert alert, @Nullable Range range, long instantUs, Rhythm current) {
+  public AlertState observe(Alert alert, @Nullable Range range, long instantUs, Timetable current) {
     AlertState atInstant = AlertState.of(alert.threshold(), range);
     if (alert.forUs() == 0 || range == null) {
       return atInstant;
     }
     follow(current);
-    if (rhythm.isBeat(instantUs)) {
+    if (timetable.isBeat(instantUs)) {
       remember(atInstant, instantUs);
     }
-    long firstUs = rhythm.beatAtOrBefore(instantUs - alert.forUs());
+    long firstUs = timetable.beatAtOrBefore(instantUs - alert.forUs());
     if (atInstant == AlertState.CLEAR || (firstUs <= failedAtUs && failedAtUs <= instantUs)) {
       return AlertState.CLEAR;
     }
-    boolean held = heldFromUs <= firstUs && rhythm.beatAtOrBefore(instantUs) <= heldUntilUs;
+    boolean held = heldFromUs <= firstUs && timetable.beatAtOrBefore(instantUs) <= heldUntilUs;
     return held ? atInstant : AlertState.UNKNOWN;
   }
 
   /** With another lease the beats fall elsewhere, and those seen so far are in no window. */
-  private void follow(Rhythm current) {
-    if (!current.equals(rhythm)) {
-      rhythm = current;
+  private void follow(Timetable current) {
+    if (!current.equals(timetable)) {
+      timetable = current;
       failedAtUs = NEVER;
       heldUntilUs = NEVER;
     }
@@ -59,7 +59,7 @@ public final class AlertHistory {
     if (state == AlertState.CLEAR) {
       failedAtUs = Math.max(failedAtUs, beatUs);
     } else if (state == AlertState.FIRING && beatUs > heldUntilUs) {
-      heldFromUs = heldUntilUs == beatUs - rhythm.beatUs() ? heldFromUs : beatUs;
+      heldFromUs = heldUntilUs == beatUs - timetable.beatUs() ? heldFromUs : beatUs;
       heldUntilUs = beatUs;
     }
   }

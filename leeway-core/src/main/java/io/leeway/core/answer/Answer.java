@@ -23,16 +23,16 @@ public record Answer(
     long revision,
     long timestampUs,
     long expiresUs,
-    Estimate estimate,
+    Result estimate,
     List<Group> groups) {
 
   /** The members that share these values of the labels in a query's {@code by}. */
-  public record Group(SortedMap<String, String> labels, Estimate estimate) {}
+  public record Group(SortedMap<String, String> labels, Result estimate) {}
 
   public static Answer unavailable(
       StandingQuery query, long timestampUs, long expiresUs, Reason reason) {
-    Estimate none = Estimate.unavailable(reason);
-    Estimate estimate = query.query().alert() == null ? none : none.withAlert(AlertState.UNKNOWN);
+    Result none = Result.unavailable(reason);
+    Result estimate = query.query().alert() == null ? none : none.withAlert(AlertState.UNKNOWN);
     return new Answer(query.id(), query.revision(), timestampUs, expiresUs, estimate, List.of());
   }
 
@@ -89,8 +89,8 @@ public record Answer(
   }
 
   /** An alert with groups is firing if any of them is, and clear if all are. */
-  private static Estimate sumUp(Query query, List<Estimate> groups) {
-    Estimate all = Estimate.ofGroups(groups);
+  private static Result sumUp(Query query, List<Result> groups) {
+    Result all = Result.ofGroups(groups);
     if (query.alert() == null) {
       return all;
     }

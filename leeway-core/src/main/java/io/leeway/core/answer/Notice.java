@@ -1,6 +1,6 @@
 package io.leeway.core.answer;
 
-import io.leeway.protocol.time.Bracket;
+import io.leeway.protocol.time.TimeInterval;
 import java.util.SortedMap;
 
 /**
@@ -14,7 +14,7 @@ public record Notice(
     String query,
     SortedMap<String, String> labels,
     String source,
-    Bracket when,
+    TimeInterval when,
     boolean atLeast,
     double value,
     boolean firing) {}

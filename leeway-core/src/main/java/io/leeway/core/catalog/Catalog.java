@@ -14,11 +14,11 @@ import io.leeway.core.catalog.Command.Evict;
 import io.leeway.core.catalog.Command.Forget;
 import io.leeway.core.catalog.Command.PutQuery;
 import io.leeway.core.catalog.Command.Refuse;
-import io.leeway.core.catalog.Command.Reinstate;
+import io.leeway.core.catalog.Command.RestoreQueries;
 import io.leeway.core.catalog.Command.Retire;
 import io.leeway.core.catalog.LogEntry.Request;
 import io.leeway.core.catalog.Outcome.Kind;
-import io.leeway.core.catalog.Rosters.Occasion;
+import io.leeway.core.catalog.RosterHistory.Effect;
 import io.leeway.core.metric.Metric;
 import io.leeway.core.query.Expression;
 import io.leeway.core.query.Query;
@@ -46,17 +46,21 @@ public final class Catalog {
 
   private final Queries queries = new Queries();
   private final LinkedHashMap<String, Outcome> outcomes = new LinkedHashMap<>();
-  private final Rosters rosters;
+  private final RosterHistory rosters;
   private final Placement placement;
   private Settings settings;
   private @Nullable LeaseChange leaseChange;
   private long revision;
 
   Catalog(Progress progress) {
-    this(0, Settings.DEFAULT, new Rosters(Long.MIN_VALUE, Roster.empty(progress)), new Placement());
+    this(
+        0,
+        Settings.DEFAULT,
+        new RosterHistory(Long.MIN_VALUE, Roster.empty(progress)),
+        new Placement());
   }
 
-  private Catalog(long revision, Settings settings, Rosters rosters, Placement placement) {
+  private Catalog(long revision, Settings settings, RosterHistory rosters, Placement placement) {
     this.revision = revision;
     this.settings = settings;
     this.rosters = rosters;
@@ -73,7 +77,7 @@ public final class Catalog {
     return queries.byId();
   }
 
-  public Rosters rosters() {
+  public RosterHistory rosters() {
     return rosters;
   }
 
@@ -126,10 +130,10 @@ public final class Catalog {
   }
 
   private Outcome apply(Command command, long stampUs) {
-    Occasion occasion = Occasion.of(revision, stampUs, settings.rhythm());
+    Effect occasion = Effect.of(revision, stampUs, settings.timetable());
     if (command instanceof PutQuery put) {
       return put(put, stampUs);
-    } else if (command instanceof Reinstate backup) {
+    } else if (command instanceof RestoreQueries backup) {
       return reinstate(backup, stampUs);
     } else if (command instanceof Refuse) {
       return Outcome.failed(Kind.INVALID, "the query was not admitted");
@@ -163,8 +167,8 @@ public final class Catalog {
   }
 
   private Outcome configure(Settings next) {
-    if (!next.rhythm().equals(settings.rhythm())) {
-      LeaseChange change = new LeaseChange(revision, settings.rhythm());
+    if (!next.timetable().equals(settings.timetable())) {
+      LeaseChange change = new LeaseChange(revision, settings.timetable());
       leaseChange = leaseChange == null ? change : change.after(leaseChange);
     }
     settings = next;
@@ -196,7 +200,7 @@ public final class Catalog {
     }
     String problem = problemWith(query.expression());
     if (problem == null) {
-      problem = queries.problemWith(put, rosters.latest(), settings.rhythm());
+      problem = queries.problemWith(put, rosters.latest(), settings.timetable());
     }
     if (problem != null) {
       return Outcome.failed(Kind.INVALID, problem);
@@ -207,7 +211,7 @@ public final class Catalog {
   }
 
   /** They fitted the limits once. None is answered until the restored roster counts. */
-  private Outcome reinstate(Reinstate backup, long stampUs) {
+  private Outcome reinstate(RestoreQueries backup, long stampUs) {
     long sinceUs = Math.max(stampUs, rosters.latestStartUs());
     revision = Math.max(revision, backup.revision());
     for (StandingQuery saved : backup.queries()) {
@@ -242,7 +246,7 @@ public final class Catalog {
         new Catalog(
             in.unsigned(),
             Settings.read(in),
-            Rosters.read(in, progress),
+            RosterHistory.read(in, progress),
             Placement.read(in, version));
     in.list(StandingQuery::read).forEach(catalog.queries::put);
     for (int left = in.length(); left > 0; left--) {

@@ -4,14 +4,14 @@ import io.leeway.core.metric.Metric;
 import io.leeway.core.query.Query;
 import io.leeway.core.roster.Member;
 import io.leeway.protocol.datagram.Names;
-import io.leeway.protocol.wire.Vocabulary;
+import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
 
 /** A change to the catalog. Whether it is valid is decided when it is applied, in log order. */
-public sealed interface Command extends Vocabulary.Message {
-  Vocabulary<Command> WIRE =
-      new Vocabulary<Command>(1)
+public sealed interface Command extends MessageCodec.Message {
+  MessageCodec<Command> WIRE =
+      new MessageCodec<Command>(1)
           .with(1, PutQuery.class, in -> new PutQuery(in.text(), Query.parse(in.text()), in.text()))
           .with(2, DeleteQuery.class, in -> new DeleteQuery(in.text()))
           .with(3, DeclareMetric.class, in -> new DeclareMetric(Metric.read(in)))
@@ -24,7 +24,9 @@ public sealed interface Command extends Vocabulary.Message {
           .with(10, Drain.class, in -> new Drain(in.text(), in.flag()))
           .with(11, Forget.class, in -> new Forget(in.text()))
           .with(
-              12, Reinstate.class, in -> new Reinstate(in.unsigned(), in.list(StandingQuery::read)))
+              12,
+              RestoreQueries.class,
+              in -> new RestoreQueries(in.unsigned(), in.list(StandingQuery::read)))
           .with(13, Adopt.class, in -> new Adopt(in.text(), in.text(), in.index()))
           .with(14, CompleteLeaseChange.class, in -> new CompleteLeaseChange(in.unsigned()))
           .with(15, Refuse.class, in -> new Refuse())
@@ -55,8 +57,8 @@ public sealed interface Command extends Vocabulary.Message {
    *
    * @param revision the backup's, which every later one is to exceed
    */
-  record Reinstate(long revision, List<StandingQuery> queries) implements Command {
-    public Reinstate {
+  record RestoreQueries(long revision, List<StandingQuery> queries) implements Command {
+    public RestoreQueries {
       if (revision > Long.MAX_VALUE / 2) {
         throw new IllegalArgumentException("the revision " + revision + " leaves no room to count");
       }
@@ -159,7 +161,8 @@ public sealed interface Command extends Vocabulary.Message {
    * Moves a coordinator's zones to the others. Of two that evict each other, the first in the log
    * wins, since an evicted coordinator cannot evict.
    *
-   * @param ifSeenAt the target's {@link Seat#seenAt}; a later sign of life voids the eviction
+   * @param ifSeenAt the target's {@link CoordinatorEntry#seenAt}; a later sign of life voids the
+   *     eviction
    * @param usurp lets one that is not active evict, when no active one shows any sign of life
    */
   record Evict(String by, String target, long ifSeenAt, boolean usurp) implements Command {

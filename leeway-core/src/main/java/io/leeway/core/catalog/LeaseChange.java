@@ -1,6 +1,6 @@
 package io.leeway.core.catalog;
 
-import io.leeway.protocol.time.Rhythm;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 
@@ -12,7 +12,7 @@ import io.leeway.protocol.wire.WireWriter;
  * @param revision of the change
  * @param slowest the longest lease under which an answer may still be current
  */
-public record LeaseChange(long revision, Rhythm slowest) {
+public record LeaseChange(long revision, Timetable slowest) {
   /** The change that is under way if this one is made before an earlier one is complete. */
   LeaseChange after(LeaseChange earlier) {
     return earlier.slowest.leaseUs() > slowest.leaseUs()
@@ -25,6 +25,6 @@ public record LeaseChange(long revision, Rhythm slowest) {
   }
 
   static LeaseChange read(WireReader in) {
-    return new LeaseChange(in.unsigned(), new Rhythm(in.unsigned()));
+    return new LeaseChange(in.unsigned(), new Timetable(in.unsigned()));
   }
 }

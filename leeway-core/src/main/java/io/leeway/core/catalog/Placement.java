@@ -39,7 +39,7 @@ public final class Placement {
   /** For so long a coordinator that some zone could not reach is given no others to go dark. */
   private static final long SHUNNED_US = 300_000_000;
 
-  private final SortedMap<String, Seat> seats = new TreeMap<>();
+  private final SortedMap<String, CoordinatorEntry> seats = new TreeMap<>();
   private final List<String> owners = new ArrayList<>();
 
   private final SortedMap<String, Long> shunnedUntilUs = new TreeMap<>();
@@ -50,15 +50,15 @@ public final class Placement {
     return Collections.unmodifiableSortedMap(heapBytes);
   }
 
-  public Collection<Seat> seats() {
+  public Collection<CoordinatorEntry> seats() {
     return Collections.unmodifiableCollection(seats.values());
   }
 
-  public @Nullable Seat seat(String id) {
+  public @Nullable CoordinatorEntry seat(String id) {
     return seats.get(id);
   }
 
-  public @Nullable Seat ownerOf(int zone) {
+  public @Nullable CoordinatorEntry ownerOf(int zone) {
     return zone < owners.size() ? seats.get(owners.get(zone)) : null;
   }
 
@@ -67,7 +67,7 @@ public final class Placement {
   }
 
   public boolean isActive(String id) {
-    Seat seat = seats.get(id);
+    CoordinatorEntry seat = seats.get(id);
     return seat != null && seat.active();
   }
 
@@ -77,12 +77,12 @@ public final class Placement {
   }
 
   Outcome announce(Announce announce, long revision) {
-    Seat old = seats.get(announce.coordinator());
+    CoordinatorEntry old = seats.get(announce.coordinator());
     if (old == null && seats.size() >= MAX_SEATS) {
       return Outcome.failed(Kind.INVALID, "too many coordinators; forget those that are gone");
     }
     return put(
-        new Seat(
+        new CoordinatorEntry(
             announce.coordinator(),
             announce.address(),
             announce.httpAddress(),
@@ -101,12 +101,12 @@ public final class Placement {
   }
 
   Outcome activate(String id, long revision) {
-    Seat seat = seats.get(id);
+    CoordinatorEntry seat = seats.get(id);
     return seat == null ? unknown(id) : put(seat.with(true, seat.draining(), revision), revision);
   }
 
   Outcome evict(Evict evict, long revision) {
-    Seat seat = seats.get(evict.target());
+    CoordinatorEntry seat = seats.get(evict.target());
     if (seat == null
         || seat.seenAt() != evict.ifSeenAt()
         || !(evict.usurp() || isActive(evict.by()))) {
@@ -127,7 +127,7 @@ public final class Placement {
   }
 
   Outcome drain(String id, boolean draining, long revision) {
-    Seat seat = seats.get(id);
+    CoordinatorEntry seat = seats.get(id);
     if (seat == null) {
       return unknown(id);
     }
@@ -225,17 +225,20 @@ public final class Placement {
   }
 
   private List<String> active() {
-    return seats.values().stream().filter(Seat::active).map(Seat::id).toList();
+    return seats.values().stream()
+        .filter(CoordinatorEntry::active)
+        .map(CoordinatorEntry::id)
+        .toList();
   }
 
   private List<String> serving() {
     return seats.values().stream()
         .filter(seat -> seat.active() && !seat.draining())
-        .map(Seat::id)
+        .map(CoordinatorEntry::id)
         .toList();
   }
 
-  private Outcome put(Seat seat, long revision) {
+  private Outcome put(CoordinatorEntry seat, long revision) {
     seats.put(seat.id(), seat);
     return Outcome.done(revision);
   }
@@ -245,7 +248,7 @@ public final class Placement {
   }
 
   void write(WireWriter out) {
-    out.list(seats.values(), Seat::write).texts(owners);
+    out.list(seats.values(), CoordinatorEntry::write).texts(owners);
     out.list(
         shunnedUntilUs.entrySet(), (until, o) -> o.text(until.getKey()).signed(until.getValue()));
     out.list(heapBytes.entrySet(), (heap, o) -> o.text(heap.getKey()).unsigned(heap.getValue()));
@@ -253,7 +256,7 @@ public final class Placement {
 
   static Placement read(WireReader in, int snapshotVersion) {
     Placement placement = new Placement();
-    in.list(Seat::read).forEach(seat -> placement.seats.put(seat.id(), seat));
+    in.list(CoordinatorEntry::read).forEach(seat -> placement.seats.put(seat.id(), seat));
     placement.owners.addAll(in.texts());
     for (int left = snapshotVersion > 1 ? in.length() : 0; left > 0; left--) {
       placement.shunnedUntilUs.put(in.text(), in.signed());

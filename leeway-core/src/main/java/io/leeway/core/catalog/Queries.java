@@ -3,7 +3,7 @@ package io.leeway.core.catalog;
 import io.leeway.core.catalog.Command.PutQuery;
 import io.leeway.core.query.Query;
 import io.leeway.core.roster.Roster;
-import io.leeway.protocol.time.Rhythm;
+import io.leeway.protocol.time.Timetable;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
@@ -19,14 +19,14 @@ final class Queries {
   private final SortedMap<String, StandingQuery> byId = new TreeMap<>();
   private final Map<String, Integer> countByOwner = new HashMap<>();
   private final Map<String, Query> frequent = new HashMap<>();
-  private final Polling polling = new Polling();
+  private final PollingBudget polling = new PollingBudget();
 
   SortedMap<String, StandingQuery> byId() {
     return Collections.unmodifiableSortedMap(byId);
   }
 
   /** Which limit the put would break, or null if none. */
-  @Nullable String problemWith(PutQuery put, Roster roster, Rhythm rhythm) {
+  @Nullable String problemWith(PutQuery put, Roster roster, Timetable timetable) {
     StandingQuery old = byId.get(put.id());
     if (old == null && byId.size() >= MAX_IN_ALL) {
       return "there are " + MAX_IN_ALL + " queries; delete some";
@@ -36,12 +36,12 @@ final class Queries {
       return "the token %s has %d queries; delete some, or merge them with \"by\""
           .formatted(put.owner(), MAX_PER_OWNER);
     }
-    if (put.query().everyUs() >= rhythm.beatUs()) {
+    if (put.query().everyUs() >= timetable.beatUs()) {
       return null;
     }
     Map<String, Query> others = new HashMap<>(frequent);
     others.remove(put.id());
-    return polling.problemWith(put.query(), others.values(), roster, rhythm);
+    return polling.problemWith(put.query(), others.values(), roster, timetable);
   }
 
   void put(StandingQuery query) {

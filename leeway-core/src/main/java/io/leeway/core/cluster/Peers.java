@@ -2,8 +2,8 @@ package io.leeway.core.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.core.catalog.CoordinatorEntry;
 import io.leeway.core.catalog.Placement;
-import io.leeway.core.catalog.Seat;
 import io.leeway.core.cluster.Peer.Comparison;
 import io.leeway.core.link.Frame;
 import io.leeway.core.link.Link;
@@ -48,14 +48,14 @@ public final class Peers {
   /** Follows the catalog's seats. */
   public void sync(Placement placement, long nowUs) {
     for (String id : List.copyOf(peers.keySet())) {
-      Seat seat = placement.seat(id);
+      CoordinatorEntry seat = placement.seat(id);
       if (seat == null || !seat.address().equals(peer(id).address())) {
         peer(id).close();
         peers.remove(id);
         senders.values().removeIf(id::equals);
       }
     }
-    for (Seat seat : placement.seats()) {
+    for (CoordinatorEntry seat : placement.seats()) {
       if (!seat.id().equals(self)) {
         peers.computeIfAbsent(seat.id(), id -> new Peer(seat.address(), nowUs));
       }

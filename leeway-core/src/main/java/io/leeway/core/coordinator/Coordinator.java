@@ -5,7 +5,7 @@ import io.leeway.core.admission.Capacity;
 import io.leeway.core.admission.QueryBudget;
 import io.leeway.core.allocation.Allocator;
 import io.leeway.core.allocation.Planner;
-import io.leeway.core.answer.Audience;
+import io.leeway.core.answer.AnswerListener;
 import io.leeway.core.catalog.Catalog;
 import io.leeway.core.catalog.CatalogLog;
 import io.leeway.core.catalog.CatalogReplica;
@@ -16,43 +16,43 @@ import io.leeway.core.catalog.Command.DeleteQuery;
 import io.leeway.core.catalog.Command.Evict;
 import io.leeway.core.catalog.Command.PutQuery;
 import io.leeway.core.catalog.Command.Refuse;
-import io.leeway.core.catalog.Command.Reinstate;
+import io.leeway.core.catalog.Command.RestoreQueries;
 import io.leeway.core.catalog.Command.Retire;
 import io.leeway.core.catalog.Placement;
 import io.leeway.core.catalog.StandingQuery;
-import io.leeway.core.cluster.Fitness;
+import io.leeway.core.cluster.Failover;
+import io.leeway.core.cluster.Health;
 import io.leeway.core.cluster.Peers;
-import io.leeway.core.cluster.Succession;
-import io.leeway.core.evidence.Mirror;
-import io.leeway.core.explain.Inquiries;
+import io.leeway.core.evidence.RelaySession;
+import io.leeway.core.explain.StatisticsRequests;
 import io.leeway.core.failure.FailureListener;
-import io.leeway.core.link.Census;
 import io.leeway.core.link.Digest;
 import io.leeway.core.link.Frame;
-import io.leeway.core.link.Inquiry;
 import io.leeway.core.link.Link;
 import io.leeway.core.link.Partial;
 import io.leeway.core.link.PeerHeartbeat;
 import io.leeway.core.link.PeerHello;
+import io.leeway.core.link.PeerSpikes;
 import io.leeway.core.link.Refresh;
-import io.leeway.core.link.Sightings;
 import io.leeway.core.link.Spike;
+import io.leeway.core.link.StatisticsReply;
+import io.leeway.core.link.StatisticsRequest;
 import io.leeway.core.roster.Roster;
 import io.leeway.core.roster.Zone;
-import io.leeway.core.round.Attendance;
-import io.leeway.core.round.Bulletin;
-import io.leeway.core.round.Lookout;
-import io.leeway.core.round.OutlierBook;
+import io.leeway.core.round.LatestAnswers;
+import io.leeway.core.round.OutlierRegistry;
+import io.leeway.core.round.RoundContext;
 import io.leeway.core.round.Rounds;
-import io.leeway.core.round.Surroundings;
+import io.leeway.core.round.SilentSources;
+import io.leeway.core.round.SpikeNotifier;
 import io.leeway.core.terms.LiveQuery;
-import io.leeway.core.terms.TermBook;
-import io.leeway.core.zone.Registrar;
-import io.leeway.core.zone.Switchboard;
+import io.leeway.core.terms.TermRegistry;
+import io.leeway.core.zone.RelayManager;
+import io.leeway.core.zone.RosterUpdater;
 import io.leeway.protocol.time.Clock;
-import io.leeway.protocol.time.Machine;
-import io.leeway.protocol.time.Rhythm;
+import io.leeway.protocol.time.StateMachine;
 import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.time.WallClock;
 import java.util.List;
 import java.util.Map;
@@ -65,9 +65,9 @@ import java.util.random.RandomGenerator;
  *
  * <p>Each beat has two halves. Until the verdict it turns evidence into answers ({@link Rounds}).
  * After it come the things that could cost an answer at any other time: moving zones, replacing
- * relays, and changing filters ({@link Planner}). Clients deal with its {@link Desk}.
+ * relays, and changing filters ({@link Planner}). Clients deal with its {@link CoordinatorApi}.
  */
-public final class Coordinator implements Machine, Link.Listener {
+public final class Coordinator implements StateMachine, Link.Listener {
 
   private final CoordinatorConfig config;
   private final Clock clock;
@@ -75,21 +75,21 @@ public final class Coordinator implements Machine, Link.Listener {
   private final WallClock wallClock;
   private final CatalogReplica replica;
   private final Peers peers;
-  private final Fitness fitness;
-  private final Succession succession;
-  private final Registrar registrar;
-  private final Switchboard switchboard;
-  private final SignsOfLife signsOfLife;
+  private final Health health;
+  private final Failover failover;
+  private final RosterUpdater rosterUpdater;
+  private final RelayManager relayManager;
+  private final BusyHeartbeats busyHeartbeats;
   private final QueryBudget budget;
-  private final TermBook book;
-  private final Bulletin bulletin;
+  private final TermRegistry registry;
+  private final LatestAnswers latestAnswers;
   private final Rounds rounds;
-  private final OutlierBook outliers = new OutlierBook();
+  private final OutlierRegistry outliers = new OutlierRegistry();
   private final LeaseChangeTimer leaseChangeTimer;
-  private final Lookout lookout;
+  private final SpikeNotifier spikeNotifier;
   private final Planner planner;
-  private final Inquiries inquiries;
-  private final Desk desk;
+  private final StatisticsRequests inquiries;
+  private final CoordinatorApi coordinatorApi;
   private long tidiedBeatUs = Long.MIN_VALUE;
 
   public Coordinator(
@@ -98,7 +98,7 @@ public final class Coordinator implements Machine, Link.Listener {
       RandomGenerator random,
       Link.Dialer dialer,
       CatalogLog log,
-      Audience audience,
+      AnswerListener answerListener,
       FailureListener failures) {
     Wiring wiring = new Wiring();
     Announce announcement = new Announce(config.id(), config.address(), config.httpAddress());
@@ -108,37 +108,38 @@ public final class Coordinator implements Machine, Link.Listener {
     this.wallClock = new WallClock(clock, config.clockErrorUs());
     this.replica = new CatalogReplica(log, clock, random, wiring);
     this.peers = new Peers(config.id(), dialer);
-    this.fitness = new Fitness(replica, peers, config.clockErrorUs());
-    this.succession = new Succession(announcement, replica, peers, fitness);
-    this.registrar = new Registrar(replica, clock.monotonicUs());
-    this.switchboard =
-        new Switchboard(config.id(), config.spreadUs(), replica, peers, fitness, registrar, wiring);
-    this.signsOfLife = new SignsOfLife(clock, wallClock, peers, fitness, switchboard);
+    this.health = new Health(replica, peers, config.clockErrorUs());
+    this.failover = new Failover(announcement, replica, peers, health);
+    this.rosterUpdater = new RosterUpdater(replica, clock.monotonicUs());
+    this.relayManager =
+        new RelayManager(
+            config.id(), config.spreadUs(), replica, peers, health, rosterUpdater, wiring);
+    this.busyHeartbeats = new BusyHeartbeats(clock, wallClock, peers, health, relayManager);
     this.budget = new QueryBudget(capacity(), wiring::onProgress);
-    this.book = new TermBook(budget);
-    this.bulletin = new Bulletin(audience);
-    this.rounds = new Rounds(wiring, book, bulletin);
+    this.registry = new TermRegistry(budget);
+    this.latestAnswers = new LatestAnswers(answerListener);
+    this.rounds = new Rounds(wiring, registry, latestAnswers);
     this.leaseChangeTimer = new LeaseChangeTimer(replica);
-    this.lookout = new Lookout(book, audience);
-    this.planner = new Planner(config.allocator(), book, failures);
-    this.inquiries = new Inquiries(wiring, peers, random);
-    this.desk =
-        new Desk(
+    this.spikeNotifier = new SpikeNotifier(registry, answerListener);
+    this.planner = new Planner(config.allocator(), registry, failures);
+    this.inquiries = new StatisticsRequests(wiring, peers, random);
+    this.coordinatorApi =
+        new CoordinatorApi(
             config.id(),
             wallClock,
             replica,
             new Admission(replica, budget),
             peers,
-            fitness,
-            switchboard,
-            book,
-            bulletin,
+            health,
+            relayManager,
+            registry,
+            latestAnswers,
             rounds,
             inquiries);
   }
 
-  public Desk desk() {
-    return desk;
+  public CoordinatorApi coordinatorApi() {
+    return coordinatorApi;
   }
 
   public CatalogLog.Listener logListener() {
@@ -153,7 +154,7 @@ public final class Coordinator implements Machine, Link.Listener {
       if (frame instanceof PeerHello hello) {
         peers.onHello(link, hello);
       } else {
-        switchboard.onFrame(link, frame, now);
+        relayManager.onFrame(link, frame, now);
       }
     } else if (frame instanceof PeerHeartbeat heartbeat) {
       // A clock on probation agrees with anyone, and would emerge from it with their blessing.
@@ -162,36 +163,36 @@ public final class Coordinator implements Machine, Link.Listener {
       rounds.onPartial(peer, partial, now);
     } else if (frame instanceof Refresh refresh) {
       rounds.onRefresh(refresh, now);
-    } else if (frame instanceof Sightings sightings) {
-      notice(sightings.spikes());
-    } else if (frame instanceof Inquiry inquiry) {
+    } else if (frame instanceof PeerSpikes peerSpikes) {
+      notice(peerSpikes.spikes());
+    } else if (frame instanceof StatisticsRequest inquiry) {
       inquiries.onInquiry(peer, inquiry, rounds.rosterInFocus(now), now);
-    } else if (frame instanceof Census census) {
+    } else if (frame instanceof StatisticsReply census) {
       inquiries.onCensus(peer, census);
     }
-    signsOfLife.onStep();
+    busyHeartbeats.onStep();
   }
 
   @Override
   public void onClosed(Link link) {
     peers.onClosed(link);
-    switchboard.onClosed(link);
+    relayManager.onClosed(link);
   }
 
   @Override
   public long poll() {
     TimeFix now = wallClock.read();
-    signsOfLife.onPoll(now.monotonicUs());
-    long nextUs = fitness.poll(now);
+    busyHeartbeats.onPoll(now.monotonicUs());
+    long nextUs = health.poll(now);
     nextUs =
         Math.min(
-            nextUs, peers.poll(now, fitness.mayKeepZones(now.monotonicUs()), rounds::ownPartials));
+            nextUs, peers.poll(now, health.mayKeepZones(now.monotonicUs()), rounds::ownPartials));
     nextUs = Math.min(nextUs, rounds.poll(now));
     maybeTidy(now);
-    succession.poll(now);
+    failover.poll(now);
     Roster roster = rounds.rosterInFocus(now);
-    nextUs = Math.min(nextUs, switchboard.poll(now, roster));
-    nextUs = Math.min(nextUs, planner.poll(now, rhythm(), roster, switchboard.posts()));
+    nextUs = Math.min(nextUs, relayManager.poll(now, roster));
+    nextUs = Math.min(nextUs, planner.poll(now, timetable(), roster, relayManager.ownedZones()));
     nextUs = Math.min(nextUs, leaseChangeTimer.poll(now));
     nextUs = Math.min(nextUs, inquiries.poll(now.monotonicUs()));
     return Math.min(nextUs, replica.poll(now.time().earliestUs()));
@@ -199,21 +200,21 @@ public final class Coordinator implements Machine, Link.Listener {
 
   /** Once a beat, just after its verdict. */
   private void maybeTidy(TimeFix now) {
-    long beatUs = rhythm().beatAtOrBefore(now.time().earliestUs());
-    if (beatUs == tidiedBeatUs || !Succession.isQuiet(now, rhythm())) {
+    long beatUs = timetable().beatAtOrBefore(now.time().earliestUs());
+    if (beatUs == tidiedBeatUs || !Failover.isQuiet(now, timetable())) {
       return;
     }
     tidiedBeatUs = beatUs;
-    desk.onQuiet();
+    coordinatorApi.onQuiet();
     maybeDeclareHeap();
-    if (fitness.isFit()) {
-      switchboard.afterVerdict(now.monotonicBefore(beatUs), now.monotonicUs());
-      Attendance attendance = rounds.attendance();
+    if (health.isFit()) {
+      relayManager.afterDeadline(now.monotonicBefore(beatUs), now.monotonicUs());
+      SilentSources silentSources = rounds.silentSources();
       List<Zone> owned =
-          attendance.roster().zones().stream()
+          silentSources.roster().zones().stream()
               .filter(zone -> replica.catalog().placement().owns(config.id(), zone.number()))
               .toList();
-      registrar.retireTheDead(owned, attendance, now.monotonicUs());
+      rosterUpdater.retireTheDead(owned, silentSources, now.monotonicUs());
     }
   }
 
@@ -231,8 +232,8 @@ public final class Coordinator implements Machine, Link.Listener {
 
   private List<Spike> notice(List<Spike> spikes) {
     try {
-      return fitness.isFit()
-          ? lookout.onSpikes(spikes, replica.catalog().rosters(), clock.monotonicUs())
+      return health.isFit()
+          ? spikeNotifier.onSpikes(spikes, replica.catalog().rosters(), clock.monotonicUs())
           : List.of();
     } catch (RuntimeException e) {
       failures.onFailure("making notices", e);
@@ -240,78 +241,78 @@ public final class Coordinator implements Machine, Link.Listener {
     }
   }
 
-  private Rhythm rhythm() {
-    return replica.catalog().settings().rhythm();
+  private Timetable timetable() {
+    return replica.catalog().settings().timetable();
   }
 
   private void syncQuery(String id) {
     StandingQuery query = replica.catalog().queries().get(id);
     if (query != null) {
-      LiveQuery live = book.put(query);
-      book.findMembers(live);
+      LiveQuery live = registry.put(query);
+      registry.findMembers(live);
       rounds.onQueryChanged(live, clock.monotonicUs());
-    } else if (book.remove(id)) {
-      bulletin.delete(id);
+    } else if (registry.remove(id)) {
+      latestAnswers.delete(id);
     }
   }
 
   /** Carries each part's news to the others, so that none need know more than it uses. */
   private final class Wiring
-      implements CatalogReplica.Observer, Switchboard.Listener, Surroundings {
+      implements CatalogReplica.Observer, RelayManager.Listener, RoundContext {
     @Override
     public void onApplied(Command command) {
       if (command instanceof PutQuery put) {
         syncQuery(put.id());
-      } else if (command instanceof Reinstate backup) {
+      } else if (command instanceof RestoreQueries backup) {
         backup.queries().forEach(query -> syncQuery(query.id()));
       } else if (command instanceof DeleteQuery delete) {
         syncQuery(delete.id());
       } else if (!(command instanceof Refuse)) {
         budget.setCapacity(capacity());
         peers.sync(replica.catalog().placement(), clock.monotonicUs());
-        switchboard.onCatalogChanged();
+        relayManager.onCatalogChanged();
       }
       if (command instanceof Announce announce) {
-        succession.onAnnounced(announce.coordinator(), clock.monotonicUs());
+        failover.onAnnounced(announce.coordinator(), clock.monotonicUs());
       } else if (command instanceof Evict) {
-        succession.onEviction(clock.monotonicUs());
+        failover.onEviction(clock.monotonicUs());
       } else if (command instanceof Retire retire) {
-        switchboard.onRetired(retire.sources());
+        relayManager.onRetired(retire.sources());
       }
     }
 
     @Override
     public void onReplaced() {
       budget.setCapacity(capacity());
-      book.admit(replica.catalog().rosters().latest());
-      List.copyOf(book.queryIds()).forEach(Coordinator.this::syncQuery);
+      registry.admit(replica.catalog().rosters().latest());
+      List.copyOf(registry.queryIds()).forEach(Coordinator.this::syncQuery);
       replica.catalog().queries().keySet().forEach(Coordinator.this::syncQuery);
       peers.sync(replica.catalog().placement(), clock.monotonicUs());
-      switchboard.onCatalogChanged();
+      relayManager.onCatalogChanged();
     }
 
     @Override
     public void onProgress() {
-      signsOfLife.onStep();
+      busyHeartbeats.onStep();
     }
 
     @Override
-    public void onSession(Mirror mirror) {
-      rounds.onSession(mirror, wallClock.read());
+    public void onSession(RelaySession relaySession) {
+      rounds.onSession(relaySession, wallClock.read());
       planner.onSession();
       onProgress();
     }
 
     @Override
-    public void onDigest(Mirror mirror, Digest digest) {
-      rounds.onDigest(mirror, digest, wallClock.read());
+    public void onDigest(RelaySession relaySession, Digest digest) {
+      rounds.onDigest(relaySession, digest, wallClock.read());
     }
 
     @Override
     public void onSpikes(List<Spike> spikes) {
       List<Spike> noticed = notice(spikes);
       if (!noticed.isEmpty()) {
-        peers.broadcast(new Sightings(noticed));
+        peers.broadcast(new PeerSpikes(noticed));
       }
     }
 
@@ -322,7 +323,7 @@ public final class Coordinator implements Machine, Link.Listener {
 
     @Override
     public boolean wasHeard(Zone zone) {
-      return rounds.attendance().wasHeard(zone);
+      return rounds.silentSources().wasHeard(zone);
     }
 
     @Override
@@ -341,28 +342,28 @@ public final class Coordinator implements Machine, Link.Listener {
     }
 
     @Override
-    public OutlierBook outliers() {
+    public OutlierRegistry outliers() {
       return outliers;
     }
 
     @Override
     public boolean trustsClock() {
-      return fitness.trustsClock();
+      return health.trustsClock();
     }
 
     @Override
     public boolean isHandingOver() {
-      return succession.isHandingOver(clock.monotonicUs());
+      return failover.isHandingOver(clock.monotonicUs());
     }
 
     @Override
-    public Map<Integer, Mirror> mirrors() {
-      return switchboard.mirrors();
+    public Map<Integer, RelaySession> relaySessions() {
+      return relayManager.relaySessions();
     }
 
     @Override
-    public void sendToRelay(Mirror mirror, Frame frame) {
-      switchboard.send(mirror, frame);
+    public void sendToRelay(RelaySession relaySession, Frame frame) {
+      relayManager.send(relaySession, frame);
     }
 
     @Override

@@ -2,7 +2,7 @@ package io.leeway.core.coordinator;
 
 import io.leeway.core.allocation.Allocator;
 import io.leeway.protocol.datagram.Names;
-import io.leeway.protocol.time.Rhythm;
+import io.leeway.protocol.time.Timetable;
 
 /**
  * Who a coordinator is.
@@ -26,7 +26,7 @@ public record CoordinatorConfig(
     if (clockErrorUs < 0) {
       throw new IllegalArgumentException("the clock error cannot be negative");
     }
-    if (spreadUs < Rhythm.SPREAD_US || spreadUs > Rhythm.WIDEST_SPREAD_US) {
+    if (spreadUs < Timetable.SPREAD_US || spreadUs > Timetable.WIDEST_SPREAD_US) {
       throw new IllegalArgumentException("the spread must be between 50 ms and 350 ms");
     }
   }

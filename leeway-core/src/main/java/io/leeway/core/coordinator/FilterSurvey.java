@@ -1,15 +1,15 @@
 package io.leeway.core.coordinator;
 
-import io.leeway.core.evidence.Mirror;
-import io.leeway.core.link.Group;
-import io.leeway.core.link.Plan.Pool;
+import io.leeway.core.evidence.RelaySession;
+import io.leeway.core.link.PoolPlan.Pool;
 import io.leeway.core.link.Sample;
+import io.leeway.core.link.SourceSet;
 import io.leeway.core.metric.Metric;
 import io.leeway.core.query.Term;
 import io.leeway.core.reduction.Reduction;
+import io.leeway.core.roster.MemberSet;
+import io.leeway.core.roster.MemberSet.Slice;
 import io.leeway.core.roster.Roster;
-import io.leeway.core.roster.Scope;
-import io.leeway.core.roster.Scope.Slice;
 import io.leeway.core.terms.LiveQuery;
 import io.leeway.core.terms.LiveTerm;
 import java.util.ArrayList;
@@ -53,21 +53,24 @@ public record FilterSurvey(
   /** The noise is that of the sum, taking the sources to move independently. */
   public record ZonePool(String zone, int members, double noise, double width) {}
 
-  private record Owned(Mirror mirror, Group group) {}
+  private record Owned(RelaySession relaySession, SourceSet group) {}
 
   static FilterSurvey of(
-      String coordinator, LiveQuery query, Roster roster, Map<Integer, Mirror> mirrors) {
+      String coordinator,
+      LiveQuery query,
+      Roster roster,
+      Map<Integer, RelaySession> relaySessions) {
     Term term = query.standing().query().expression().terms().get(0);
-    Scope scope = Scope.NONE.in(roster, term.selector());
+    MemberSet scope = MemberSet.NONE.in(roster, term.selector());
     int index = roster.metricIndex(term.metric());
     if (index < 0) {
       return new FilterSurvey(coordinator, "", scope.members(), 0, List.of(), List.of());
     }
     List<Owned> zones = new ArrayList<>();
     for (Slice slice : scope.slices()) {
-      Mirror mirror = mirrors.get(slice.zone().number());
-      if (mirror != null && mirror.matches(roster)) {
-        zones.add(new Owned(mirror, new Group(index, slice.positions())));
+      RelaySession relaySession = relaySessions.get(slice.zone().number());
+      if (relaySession != null && relaySession.matches(roster)) {
+        zones.add(new Owned(relaySession, new SourceSet(index, slice.positions())));
       }
     }
     Metric metric = roster.metrics().get(index);
@@ -87,9 +90,9 @@ public record FilterSurvey(
     for (Owned zone : zones) {
       for (int i = 0; i < zone.group().sources().size(); i++) {
         int source = zone.group().sources().get(i);
-        Sample sample = zone.mirror().last(source, zone.group().metric());
+        Sample sample = zone.relaySession().last(source, zone.group().metric());
         if (passed++ % stride == 0 && sample != null && Float.isFinite(sample.noise())) {
-          String id = zone.mirror().zone().members().get(source).id();
+          String id = zone.relaySession().zone().members().get(source).id();
           filters.add(new SourceFilter(id, noiseOf(sample) * tick, sample.filter().width() * tick));
         }
       }
@@ -98,14 +101,15 @@ public record FilterSurvey(
   }
 
   /** The sets of sources over which the query's groups add up a metric, by zone number. */
-  private static Map<Integer, Set<Group>> summed(LiveQuery query, String metric, Roster roster) {
-    Map<Integer, Set<Group>> byZone = new HashMap<>();
+  private static Map<Integer, Set<SourceSet>> summed(
+      LiveQuery query, String metric, Roster roster) {
+    Map<Integer, Set<SourceSet>> byZone = new HashMap<>();
     for (LiveTerm term : query.terms()) {
       if (term.reduction() == Reduction.SUM && term.term().metric().equals(metric)) {
         for (Slice slice : term.scope(roster).slices()) {
           byZone
               .computeIfAbsent(slice.zone().number(), number -> new HashSet<>())
-              .add(new Group(roster.metricIndex(metric), slice.positions()));
+              .add(new SourceSet(roster.metricIndex(metric), slice.positions()));
         }
       }
     }
@@ -113,14 +117,14 @@ public record FilterSurvey(
   }
 
   private static List<ZonePool> pools(
-      List<Owned> zones, Map<Integer, Set<Group>> summed, double tick) {
+      List<Owned> zones, Map<Integer, Set<SourceSet>> summed, double tick) {
     List<ZonePool> pools = new ArrayList<>();
     for (Owned zone : zones) {
-      Set<Group> wanted = summed.getOrDefault(zone.mirror().zone().number(), Set.of());
-      zone.mirror().latestPlan().pools().stream()
+      Set<SourceSet> wanted = summed.getOrDefault(zone.relaySession().zone().number(), Set.of());
+      zone.relaySession().latestPlan().pools().stream()
           .filter(pool -> wanted.contains(pool.group()))
           .limit(MAX_LISTED - pools.size())
-          .forEach(pool -> pools.add(measure(pool, zone.mirror(), tick)));
+          .forEach(pool -> pools.add(measure(pool, zone.relaySession(), tick)));
     }
     return pools;
   }
@@ -129,19 +133,19 @@ public record FilterSurvey(
     return sample.noise() < LEAST_NOISE_TICKS ? 0 : sample.noise();
   }
 
-  private static ZonePool measure(Pool pool, Mirror mirror, double tick) {
-    Group group = pool.group();
+  private static ZonePool measure(Pool pool, RelaySession relaySession, double tick) {
+    SourceSet group = pool.group();
     long centres = 0;
     double variance = 0;
     for (int i = 0; i < group.sources().size(); i++) {
-      Sample sample = mirror.last(group.sources().get(i), group.metric());
+      Sample sample = relaySession.last(group.sources().get(i), group.metric());
       if (sample != null) {
         centres += sample.centre();
         variance += Float.isFinite(sample.noise()) ? Math.pow(noiseOf(sample), 2) : 0;
       }
     }
     return new ZonePool(
-        mirror.zone().name(),
+        relaySession.zone().name(),
         group.sources().size(),
         Math.sqrt(variance) * tick,
         2 * tick * pool.slackAt(centres));

@@ -19,7 +19,7 @@ final class DigestValidator {
     require(
         digest.present().length() <= sources && digest.twins().length() <= sources,
         "an unknown source");
-    require(digest.tides().size() <= metrics, "more tides than metrics");
+    require(digest.scaleFactors().size() <= metrics, "more tides than metrics");
     require(digest.updates().size() <= sources, "more updates than sources");
     for (Digest.Update update : digest.updates()) {
       require(digest.present().get(update.position()), "an update of an absent source");

@@ -1,15 +1,15 @@
 package io.leeway.core.evidence;
 
-import io.leeway.core.answer.Absence;
+import io.leeway.core.answer.MissingMembers;
 import io.leeway.core.answer.Reason;
 import io.leeway.core.link.Digest;
 import io.leeway.core.link.Digest.Sum;
 import io.leeway.core.link.Digest.Update;
-import io.leeway.core.link.Group;
 import io.leeway.core.link.Outliers;
-import io.leeway.core.link.Plan.Pool;
+import io.leeway.core.link.PoolPlan.Pool;
 import io.leeway.core.link.Probe;
 import io.leeway.core.link.Sample;
+import io.leeway.core.link.SourceSet;
 import io.leeway.core.metric.Interval;
 import io.leeway.core.metric.Sides;
 import io.leeway.core.roster.Positions;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** All that one session's digests have said of one instant. */
 public final class ZoneEvidence {
-  private final Mirror mirror;
+  private final RelaySession relaySession;
 
   private final int sources;
 
@@ -43,34 +43,34 @@ public final class ZoneEvidence {
 
   private final BitSet present = new BitSet();
   private final BitSet updated = new BitSet();
-  private final Map<Group, Interval> pooled = new HashMap<>();
+  private final Map<SourceSet, Interval> pooled = new HashMap<>();
 
   /** Limited to twice what probes ask for, since a change of roster starts them afresh. */
-  private final Map<Group, Interval> probed = new HashMap<>();
+  private final Map<SourceSet, Interval> probed = new HashMap<>();
 
   /** By metric. */
-  private final List<Map<Positions, Extract>> extracts = new ArrayList<>();
+  private final List<Map<Positions, GroupEvidence>> extracts = new ArrayList<>();
 
   private BitSet twins = new BitSet();
   private boolean complete;
 
-  public ZoneEvidence(Mirror mirror) {
-    this.mirror = mirror;
-    this.sources = mirror.zone().size();
-    this.bounds = new long[2 * sources * mirror.metrics().size()];
-    this.withValues = new BitSet[mirror.metrics().size()];
+  public ZoneEvidence(RelaySession relaySession) {
+    this.relaySession = relaySession;
+    this.sources = relaySession.zone().size();
+    this.bounds = new long[2 * sources * relaySession.metrics().size()];
+    this.withValues = new BitSet[relaySession.metrics().size()];
     for (int metric = 0; metric < withValues.length; metric++) {
       withValues[metric] = new BitSet(sources);
       extracts.add(new HashMap<>());
     }
   }
 
-  public Mirror mirror() {
-    return mirror;
+  public RelaySession relaySession() {
+    return relaySession;
   }
 
   /** Whether a digest would change who counts as present or missing, and not only sharpen them. */
-  public boolean changesAttendance(Digest digest) {
+  public boolean changesSilentSources(Digest digest) {
     return !present.equals(digest.present())
         || !twins.equals(digest.twins())
         || complete != digest.complete();
@@ -94,7 +94,7 @@ public final class ZoneEvidence {
     boolean completes = digest.complete() && !complete;
     complete = digest.complete();
     pooled.clear();
-    List<Pool> pools = mirror.plan(digest.plan()).pools();
+    List<Pool> pools = relaySession.plan(digest.plan()).pools();
     for (int index = 0; index < pools.size(); index++) {
       if (digest.kept().get(index)) {
         pooled.put(pools.get(index).group(), pooledSum(pools.get(index)));
@@ -108,7 +108,7 @@ public final class ZoneEvidence {
     extracts.forEach(Map::clear);
     if (completes) {
       // Now there is time to spare, and after the last zone's digest there will be none.
-      for (Extract earlier : mirror.takeExtractsAsked()) {
+      for (GroupEvidence earlier : relaySession.takeExtractsAsked()) {
         findExtract(earlier.group().metric(), earlier.group().sources()).anticipate(earlier);
       }
     }
@@ -145,7 +145,7 @@ public final class ZoneEvidence {
       unheard.stream().filter(earlier.below()::get).forEach(below::set);
     }
     if (isExceeded(metric)) {
-      Interval range = mirror.declaredRange(metric);
+      Interval range = relaySession.declaredRange(metric);
       for (int source : withValues[metric].stream().toArray()) {
         above.set(source, knownValue(source, metric).hi() > range.hi());
         below.set(source, knownValue(source, metric).lo() < range.lo());
@@ -159,14 +159,14 @@ public final class ZoneEvidence {
     return updated.get(source);
   }
 
-  public boolean isSharp(Group group) {
+  public boolean isSharp(SourceSet group) {
     return probed.containsKey(group) || group.sources().allIn(updated);
   }
 
-  public Extract extract(int metric, Positions sources) {
-    Extract extract = findExtract(metric, sources);
+  public GroupEvidence extract(int metric, Positions sources) {
+    GroupEvidence extract = findExtract(metric, sources);
     if (extract.markAsked()) {
-      mirror.noteAsked(extract);
+      relaySession.noteAsked(extract);
     }
     return extract;
   }
@@ -185,7 +185,7 @@ public final class ZoneEvidence {
   }
 
   /** The sharpest that is known of the sum of a group's members that have values. */
-  Interval sum(Group group, Interval ofValues, boolean allKnown) {
+  Interval sum(SourceSet group, Interval ofValues, boolean allKnown) {
     return sharpen(sharpen(ofValues, pooled.get(group)), allKnown ? probed.get(group) : null);
   }
 
@@ -194,10 +194,10 @@ public final class ZoneEvidence {
     return !spiked.isEmpty() && updated.get(source) ? spiked.get(index(source, metric)) : null;
   }
 
-  private Extract findExtract(int metric, Positions group) {
-    Extract extract = extracts.get(metric).get(group);
+  private GroupEvidence findExtract(int metric, Positions group) {
+    GroupEvidence extract = extracts.get(metric).get(group);
     if (extract == null) {
-      extract = new Extract(this, new Group(metric, group));
+      extract = new GroupEvidence(this, new SourceSet(metric, group));
       extracts.get(metric).put(group, extract);
     }
     return extract;
@@ -205,7 +205,7 @@ public final class ZoneEvidence {
 
   /** Centres are the mirror's, not the instant's: the relay checked the pool against those. */
   private Interval pooledSum(Pool pool) {
-    Group group = pool.group();
+    SourceSet group = pool.group();
     long total = 0;
     long readingWidths = 0;
     boolean anyCentre = false;
@@ -217,7 +217,7 @@ public final class ZoneEvidence {
         total += value.lo();
         readingWidths += value.width();
       } else if (known) {
-        total += mirror.centre(source, group.metric());
+        total += relaySession.centre(source, group.metric());
         anyCentre = true;
       }
     }
@@ -225,27 +225,28 @@ public final class ZoneEvidence {
     return new Interval(total - slack, total + readingWidths + slack);
   }
 
-  Absence absenceOf(int source) {
-    String id = mirror.zone().members().get(source).id();
+  MissingMembers missingMembersOf(int source) {
+    String id = relaySession.zone().members().get(source).id();
     if (present.get(source)) {
-      return Absence.of(id, Reason.VALUE_UNKNOWN);
+      return MissingMembers.of(id, Reason.VALUE_UNKNOWN);
     } else if (twins.get(source)) {
-      return Absence.of(id, Reason.DUPLICATE_SOURCE);
+      return MissingMembers.of(id, Reason.DUPLICATE_SOURCE);
     }
-    return complete ? Absence.of(id, Reason.SOURCE_SILENT) : Absence.NONE;
+    return complete ? MissingMembers.of(id, Reason.SOURCE_SILENT) : MissingMembers.NONE;
   }
 
   /** Takes a source's readings from the mirror if they are of this instant, or else its filters. */
   private void copy(int source, boolean exactly) {
-    for (int metric = 0; metric < mirror.metrics().size(); metric++) {
-      Sample sample = mirror.last(source, metric);
+    for (int metric = 0; metric < relaySession.metrics().size(); metric++) {
+      Sample sample = relaySession.last(source, metric);
       Interval value = sample == null ? null : exactly ? sample.reading() : sample.filter();
       int index = index(source, metric);
       withValues[metric].set(source, value != null);
       bounds[index] = value == null ? 0 : value.lo();
       bounds[index + 1] = value == null ? 0 : value.hi();
       if (value != null
-          && (!mirror.declaredRange(metric).contains(value) || Sides.openIn(value) != Sides.NONE)) {
+          && (!relaySession.declaredRange(metric).contains(value)
+              || Sides.openIn(value) != Sides.NONE)) {
         exceeded.set(metric);
       }
       if (exactly && sample != null && !sample.extremes().equals(value)) {

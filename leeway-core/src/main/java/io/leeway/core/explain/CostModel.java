@@ -7,7 +7,7 @@ import io.leeway.core.query.Expression;
 import io.leeway.core.query.RatioWidths;
 import io.leeway.core.reduction.Count;
 import io.leeway.core.reduction.Reduction;
-import io.leeway.core.reduction.Top;
+import io.leeway.core.reduction.TopK;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -32,16 +32,16 @@ final class CostModel {
     this.answersPerBeat = answersPerBeat;
   }
 
-  Map<Gauged, Double> reportsPerBeat(Collection<Crowd> crowds, Bound bound) {
-    Map<Gauged, Double> rates = new LinkedHashMap<>();
-    for (Crowd crowd : crowds) {
+  Map<MeasuredMember, Double> reportsPerBeat(Collection<MeasuredGroup> crowds, Bound bound) {
+    Map<MeasuredMember, Double> rates = new LinkedHashMap<>();
+    for (MeasuredGroup crowd : crowds) {
       Range value = crowd.value();
       if (value == null) {
         continue;
       }
       Expression expression = crowd.query().expression();
       Reduction reduction = expression.terms().get(0).reduction();
-      List<Gauged> members = crowd.members(0);
+      List<MeasuredMember> members = crowd.members(0);
       double width = bound.allowedWidth(value);
       if (expression.isRatio()) {
         RatioWidths widths = RatioWidths.of(bound, sizeOf(members), sizeOf(crowd.members(1)));
@@ -58,7 +58,7 @@ final class CostModel {
   }
 
   /** One report carries all of a member's metrics, so it counts for its costliest. */
-  double total(Map<Gauged, Double> rates) {
+  double total(Map<MeasuredMember, Double> rates) {
     Map<String, Double> byMember = new HashMap<>();
     rates.forEach((member, rate) -> byMember.merge(member.id(), rate, Math::max));
     return byMember.values().stream().mapToDouble(Double::doubleValue).sum();
@@ -70,20 +70,21 @@ final class CostModel {
    * pool, where a few members with much drift built up can mend it for the rest; dividing by the
    * root of its size is a rule of thumb that fits what was measured.
    */
-  private void priceSum(List<Gauged> members, double width, Map<Gauged, Double> rates) {
-    Map<Object, List<Gauged>> units = new LinkedHashMap<>();
+  private void priceSum(
+      List<MeasuredMember> members, double width, Map<MeasuredMember, Double> rates) {
+    Map<Object, List<MeasuredMember>> units = new LinkedHashMap<>();
     members.stream()
-        .sorted(Comparator.comparingDouble(Gauged::noise))
+        .sorted(Comparator.comparingDouble(MeasuredMember::noise))
         .forEach(
             member ->
                 units
                     .computeIfAbsent(pooled ? member.zone() : member.id(), key -> new ArrayList<>())
                     .add(member));
     double demand = units.values().stream().mapToDouble(CostModel::demandOf).sum();
-    for (List<Gauged> unit : units.values()) {
+    for (List<MeasuredMember> unit : units.values()) {
       double slack = width / 2 * demandOf(unit) / demand;
       double variance = 0;
-      for (Gauged member : unit) {
+      for (MeasuredMember member : unit) {
         variance += member.noise() * member.noise();
         double rate = escapes(slack, Math.sqrt(variance)) / Math.sqrt(unit.size());
         rates.merge(member, rate, Math::max);
@@ -92,12 +93,13 @@ final class CostModel {
   }
 
   /** Near the result a member has a close filter. Elsewhere it can escape on one side only. */
-  private double priceAlone(Gauged member, Reduction reduction, Range result, double width) {
+  private double priceAlone(
+      MeasuredMember member, Reduction reduction, Range result, double width) {
     if (reduction instanceof Count count) {
       return escapes(Math.abs(member.value() - count.threshold().level()), member.noise()) / 2;
     }
     double beyond = member.value() - (result.lo() + result.hi()) / 2;
-    boolean leads = reduction instanceof Top top && top.direction() * beyond >= 0;
+    boolean leads = reduction instanceof TopK top && top.direction() * beyond >= 0;
     return leads || Math.abs(beyond) <= width
         ? escapes(CLOSE * width, member.noise())
         : escapes(Math.abs(beyond), member.noise()) / 2;
@@ -109,11 +111,11 @@ final class CostModel {
     return noisePerBeat == 0 ? 0 : answersPerBeat / (1 + 0.8 * x + x * x);
   }
 
-  private static double demandOf(List<Gauged> unit) {
+  private static double demandOf(List<MeasuredMember> unit) {
     return Math.cbrt(unit.stream().mapToDouble(member -> member.noise() * member.noise()).sum());
   }
 
-  private static double sizeOf(List<Gauged> members) {
-    return Math.abs(members.stream().mapToDouble(Gauged::value).sum());
+  private static double sizeOf(List<MeasuredMember> members) {
+    return Math.abs(members.stream().mapToDouble(MeasuredMember::value).sum());
   }
 }

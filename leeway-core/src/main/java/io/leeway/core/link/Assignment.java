@@ -1,7 +1,7 @@
 package io.leeway.core.link;
 
 import io.leeway.core.metric.Metric;
-import io.leeway.protocol.time.Rhythm;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
@@ -16,7 +16,7 @@ import java.util.List;
 public record Assignment(
     long session,
     boolean active,
-    Rhythm rhythm,
+    Timetable timetable,
     long spreadUs,
     List<Metric> metrics,
     List<Enrolled> sources)
@@ -29,7 +29,7 @@ public record Assignment(
   public void write(WireWriter out) {
     out.unsigned(session)
         .flag(active)
-        .unsigned(rhythm.leaseUs())
+        .unsigned(timetable.leaseUs())
         .unsigned(spreadUs)
         .list(metrics, Metric::write);
     out.list(sources, (source, o) -> o.text(source.id()).unsigned(source.fingerprint()));
@@ -39,8 +39,8 @@ public record Assignment(
     return new Assignment(
         in.unsigned(),
         in.flag(),
-        new Rhythm(in.unsigned()),
-        Math.max(Rhythm.SPREAD_US, Math.min(Rhythm.WIDEST_SPREAD_US, in.unsigned())),
+        new Timetable(in.unsigned()),
+        Math.max(Timetable.SPREAD_US, Math.min(Timetable.WIDEST_SPREAD_US, in.unsigned())),
         in.list(Metric::read),
         in.list(i -> new Enrolled(i.text(), i.unsigned())));
   }

@@ -28,10 +28,10 @@ public final class Centres {
     }
   }
 
-  public void follow(Digest.Tide tide) {
-    WireReader.require(tide.metric() < metrics, "an unknown metric");
-    for (int index = tide.metric(); index < centres.length; index += metrics) {
-      centres[index] = limited(Math.round(centres[index] * (double) tide.factor()));
+  public void follow(Digest.ScaleFactor scaleFactor) {
+    WireReader.require(scaleFactor.metric() < metrics, "an unknown metric");
+    for (int index = scaleFactor.metric(); index < centres.length; index += metrics) {
+      centres[index] = limited(Math.round(centres[index] * (double) scaleFactor.factor()));
     }
   }
 

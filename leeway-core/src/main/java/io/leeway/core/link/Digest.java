@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param present the sources that vouched for the instant: each is inside the filter last passed on
  * @param twins the sources that are left out because two agents claim them
  * @param complete no more reports are expected
- * @param tides scale every centre, before the updates set some of them anew
+ * @param scaleFactors scale every centre, before the updates set some of them anew
  * @param plan the id of the plan whose pools are meant
  * @param kept the pools of that plan whose present sources, less those updated for this instant,
  *     add up to their centres give or take the slack
@@ -30,7 +30,7 @@ public record Digest(
     BitSet present,
     BitSet twins,
     boolean complete,
-    List<Tide> tides,
+    List<ScaleFactor> scaleFactors,
     List<Update> updates,
     long plan,
     BitSet kept,
@@ -38,13 +38,13 @@ public record Digest(
     implements Frame {
 
   /** The whole zone's values of a metric have moved by about this factor. */
-  public record Tide(int metric, float factor) {
+  public record ScaleFactor(int metric, float factor) {
     void write(WireWriter out) {
       out.unsigned(metric).float32(factor);
     }
 
-    static Tide read(WireReader in) {
-      return new Tide(in.index(), in.float32());
+    static ScaleFactor read(WireReader in) {
+      return new ScaleFactor(in.index(), in.float32());
     }
   }
 
@@ -66,27 +66,27 @@ public record Digest(
   }
 
   /** The sum of the readings of a whole group. */
-  public record Sum(Group group, Interval value) {
+  public record Sum(SourceSet group, Interval value) {
     void write(WireWriter out) {
       group.write(out);
       value.write(out);
     }
 
     static Sum read(WireReader in) {
-      return new Sum(Group.read(in), Interval.read(in));
+      return new Sum(SourceSet.read(in), Interval.read(in));
     }
   }
 
   @Override
   public int reports() {
-    return updates.size() + sums.size() + (tides.isEmpty() ? 0 : 1);
+    return updates.size() + sums.size() + (scaleFactors.isEmpty() ? 0 : 1);
   }
 
   @Override
   public void write(WireWriter out) {
     out.unsigned(session).signed(sentAtUs).signed(instantUs).flag(first);
     out.bits(present).bits(twins).flag(complete);
-    out.list(tides, Tide::write).list(updates, Update::write);
+    out.list(scaleFactors, ScaleFactor::write).list(updates, Update::write);
     out.unsigned(plan).bits(kept).list(sums, Sum::write);
   }
 
@@ -99,7 +99,7 @@ public record Digest(
         in.bits(),
         in.bits(),
         in.flag(),
-        in.list(Tide::read),
+        in.list(ScaleFactor::read),
         in.list(Update::read),
         in.unsigned(),
         in.bits(),

@@ -1,6 +1,6 @@
 package io.leeway.core.link;
 
-import io.leeway.core.answer.Summary;
+import io.leeway.core.answer.TermSummary;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.BitSet;
@@ -34,14 +34,14 @@ public record Partial(
    * @param term its {@link io.leeway.core.query.Term#key}
    * @param demand the sender's claim on the term's width, to be weighed against the others'
    */
-  public record Entry(long term, Summary summary, float demand) {
+  public record Entry(long term, TermSummary summary, float demand) {
     void write(WireWriter out) {
       summary.write(out.fixed64(term));
       out.float32(demand);
     }
 
     static Entry read(WireReader in) {
-      return new Entry(in.fixed64(), Summary.read(in), in.float32());
+      return new Entry(in.fixed64(), TermSummary.read(in), in.float32());
     }
   }
 

@@ -1,11 +1,11 @@
 package io.leeway.core.link;
 
-import io.leeway.protocol.time.Bracket;
+import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 
 /** A source held this value at some instant of {@code when}. */
-public record Spike(String source, String metric, double value, Bracket when) {
+public record Spike(String source, String metric, double value, TimeInterval when) {
   void write(WireWriter out) {
     out.text(source).text(metric).float64(value).bracket(when);
   }

@@ -6,7 +6,7 @@ import io.leeway.core.query.Matcher.Operator;
 import io.leeway.core.reduction.Count;
 import io.leeway.core.reduction.Quantile;
 import io.leeway.core.reduction.Reduction;
-import io.leeway.core.reduction.Top;
+import io.leeway.core.reduction.TopK;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -124,14 +124,14 @@ final class ExpressionParser {
     return new Quantile(q);
   }
 
-  private Top top(int direction) {
+  private TopK top(int direction) {
     int column = cursor.column();
     double k = cursor.number("how many to list, such as 5").doubleValue();
-    if (k < 1 || k > Top.MAX_K || k != Math.rint(k)) {
-      throw new QuerySyntaxException(column, "expected a whole number from 1 to " + Top.MAX_K);
+    if (k < 1 || k > TopK.MAX_K || k != Math.rint(k)) {
+      throw new QuerySyntaxException(column, "expected a whole number from 1 to " + TopK.MAX_K);
     }
     cursor.expectSymbol(",");
-    return new Top((int) k, direction);
+    return new TopK((int) k, direction);
   }
 
   private Term count() {

@@ -1,7 +1,7 @@
 package io.leeway.core.query;
 
 import io.leeway.core.metric.Threshold;
-import io.leeway.core.reduction.Top;
+import io.leeway.core.reduction.TopK;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
@@ -72,7 +72,7 @@ final class QueryParser {
     if (threshold == null) {
       return null;
     }
-    if (expression.terms().get(0).reduction() instanceof Top) {
+    if (expression.terms().get(0).reduction() instanceof TopK) {
       throw new QuerySyntaxException(
           column, "a ranking cannot be an alert: use max, min or count instead");
     }

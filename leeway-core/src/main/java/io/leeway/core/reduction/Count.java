@@ -4,16 +4,16 @@ import io.leeway.core.metric.Interval;
 import io.leeway.core.metric.Metric;
 import io.leeway.core.metric.Range;
 import io.leeway.core.metric.Threshold;
-import io.leeway.core.reduction.Gist.Total;
+import io.leeway.core.reduction.PartialAggregate.Total;
 import io.leeway.protocol.datagram.Floats;
-import io.leeway.protocol.datagram.Reach;
+import io.leeway.protocol.datagram.HalfWidth;
 import java.util.List;
 import java.util.function.Predicate;
 
 /** Counts the members whose values pass a threshold. Its result is in members, and not in ticks. */
-public record Count(Threshold threshold) implements Fenced {
+public record Count(Threshold threshold) implements BandedReduction {
   @Override
-  public Gist reduce(List<Readings> zones, Metric metric, Interval focus) {
+  public PartialAggregate reduce(List<Readings> zones, Metric metric, Interval focus) {
     long divide = divide(metric);
     long surely = 0;
     long possibly = 0;
@@ -28,13 +28,14 @@ public record Count(Threshold threshold) implements Fenced {
   }
 
   @Override
-  public Gist merge(Gist a, Gist b) {
+  public PartialAggregate merge(PartialAggregate a, PartialAggregate b) {
     return new Total(a.value().plus(b.value()));
   }
 
   @Override
-  public Interval withMissing(Gist gist, int missing, Interval assumed, Metric metric) {
-    return gist.value().plus(vote(assumed, divide(metric)).times(missing));
+  public Interval withMissing(
+      PartialAggregate aggregate, int missing, Interval assumed, Metric metric) {
+    return aggregate.value().plus(vote(assumed, divide(metric)).times(missing));
   }
 
   @Override
@@ -48,13 +49,13 @@ public record Count(Threshold threshold) implements Fenced {
    * crosses hides nothing until it has been told of its new side.
    */
   @Override
-  public Fence fence(Interval lately, Allowance allowance, Metric metric) {
+  public ExclusionBand fence(Interval lately, AllowedWidth allowance, Metric metric) {
     long divide = divide(metric);
     Range gap = metric.range(new Interval(divide, divide));
     Range next = metric.range(new Interval(divide + 1, divide + 1));
     double bottom = Floats.atMost(gap.lo());
     double top = Floats.atLeast(next.hi());
-    return new Fence(bottom / metric.tick(), top / metric.tick(), 0, Reach.NONE);
+    return new ExclusionBand(bottom / metric.tick(), top / metric.tick(), 0, HalfWidth.NONE);
   }
 
   @Override

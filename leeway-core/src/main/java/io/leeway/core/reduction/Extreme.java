@@ -2,7 +2,7 @@ package io.leeway.core.reduction;
 
 import io.leeway.core.metric.Interval;
 import io.leeway.core.metric.Metric;
-import io.leeway.core.reduction.Gist.Peaked;
+import io.leeway.core.reduction.PartialAggregate.Peaked;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -11,10 +11,10 @@ import java.util.function.Predicate;
  *
  * @param direction 1 for a max, or -1 for a min
  */
-public record Extreme(int direction) implements Selective {
+public record Extreme(int direction) implements SelectiveReduction {
   @Override
-  public Gist reduce(List<Readings> zones, Metric metric, Interval focus) {
-    Gist furthest = zones.get(0).furthest(this);
+  public PartialAggregate reduce(List<Readings> zones, Metric metric, Interval focus) {
+    PartialAggregate furthest = zones.get(0).furthest(this);
     for (int zone = 1; zone < zones.size(); zone++) {
       furthest = merge(furthest, zones.get(zone).furthest(this));
     }
@@ -36,14 +36,15 @@ public record Extreme(int direction) implements Selective {
   }
 
   @Override
-  public Gist merge(Gist a, Gist b) {
+  public PartialAggregate merge(PartialAggregate a, PartialAggregate b) {
     long peak = further(((Peaked) a).peak(), ((Peaked) b).peak());
     return new Peaked(further(a.value(), b.value()), peak);
   }
 
   @Override
-  public Interval withMissing(Gist gist, int missing, Interval assumed, Metric metric) {
-    return missing == 0 ? gist.value() : further(gist.value(), assumed);
+  public Interval withMissing(
+      PartialAggregate aggregate, int missing, Interval assumed, Metric metric) {
+    return missing == 0 ? aggregate.value() : further(aggregate.value(), assumed);
   }
 
   /** Only a member that might lie further out than the bound allows can be to blame. */

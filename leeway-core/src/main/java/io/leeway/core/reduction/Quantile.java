@@ -2,8 +2,8 @@ package io.leeway.core.reduction;
 
 import io.leeway.core.metric.Interval;
 import io.leeway.core.metric.Metric;
-import io.leeway.core.reduction.Gist.Spread;
-import io.leeway.protocol.datagram.Reach;
+import io.leeway.core.reduction.PartialAggregate.Spread;
+import io.leeway.protocol.datagram.HalfWidth;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
@@ -15,7 +15,7 @@ import java.util.function.Predicate;
  * <p>The k-th smallest value lies between the k-th smallest of the intervals' lower ends and the
  * k-th smallest of their upper ends. So the two are counted apart, and nobody's name is needed.
  */
-public record Quantile(BigDecimal q) implements Fenced {
+public record Quantile(BigDecimal q) implements BandedReduction {
   /** Of the allowed width. Two close reaches and the grid's rounding must fit in it. */
   private static final double CLOSE = 0.42;
 
@@ -29,7 +29,7 @@ public record Quantile(BigDecimal q) implements Fenced {
   }
 
   @Override
-  public Gist reduce(List<Readings> zones, Metric metric, Interval focus) {
+  public PartialAggregate reduce(List<Readings> zones, Metric metric, Interval focus) {
     long[] lows = new long[zones.stream().mapToInt(Readings::size).sum()];
     long[] highs = new long[lows.length];
     int next = 0;
@@ -39,12 +39,12 @@ public record Quantile(BigDecimal q) implements Fenced {
         highs[next] = zone.value(member).hi();
       }
     }
-    Grid grid = new Grid(focus);
+    QuantileGrid grid = new QuantileGrid(focus);
     return spread(grid.round(lows, Math::min), grid.round(highs, Math::max));
   }
 
   @Override
-  public Gist merge(Gist a, Gist b) {
+  public PartialAggregate merge(PartialAggregate a, PartialAggregate b) {
     Spread one = (Spread) a;
     Spread other = (Spread) b;
     return spread(one.lows().plus(other.lows()), one.highs().plus(other.highs()));
@@ -52,8 +52,9 @@ public record Quantile(BigDecimal q) implements Fenced {
 
   /** For the lower end the missing are all as low as they may be, and for the upper end as high. */
   @Override
-  public Interval withMissing(Gist gist, int missing, Interval assumed, Metric metric) {
-    Spread spread = (Spread) gist;
+  public Interval withMissing(
+      PartialAggregate aggregate, int missing, Interval assumed, Metric metric) {
+    Spread spread = (Spread) aggregate;
     return new Interval(
         among(spread.lows(), missing, assumed.lo()), among(spread.highs(), missing, assumed.hi()));
   }
@@ -61,7 +62,7 @@ public record Quantile(BigDecimal q) implements Fenced {
   /** A result is never wider than the widest of the intervals that reach into it. */
   @Override
   public Predicate<Interval> blurring(Interval result, double allowed, Metric metric) {
-    double rounding = Grid.ROUNDING * allowed;
+    double rounding = QuantileGrid.ROUNDING * allowed;
     return member ->
         member.width() > allowed - rounding
             && member.lo() < result.hi()
@@ -69,11 +70,12 @@ public record Quantile(BigDecimal q) implements Fenced {
   }
 
   @Override
-  public Fence fence(Interval lately, Allowance allowance, Metric metric) {
+  public ExclusionBand fence(Interval lately, AllowedWidth allowance, Metric metric) {
     double width = allowance.ticks();
     double tick = metric.tick();
-    Reach close = Reach.of(CLOSE * width * tick, lately.middle() * tick, allowance.relative());
-    return new Fence(
+    HalfWidth close =
+        HalfWidth.of(CLOSE * width * tick, lately.middle() * tick, allowance.relative());
+    return new ExclusionBand(
         lately.lo() - MARGIN * width, lately.hi() + MARGIN * width, TOLERANCE * width, close);
   }
 
@@ -83,14 +85,14 @@ public record Quantile(BigDecimal q) implements Fenced {
   }
 
   /** The quantile of some numbers together with so many copies of one more. */
-  private long among(Runs known, int copies, long extra) {
+  private long among(SortedCounts known, int copies, long extra) {
     int rank = rankAmong(known.size() + copies);
     long ifAllBelow = rank > copies ? known.at(rank - copies) : Long.MIN_VALUE;
     long ifAllAbove = rank <= known.size() ? known.at(rank) : Long.MAX_VALUE;
     return Math.min(ifAllAbove, Math.max(ifAllBelow, extra));
   }
 
-  private Spread spread(Runs lows, Runs highs) {
+  private Spread spread(SortedCounts lows, SortedCounts highs) {
     int rank = rankAmong(lows.size());
     return new Spread(new Interval(lows.at(rank), highs.at(rank)), lows, highs);
   }

@@ -2,7 +2,7 @@ package io.leeway.core.reduction;
 
 import io.leeway.core.metric.Interval;
 import io.leeway.core.metric.Sides;
-import io.leeway.core.reduction.Gist.Peaked;
+import io.leeway.core.reduction.PartialAggregate.Peaked;
 
 /** What is known, for one instant, of those members in one zone that have a value. */
 public interface Readings {

@@ -3,13 +3,13 @@ package io.leeway.core.reduction;
 import io.leeway.core.metric.Interval;
 import io.leeway.core.metric.Metric;
 import io.leeway.core.metric.Sides;
-import io.leeway.core.reduction.Gist.Total;
+import io.leeway.core.reduction.PartialAggregate.Total;
 import java.util.List;
 
 /** Adds the members' values. Its width is shared out as a budget, so it needs no fence. */
 record Sum() implements Reduction {
   @Override
-  public Gist reduce(List<Readings> zones, Metric metric, Interval focus) {
+  public PartialAggregate reduce(List<Readings> zones, Metric metric, Interval focus) {
     Interval sum = Interval.ZERO;
     Sides open = Sides.NONE;
     for (Readings zone : zones) {
@@ -20,13 +20,14 @@ record Sum() implements Reduction {
   }
 
   @Override
-  public Gist merge(Gist a, Gist b) {
+  public PartialAggregate merge(PartialAggregate a, PartialAggregate b) {
     return new Total(a.value().plus(b.value()), ((Total) a).open().or(((Total) b).open()));
   }
 
   @Override
-  public Interval withMissing(Gist gist, int missing, Interval assumed, Metric metric) {
-    return gist.value().plus(assumed.times(missing));
+  public Interval withMissing(
+      PartialAggregate aggregate, int missing, Interval assumed, Metric metric) {
+    return aggregate.value().plus(assumed.times(missing));
   }
 
   @Override

@@ -1,7 +1,7 @@
 package io.leeway.core.relay;
 
-import io.leeway.protocol.time.Rhythm;
 import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.Timetable;
 
 /**
  * A source's lease. One that runs out must be shown to clients, even if a late report could fill
@@ -16,11 +16,11 @@ final class Lease {
   private long missedBeatUs = NEVER;
 
   /** Renews it with a report for an instant, and returns whether that report may count. */
-  boolean renew(long instantUs, TimeFix now, Rhythm rhythm) {
-    long beatUs = rhythm.beatAtOrBefore(instantUs);
-    noteIfMissed(beatUs, now, rhythm);
+  boolean renew(long instantUs, TimeFix now, Timetable timetable) {
+    long beatUs = timetable.beatAtOrBefore(instantUs);
+    noteIfMissed(beatUs, now, timetable);
     // A late report for an earlier beat renews the lease too, and must not hide a lapse from this.
-    noteIfMissed(rhythm.beatAtOrBefore(now.time().earliestUs()), now, rhythm);
+    noteIfMissed(timetable.beatAtOrBefore(now.time().earliestUs()), now, timetable);
     renewedAtUs = now.monotonicUs();
     return beatUs > missedBeatUs;
   }
@@ -32,11 +32,11 @@ final class Lease {
     }
   }
 
-  private void noteIfMissed(long beatUs, TimeFix now, Rhythm rhythm) {
+  private void noteIfMissed(long beatUs, TimeFix now, Timetable timetable) {
     // Answers from before the previous beat have expired, which has shown any silence before it. A
     // relay that is unsure when that beat was must take it to be as long ago as it may be.
-    long silentSinceUs = Math.max(renewedAtUs, now.monotonicBefore(beatUs) - rhythm.beatUs());
-    if (now.monotonicUs() - silentSinceUs > rhythm.leaseUs()) {
+    long silentSinceUs = Math.max(renewedAtUs, now.monotonicBefore(beatUs) - timetable.beatUs());
+    if (now.monotonicUs() - silentSinceUs > timetable.leaseUs()) {
       missedBeatUs = Math.max(missedBeatUs, beatUs);
     }
   }

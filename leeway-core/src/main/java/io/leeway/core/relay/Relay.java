@@ -2,36 +2,36 @@ package io.leeway.core.relay;
 
 import static java.util.Objects.requireNonNull;
 
-import io.leeway.core.link.Applications;
+import io.leeway.core.link.AgentAddresses;
+import io.leeway.core.link.AgentAddresses.Listing;
 import io.leeway.core.link.Assignment;
-import io.leeway.core.link.Directory;
-import io.leeway.core.link.Directory.Listing;
+import io.leeway.core.link.FilterRules;
+import io.leeway.core.link.FilterRules.ForSource;
 import io.leeway.core.link.Frame;
 import io.leeway.core.link.Heartbeat;
 import io.leeway.core.link.Link;
-import io.leeway.core.link.Plan;
 import io.leeway.core.link.Poll;
+import io.leeway.core.link.PoolPlan;
 import io.leeway.core.link.Probe;
-import io.leeway.core.link.Pulse;
 import io.leeway.core.link.Redirect;
-import io.leeway.core.link.Rules;
-import io.leeway.core.link.Rules.ForSource;
+import io.leeway.core.link.RelayHeartbeat;
+import io.leeway.core.link.RosterRequests;
 import io.leeway.core.link.Spike;
 import io.leeway.core.link.Spikes;
-import io.leeway.core.relay.Tenant.Incarnation;
+import io.leeway.core.relay.SourceState.Incarnation;
 import io.leeway.core.roster.Zone;
 import io.leeway.protocol.datagram.Alarm;
-import io.leeway.protocol.datagram.Ask;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Report;
-import io.leeway.protocol.datagram.StandingBy;
+import io.leeway.protocol.datagram.ReportRequest;
+import io.leeway.protocol.datagram.StandbyReply;
 import io.leeway.protocol.time.Clock;
-import io.leeway.protocol.time.Machine;
+import io.leeway.protocol.time.ClockSync;
+import io.leeway.protocol.time.StateMachine;
 import io.leeway.protocol.time.TimeFix;
-import io.leeway.protocol.time.Timekeeper;
 import io.leeway.protocol.wire.WireReader;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  * reports and digests them. Otherwise it stands by: it keeps its link and the agents' addresses,
  * and only sends on those that report to it.
  */
-public final class Relay implements Machine, Link.Listener {
+public final class Relay implements StateMachine, Link.Listener {
   /** Applications and addresses are passed on in batches this far apart. */
   private static final long PAPERWORK_US = 200_000;
 
@@ -56,10 +56,10 @@ public final class Relay implements Machine, Link.Listener {
   private final String zone;
   private final Clock clock;
   private final DatagramPort port;
-  private final Timekeeper time;
+  private final ClockSync time;
   private final Uplink uplink;
-  private final Tenants tenants = new Tenants();
-  private final RollCalls rollCalls;
+  private final SourceTable sourceTable = new SourceTable();
+  private final ReportCollectors collectors;
   private final List<Spike> spikes = new ArrayList<>();
 
   /** The last one given, which still guides the talk with agents while the link is down. */
@@ -82,9 +82,9 @@ public final class Relay implements Machine, Link.Listener {
     this.zone = config.zone();
     this.clock = clock;
     this.port = port;
-    this.time = new Timekeeper(clock, config.clockErrorUs());
+    this.time = new ClockSync(clock, config.clockErrorUs());
     this.uplink = new Uplink(config, dialer, random);
-    this.rollCalls = new RollCalls(clock, port);
+    this.collectors = new ReportCollectors(clock, port);
     this.paperworkDoneAtUs = clock.monotonicUs();
     this.spikesSentAtUs = clock.monotonicUs() - ALARM_BATCH_US;
   }
@@ -93,13 +93,13 @@ public final class Relay implements Machine, Link.Listener {
     TimeFix now = time.now();
     if (assignment != null && !assignment.active() && datagram instanceof Report) {
       // The active relay asks only those on the roster, and so would never find any other.
-      port.send(from, new StandingBy(datagram.source()));
+      port.send(from, new StandbyReply(datagram.source()));
     }
     if (assignment == null && datagram instanceof Hello hello) {
       // It would not say hello again for a second or more, so it is called when there is a roster.
-      Tenant early = tenants.admit(hello.source(), clock.monotonicUs());
+      SourceState early = sourceTable.admit(hello.source(), clock.monotonicUs());
       if (early != null) {
-        tenants.locate(early, from);
+        sourceTable.locate(early, from);
       }
     }
     if (now == null || assignment == null || !assignment.active()) {
@@ -128,8 +128,8 @@ public final class Relay implements Machine, Link.Listener {
       endSession();
     } else if (frame instanceof Assignment next) {
       onAssignment(next, nowUs);
-    } else if (frame instanceof Directory directory) {
-      tenants.learn(directory, nowUs);
+    } else if (frame instanceof AgentAddresses directory) {
+      sourceTable.learn(directory, nowUs);
     } else if (session != null) {
       onSessionFrame(session, frame);
     }
@@ -157,61 +157,62 @@ public final class Relay implements Machine, Link.Listener {
     }
     long nextUs = Math.min(uplink.deadlineUs(), Math.min(pollPaperwork(nowUs), pollSpikes(nowUs)));
     if (now != null && isActive()) {
-      nextUs = Math.min(nextUs, rollCalls.poll(now, uplink::send));
+      nextUs = Math.min(nextUs, collectors.poll(now, uplink::send));
     }
     return Math.min(nextUs, pollPulse(now, nowUs));
   }
 
   private void onHello(InetSocketAddress from, Hello hello, Assignment terms, TimeFix now) {
     long nowUs = now.monotonicUs();
-    Tenant tenant = tenants.admit(hello.source(), nowUs);
-    if (tenant == null) {
+    SourceState state = sourceTable.admit(hello.source(), nowUs);
+    if (state == null) {
       return;
     }
-    if (!tenant.recognise(hello.incarnation(), nowUs, terms.rhythm())) {
-      tenant.displace(Incarnation.of(hello));
+    if (!state.recognise(hello.incarnation(), nowUs, terms.timetable())) {
+      state.displace(Incarnation.of(hello));
     }
-    tenants.locate(tenant, from);
-    tenant.onHeard(hello.sentAtUs(), nowUs);
-    tenant.noteLeaving(hello.leaving());
-    tenant.await(nowUs, terms.rhythm());
-    order(tenant, terms, now);
+    sourceTable.locate(state, from);
+    state.onHeard(hello.sentAtUs(), nowUs);
+    state.noteLeaving(hello.leaving());
+    state.await(nowUs, terms.timetable());
+    order(state, terms, now);
     schedulePaperwork(nowUs);
   }
 
   private void onReport(InetSocketAddress from, Report report, Assignment terms, TimeFix now) {
     long nowUs = now.monotonicUs();
-    Tenant tenant = tenants.find(report.source());
-    if (tenant == null || !tenant.recognise(report.incarnation(), nowUs, terms.rhythm())) {
-      port.send(from, new Ask(report.source(), report.instantUs(), true));
+    SourceState state = sourceTable.find(report.source());
+    if (state == null || !state.recognise(report.incarnation(), nowUs, terms.timetable())) {
+      port.send(from, new ReportRequest(report.source(), report.instantUs(), true));
       return;
     }
-    Incarnation run = requireNonNull(tenant.incarnation());
+    Incarnation run = requireNonNull(state.incarnation());
     if (run.gauges().size() != report.readings().size()) {
       return;
     }
-    tenants.locate(tenant, from);
-    tenant.onHeard(report.sentAtUs(), nowUs);
-    tenant.lease().forgetRenewalBefore(time.soundSinceUs());
-    boolean inStep = rollCalls.onReport(tenant, new Testimony(run, report.readings()), report, now);
-    if (!inStep || report.wantsTime() || report.orderId() != tenant.orderId(terms)) {
-      order(tenant, terms, now);
+    sourceTable.locate(state, from);
+    state.onHeard(report.sentAtUs(), nowUs);
+    state.lease().forgetRenewalBefore(time.soundSinceUs());
+    boolean inStep =
+        collectors.onReport(state, new SourceReport(run, report.readings()), report, now);
+    if (!inStep || report.wantsTime() || report.orderId() != state.orderId(terms)) {
+      order(state, terms, now);
     }
     schedulePaperwork(nowUs);
   }
 
   private void onAlarm(Alarm alarm, Assignment terms, TimeFix now) {
-    Tenant tenant = tenants.find(alarm.source());
-    if (tenant == null
-        || !tenant.recognise(alarm.incarnation(), now.monotonicUs(), terms.rhythm())
-        || tenant.isTwinned(now.monotonicUs())) {
+    SourceState state = sourceTable.find(alarm.source());
+    if (state == null
+        || !state.recognise(alarm.incarnation(), now.monotonicUs(), terms.timetable())
+        || state.isTwinned(now.monotonicUs())) {
       return;
     }
-    List<String> gauges = requireNonNull(tenant.incarnation()).gauges();
+    List<String> gauges = requireNonNull(state.incarnation()).gauges();
     if (alarm.gauge() < gauges.size()
         && spikes.size() < Zone.MAX_SOURCES
-        && tenant.limits().mayPassOnAlarm(now.monotonicUs())) {
-      spikes.add(new Spike(tenant.id(), gauges.get(alarm.gauge()), alarm.value(), alarm.when()));
+        && state.limits().mayPassOnAlarm(now.monotonicUs())) {
+      spikes.add(new Spike(state.id(), gauges.get(alarm.gauge()), alarm.value(), alarm.when()));
     }
   }
 
@@ -228,13 +229,15 @@ public final class Relay implements Machine, Link.Listener {
     boolean takingOver = next.active() && !isActive();
     assignment = next;
     uplink.onAssigned();
-    tenants.assign(next.sources(), nowUs);
+    sourceTable.assign(next.sources(), nowUs);
     if (takingOver) {
-      tenants.roster().forEach(tenant -> tenant.await(nowUs, next.rhythm()));
+      sourceTable.roster().forEach(state -> state.await(nowUs, next.timetable()));
     }
     session =
-        next.active() ? new Session(next, tenants.roster(), slots(next), new Sieve(next)) : null;
-    rollCalls.attach(session);
+        next.active()
+            ? new Session(next, sourceTable.roster(), slots(next), new DigestBuilder(next))
+            : null;
+    collectors.attach(session);
     if (!assignedOnThisLink) {
       assignedOnThisLink = true;
       briefNewCoordinator(next, nowUs);
@@ -242,62 +245,62 @@ public final class Relay implements Machine, Link.Listener {
     TimeFix now = time.now();
     if (takingOver && now != null) {
       // For the next beat, at which they report anyway: this only calls them over.
-      long beatUs = next.rhythm().beatAfter(now.time().earliestUs());
-      tenants.all().forEach(tenant -> rollCalls.ask(tenant, beatUs, true));
+      long beatUs = next.timetable().beatAfter(now.time().earliestUs());
+      sourceTable.all().forEach(state -> collectors.ask(state, beatUs, true));
     }
   }
 
   private void briefNewCoordinator(Assignment terms, long nowUs) {
-    tenants.relist();
+    sourceTable.relist();
     paperworkAtUs = nowUs;
     List<ForSource> rules =
-        tenants.roster().stream()
-            .filter(tenant -> !tenant.rules().isEmpty())
-            .map(tenant -> new ForSource(tenant.position(), tenant.rules()))
+        sourceTable.roster().stream()
+            .filter(state -> !state.rules().isEmpty())
+            .map(state -> new ForSource(state.position(), state.rules()))
             .toList();
     if (terms.active() && !rules.isEmpty()) {
-      uplink.send(new Rules(terms.session(), rules));
+      uplink.send(new FilterRules(terms.session(), rules));
     }
   }
 
   private void onSessionFrame(Session current, Frame frame) {
     TimeFix now = time.now();
-    if (frame instanceof Plan plan) {
-      current.sieve().follow(plan);
+    if (frame instanceof PoolPlan plan) {
+      current.digestBuilder().follow(plan);
     } else if (frame instanceof Probe probe) {
-      rollCalls.onProbe(probe, uplink::send);
+      collectors.onProbe(probe, uplink::send);
     } else if (frame instanceof Poll poll && now != null) {
-      rollCalls.onPoll(poll, now);
-    } else if (frame instanceof Rules rules) {
+      collectors.onPoll(poll, now);
+    } else if (frame instanceof FilterRules rules) {
       for (ForSource one : rules.sources()) {
         WireReader.require(one.position() < current.roster().size(), "an unknown source");
-        Tenant tenant = current.roster().get(one.position());
-        boolean changed = !tenant.rules().equals(one.rules());
-        tenant.follow(one.rules());
-        if (changed && now != null && tenant.isAwaited(now.monotonicUs())) {
-          order(tenant, current.assignment(), now);
+        SourceState state = current.roster().get(one.position());
+        boolean changed = !state.rules().equals(one.rules());
+        state.follow(one.rules());
+        if (changed && now != null && state.isAwaited(now.monotonicUs())) {
+          order(state, current.assignment(), now);
         }
       }
     }
   }
 
   /** An order that is lost is sent again when the next report does not confirm it. */
-  private void order(Tenant tenant, Assignment terms, TimeFix now) {
-    InetSocketAddress address = tenant.address();
-    Order order = tenant.order(slots(terms), terms, now);
+  private void order(SourceState state, Assignment terms, TimeFix now) {
+    InetSocketAddress address = state.address();
+    Order order = state.order(slots(terms), terms, now);
     if (address != null && order != null) {
       port.send(address, order);
     }
   }
 
-  private Slots slots(Assignment terms) {
-    return Slots.of(zone, terms.sources().size(), terms.spreadUs());
+  private ReportSchedule slots(Assignment terms) {
+    return ReportSchedule.of(zone, terms.sources().size(), terms.spreadUs());
   }
 
   private void endSession() {
     session = null;
     assignedOnThisLink = false;
-    rollCalls.attach(null);
+    collectors.attach(null);
   }
 
   private boolean isActive() {
@@ -313,15 +316,16 @@ public final class Relay implements Machine, Link.Listener {
       return Long.MAX_VALUE;
     }
     if (nowUs >= paperworkAtUs) {
-      Applications news = tenants.applications(assignment.sources(), paperworkDoneAtUs, nowUs);
+      RosterRequests news =
+          sourceTable.applications(assignment.sources(), paperworkDoneAtUs, nowUs);
       if (!news.joining().isEmpty() || !news.leaving().isEmpty()) {
         uplink.send(news);
       }
-      List<Listing> listings = tenants.takeListings();
+      List<Listing> listings = sourceTable.takeListings();
       if (!listings.isEmpty()) {
-        uplink.send(new Directory(listings));
+        uplink.send(new AgentAddresses(listings));
       }
-      tenants.forgetStrangers(nowUs, assignment.rhythm());
+      sourceTable.forgetStrangers(nowUs, assignment.timetable());
       paperworkDoneAtUs = nowUs;
       paperworkAtUs = Long.MAX_VALUE;
     }
@@ -349,13 +353,13 @@ public final class Relay implements Machine, Link.Listener {
       return pulseAtUs;
     }
     if (now == null || session == null) {
-      uplink.send(new Pulse(nowUs));
+      uplink.send(new RelayHeartbeat(nowUs));
       pulsedAtUs = nowUs;
     }
     if (now == null || assignment == null) {
       pulseAtUs = nowUs + TIME_RETRY_US;
     } else {
-      pulseAtUs = now.monotonicAfter(assignment.rhythm().beatAfter(now.time().latestUs()));
+      pulseAtUs = now.monotonicAfter(assignment.timetable().beatAfter(now.time().latestUs()));
     }
     return pulseAtUs;
   }

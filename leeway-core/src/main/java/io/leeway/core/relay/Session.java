@@ -8,4 +8,8 @@ import java.util.List;
  *
  * @param roster the assignment's sources, by position
  */
-record Session(Assignment assignment, List<Tenant> roster, Slots slots, Sieve sieve) {}
+record Session(
+    Assignment assignment,
+    List<SourceState> roster,
+    ReportSchedule slots,
+    DigestBuilder digestBuilder) {}

@@ -3,7 +3,7 @@ package io.leeway.core.roster;
 import io.leeway.core.query.Expression;
 import io.leeway.core.query.Selector;
 import io.leeway.core.query.Term;
-import io.leeway.core.roster.Scope.Slice;
+import io.leeway.core.roster.MemberSet.Slice;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -29,7 +29,7 @@ public final class Grouping {
       Comparator.comparing(labels -> labels.values().toArray(String[]::new), Arrays::compare);
 
   private final Expression expression;
-  private final Map<Selector, Scope> scopes = new HashMap<>();
+  private final Map<Selector, MemberSet> scopes = new HashMap<>();
   private Map<Slice, Set<SortedMap<String, String>>> bySlice = Map.of();
 
   public Grouping(Expression expression) {
@@ -42,7 +42,8 @@ public final class Grouping {
     bySlice = new HashMap<>();
     Set<SortedMap<String, String>> groups = new HashSet<>();
     for (Term term : expression.terms()) {
-      Scope scope = scopes.getOrDefault(term.selector(), Scope.NONE).in(roster, term.selector());
+      MemberSet scope =
+          scopes.getOrDefault(term.selector(), MemberSet.NONE).in(roster, term.selector());
       scopes.put(term.selector(), scope);
       for (Slice slice : scope.slices()) {
         Set<SortedMap<String, String>> here =

@@ -2,7 +2,7 @@ package io.leeway.core.roster;
 
 import io.leeway.core.query.Matcher;
 import io.leeway.core.query.Selector;
-import io.leeway.core.roster.Scope.Slice;
+import io.leeway.core.roster.MemberSet.Slice;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.lang.ref.WeakReference;

@@ -1,16 +1,16 @@
 package io.leeway.core.round;
 
-import io.leeway.core.catalog.Rosters;
+import io.leeway.core.catalog.RosterHistory;
 import io.leeway.core.catalog.StandingQuery;
-import io.leeway.core.evidence.Mirror;
+import io.leeway.core.evidence.RelaySession;
 import io.leeway.core.link.Digest;
 import io.leeway.core.link.Partial;
 import io.leeway.core.link.Refresh;
 import io.leeway.core.roster.Roster;
 import io.leeway.core.terms.LiveQuery;
-import io.leeway.core.terms.TermBook;
-import io.leeway.protocol.time.Rhythm;
+import io.leeway.core.terms.TermRegistry;
 import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.Timetable;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -31,16 +31,16 @@ public final class Rounds {
   /** Requests for fresh answers share an instant if they come within this of each other. */
   private static final long FRESH_GRID_US = 50_000;
 
-  private final Surroundings around;
-  private final TermBook book;
-  private final Bulletin bulletin;
+  private final RoundContext context;
+  private final TermRegistry registry;
+  private final LatestAnswers latestAnswers;
   private final NavigableMap<Long, Round> rounds = new TreeMap<>();
   private long scheduledUntilUs = Long.MIN_VALUE;
 
-  public Rounds(Surroundings around, TermBook book, Bulletin bulletin) {
-    this.around = around;
-    this.book = book;
-    this.bulletin = bulletin;
+  public Rounds(RoundContext context, TermRegistry registry, LatestAnswers latestAnswers) {
+    this.context = context;
+    this.registry = registry;
+    this.latestAnswers = latestAnswers;
   }
 
   /** The instant for which a fresh answer asked for now would be. */
@@ -55,17 +55,20 @@ public final class Rounds {
     }
   }
 
-  public void onSession(Mirror mirror, TimeFix now) {
-    long beatUs = rhythm().beatAtOrBefore(now.time().earliestUs());
-    rounds.tailMap(beatUs).values().forEach(round -> round.onSession(mirror, now.monotonicUs()));
+  public void onSession(RelaySession relaySession, TimeFix now) {
+    long beatUs = timetable().beatAtOrBefore(now.time().earliestUs());
+    rounds
+        .tailMap(beatUs)
+        .values()
+        .forEach(round -> round.onSession(relaySession, now.monotonicUs()));
   }
 
   /** Between beats a relay speaks only when polled, so it cannot fill the limit on instants. */
-  public void onDigest(Mirror mirror, Digest digest, TimeFix now) {
+  public void onDigest(RelaySession relaySession, Digest digest, TimeFix now) {
     long instantUs = digest.instantUs();
-    Round round = rhythm().isBeat(instantUs) ? open(instantUs, now) : rounds.get(instantUs);
+    Round round = timetable().isBeat(instantUs) ? open(instantUs, now) : rounds.get(instantUs);
     if (round != null) {
-      round.onDigest(mirror, digest, now.monotonicUs());
+      round.onDigest(relaySession, digest, now.monotonicUs());
     }
   }
 
@@ -87,58 +90,58 @@ public final class Rounds {
 
   /** The roster that relays should have: the present beat's until its verdict, then the next's. */
   public Roster rosterInFocus(TimeFix now) {
-    long beatUs = rhythm().beatAtOrBefore(now.time().earliestUs());
+    long beatUs = timetable().beatAtOrBefore(now.time().earliestUs());
     Round round = rounds.get(beatUs);
-    if (round != null && !round.hasHadVerdict()) {
+    if (round != null && !round.hasHadDeadline()) {
       return round.roster();
     }
-    Rosters rosters = around.catalog().rosters();
-    return Objects.requireNonNullElse(rosters.at(rhythm().beatAfter(beatUs)), rosters.latest());
+    RosterHistory rosters = context.catalog().rosters();
+    return Objects.requireNonNullElse(rosters.at(timetable().beatAfter(beatUs)), rosters.latest());
   }
 
   /** Who was silent at the last beat that has had its verdict; everyone, if none has. */
-  public Attendance attendance() {
+  public SilentSources silentSources() {
     for (Round round : rounds.descendingMap().values()) {
-      if (round.hasHadVerdict()) {
-        return new Attendance(round.roster(), round.silentByZone());
+      if (round.hasHadDeadline()) {
+        return new SilentSources(round.roster(), round.silentByZone());
       }
     }
-    return new Attendance(around.catalog().rosters().latest(), Map.of());
+    return new SilentSources(context.catalog().rosters().latest(), Map.of());
   }
 
-  public OutlierBook outliers() {
-    return around.outliers();
+  public OutlierRegistry outliers() {
+    return context.outliers();
   }
 
   public long poll(TimeFix now) {
     long earliestUs = now.time().earliestUs();
-    long beatUs = rhythm().beatAtOrBefore(earliestUs);
+    long beatUs = timetable().beatAtOrBefore(earliestUs);
     // The one before too, if it was slept through or held back: its answers may still be current.
-    open(beatUs - rhythm().beatUs(), now);
+    open(beatUs - timetable().beatUs(), now);
     open(beatUs, now);
     long nextUs = now.monotonicAfter(scheduleFrequent(now));
     rounds.values().removeIf(round -> !isAlive(round.instantUs(), now));
     for (Round round : rounds.values()) {
       nextUs = Math.min(nextUs, round.advance(now));
     }
-    bulletin.flush();
+    latestAnswers.flush();
     return nextUs;
   }
 
   /** Opens the instant that has just passed, if a query is due at it, and returns the next. */
   private long scheduleFrequent(TimeFix now) {
     long earliestUs = now.time().earliestUs();
-    if (earliestUs < scheduledUntilUs && scheduledUntilUs <= rhythm().beatAfter(earliestUs)) {
+    if (earliestUs < scheduledUntilUs && scheduledUntilUs <= timetable().beatAfter(earliestUs)) {
       return scheduledUntilUs;
     }
     long dueUs = scheduledUntilUs;
-    scheduledUntilUs = rhythm().beatAfter(earliestUs);
-    for (StandingQuery query : book.frequent()) {
-      int parts = rhythm().partsNoLongerThan(query.query().everyUs());
-      if (isAlive(dueUs, now) && rhythm().subBeatAfter(dueUs - 1, parts) == dueUs) {
+    scheduledUntilUs = timetable().beatAfter(earliestUs);
+    for (StandingQuery query : registry.frequent()) {
+      int parts = timetable().partsNoLongerThan(query.query().everyUs());
+      if (isAlive(dueUs, now) && timetable().subBeatAfter(dueUs - 1, parts) == dueUs) {
         onRefresh(new Refresh(dueUs, query.id()), now);
       }
-      scheduledUntilUs = Math.min(scheduledUntilUs, rhythm().subBeatAfter(earliestUs, parts));
+      scheduledUntilUs = Math.min(scheduledUntilUs, timetable().subBeatAfter(earliestUs, parts));
     }
     return scheduledUntilUs;
   }
@@ -146,14 +149,14 @@ public final class Rounds {
   private @Nullable Round open(long instantUs, TimeFix now) {
     Round round = rounds.get(instantUs);
     // One opened on a peer's word, before a change of the lease was known here, lacks a verdict.
-    boolean misjudged = round != null && !round.isBeat() && rhythm().isBeat(instantUs);
+    boolean misjudged = round != null && !round.isBeat() && timetable().isBeat(instantUs);
     if ((round == null || misjudged) && isAlive(instantUs, now)) {
-      Roster roster = around.catalog().rosters().at(instantUs);
-      if (roster != null && (rounds.size() < LIMIT || rhythm().isBeat(instantUs))) {
-        round = new Round(instantUs, roster, around, book, bulletin);
+      Roster roster = context.catalog().rosters().at(instantUs);
+      if (roster != null && (rounds.size() < LIMIT || timetable().isBeat(instantUs))) {
+        round = new Round(instantUs, roster, context, registry, latestAnswers);
         rounds.put(instantUs, round);
         if (round.isBeat()) {
-          book.keepOnly(rounds.values().stream().map(Round::roster).toList());
+          registry.keepOnly(rounds.values().stream().map(Round::roster).toList());
         }
       }
     }
@@ -162,11 +165,11 @@ public final class Rounds {
 
   private boolean isAlive(long instantUs, TimeFix now) {
     long earliestUs = now.time().earliestUs();
-    long lifeUs = rhythm().isBeat(instantUs) ? rhythm().shelfLifeUs() : EXTRA_LIFE_US;
+    long lifeUs = timetable().isBeat(instantUs) ? timetable().shelfLifeUs() : EXTRA_LIFE_US;
     return instantUs > earliestUs - lifeUs && instantUs < earliestUs + LEAD_US;
   }
 
-  private Rhythm rhythm() {
-    return around.catalog().settings().rhythm();
+  private Timetable timetable() {
+    return context.catalog().settings().timetable();
   }
 }

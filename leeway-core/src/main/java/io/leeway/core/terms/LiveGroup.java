@@ -1,7 +1,7 @@
 package io.leeway.core.terms;
 
 import io.leeway.core.answer.AlertHistory;
-import io.leeway.core.answer.Finding;
+import io.leeway.core.answer.TermResult;
 import io.leeway.core.metric.Interval;
 import io.leeway.core.metric.Metric;
 import io.leeway.core.metric.Range;
@@ -9,7 +9,7 @@ import io.leeway.core.metric.Sides;
 import io.leeway.core.query.Aggregate;
 import io.leeway.core.query.Query;
 import io.leeway.core.query.RatioWidths;
-import io.leeway.core.reduction.Allowance;
+import io.leeway.core.reduction.AllowedWidth;
 import java.util.List;
 import java.util.SortedMap;
 
@@ -44,7 +44,7 @@ public final class LiveGroup {
   }
 
   /** What the query's bound allows one of its terms, if that has a value in this interval. */
-  Allowance allowance(LiveTerm term, Interval value, Metric metric, int members) {
+  AllowedWidth allowance(LiveTerm term, Interval value, Metric metric, int members) {
     Query asked = query.standing().query();
     if (asked.expression().isRatio()) {
       return partOfRatio(term, metric.range(value).smallestMagnitude(), metric);
@@ -52,11 +52,11 @@ public final class LiveGroup {
     int divisor = asked.aggregate() == Aggregate.AVG ? Math.max(1, members) : 1;
     Range range = asked.aggregate().rangeOf(value, Sides.NONE, metric, divisor);
     double ticks = asked.bound().allowedWidth(range) * divisor / metric.tick();
-    return new Allowance(ticks, asked.bound().isRelativeAt(range));
+    return new AllowedWidth(ticks, asked.bound().isRelativeAt(range));
   }
 
   /** The other sum is taken to be what it last was. */
-  private Allowance partOfRatio(LiveTerm term, double size, Metric metric) {
+  private AllowedWidth partOfRatio(LiveTerm term, double size, Metric metric) {
     boolean isDenominator = term == terms.get(1);
     RatioWidths widths =
         RatioWidths.of(
@@ -64,12 +64,12 @@ public final class LiveGroup {
             isDenominator ? latestSize(terms.get(0)) : size,
             isDenominator ? size : latestSize(terms.get(1)));
     double width = isDenominator ? widths.denominator() : widths.numerator();
-    return new Allowance(width / metric.tick(), widths.relative());
+    return new AllowedWidth(width / metric.tick(), widths.relative());
   }
 
   /** NaN if the term has had no value yet. */
   private static double latestSize(LiveTerm term) {
-    Finding latest = term.experience().latest();
+    TermResult latest = term.statistics().latest();
     return latest == null
         ? Double.NaN
         : latest.metric().range(latest.summary().value()).smallestMagnitude();

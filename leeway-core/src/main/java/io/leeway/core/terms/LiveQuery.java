@@ -23,7 +23,7 @@ public final class LiveQuery {
   /** Without {@code by} there is always one group, even if it has no members. */
   private static final SortedMap<String, String> EVERYONE = Collections.emptySortedMap();
 
-  private final TermBook book;
+  private final TermRegistry registry;
   private final int number;
   private Grouping grouping;
   private final Map<SortedMap<String, String>, LiveGroup> groups = new LinkedHashMap<>();
@@ -37,10 +37,10 @@ public final class LiveQuery {
   private StandingQuery standing;
 
   /** It begins suspended. */
-  LiveQuery(StandingQuery standing, int number, TermBook book) {
+  LiveQuery(StandingQuery standing, int number, TermRegistry registry) {
     this.number = number;
     this.standing = standing;
-    this.book = book;
+    this.registry = registry;
     this.grouping = new Grouping(expression());
   }
 
@@ -131,7 +131,7 @@ public final class LiveQuery {
     LiveGroup group = groups.get(labels);
     if (group == null) {
       List<LiveTerm> needed =
-          expression().ofGroup(labels).terms().stream().map(book::open).toList();
+          expression().ofGroup(labels).terms().stream().map(registry::open).toList();
       group = new LiveGroup(this, labels, List.copyOf(needed));
       groups.put(labels, group);
       for (LiveTerm term : needed) {
@@ -143,7 +143,7 @@ public final class LiveQuery {
 
   private void drop(LiveGroup group) {
     groups.remove(group.labels());
-    group.terms().stream().distinct().forEach(term -> book.release(term, group));
+    group.terms().stream().distinct().forEach(term -> registry.release(term, group));
   }
 
   private Expression expression() {

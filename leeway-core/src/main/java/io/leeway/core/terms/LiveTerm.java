@@ -3,10 +3,10 @@ package io.leeway.core.terms;
 import io.leeway.core.metric.Interval;
 import io.leeway.core.metric.Metric;
 import io.leeway.core.query.Term;
-import io.leeway.core.reduction.Allowance;
+import io.leeway.core.reduction.AllowedWidth;
 import io.leeway.core.reduction.Reduction;
+import io.leeway.core.roster.MemberSet;
 import io.leeway.core.roster.Roster;
-import io.leeway.core.roster.Scope;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -17,17 +17,17 @@ public final class LiveTerm {
   private final Term term;
   private final long key;
   private final long serial;
-  private final Membership membership;
+  private final MemberSetCache membership;
   private final Reduction reduction;
   private final List<LiveGroup> groups = new ArrayList<>(1);
-  private final Experience experience = new Experience();
+  private final TermStatistics statistics = new TermStatistics();
 
   // Of the roster last asked about. A beat asks many times, and each look-up would miss the cache.
   private @Nullable Roster roster;
-  private Scope scope = Scope.NONE;
+  private MemberSet scope = MemberSet.NONE;
   private int metric;
 
-  LiveTerm(Term term, long serial, Membership membership) {
+  LiveTerm(Term term, long serial, MemberSetCache membership) {
     this.serial = serial;
     this.reduction = term.reduction();
     this.term = term;
@@ -52,7 +52,7 @@ public final class LiveTerm {
     return reduction;
   }
 
-  public Scope scope(Roster in) {
+  public MemberSet scope(Roster in) {
     turnTo(in);
     return scope;
   }
@@ -68,15 +68,15 @@ public final class LiveTerm {
     return groups;
   }
 
-  public Experience experience() {
-    return experience;
+  public TermStatistics statistics() {
+    return statistics;
   }
 
   /** What the strictest query allows if the term's value is in this interval. */
-  public Allowance allowance(Interval value, Metric metric, int members) {
-    Allowance strictest = new Allowance(Double.POSITIVE_INFINITY, false);
+  public AllowedWidth allowance(Interval value, Metric metric, int members) {
+    AllowedWidth strictest = new AllowedWidth(Double.POSITIVE_INFINITY, false);
     for (LiveGroup group : groups) {
-      Allowance allowance = group.allowance(this, value, metric, members);
+      AllowedWidth allowance = group.allowance(this, value, metric, members);
       strictest = allowance.ticks() < strictest.ticks() ? allowance : strictest;
     }
     return strictest;
@@ -93,7 +93,7 @@ public final class LiveTerm {
     groups.remove(group);
   }
 
-  Membership membership() {
+  MemberSetCache membership() {
     return membership;
   }
 

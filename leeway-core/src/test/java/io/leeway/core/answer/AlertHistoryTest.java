@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leeway.core.metric.Range;
 import io.leeway.core.metric.Threshold;
 import io.leeway.core.query.Alert;
-import io.leeway.protocol.time.Rhythm;
+import io.leeway.protocol.time.Timetable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +17,7 @@ import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 
 class AlertHistoryTest {
-  private static final long BEAT_US = Rhythm.DEFAULT.beatUs();
+  private static final long BEAT_US = Timetable.DEFAULT.beatUs();
   private static final Range HOLDS = new Range(6, 7);
   private static final Range FAILS = new Range(4, 5);
   private static final Range EITHER = new Range(5, 6);
@@ -46,7 +46,8 @@ class AlertHistoryTest {
               ? AlertState.CLEAR
               : window.contains(EITHER) ? AlertState.UNKNOWN : AlertState.FIRING;
 
-      assertThat(history.observe(alert, range, beat * BEAT_US, Rhythm.DEFAULT)).isEqualTo(expected);
+      assertThat(history.observe(alert, range, beat * BEAT_US, Timetable.DEFAULT))
+          .isEqualTo(expected);
     }
   }
 
@@ -54,12 +55,12 @@ class AlertHistoryTest {
   void anInstantBetweenBeatsCountsOnlyForItself() {
     Alert alert = over5For(BEAT_US);
     AlertHistory history = new AlertHistory();
-    history.observe(alert, HOLDS, 0, Rhythm.DEFAULT);
-    history.observe(alert, HOLDS, BEAT_US, Rhythm.DEFAULT);
+    history.observe(alert, HOLDS, 0, Timetable.DEFAULT);
+    history.observe(alert, HOLDS, BEAT_US, Timetable.DEFAULT);
 
-    assertThat(history.observe(alert, FAILS, BEAT_US + 1, Rhythm.DEFAULT))
+    assertThat(history.observe(alert, FAILS, BEAT_US + 1, Timetable.DEFAULT))
         .isEqualTo(AlertState.CLEAR);
-    assertThat(history.observe(alert, HOLDS, BEAT_US + 2, Rhythm.DEFAULT))
+    assertThat(history.observe(alert, HOLDS, BEAT_US + 2, Timetable.DEFAULT))
         .isEqualTo(AlertState.FIRING);
   }
 
@@ -67,9 +68,9 @@ class AlertHistoryTest {
   void beatsOfAnotherLeaseProveNothing() {
     Alert alert = over5For(1_000_000);
     AlertHistory history = new AlertHistory();
-    history.observe(alert, FAILS, BEAT_US, Rhythm.DEFAULT);
+    history.observe(alert, FAILS, BEAT_US, Timetable.DEFAULT);
 
-    Rhythm slower = new Rhythm(3_800_000);
+    Timetable slower = new Timetable(3_800_000);
     assertThat(history.observe(alert, HOLDS, slower.beatUs(), slower))
         .isEqualTo(AlertState.UNKNOWN);
   }

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.core.metric.Interval;
 import io.leeway.core.metric.Metric;
-import io.leeway.core.reduction.Gist;
+import io.leeway.core.reduction.PartialAggregate;
 import io.leeway.core.reduction.Readings;
 import io.leeway.core.reduction.Reduction;
 import io.leeway.protocol.wire.WireReader;
@@ -70,20 +70,21 @@ final class Sampled {
   }
 
   /** Deals the members out to a few coordinators, and merges what they send each other. */
-  Finding find(Reduction reduction, Interval focus) {
+  TermResult find(Reduction reduction, Interval focus) {
     Map<Integer, List<Member>> dealt =
         members.stream()
             .filter(member -> member.evidence() != null)
             .collect(Collectors.groupingBy(member -> random.nextInt(4)));
-    Summary merged = Summary.NOTHING;
+    TermSummary merged = TermSummary.NOTHING;
     for (List<Member> own : dealt.values()) {
-      Gist gist = reduction.reduce(List.of(new Zone(own)), METRIC, focus);
+      PartialAggregate partial = reduction.reduce(List.of(new Zone(own)), METRIC, focus);
       WireWriter out = new WireWriter();
-      new Summary(own.size(), gist, Absence.NONE).write(out);
+      new TermSummary(own.size(), partial, MissingMembers.NONE).write(out);
       merged =
-          merged.with(WireReader.decode(ByteBuffer.wrap(out.toBytes()), Summary::read), reduction);
+          merged.with(
+              WireReader.decode(ByteBuffer.wrap(out.toBytes()), TermSummary::read), reduction);
     }
-    return new Finding(0, 0, METRIC, members.size(), merged);
+    return new TermResult(0, 0, METRIC, members.size(), merged);
   }
 
   private record Zone(List<Member> known) implements Readings {

@@ -18,7 +18,7 @@ import io.leeway.core.metric.Metric;
 import io.leeway.core.query.Query;
 import io.leeway.core.roster.Member;
 import io.leeway.core.roster.Progress;
-import io.leeway.protocol.time.Rhythm;
+import io.leeway.protocol.time.Timetable;
 import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CatalogTest {
-  private static final long BEAT_US = Rhythm.DEFAULT.beatUs();
+  private static final long BEAT_US = Timetable.DEFAULT.beatUs();
 
   private final Catalog catalog = new Catalog(Progress.IGNORED);
   private long nowUs = 1_000 * BEAT_US;

@@ -6,7 +6,7 @@ import io.leeway.core.catalog.Command.DeclareMetric;
 import io.leeway.core.catalog.Command.DeleteQuery;
 import io.leeway.core.catalog.Command.Enrol;
 import io.leeway.core.catalog.Command.PutQuery;
-import io.leeway.core.catalog.Command.Reinstate;
+import io.leeway.core.catalog.Command.RestoreQueries;
 import io.leeway.core.catalog.LogEntry.Request;
 import io.leeway.core.catalog.Outcome.Kind;
 import io.leeway.core.metric.Metric;
@@ -88,7 +88,7 @@ class QueryLimitsTest {
   void aRestoredQueryWaitsForTheRestoredRoster() {
     StandingQuery saved = new StandingQuery("q", Query.parse("sum(load) within 1"), 70, 0, "");
 
-    apply(new Reinstate(90, List.of(saved)));
+    apply(new RestoreQueries(90, List.of(saved)));
 
     long sinceUs = catalog.rosters().latestStartUs();
     assertThat(sinceUs).isGreaterThan(NOW_US);

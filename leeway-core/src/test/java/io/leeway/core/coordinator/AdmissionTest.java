@@ -1,6 +1,6 @@
 package io.leeway.core.coordinator;
 
-import static io.leeway.core.coordinator.Rig.MS;
+import static io.leeway.core.coordinator.CoordinatorFixture.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.core.answer.Reason;
@@ -9,7 +9,7 @@ import io.leeway.core.catalog.Command.DeclareHeap;
 import io.leeway.core.catalog.Command.DeleteQuery;
 import io.leeway.core.catalog.Command.Enrol;
 import io.leeway.core.catalog.Command.PutQuery;
-import io.leeway.core.catalog.Command.Reinstate;
+import io.leeway.core.catalog.Command.RestoreQueries;
 import io.leeway.core.catalog.Command.Retire;
 import io.leeway.core.catalog.Outcome;
 import io.leeway.core.catalog.Outcome.Kind;
@@ -28,11 +28,11 @@ class AdmissionTest {
   private static final List<String> FLEET =
       IntStream.range(0, 1_000).mapToObj(i -> "s" + i).toList();
 
-  private final Rig rig = new Rig();
-  private final Desk desk = rig.coordinator.desk();
+  private final CoordinatorFixture rig = new CoordinatorFixture();
+  private final CoordinatorApi coordinatorApi = rig.coordinator.coordinatorApi();
 
   AdmissionTest() {
-    write("", new DeclareHeap(Rig.PEER, 64 << 20));
+    write("", new DeclareHeap(CoordinatorFixture.PEER, 64 << 20));
   }
 
   @Test
@@ -90,7 +90,7 @@ class AdmissionTest {
         costly("greedy", 312).stream()
             .map(put -> new StandingQuery(put.id(), put.query(), 1, 0, put.owner()))
             .toList();
-    write("", new Reinstate(1, saved));
+    write("", new RestoreQueries(1, saved));
     rig.run(THREE_BEATS_US);
     int before = suspended().size();
 
@@ -143,15 +143,15 @@ class AdmissionTest {
   }
 
   private List<String> suspended() {
-    return desk.catalog().queries().values().stream()
-        .filter(query -> desk.latest(query).reason() == Reason.OVER_CAPACITY)
+    return coordinatorApi.catalog().queries().values().stream()
+        .filter(query -> coordinatorApi.latest(query).reason() == Reason.OVER_CAPACITY)
         .map(StandingQuery::id)
         .toList();
   }
 
   private Outcome write(String key, Command command) {
     List<Outcome> outcomes = new ArrayList<>();
-    desk.submit(key, command, outcomes::add);
+    coordinatorApi.submit(key, command, outcomes::add);
     rig.run(100 * MS);
     return outcomes.get(0);
   }
@@ -159,7 +159,7 @@ class AdmissionTest {
   /** The outcomes are in the order in which they came. */
   private List<Outcome> writeAtOnce(List<PutQuery> puts) {
     List<Outcome> outcomes = new ArrayList<>();
-    puts.forEach(put -> desk.submit("", put, outcomes::add));
+    puts.forEach(put -> coordinatorApi.submit("", put, outcomes::add));
     rig.run(100 * MS);
     return outcomes;
   }

@@ -1,6 +1,6 @@
 package io.leeway.core.coordinator;
 
-import static io.leeway.core.coordinator.Rig.MS;
+import static io.leeway.core.coordinator.CoordinatorFixture.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.core.catalog.Command.PutQuery;
@@ -8,7 +8,7 @@ import io.leeway.core.query.Query;
 import org.junit.jupiter.api.Test;
 
 class BusyCoordinatorTest {
-  private final Rig rig = new Rig();
+  private final CoordinatorFixture rig = new CoordinatorFixture();
 
   @Test
   void keepsItsPeersAndRelaysThroughOneLongEntry() {
@@ -35,10 +35,10 @@ class BusyCoordinatorTest {
     submitQueries(2_000);
 
     rig.commitSlowly(0);
-    assertThat(rig.coordinator.desk().catalog().queries()).hasSizeLessThan(1_000);
+    assertThat(rig.coordinator.coordinatorApi().catalog().queries()).hasSizeLessThan(1_000);
 
     rig.run(100 * MS);
-    assertThat(rig.coordinator.desk().catalog().queries()).hasSize(2_001);
+    assertThat(rig.coordinator.coordinatorApi().catalog().queries()).hasSize(2_001);
   }
 
   @Test
@@ -70,7 +70,7 @@ class BusyCoordinatorTest {
     rig.logConfirms = false;
 
     applyWritesFor(10, 2 * MS);
-    assertThat(rig.coordinator.desk().problem()).contains("catalog");
+    assertThat(rig.coordinator.coordinatorApi().problem()).contains("catalog");
     assertThat(rig.toPeer.saysFit).isTrue();
     assertThat(rig.toRelay.closed).isFalse();
 

@@ -3,18 +3,18 @@ package io.leeway.core.coordinator;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leeway.core.answer.Absence;
 import io.leeway.core.answer.Answer;
+import io.leeway.core.answer.MissingMembers;
 import io.leeway.core.answer.Reason;
-import io.leeway.core.answer.Summary;
+import io.leeway.core.answer.TermSummary;
 import io.leeway.core.catalog.Command;
-import io.leeway.core.link.Directory;
+import io.leeway.core.link.AgentAddresses;
 import io.leeway.core.link.Partial;
 import io.leeway.core.metric.Interval;
 import io.leeway.core.query.Query;
-import io.leeway.core.reduction.Gist;
+import io.leeway.core.reduction.PartialAggregate;
 import io.leeway.core.roster.Member;
-import io.leeway.protocol.time.Rhythm;
+import io.leeway.protocol.time.Timetable;
 import java.util.AbstractList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,16 +24,16 @@ import org.junit.jupiter.api.Test;
 
 /** An unexpected exception costs the zone or the query that caused it, and nothing else. */
 class ContainedFailureTest {
-  private static final long BEAT_US = Rhythm.DEFAULT.beatUs();
+  private static final long BEAT_US = Timetable.DEFAULT.beatUs();
 
-  private final Rig rig = new Rig();
+  private final CoordinatorFixture rig = new CoordinatorFixture();
 
   @Test
   void aFrameThatThrowsCostsItsRelayTheLink() {
-    List<Directory.Listing> throwing =
+    List<AgentAddresses.Listing> throwing =
         new AbstractList<>() {
           @Override
-          public Directory.Listing get(int index) {
+          public AgentAddresses.Listing get(int index) {
             throw new IllegalStateException("a bug");
           }
 
@@ -43,7 +43,7 @@ class ContainedFailureTest {
           }
         };
 
-    rig.coordinator.onFrame(rig.toRelay, new Directory(throwing));
+    rig.coordinator.onFrame(rig.toRelay, new AgentAddresses(throwing));
 
     assertThat(rig.toRelay.closed).isTrue();
     assertThat(rig.failures).containsExactly("handling a frame of zone z");
@@ -56,12 +56,13 @@ class ContainedFailureTest {
     rig.submit(new Command.Enrol("y", List.of(member("s"), member("t"))));
     rig.submit(new Command.PutQuery("top", top));
     rig.run(2 * BEAT_US);
-    long beatUs = Rhythm.DEFAULT.beatAfter(rig.wallUs());
+    long beatUs = Timetable.DEFAULT.beatAfter(rig.wallUs());
     rig.run(beatUs - rig.wallUs());
     // The summary of a max, which the code for a topk cannot read.
-    Summary wrongKind = new Summary(1, new Gist.Peaked(Interval.ZERO, 0), Absence.NONE);
+    TermSummary wrongKind =
+        new TermSummary(1, new PartialAggregate.Peaked(Interval.ZERO, 0), MissingMembers.NONE);
     Partial.Entry entry = new Partial.Entry(top.expression().terms().get(0).key(), wrongKind, 0);
-    long version = rig.coordinator.desk().catalog().rosters().latest().version();
+    long version = rig.coordinator.coordinatorApi().catalog().rosters().latest().version();
     Partial partial = new Partial(beatUs, version, true, List.of(), List.of(entry));
 
     rig.coordinator.onFrame(rig.fromPeer, partial);

@@ -3,8 +3,8 @@ package io.leeway.core.evidence;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leeway.core.link.Digest;
-import io.leeway.core.link.Group;
 import io.leeway.core.link.Sample;
+import io.leeway.core.link.SourceSet;
 import io.leeway.core.metric.Interval;
 import io.leeway.core.metric.Metric;
 import io.leeway.core.metric.Ticks;
@@ -24,10 +24,10 @@ class HostileDigestTest {
   private static final Metric LOAD = new Metric("load", "", 0, 100, 1);
   private static final Interval RANGE = Ticks.ALL;
   private static final Interval BEYOND = new Interval(RANGE.lo(), RANGE.hi() + 1);
-  private static final Group WHOLE_ZONE = new Group(0, Positions.only(0));
+  private static final SourceSet WHOLE_ZONE = new SourceSet(0, Positions.only(0));
 
-  private final Mirror mirror =
-      new Mirror(
+  private final RelaySession relaySession =
+      new RelaySession(
           1,
           Roster.EMPTY
               .withZone(1, 0, "a", List.of(new Member("s", new TreeMap<>())))
@@ -37,7 +37,7 @@ class HostileDigestTest {
 
   @Test
   void theWholeRangeIsAccepted() {
-    mirror.apply(digest(RANGE, RANGE, new Digest.Sum(WHOLE_ZONE, RANGE)));
+    relaySession.apply(digest(RANGE, RANGE, new Digest.Sum(WHOLE_ZONE, RANGE)));
   }
 
   @Test
@@ -49,7 +49,8 @@ class HostileDigestTest {
 
   @Test
   void aSumOfAnUnknownMetricIsMalformed() {
-    assertMalformed(digest(RANGE, RANGE, new Digest.Sum(new Group(1, Positions.only(0)), RANGE)));
+    assertMalformed(
+        digest(RANGE, RANGE, new Digest.Sum(new SourceSet(1, Positions.only(0)), RANGE)));
   }
 
   @Test
@@ -64,20 +65,22 @@ class HostileDigestTest {
     Interval huge = new Interval(Long.MIN_VALUE + 1, Long.MIN_VALUE + 1);
     Interval wrapped = new Interval(2, 2);
 
-    assertThatThrownBy(() -> mirror.apply(digest(new Sample(huge, wrapped, 0, 1, wrapped))))
+    assertThatThrownBy(() -> relaySession.apply(digest(new Sample(huge, wrapped, 0, 1, wrapped))))
         .isInstanceOf(MalformedMessageException.class);
   }
 
   @Test
-  void moreTidesThanMetricsAreMalformed() {
+  void moreScaleFactorsThanMetricsAreMalformed() {
     BitSet none = new BitSet();
-    List<Digest.Tide> tides = List.of(new Digest.Tide(0, 1), new Digest.Tide(0, 1));
+    List<Digest.ScaleFactor> scaleFactors =
+        List.of(new Digest.ScaleFactor(0, 1), new Digest.ScaleFactor(0, 1));
     assertMalformed(
-        new Digest(1, 0, 0, true, none, none, true, tides, List.of(), 0, none, List.of()));
+        new Digest(1, 0, 0, true, none, none, true, scaleFactors, List.of(), 0, none, List.of()));
   }
 
   private void assertMalformed(Digest digest) {
-    assertThatThrownBy(() -> mirror.apply(digest)).isInstanceOf(MalformedMessageException.class);
+    assertThatThrownBy(() -> relaySession.apply(digest))
+        .isInstanceOf(MalformedMessageException.class);
   }
 
   private static Digest digest(Interval filter, Interval extremes, Digest.Sum... sums) {

@@ -3,16 +3,16 @@ package io.leeway.core.evidence;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.core.link.Digest;
-import io.leeway.core.link.Group;
-import io.leeway.core.link.Plan;
+import io.leeway.core.link.PoolPlan;
 import io.leeway.core.link.Sample;
+import io.leeway.core.link.SourceSet;
 import io.leeway.core.metric.Interval;
 import io.leeway.core.metric.Metric;
 import io.leeway.core.roster.Member;
 import io.leeway.core.roster.Positions;
 import io.leeway.core.roster.Roster;
 import io.leeway.core.roster.Zone;
-import io.leeway.protocol.datagram.Reach;
+import io.leeway.protocol.datagram.HalfWidth;
 import java.util.BitSet;
 import java.util.List;
 import java.util.TreeMap;
@@ -26,19 +26,22 @@ class PooledSumTest {
   void aPoolsSlackDoesNotReachWhereTheFiltersRuleItOut() {
     Zone zone =
         Roster.EMPTY.withZone(1, 0, "a", List.of(new Member("s", new TreeMap<>()))).zones().get(0);
-    Mirror mirror = new Mirror(1, zone, List.of(new Metric("load", "", 0, 100, 1)));
-    Plan plan = mirror.record(List.of(new Plan.Pool(new Group(0, ONE), new Reach(200, false))));
+    RelaySession relaySession =
+        new RelaySession(1, zone, List.of(new Metric("load", "", 0, 100, 1)));
+    PoolPlan plan =
+        relaySession.record(
+            List.of(new PoolPlan.Pool(new SourceSet(0, ONE), new HalfWidth(200, false))));
     Interval reading = new Interval(10, 10);
     Sample sample = new Sample(reading, new Interval(0, 1_000), 10, 1, reading);
-    mirror.apply(digest(plan, List.of(new Digest.Update(0, List.of(sample)))));
+    relaySession.apply(digest(plan, List.of(new Digest.Update(0, List.of(sample)))));
 
-    ZoneEvidence nextBeat = new ZoneEvidence(mirror);
+    ZoneEvidence nextBeat = new ZoneEvidence(relaySession);
     nextBeat.add(digest(plan, List.of()));
 
     assertThat(nextBeat.extract(0, ONE).sum()).isEqualTo(new Interval(0, 210));
   }
 
-  private static Digest digest(Plan plan, List<Digest.Update> updates) {
+  private static Digest digest(PoolPlan plan, List<Digest.Update> updates) {
     return new Digest(
         1, 0, 0, true, FIRST, new BitSet(), true, List.of(), updates, plan.id(), FIRST, List.of());
   }

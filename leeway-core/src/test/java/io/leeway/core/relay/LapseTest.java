@@ -3,15 +3,15 @@ package io.leeway.core.relay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.protocol.datagram.Report;
-import io.leeway.protocol.time.Bracket;
-import io.leeway.protocol.time.Rhythm;
 import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.TimeInterval;
+import io.leeway.protocol.time.Timetable;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Beats are at 1,800 ms, 3,600 ms and so on, and the lease is 2,000 ms. */
 class LapseTest {
-  private final Tenant tenant = new Tenant("s", 0);
+  private final SourceState state = new SourceState("s", 0);
 
   @Test
   void aReportWithinTheLeaseCounts() {
@@ -39,9 +39,9 @@ class LapseTest {
   @Test
   void aRelayThatHasJustTakenOverAndIsUnsureOfTheTimeAssumesTheWorst() {
     Report report = new Report("s", 1, 0, 3_600_000, 0, false, false, List.of());
-    TimeFix late = new TimeFix(3_930_000, new Bracket(3_790_000, 3_970_000));
+    TimeFix late = new TimeFix(3_930_000, new TimeInterval(3_790_000, 3_970_000));
 
-    assertThat(tenant.renew(report, late, Rhythm.DEFAULT)).isFalse();
+    assertThat(state.renew(report, late, Timetable.DEFAULT)).isFalse();
   }
 
   @Test
@@ -51,13 +51,14 @@ class LapseTest {
 
     assertThat(counts(5_350, 5_370)).isFalse();
     assertThat(counts(5_400, 5_420)).isTrue();
-    assertThat(Rhythm.DEFAULT.expiryOf(3_150_000)).isLessThan(5_400_000);
+    assertThat(Timetable.DEFAULT.expiryOf(3_150_000)).isLessThan(5_400_000);
   }
 
   private boolean counts(long instantMs, long arrivesMs) {
 
     long nowUs = arrivesMs * 1_000;
     Report report = new Report("s", 1, 0, instantMs * 1_000, 0, false, false, List.of());
-    return tenant.renew(report, new TimeFix(nowUs, new Bracket(nowUs, nowUs)), Rhythm.DEFAULT);
+    return state.renew(
+        report, new TimeFix(nowUs, new TimeInterval(nowUs, nowUs)), Timetable.DEFAULT);
   }
 }

@@ -33,7 +33,7 @@ class LabelWarningsTest {
   }
 
   @Test
-  void isSilentAboutWhatSomeSourceHasAndAboutTestsForAbsence() {
+  void isSilentAboutWhatSomeSourceHasAndAboutTestsForMissingMembers() {
     assertThat(of("sum(m{region=~'eu.*', region!='', id!~'s.'}) by (region)", roster)).isEmpty();
   }
 

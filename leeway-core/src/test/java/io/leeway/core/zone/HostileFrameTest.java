@@ -3,9 +3,9 @@ package io.leeway.core.zone;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import io.leeway.core.link.Directory;
+import io.leeway.core.link.AgentAddresses;
 import io.leeway.core.link.RelayHello;
-import io.leeway.protocol.time.Rhythm;
+import io.leeway.protocol.time.Timetable;
 import java.net.InetSocketAddress;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -14,12 +14,12 @@ import org.junit.jupiter.api.Test;
 class HostileFrameTest {
   @Test
   void aZoneCanPassOnOnlySoManySpikes() {
-    Post post = new Post(0, Rhythm.SPREAD_US, () -> 1, 0);
+    OwnedZone ownedZone = new OwnedZone(0, Timetable.SPREAD_US, () -> 1, 0);
 
-    long atOnce = IntStream.range(0, 20_000).filter(spike -> post.mayPassOnSpike(0)).count();
+    long atOnce = IntStream.range(0, 20_000).filter(spike -> ownedZone.mayPassOnSpike(0)).count();
 
     assertThat(atOnce).isEqualTo(2_000);
-    assertThat(post.mayPassOnSpike(1_000_000)).isTrue();
+    assertThat(ownedZone.mayPassOnSpike(1_000_000)).isTrue();
   }
 
   @Test
@@ -27,7 +27,7 @@ class HostileFrameTest {
     String tooLong = "x".repeat(10_000);
 
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> new Directory.Listing(tooLong, new InetSocketAddress(1)));
+        .isThrownBy(() -> new AgentAddresses.Listing(tooLong, new InetSocketAddress(1)));
     assertThatIllegalArgumentException().isThrownBy(() -> new RelayHello("z", tooLong, true, ""));
     assertThatIllegalArgumentException().isThrownBy(() -> new RelayHello("z", "r", true, tooLong));
   }

@@ -1,11 +1,11 @@
 package io.leeway.protocol.datagram;
 
-import io.leeway.protocol.time.Bracket;
+import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 
 /** A gauge broke well through its filter: it held this value at some instant of {@code when}. */
-public record Alarm(String source, long incarnation, int gauge, double value, Bracket when)
+public record Alarm(String source, long incarnation, int gauge, double value, TimeInterval when)
     implements Datagram {
 
   @Override

@@ -1,24 +1,24 @@
 package io.leeway.protocol.datagram;
 
-import io.leeway.protocol.wire.Vocabulary;
+import io.leeway.protocol.wire.MessageCodec;
 
 /** A message between an agent and a relay. Any of them may be lost, repeated or reordered. */
-public sealed interface Datagram extends Vocabulary.Message
-    permits Hello, Report, Alarm, Ask, Order, StandingBy {
+public sealed interface Datagram extends MessageCodec.Message
+    permits Hello, Report, Alarm, ReportRequest, Order, StandbyReply {
   /** Leaves room in a 1,500-byte packet for IPv6 and UDP (48 bytes) and the seal (41). */
   int MAX_BYTES = 1_400;
 
   /** As many as fit one report. */
   int MAX_GAUGES = 32;
 
-  Vocabulary<Datagram> WIRE =
-      new Vocabulary<Datagram>(1)
+  MessageCodec<Datagram> WIRE =
+      new MessageCodec<Datagram>(1)
           .with(1, Hello.class, Hello::read)
           .with(2, Report.class, Report::read)
           .with(3, Alarm.class, Alarm::read)
-          .with(4, Ask.class, Ask::read)
+          .with(4, ReportRequest.class, ReportRequest::read)
           .with(5, Order.class, Order::read)
-          .with(6, StandingBy.class, StandingBy::read);
+          .with(6, StandbyReply.class, StandbyReply::read);
 
   /** The id of the source that sends this, or to which it is sent. */
   String source();

@@ -16,22 +16,27 @@ import io.leeway.protocol.wire.WireWriter;
  * @param alarmBelow likewise, below
  */
 public record FilterRule(
-    Reach reach, float floor, float ceiling, Reach closeReach, Reach alarmAbove, Reach alarmBelow) {
+    HalfWidth reach,
+    float floor,
+    float ceiling,
+    HalfWidth closeReach,
+    HalfWidth alarmAbove,
+    HalfWidth alarmBelow) {
 
   /** What an agent does until it is told otherwise: it hides nothing. */
-  public static final FilterRule EXACT = ofReach(Reach.NONE);
+  public static final FilterRule EXACT = ofReach(HalfWidth.NONE);
 
   /** For a gauge of which no query needs a filter. */
-  public static final FilterRule OPEN = ofReach(Reach.UNLIMITED);
+  public static final FilterRule OPEN = ofReach(HalfWidth.UNLIMITED);
 
-  public static FilterRule ofReach(Reach reach) {
+  public static FilterRule ofReach(HalfWidth reach) {
     return new FilterRule(
         reach,
         Float.NEGATIVE_INFINITY,
         Float.POSITIVE_INFINITY,
-        Reach.UNLIMITED,
-        Reach.UNLIMITED,
-        Reach.UNLIMITED);
+        HalfWidth.UNLIMITED,
+        HalfWidth.UNLIMITED,
+        HalfWidth.UNLIMITED);
   }
 
   public void write(WireWriter out) {
@@ -44,6 +49,11 @@ public record FilterRule(
 
   public static FilterRule read(WireReader in) {
     return new FilterRule(
-        Reach.read(in), in.float32(), in.float32(), Reach.read(in), Reach.read(in), Reach.read(in));
+        HalfWidth.read(in),
+        in.float32(),
+        in.float32(),
+        HalfWidth.read(in),
+        HalfWidth.read(in),
+        HalfWidth.read(in));
   }
 }

@@ -1,7 +1,7 @@
 package io.leeway.protocol.datagram;
 
 import io.leeway.protocol.time.Echo;
-import io.leeway.protocol.time.Rhythm;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
@@ -18,7 +18,7 @@ public record Order(
     String source,
     long incarnation,
     Echo echo,
-    Rhythm rhythm,
+    Timetable timetable,
     long offsetUs,
     boolean enrolled,
     long id,
@@ -29,7 +29,7 @@ public record Order(
   public void write(WireWriter out) {
     out.text(source).fixed64(incarnation);
     echo.write(out);
-    out.unsigned(rhythm.leaseUs()).unsigned(offsetUs);
+    out.unsigned(timetable.leaseUs()).unsigned(offsetUs);
     out.flag(enrolled).unsigned(id).list(rules, FilterRule::write);
   }
 
@@ -38,8 +38,8 @@ public record Order(
         in.text(),
         in.fixed64(),
         Echo.read(in),
-        new Rhythm(in.unsigned()),
-        Math.min(in.unsigned(), Rhythm.WIDEST_SPREAD_US),
+        new Timetable(in.unsigned()),
+        Math.min(in.unsigned(), Timetable.WIDEST_SPREAD_US),
         in.flag(),
         in.unsigned(),
         in.list(FilterRule::read));

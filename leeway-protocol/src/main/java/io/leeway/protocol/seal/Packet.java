@@ -41,7 +41,7 @@ record Packet(long senderNonce, long receiverNonce, long number, ByteBuffer body
     return number == 0;
   }
 
-  byte[] seal(End sender, KeyRing keys) {
+  byte[] seal(Side sender, KeyRing keys) {
     ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + body.remaining() + TAG_BYTES);
     out.put(mark(sender)).putLong(senderNonce).putLong(receiverNonce).putLong(number);
     out.put(body.duplicate());
@@ -68,10 +68,10 @@ record Packet(long senderNonce, long receiverNonce, long number, ByteBuffer body
   }
 
   /** Throws unless the other end sealed these bytes with one of the keys. */
-  static Packet open(ByteBuffer bytes, End receiver, KeyRing keys) {
+  static Packet open(ByteBuffer bytes, Side receiver, KeyRing keys) {
     int tagAt = bytes.limit() - TAG_BYTES;
     require(isSealed(bytes) && tagAt > HEADER_BYTES, "it is not sealed, so its sender has no key");
-    End sender = receiver == End.RELAY ? End.SOURCE : End.RELAY;
+    Side sender = receiver == Side.RELAY ? Side.SOURCE : Side.RELAY;
     require(bytes.get(0) == mark(sender), "it was not sealed for this end");
     byte[] claimed = new byte[TAG_BYTES];
     bytes.get(tagAt, claimed);
@@ -84,7 +84,7 @@ record Packet(long senderNonce, long receiverNonce, long number, ByteBuffer body
     throw new MalformedMessageException("it is forged, or sealed with the wrong key");
   }
 
-  private static byte mark(End sender) {
+  private static byte mark(Side sender) {
     return (byte) (SEALED | sender.ordinal());
   }
 

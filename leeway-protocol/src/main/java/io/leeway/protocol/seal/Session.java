@@ -10,7 +10,7 @@ final class Session {
   private final long peerNonce;
   private final InetSocketAddress peer;
   private long sent;
-  private @Nullable Letter last;
+  private @Nullable SentDatagram last;
   private long highest;
 
   /** Bit n is set if the packet n before the highest has been taken. */
@@ -39,11 +39,11 @@ final class Session {
   }
 
   /** What to send again if the peer turns out not to know this session. */
-  @Nullable Letter last() {
+  @Nullable SentDatagram last() {
     return last;
   }
 
-  Packet next(Letter letter) {
+  Packet next(SentDatagram letter) {
     last = letter;
     return new Packet(ownNonce, peerNonce, ++sent, ByteBuffer.wrap(letter.body()));
   }

@@ -10,12 +10,13 @@ import io.leeway.protocol.wire.WireWriter;
  * @param heldUs how long the answerer held that message before answering
  * @param time the true time when the answer was sent, as far as the answerer knows it
  */
-public record Echo(long askedAtUs, long heldUs, Bracket time) {
+public record Echo(long askedAtUs, long heldUs, TimeInterval time) {
   /** The true time on arrival: no sooner than it was sent, and at most one round trip later. */
   public TimeFix arrivingAt(long monotonicUs) {
     long elapsedUs = monotonicUs - askedAtUs;
     long inFlightUs = Math.max(0, elapsedUs - heldUs) + 2 * TimeFix.driftUs(elapsedUs);
-    return new TimeFix(monotonicUs, new Bracket(time.earliestUs(), time.latestUs() + inFlightUs));
+    return new TimeFix(
+        monotonicUs, new TimeInterval(time.earliestUs(), time.latestUs() + inFlightUs));
   }
 
   public void write(WireWriter out) {

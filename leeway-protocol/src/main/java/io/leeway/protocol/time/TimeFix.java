@@ -1,7 +1,7 @@
 package io.leeway.protocol.time;
 
 /** What the true time was at one reading of the monotonic clock, and so roughly at any other. */
-public record TimeFix(long monotonicUs, Bracket time) {
+public record TimeFix(long monotonicUs, TimeInterval time) {
   /** The monotonic clock may gain or lose one part in this many: 200 ppm. */
   private static final long DRIFT_DIVISOR = 5_000;
 
@@ -11,10 +11,10 @@ public record TimeFix(long monotonicUs, Bracket time) {
   }
 
   /** The true time at another reading of the monotonic clock. */
-  public Bracket at(long otherMonotonicUs) {
+  public TimeInterval at(long otherMonotonicUs) {
     long elapsedUs = otherMonotonicUs - monotonicUs;
     long driftUs = driftUs(elapsedUs);
-    return new Bracket(
+    return new TimeInterval(
         time.earliestUs() + elapsedUs - driftUs, time.latestUs() + elapsedUs + driftUs);
   }
 

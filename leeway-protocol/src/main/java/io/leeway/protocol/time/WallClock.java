@@ -33,7 +33,7 @@ public final class WallClock {
   public TimeFix read() {
     TimeFix reading = takeReading();
     long nowUs = reading.monotonicUs();
-    Bracket expected = lastReading.at(nowUs);
+    TimeInterval expected = lastReading.at(nowUs);
     if (!expected.overlaps(reading.time())) {
       steps++;
       lastStepAtUs = nowUs;
@@ -63,7 +63,8 @@ public final class WallClock {
     long afterUs = clock.monotonicUs();
     return new TimeFix(
         afterUs,
-        new Bracket(wallUs - READING_ERROR_US, wallUs + (afterUs - beforeUs) + READING_ERROR_US));
+        new TimeInterval(
+            wallUs - READING_ERROR_US, wallUs + (afterUs - beforeUs) + READING_ERROR_US));
   }
 
   /** Any of them may be the true one: a host can sleep, and then have its clock set wrongly. */
@@ -76,14 +77,15 @@ public final class WallClock {
    * A leap forwards may be a sleep, and then every earlier account has fallen behind by as much.
    */
   private static TimeFix withSleep(TimeFix fix, long sleepUs) {
-    Bracket time = fix.time();
+    TimeInterval time = fix.time();
     return new TimeFix(
-        fix.monotonicUs(), new Bracket(time.earliestUs(), time.latestUs() + sleepUs));
+        fix.monotonicUs(), new TimeInterval(time.earliestUs(), time.latestUs() + sleepUs));
   }
 
   private TimeFix withDeclaredError(TimeFix reading) {
-    Bracket time = reading.time();
+    TimeInterval time = reading.time();
     return new TimeFix(
-        reading.monotonicUs(), new Bracket(time.earliestUs() - errorUs, time.latestUs() + errorUs));
+        reading.monotonicUs(),
+        new TimeInterval(time.earliestUs() - errorUs, time.latestUs() + errorUs));
   }
 }

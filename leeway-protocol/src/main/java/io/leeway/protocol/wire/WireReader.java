@@ -1,6 +1,6 @@
 package io.leeway.protocol.wire;
 
-import io.leeway.protocol.time.Bracket;
+import io.leeway.protocol.time.TimeInterval;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -126,11 +126,11 @@ public final class WireReader {
     return BitSet.valueOf(bytes());
   }
 
-  public Bracket bracket() {
+  public TimeInterval bracket() {
     long earliestUs = signed();
     long latestUs = earliestUs + unsigned();
     require(earliestUs <= latestUs, "a time overflows");
-    return new Bracket(earliestUs, latestUs);
+    return new TimeInterval(earliestUs, latestUs);
   }
 
   public SortedMap<String, String> labels() {

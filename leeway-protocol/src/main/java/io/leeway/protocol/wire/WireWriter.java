@@ -1,6 +1,6 @@
 package io.leeway.protocol.wire;
 
-import io.leeway.protocol.time.Bracket;
+import io.leeway.protocol.time.TimeInterval;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -74,7 +74,7 @@ public final class WireWriter {
     return bytes(value.toByteArray());
   }
 
-  public WireWriter bracket(Bracket value) {
+  public WireWriter bracket(TimeInterval value) {
     return signed(value.earliestUs()).unsigned(value.widthUs());
   }
 

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.leeway.protocol.time.Bracket;
 import io.leeway.protocol.time.Echo;
-import io.leeway.protocol.time.Rhythm;
+import io.leeway.protocol.time.TimeInterval;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.MalformedMessageException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -66,15 +66,15 @@ class DatagramTest {
 
   @Example
   void theLargestOrderFits() {
-    Echo echo = new Echo(Long.MIN_VALUE, Long.MAX_VALUE, new Bracket(Long.MIN_VALUE, -1));
+    Echo echo = new Echo(Long.MIN_VALUE, Long.MAX_VALUE, new TimeInterval(Long.MIN_VALUE, -1));
     List<FilterRule> rules = nCopies(Datagram.MAX_GAUGES, FilterRule.OPEN);
     Order order =
         new Order(
             LONGEST_ID,
             -1,
             echo,
-            new Rhythm(60_000_000),
-            Rhythm.SPREAD_US,
+            new Timetable(60_000_000),
+            Timetable.SPREAD_US,
             true,
             Long.MAX_VALUE,
             rules);
@@ -96,7 +96,7 @@ class DatagramTest {
 
   @Example
   void anotherVersionIsRefused() {
-    byte[] bytes = Datagram.WIRE.encode(new Ask("s1", 0, false));
+    byte[] bytes = Datagram.WIRE.encode(new ReportRequest("s1", 0, false));
     bytes[0]++;
 
     assertThatExceptionOfType(MalformedMessageException.class)

@@ -2,9 +2,9 @@ package io.leeway.protocol.datagram;
 
 import static net.jqwik.api.Combinators.combine;
 
-import io.leeway.protocol.time.Bracket;
 import io.leeway.protocol.time.Echo;
-import io.leeway.protocol.time.Rhythm;
+import io.leeway.protocol.time.TimeInterval;
+import io.leeway.protocol.time.Timetable;
 import java.util.TreeMap;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
@@ -51,18 +51,18 @@ final class Datagrams implements ArbitrarySupplier<Datagram> {
                 Arbitraries.doubles(),
                 brackets())
             .as(Alarm::new),
-        combine(id, signed, flag).as(Ask::new),
+        combine(id, signed, flag).as(ReportRequest::new),
         combine(
                 id,
                 signed,
                 echoes(),
-                rhythms(),
-                Arbitraries.longs().between(0, Rhythm.SPREAD_US),
+                timetables(),
+                Arbitraries.longs().between(0, Timetable.SPREAD_US),
                 flag,
                 unsigned,
                 rules().list().ofMaxSize(Datagram.MAX_GAUGES))
             .as(Order::new),
-        id.map(StandingBy::new));
+        id.map(StandbyReply::new));
   }
 
   private Arbitrary<Reading> readings() {
@@ -79,10 +79,10 @@ final class Datagrams implements ArbitrarySupplier<Datagram> {
   }
 
   private Arbitrary<FilterRule> rules() {
-    Arbitrary<Reach> reach =
+    Arbitrary<HalfWidth> reach =
         Arbitraries.oneOf(
-            combine(Arbitraries.floats().greaterOrEqual(0), flag).as(Reach::new),
-            Arbitraries.just(Reach.UNLIMITED));
+            combine(Arbitraries.floats().greaterOrEqual(0), flag).as(HalfWidth::new),
+            Arbitraries.just(HalfWidth.UNLIMITED));
     return combine(reach, level, level, reach, reach, reach).as(FilterRule::new);
   }
 
@@ -90,12 +90,12 @@ final class Datagrams implements ArbitrarySupplier<Datagram> {
     return combine(signed, unsigned, brackets()).as(Echo::new);
   }
 
-  private Arbitrary<Rhythm> rhythms() {
-    return Arbitraries.longs().between(2_000_000, 60_000_000).map(Rhythm::new);
+  private Arbitrary<Timetable> timetables() {
+    return Arbitraries.longs().between(2_000_000, 60_000_000).map(Timetable::new);
   }
 
-  private Arbitrary<Bracket> brackets() {
+  private Arbitrary<TimeInterval> brackets() {
     return combine(signed, unsigned)
-        .as((start, width) -> new Bracket(start / 2, start / 2 + width / 2));
+        .as((start, width) -> new TimeInterval(start / 2, start / 2 + width / 2));
   }
 }

@@ -31,18 +31,18 @@ final class Site implements Clock {
   /** One life of a process. Another at the same address replaces it, and remembers nothing. */
   final class Host {
     final InetSocketAddress address;
-    final Courier courier;
+    final PacketCodec codec;
     final List<Datagram> delivered = new ArrayList<>();
     int refused;
 
-    private Host(int port, Function<Courier.Socket, Courier> make) {
+    private Host(int port, Function<PacketCodec.Socket, PacketCodec> make) {
       address = address(port);
-      courier = make.apply((to, bytes) -> inFlight.add(record(new Flight(address, to, bytes))));
+      codec = make.apply((to, bytes) -> inFlight.add(record(new Flight(address, to, bytes))));
       hosts.put(address, this);
     }
 
     void tell(Host other, Datagram datagram) {
-      courier.send(other.address, datagram);
+      codec.send(other.address, datagram);
       settle();
     }
   }
@@ -67,11 +67,11 @@ final class Site implements Clock {
   }
 
   Host relay(int port, Supplier<KeyRing> zoneKeys) {
-    return new Host(port, socket -> Courier.atRelay(zoneKeys, MAX_SOURCES, this, socket));
+    return new Host(port, socket -> PacketCodec.atRelay(zoneKeys, MAX_SOURCES, this, socket));
   }
 
   Host agent(int port, String id, Supplier<KeyRing> keys) {
-    return new Host(port, socket -> Courier.atSource(id, keys, this, socket));
+    return new Host(port, socket -> PacketCodec.atSource(id, keys, this, socket));
   }
 
   /** Returns the packets that these ones drew from anybody. */
@@ -97,7 +97,7 @@ final class Site implements Clock {
       return;
     }
     try {
-      Datagram datagram = host.courier.receive(flight.from(), ByteBuffer.wrap(flight.bytes()));
+      Datagram datagram = host.codec.receive(flight.from(), ByteBuffer.wrap(flight.bytes()));
       if (datagram != null) {
         host.delivered.add(datagram);
       }

@@ -24,7 +24,7 @@ class WallClockTest {
         case 1 -> host.sleep(host.wallErrorUs == 0 ? random.nextLong(10_000, 9 * SECOND) : 0);
         default -> {}
       }
-      Bracket time = wall.read().time();
+      TimeInterval time = wall.read().time();
       assertThat(host.trueUs()).isBetween(time.earliestUs(), time.latestUs());
     }
   }
@@ -38,7 +38,7 @@ class WallClockTest {
 
     host.sleep(20_000);
 
-    Bracket time = wall.read().time();
+    TimeInterval time = wall.read().time();
     assertThat(host.trueUs()).isBetween(time.earliestUs(), time.latestUs());
   }
 

@@ -4,7 +4,7 @@ import static io.vertx.core.http.HttpMethod.GET;
 
 import io.leeway.core.answer.Answer;
 import io.leeway.core.answer.Status;
-import io.leeway.core.coordinator.Desk;
+import io.leeway.core.coordinator.CoordinatorApi;
 import io.leeway.server.http.Routes.Reply;
 import io.leeway.server.series.History;
 import io.leeway.server.series.Point;
@@ -21,7 +21,7 @@ final class AnswerEndpoints {
   private static final int DEFAULT_POINTS = 1_000;
   private static final int MAX_POINTS = 10_000;
 
-  private final Gateway gateway;
+  private final CoordinatorGateway gateway;
   private final FreshReads freshReads;
   private final History history;
   private final ApiClock clock;
@@ -30,7 +30,8 @@ final class AnswerEndpoints {
 
   private record Refresh(long instantUs, Snapshot latest) {}
 
-  AnswerEndpoints(Gateway gateway, FreshReads freshReads, History history, ApiClock clock) {
+  AnswerEndpoints(
+      CoordinatorGateway gateway, FreshReads freshReads, History history, ApiClock clock) {
     this.gateway = gateway;
     this.freshReads = freshReads;
     this.history = history;
@@ -42,7 +43,7 @@ final class AnswerEndpoints {
     routes.add(GET, "/v1/queries/:id/history", call -> history(call, routes));
   }
 
-  private Future<Reply> history(Call call, Routes routes) {
+  private Future<Reply> history(ApiRequest call, Routes routes) {
     String id = call.id("query id");
     long fromUs = call.allowing("from_us", "until_us", "limit", "label").whole("from_us", 0);
     long untilUs = call.whole("until_us", Long.MAX_VALUE);
@@ -53,7 +54,7 @@ final class AnswerEndpoints {
     return gateway.requireQuery(id).compose(exists -> routes.offLoop(call, lookUp));
   }
 
-  private static Map<String, String> labels(Call call) {
+  private static Map<String, String> labels(ApiRequest call) {
     Map<String, String> labels = new HashMap<>();
     for (String label : call.parameters("label")) {
       String[] nameAndValue = label.split("=", 2);
@@ -65,7 +66,7 @@ final class AnswerEndpoints {
     return labels;
   }
 
-  private Future<Reply> answer(Call call) {
+  private Future<Reply> answer(ApiRequest call) {
     String id = call.id("query id");
     boolean fresh = call.allowing("fresh").flag("fresh");
     return gateway
@@ -80,7 +81,7 @@ final class AnswerEndpoints {
 
   private Future<Answer> fresh(String id) {
     return gateway
-        .ask(desk -> refresh(desk, id))
+        .ask(coordinatorApi -> refresh(coordinatorApi, id))
         .compose(
             refresh -> {
               Answer latest = usable(id, refresh.latest());
@@ -91,9 +92,9 @@ final class AnswerEndpoints {
   }
 
   /** With the budget for probes spent, the next beat's answer is as fresh, only later. */
-  private static Refresh refresh(Desk desk, String id) {
-    long instantUs = desk.refresh(id).orElseGet(desk::nowUs);
-    return new Refresh(instantUs, Snapshot.take(desk, Set.of(id)));
+  private static Refresh refresh(CoordinatorApi coordinatorApi, String id) {
+    long instantUs = coordinatorApi.refresh(id).orElseGet(coordinatorApi::nowUs);
+    return new Refresh(instantUs, Snapshot.take(coordinatorApi, Set.of(id)));
   }
 
   /** A coordinator that is in trouble sends the client on, as another may know better. */

@@ -5,9 +5,9 @@ import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.leeway.core.answer.AlertState;
 import io.leeway.core.answer.Answer;
-import io.leeway.core.answer.Estimate;
 import io.leeway.core.answer.Ranked;
 import io.leeway.core.answer.Reason;
+import io.leeway.core.answer.Result;
 import io.leeway.core.answer.Status;
 import io.leeway.core.metric.Range;
 import java.util.List;
@@ -51,7 +51,7 @@ record AnswerJson(
       @Nullable Double peak,
       @JsonInclude(Include.NON_EMPTY) List<RankedJson> ranking) {
 
-    static EstimateJson of(Estimate estimate) {
+    static EstimateJson of(Result estimate) {
       Range range = estimate.range();
       Range reported = estimate.reported();
       return new EstimateJson(

@@ -84,7 +84,7 @@ record Backup(
           .forEach(commands::add);
     }
     List<StandingQuery> standing = queries.stream().map(SavedQuery::standing).toList();
-    inBatches(standing, QUERIES_PER_COMMAND, some -> new Command.Reinstate(revision, some))
+    inBatches(standing, QUERIES_PER_COMMAND, some -> new Command.RestoreQueries(revision, some))
         .forEach(commands::add);
     return commands;
   }

@@ -34,12 +34,12 @@ final class BackupEndpoints {
     }
   }
 
-  private final Gateway gateway;
+  private final CoordinatorGateway gateway;
 
   /** A backup is made in memory, so only one is made at a time. */
   private final FairQueue saves;
 
-  BackupEndpoints(Gateway gateway, FairQueue saves) {
+  BackupEndpoints(CoordinatorGateway gateway, FairQueue saves) {
     this.saves = saves;
     this.gateway = gateway;
   }
@@ -55,13 +55,13 @@ final class BackupEndpoints {
                 .compose(restoration -> restore(call, restoration)));
   }
 
-  private Future<Reply> save(Call call, Routes routes) {
+  private Future<Reply> save(ApiRequest call, Routes routes) {
     return gateway
         .readCostly(call, Backup::of)
         .compose(copy -> routes.offLoop(call, () -> Reply.json(copy.get())));
   }
 
-  private Future<Reply> restore(Call call, Restoration restoration) {
+  private Future<Reply> restore(ApiRequest call, Restoration restoration) {
     Backup backup = restoration.backup();
     int sources = backup.zones().stream().mapToInt(zone -> zone.sources().size()).sum();
     return gateway
@@ -90,7 +90,7 @@ final class BackupEndpoints {
   }
 
   /** Only commands of one kind go together, so that a kind that fails is followed by no other. */
-  private Future<?> write(Call call, List<Command> commands) {
+  private Future<?> write(ApiRequest call, List<Command> commands) {
     if (commands.isEmpty()) {
       return Future.succeededFuture();
     }

@@ -16,9 +16,9 @@ import io.leeway.core.metric.Metric;
 import io.leeway.core.query.Expression;
 import io.leeway.core.query.Query;
 import io.leeway.core.roster.LabelWarnings;
+import io.leeway.core.roster.MemberSet;
 import io.leeway.core.roster.Roster;
-import io.leeway.core.roster.Scope;
-import io.leeway.protocol.time.Rhythm;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.server.http.Routes.Reply;
 import io.vertx.core.Future;
 import java.util.List;
@@ -42,20 +42,20 @@ final class CatalogEndpoints {
   record SettingsJson(long leaseMs, long retireAfterMs) {
     static SettingsJson of(Settings settings) {
       return new SettingsJson(
-          MICROSECONDS.toMillis(settings.rhythm().leaseUs()),
+          MICROSECONDS.toMillis(settings.timetable().leaseUs()),
           MICROSECONDS.toMillis(settings.retireAfterUs()));
     }
 
     Settings toSettings() {
       return new Settings(
-          new Rhythm(MILLISECONDS.toMicros(leaseMs)), MILLISECONDS.toMicros(retireAfterMs));
+          new Timetable(MILLISECONDS.toMicros(leaseMs)), MILLISECONDS.toMicros(retireAfterMs));
     }
   }
 
-  private final Gateway gateway;
+  private final CoordinatorGateway gateway;
   private final QueryWarnings warnings;
 
-  CatalogEndpoints(Gateway gateway, QueryWarnings warnings) {
+  CatalogEndpoints(CoordinatorGateway gateway, QueryWarnings warnings) {
     this.gateway = gateway;
     this.warnings = warnings;
   }
@@ -71,7 +71,7 @@ final class CatalogEndpoints {
     routes.add(PUT, "/v1/settings", this::putSettings);
   }
 
-  private Future<Reply> listQueries(Call call, Routes routes) {
+  private Future<Reply> listQueries(ApiRequest call, Routes routes) {
     return gateway
         .readCostly(call, catalog -> List.copyOf(catalog.queries().values()))
         .compose(
@@ -89,7 +89,7 @@ final class CatalogEndpoints {
     return Reply.json(Map.of("queries", listed));
   }
 
-  private Future<Reply> getQuery(Call call) {
+  private Future<Reply> getQuery(ApiRequest call) {
     return gateway
         .requireQuery(call.id("query id"))
         .compose(
@@ -99,7 +99,7 @@ final class CatalogEndpoints {
                     .map(found -> Reply.json(QueryJson.of(standing, found))));
   }
 
-  private Future<Reply> putQuery(Call call) {
+  private Future<Reply> putQuery(ApiRequest call) {
     String id = call.id("query id");
     return call.body("query")
         .map(body -> Query.parse(body.text("query")))
@@ -111,7 +111,7 @@ final class CatalogEndpoints {
                     .compose(done -> acknowledge(call, id, query, done.revision())));
   }
 
-  private Future<Reply> acknowledge(Call call, String id, Query query, long revision) {
+  private Future<Reply> acknowledge(ApiRequest call, String id, Query query, long revision) {
     return warnings
         .of(call, query)
         .map(found -> Reply.json(new QueryJson(id, query.toString(), revision, found)));
@@ -121,13 +121,14 @@ final class CatalogEndpoints {
    * Every coordinator stops to find a new query's members and groups. Where that may take long, the
    * search is tried first as a costly question, which spaces such puts out by what they cost.
    */
-  private Future<?> awaitTurn(Call call, Expression expression) {
+  private Future<?> awaitTurn(ApiRequest call, Expression expression) {
     boolean hasPattern =
         expression.terms().stream()
             .flatMap(term -> term.selector().matchers().stream())
             .anyMatch(matcher -> matcher.instructions() > 0);
     return hasPattern || expression.isGrouped()
-        ? gateway.askCostly(call, desk -> countMembers(desk.catalog(), expression))
+        ? gateway.askCostly(
+            call, coordinatorApi -> countMembers(coordinatorApi.catalog(), expression))
         : Future.succeededFuture();
   }
 
@@ -137,11 +138,11 @@ final class CatalogEndpoints {
     }
     Roster roster = catalog.rosters().latest();
     return expression.terms().stream()
-        .mapToInt(term -> Scope.NONE.in(roster, term.selector()).members())
+        .mapToInt(term -> MemberSet.NONE.in(roster, term.selector()).members())
         .sum();
   }
 
-  private Future<Reply> deleteQuery(Call call) {
+  private Future<Reply> deleteQuery(ApiRequest call) {
     String id = call.id("query id");
     return gateway
         .write(call, new Command.DeleteQuery(id))
@@ -154,7 +155,7 @@ final class CatalogEndpoints {
         .map(metrics -> Reply.json(Map.of("metrics", metrics)));
   }
 
-  private Future<Reply> putMetric(Call call) {
+  private Future<Reply> putMetric(ApiRequest call) {
     String name = call.id("metric name");
     return call.body("unit", "min", "max", "resolution")
         .map(
@@ -174,7 +175,7 @@ final class CatalogEndpoints {
     return gateway.read(Catalog::settings).map(settings -> Reply.json(SettingsJson.of(settings)));
   }
 
-  private Future<Reply> putSettings(Call call) {
+  private Future<Reply> putSettings(ApiRequest call) {
     return call.body("lease_ms", "retire_after_ms")
         .map(
             body ->

@@ -5,9 +5,9 @@ import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.PUT;
 
 import io.leeway.core.catalog.Command;
-import io.leeway.core.coordinator.Desk;
-import io.leeway.core.coordinator.Overview;
-import io.leeway.core.coordinator.Overview.ZoneState;
+import io.leeway.core.coordinator.ClusterOverview;
+import io.leeway.core.coordinator.ClusterOverview.ZoneState;
+import io.leeway.core.coordinator.CoordinatorApi;
 import io.leeway.core.roster.Member;
 import io.leeway.server.http.Routes.Reply;
 import io.vertx.core.Future;
@@ -30,10 +30,10 @@ final class ClusterEndpoints {
 
   record Draining(String id, boolean draining) {}
 
-  private final Gateway gateway;
+  private final CoordinatorGateway gateway;
   private final ApiClock clock;
 
-  ClusterEndpoints(Gateway gateway, ApiClock clock) {
+  ClusterEndpoints(CoordinatorGateway gateway, ApiClock clock) {
     this.gateway = gateway;
     this.clock = clock;
   }
@@ -53,7 +53,7 @@ final class ClusterEndpoints {
     return gateway.overview().map(overview -> Reply.json(StatusJson.of(overview, clock.nowUs())));
   }
 
-  private Future<Reply> listSources(Call call, Routes routes) {
+  private Future<Reply> listSources(ApiRequest call, Routes routes) {
     boolean silentOnly = call.allowing("silent", "zone", "limit").flag("silent");
     String zone = call.parameter("zone");
     long limit = Math.min(call.whole("limit", DEFAULT_SOURCES), MAX_SOURCES);
@@ -64,7 +64,7 @@ final class ClusterEndpoints {
   }
 
   private static SourcePage page(
-      Overview overview, boolean silentOnly, @Nullable String onlyZone, long limit) {
+      ClusterOverview overview, boolean silentOnly, @Nullable String onlyZone, long limit) {
     List<SourceJson> sources = new ArrayList<>();
     int total = 0;
     for (ZoneState state : overview.zones()) {
@@ -81,33 +81,33 @@ final class ClusterEndpoints {
     return new SourcePage(total, sources);
   }
 
-  private Future<Reply> retire(Call call) {
+  private Future<Reply> retire(ApiRequest call) {
     String id = call.id("source id");
     return gateway
         .write(call, new Command.Retire(List.of(id)))
         .map(done -> Reply.json(new Retirement(id, done.effectiveUs())));
   }
 
-  private Future<Reply> drain(Call call, boolean draining) {
+  private Future<Reply> drain(ApiRequest call, boolean draining) {
     String id = call.id("coordinator id");
     return gateway
         .write(call, new Command.Drain(id, draining))
         .map(Reply.json(new Draining(id, draining)));
   }
 
-  private Future<Reply> forget(Call call) {
+  private Future<Reply> forget(ApiRequest call) {
     String id = call.id("coordinator id");
     return gateway.write(call, new Command.Forget(id)).map(Reply.json(Map.of("id", id)));
   }
 
   /** Answered whenever both threads run. Restarting would cure no other trouble. */
   private Future<Reply> liveness() {
-    return gateway.ask(Desk::nowUs).map(Reply.json(Map.of("status", "alive")));
+    return gateway.ask(CoordinatorApi::nowUs).map(Reply.json(Map.of("status", "alive")));
   }
 
   private Future<Reply> readiness() {
     return gateway
-        .ask(desk -> Optional.ofNullable(desk.problem()))
+        .ask(coordinatorApi -> Optional.ofNullable(coordinatorApi.problem()))
         .map(
             problem -> {
               if (problem.isPresent()) {

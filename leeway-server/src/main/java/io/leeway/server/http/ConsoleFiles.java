@@ -42,7 +42,7 @@ final class ConsoleFiles {
         call -> serve(call, call.pathPart("folder") + "/" + call.pathPart("file"), routes));
   }
 
-  private static Future<Reply> serve(Call call, String name, Routes routes) {
+  private static Future<Reply> serve(ApiRequest call, String name, Routes routes) {
     call.response()
         .putHeader("Content-Security-Policy", POLICY)
         .putHeader("X-Content-Type-Options", "nosniff")

@@ -6,8 +6,8 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.leeway.core.admission.Quote;
-import io.leeway.core.explain.Canvass;
 import io.leeway.core.explain.Explanation;
+import io.leeway.core.explain.QueryStatistics;
 import io.leeway.core.query.Query;
 import io.leeway.server.http.Routes.Reply;
 import io.vertx.core.Future;
@@ -21,13 +21,13 @@ final class ExplainEndpoints {
       Quote memory,
       @JsonInclude(Include.NON_EMPTY) List<String> warnings) {}
 
-  private final Gateway gateway;
+  private final CoordinatorGateway gateway;
   private final QueryWarnings warnings;
 
   /** Each makes every coordinator search its roster, so they take turns. */
   private final FairQueue explanations;
 
-  ExplainEndpoints(Gateway gateway, QueryWarnings warnings, FairQueue explanations) {
+  ExplainEndpoints(CoordinatorGateway gateway, QueryWarnings warnings, FairQueue explanations) {
     this.explanations = explanations;
     this.gateway = gateway;
     this.warnings = warnings;
@@ -45,30 +45,31 @@ final class ExplainEndpoints {
                         explanations.submit(call, () -> explain(call, Query.parse(text), routes))));
   }
 
-  private Future<Reply> explain(Call call, Query query, Routes routes) {
+  private Future<Reply> explain(ApiRequest call, Query query, Routes routes) {
     return canvass(call, query)
         .compose(canvass -> routes.offLoop(call, canvass::explain))
         .compose(
             explanation ->
                 gateway
-                    .askCostly(call, desk -> desk.quote(query, call.owner()))
+                    .askCostly(call, coordinatorApi -> coordinatorApi.quote(query, call.owner()))
                     .compose(quote -> reply(call, query, explanation, quote)));
   }
 
-  private Future<Reply> reply(Call call, Query query, Explanation explanation, Quote quote) {
+  private Future<Reply> reply(ApiRequest call, Query query, Explanation explanation, Quote quote) {
     return warnings
         .of(call, query)
         .map(found -> Reply.json(new ExplanationJson(explanation, quote, found)));
   }
 
   /** What could not be registered is refused in the same words. */
-  private Future<Canvass> canvass(Call call, Query query) {
+  private Future<QueryStatistics> canvass(ApiRequest call, Query query) {
     return gateway
         .readCostly(call, catalog -> Optional.ofNullable(catalog.problemWith(query.expression())))
         .compose(
             problem ->
                 problem.isEmpty()
-                    ? gateway.<Optional<Canvass>>visit((desk, reply) -> desk.canvass(query, reply))
+                    ? gateway.<Optional<QueryStatistics>>visit(
+                        (coordinatorApi, reply) -> coordinatorApi.canvass(query, reply))
                     : Future.failedFuture(ApiException.badRequest(problem.get())))
         .map(
             canvass ->

@@ -45,7 +45,7 @@ final class FairQueue {
     this.loop = loop;
   }
 
-  <T> Future<T> submit(Call call, Supplier<Future<T>> work) {
+  <T> Future<T> submit(ApiRequest call, Supplier<Future<T>> work) {
     return submit(call.owner(), call.bodyBytes(), work);
   }
 

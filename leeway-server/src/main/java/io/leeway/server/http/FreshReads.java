@@ -1,7 +1,7 @@
 package io.leeway.server.http;
 
 import io.leeway.core.answer.Answer;
-import io.leeway.core.answer.Audience;
+import io.leeway.core.answer.AnswerListener;
 import io.leeway.core.answer.Notice;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 
 /** The requests that wait for an answer which is yet to come. */
-final class FreshReads implements Audience {
+final class FreshReads implements AnswerListener {
   /** Long enough for the next beat's answer, under the default lease. */
   private static final long PATIENCE_MS = 3_000;
 

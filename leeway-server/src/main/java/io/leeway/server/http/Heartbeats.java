@@ -15,13 +15,13 @@ final class Heartbeats {
 
   private record Pulse(@Nullable String problem, int queries) {}
 
-  private final Gateway gateway;
+  private final CoordinatorGateway gateway;
   private final WatchStreams streams;
   private final ApiClock clock;
   private @Nullable String loggedProblem = "it is starting";
   private boolean awaitingPulse;
 
-  Heartbeats(Gateway gateway, WatchStreams streams, ApiClock clock) {
+  Heartbeats(CoordinatorGateway gateway, WatchStreams streams, ApiClock clock) {
     this.gateway = gateway;
     this.streams = streams;
     this.clock = clock;
@@ -31,7 +31,9 @@ final class Heartbeats {
     if (!awaitingPulse) {
       awaitingPulse = true;
       gateway
-          .ask(desk -> new Pulse(desk.problem(), desk.catalog().queries().size()))
+          .ask(
+              coordinatorApi ->
+                  new Pulse(coordinatorApi.problem(), coordinatorApi.catalog().queries().size()))
           .andThen(done -> awaitingPulse = false)
           .onSuccess(this::handlePulse);
     }

@@ -1,7 +1,7 @@
 package io.leeway.server.http;
 
-import io.leeway.core.answer.Audience;
-import io.leeway.core.coordinator.Desk;
+import io.leeway.core.answer.AnswerListener;
+import io.leeway.core.coordinator.CoordinatorApi;
 import io.leeway.protocol.time.Clock;
 import io.leeway.security.Credentials;
 import io.leeway.server.TrafficMeter;
@@ -75,9 +75,9 @@ public final class HttpApi implements AutoCloseable {
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("history", true));
   private final Connections connections = new Connections(HELD_BYTES);
   private final Meters meters;
-  private final Feed feed;
+  private final AnswerFeed feed;
   private volatile @Nullable Routes routes;
-  private @Nullable Gate gate;
+  private @Nullable Authorizer gate;
 
   /**
    * Starts the API's threads.
@@ -87,8 +87,8 @@ public final class HttpApi implements AutoCloseable {
   public HttpApi(MeterBinder moreMetrics) {
     meters = new Meters(clock, moreMetrics);
     // On the loop, writing one batch into the history would hold up sending the next.
-    Feed toHistory = new Feed(historian, List.of(history), () -> {});
-    feed = new Feed(loop, List.of(streams, freshReads, toHistory, meters), streams::closeAll);
+    AnswerFeed toHistory = new AnswerFeed(historian, List.of(history), () -> {});
+    feed = new AnswerFeed(loop, List.of(streams, freshReads, toHistory, meters), streams::closeAll);
   }
 
   /** Binds a port and returns its number. Requests are turned away until {@link #serve}. */
@@ -104,8 +104,9 @@ public final class HttpApi implements AutoCloseable {
             .setHttp2ClearTextEnabled(false);
     if (credentials != null) {
       requireTls(options, credentials);
-      Gate guarded = new Gate(credentials.watchTokens());
-      context.runOnContext(ignored -> vertx.setPeriodic(Gate.SWEEP_MS, timer -> guarded.sweep()));
+      Authorizer guarded = new Authorizer(credentials.watchTokens());
+      context.runOnContext(
+          ignored -> vertx.setPeriodic(Authorizer.SWEEP_MS, timer -> guarded.sweep()));
       gate = guarded;
     }
     HttpServer server =
@@ -128,7 +129,7 @@ public final class HttpApi implements AutoCloseable {
   }
 
   /** Whom the coordinator tells its news. */
-  public Audience audience() {
+  public AnswerListener answerListener() {
     return feed;
   }
 
@@ -137,8 +138,10 @@ public final class HttpApi implements AutoCloseable {
    *
    * @param coordinatorThread runs a task as an event of the coordinator's
    */
-  public void serve(Desk desk, Executor coordinatorThread, TrafficMeter traffic) {
-    Gateway gateway = new Gateway(desk, coordinatorThread, vertx, loop, clock);
+  public void serve(
+      CoordinatorApi coordinatorApi, Executor coordinatorThread, TrafficMeter traffic) {
+    CoordinatorGateway gateway =
+        new CoordinatorGateway(coordinatorApi, coordinatorThread, vertx, loop, clock);
     Routes table = new Routes(vertx, gate, connections, new FairQueue(WORKERS, loop), clock);
     new WatchEndpoints(gateway, streams, new FairQueue(1, loop), clock).addTo(table);
     QueryWarnings warnings = new QueryWarnings(gateway, table);
@@ -147,7 +150,7 @@ public final class HttpApi implements AutoCloseable {
     new AnswerEndpoints(gateway, freshReads, history, clock).addTo(table);
     new BackupEndpoints(gateway, new FairQueue(1, loop)).addTo(table);
     new ClusterEndpoints(gateway, clock).addTo(table);
-    new InsightEndpoints(gateway, traffic).addTo(table);
+    new ConsoleEndpoints(gateway, traffic).addTo(table);
     ConsoleFiles.addTo(table);
     new ScrapeEndpoints(gateway, meters, streams, clock).addTo(table);
     new PrometheusEndpoints(history, clock).addTo(table);

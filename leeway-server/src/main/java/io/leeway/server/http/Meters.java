@@ -2,10 +2,10 @@ package io.leeway.server.http;
 
 import io.leeway.core.admission.MemoryUse;
 import io.leeway.core.answer.Answer;
-import io.leeway.core.answer.Audience;
+import io.leeway.core.answer.AnswerListener;
 import io.leeway.core.answer.Notice;
 import io.leeway.core.answer.Status;
-import io.leeway.core.coordinator.Overview;
+import io.leeway.core.coordinator.ClusterOverview;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Timer;
@@ -26,7 +26,7 @@ import java.util.function.ToIntFunction;
 import java.util.stream.LongStream;
 
 /** Leeway's measurements of itself. */
-final class Meters implements Audience {
+final class Meters implements AnswerListener {
   /** They bracket the verdict at 550 ms, and the default shelf life. */
   private static final Duration[] AGE_BUCKETS =
       LongStream.of(100, 250, 600, 1_000, 3_000)
@@ -41,8 +41,8 @@ final class Meters implements Audience {
   private final Timer answerAge;
 
   /** As of the scrape that is being served. */
-  private Overview overview =
-      new Overview(
+  private ClusterOverview overview =
+      new ClusterOverview(
           "",
           "not scraped yet",
           0,
@@ -72,7 +72,7 @@ final class Meters implements Audience {
     addQueryMemoryGauges();
   }
 
-  synchronized String scrape(Overview seen, int streams) {
+  synchronized String scrape(ClusterOverview seen, int streams) {
     overview = seen;
     openStreams = streams;
     return registry.scrape();
@@ -146,7 +146,7 @@ final class Meters implements Audience {
     addGauge("leeway.watches", "Open streams of answers.", seen -> openStreams);
   }
 
-  private void addGauge(String name, String help, ToIntFunction<Overview> reading) {
+  private void addGauge(String name, String help, ToIntFunction<ClusterOverview> reading) {
     Gauge.builder(name, () -> reading.applyAsInt(overview)).description(help).register(registry);
   }
 }

@@ -56,7 +56,8 @@ final class PrometheusEndpoints {
     routes.add(POST, path, call -> serve(call, routes, endpoint));
   }
 
-  private Future<Reply> serve(Call call, Routes routes, Function<PrometheusForm, Object> endpoint) {
+  private Future<Reply> serve(
+      ApiRequest call, Routes routes, Function<PrometheusForm, Object> endpoint) {
     String inUrl = call.encodedParameters();
     return call.text(MAX_BODY_BYTES)
         .compose(body -> routes.offLoop(call, () -> envelop(body + "&" + inUrl, endpoint)));
@@ -131,7 +132,7 @@ final class PrometheusEndpoints {
         .toList();
   }
 
-  private Future<Reply> labelValues(Call call, Routes routes) {
+  private Future<Reply> labelValues(ApiRequest call, Routes routes) {
     String name = call.id("label name");
     return serve(
         call,

@@ -46,7 +46,7 @@ final class Routes {
   }
 
   private final Vertx vertx;
-  private final @Nullable Gate gate;
+  private final @Nullable Authorizer gate;
   private final Connections connections;
   private final Router router;
   private final ApiClock clock;
@@ -55,7 +55,7 @@ final class Routes {
 
   Routes(
       Vertx vertx,
-      @Nullable Gate gate,
+      @Nullable Authorizer gate,
       Connections connections,
       FairQueue workers,
       ApiClock clock) {
@@ -71,13 +71,13 @@ final class Routes {
   }
 
   /** Adds an endpoint that makes one reply. */
-  void add(HttpMethod method, String path, Function<Call, Future<Reply>> endpoint) {
+  void add(HttpMethod method, String path, Function<ApiRequest, Future<Reply>> endpoint) {
     addStream(
         method, path, call -> endpoint.apply(call).onSuccess(reply -> send(call.request(), reply)));
   }
 
   /** Adds an endpoint that writes its own response, unless it fails before it begins. */
-  void addStream(HttpMethod method, String path, Function<Call, Future<?>> endpoint) {
+  void addStream(HttpMethod method, String path, Function<ApiRequest, Future<?>> endpoint) {
     endpoints.add(method + " " + path);
     router
         .route(method, path)
@@ -90,7 +90,7 @@ final class Routes {
   }
 
   /** Does work whose size grows with the cluster's on a worker, so that streams do not wait. */
-  <T> Future<T> offLoop(Call call, Callable<T> work) {
+  <T> Future<T> offLoop(ApiRequest call, Callable<T> work) {
     return workers.submit(call, () -> vertx.executeBlocking(work, false));
   }
 
@@ -103,9 +103,9 @@ final class Routes {
     router.handle(request);
   }
 
-  private Call admit(HttpMethod method, String path, RoutingContext context) {
+  private ApiRequest admit(HttpMethod method, String path, RoutingContext context) {
     String owner = gate == null ? "" : gate.admit(method, path, context.request());
-    return new Call(context, owner, connections);
+    return new ApiRequest(context, owner, connections);
   }
 
   private void refuseWith(Code code, String message) {

@@ -13,12 +13,12 @@ import java.util.function.Supplier;
 final class ScrapeEndpoints {
   private static final String TEXT_FORMAT = "text/plain; version=0.0.4; charset=utf-8";
 
-  private final Gateway gateway;
+  private final CoordinatorGateway gateway;
   private final Meters meters;
   private final WatchStreams streams;
   private final ApiClock clock;
 
-  ScrapeEndpoints(Gateway gateway, Meters meters, WatchStreams streams, ApiClock clock) {
+  ScrapeEndpoints(CoordinatorGateway gateway, Meters meters, WatchStreams streams, ApiClock clock) {
     this.gateway = gateway;
     this.meters = meters;
     this.streams = streams;
@@ -30,21 +30,21 @@ final class ScrapeEndpoints {
     routes.add(GET, "/metrics/queries", call -> answers(call, routes));
   }
 
-  private Future<Reply> ownMetrics(Call call, Routes routes) {
+  private Future<Reply> ownMetrics(ApiRequest call, Routes routes) {
     int watches = streams.count();
     return gateway
         .overview()
         .compose(overview -> render(call, routes, () -> meters.scrape(overview, watches)));
   }
 
-  private Future<Reply> answers(Call call, Routes routes) {
+  private Future<Reply> answers(ApiRequest call, Routes routes) {
     Set<String> ids = Set.copyOf(call.allowing("query").parameters("query"));
     return gateway
         .snapshot(ids)
         .compose(now -> render(call, routes, () -> Exposition.of(now.answers(), clock.nowUs())));
   }
 
-  private static Future<Reply> render(Call call, Routes routes, Supplier<String> text) {
+  private static Future<Reply> render(ApiRequest call, Routes routes, Supplier<String> text) {
     return routes.offLoop(call, () -> new Reply(200, TEXT_FORMAT, text.get().getBytes(UTF_8)));
   }
 }

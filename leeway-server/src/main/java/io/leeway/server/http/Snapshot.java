@@ -3,7 +3,7 @@ package io.leeway.server.http;
 import io.leeway.core.answer.Answer;
 import io.leeway.core.answer.Reason;
 import io.leeway.core.catalog.StandingQuery;
-import io.leeway.core.coordinator.Desk;
+import io.leeway.core.coordinator.CoordinatorApi;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -19,11 +19,12 @@ import org.jspecify.annotations.Nullable;
  */
 record Snapshot(List<Answer> answers, @Nullable String problem) {
   /** No ids means all. */
-  static Snapshot take(Desk desk, Set<String> ids) {
-    Map<String, StandingQuery> all = desk.catalog().queries();
+  static Snapshot take(CoordinatorApi coordinatorApi, Set<String> ids) {
+    Map<String, StandingQuery> all = coordinatorApi.catalog().queries();
     Collection<StandingQuery> queries =
         ids.isEmpty() ? all.values() : ids.stream().map(all::get).filter(Objects::nonNull).toList();
-    return new Snapshot(queries.stream().map(desk::latest).toList(), desk.problem());
+    return new Snapshot(
+        queries.stream().map(coordinatorApi::latest).toList(), coordinatorApi.problem());
   }
 
   /** Whether it was made from evidence, and does not merely stand in for the lack of an answer. */

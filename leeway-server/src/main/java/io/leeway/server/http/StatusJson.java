@@ -1,13 +1,13 @@
 package io.leeway.server.http;
 
 import io.leeway.core.admission.MemoryUse;
-import io.leeway.core.answer.Absence;
+import io.leeway.core.answer.MissingMembers;
 import io.leeway.core.answer.Status;
-import io.leeway.core.catalog.Seat;
-import io.leeway.core.coordinator.Overview;
-import io.leeway.core.coordinator.Overview.Colleague;
-import io.leeway.core.coordinator.Overview.ZoneState;
-import io.leeway.core.round.OutlierBook.Breach;
+import io.leeway.core.catalog.CoordinatorEntry;
+import io.leeway.core.coordinator.ClusterOverview;
+import io.leeway.core.coordinator.ClusterOverview.CoordinatorStatus;
+import io.leeway.core.coordinator.ClusterOverview.ZoneState;
+import io.leeway.core.round.OutlierRegistry.Breach;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +31,9 @@ record StatusJson(
     static OutOfRangeJson of(Breach breach) {
       List<String> sources = breach.sources();
       return new OutOfRangeJson(
-          breach.metric(), sources.size(), sources.stream().limit(Absence.MAX_NAMES).toList());
+          breach.metric(),
+          sources.size(),
+          sources.stream().limit(MissingMembers.MAX_NAMES).toList());
     }
   }
 
@@ -48,7 +50,7 @@ record StatusJson(
 
   record ZoneJson(String name, @Nullable String owner, int sources, int silent) {}
 
-  static StatusJson of(Overview overview, long nowUs) {
+  static StatusJson of(ClusterOverview overview, long nowUs) {
     List<ZoneJson> zones = overview.zones().stream().map(StatusJson::describe).toList();
     Map<Status, Integer> answers = overview.answers();
     return new StatusJson(
@@ -65,7 +67,7 @@ record StatusJson(
             answers.getOrDefault(Status.WIDENED, 0),
             answers.getOrDefault(Status.UNAVAILABLE, 0)),
         overview.queryMemory(),
-        overview.coordinators().stream().map(colleague -> describe(colleague, zones)).toList(),
+        overview.coordinators().stream().map(status -> describe(status, zones)).toList(),
         zones,
         overview.outOfRange().stream().map(OutOfRangeJson::of).toList());
   }
@@ -75,15 +77,15 @@ record StatusJson(
         state.zone().name(), state.owner(), state.zone().size(), state.silent().cardinality());
   }
 
-  private static CoordinatorJson describe(Colleague colleague, List<ZoneJson> zones) {
-    Seat seat = colleague.seat();
+  private static CoordinatorJson describe(CoordinatorStatus status, List<ZoneJson> zones) {
+    CoordinatorEntry seat = status.seat();
     List<ZoneJson> owned = zones.stream().filter(zone -> seat.id().equals(zone.owner())).toList();
     return new CoordinatorJson(
         seat.id(),
         seat.httpAddress(),
         seat.active(),
         seat.draining(),
-        colleague.reachable(),
+        status.reachable(),
         owned.size(),
         owned.stream().mapToInt(ZoneJson::sources).sum());
   }

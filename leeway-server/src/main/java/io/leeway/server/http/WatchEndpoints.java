@@ -37,12 +37,13 @@ final class WatchEndpoints {
     }
   }
 
-  private final Gateway gateway;
+  private final CoordinatorGateway gateway;
   private final FairQueue largeWatches;
   private final WatchStreams streams;
   private final ApiClock clock;
 
-  WatchEndpoints(Gateway gateway, WatchStreams streams, FairQueue largeWatches, ApiClock clock) {
+  WatchEndpoints(
+      CoordinatorGateway gateway, WatchStreams streams, FairQueue largeWatches, ApiClock clock) {
     this.largeWatches = largeWatches;
     this.gateway = gateway;
     this.streams = streams;
@@ -54,13 +55,13 @@ final class WatchEndpoints {
     routes.addStream(POST, "/v1/watch", call -> watchByBody(call, routes));
   }
 
-  private Future<?> watchByParameters(Call call) {
+  private Future<?> watchByParameters(ApiRequest call) {
     call.allowing("query", "after_us");
     return watch(
         call, Request.of(call.parameters("query"), call.whole("after_us", 0)), gateway::snapshot);
   }
 
-  private Future<?> watchByBody(Call call, Routes routes) {
+  private Future<?> watchByBody(ApiRequest call, Routes routes) {
     return call.allowing()
         .text(MAX_BODY_BYTES)
         .compose(
@@ -70,7 +71,7 @@ final class WatchEndpoints {
                     : largeWatches.submit(call, () -> watchMany(call, routes, text)));
   }
 
-  private Future<Void> watchMany(Call call, Routes routes, String text) {
+  private Future<Void> watchMany(ApiRequest call, Routes routes, String text) {
     return routes
         .offLoop(call, () -> Request.parse(text))
         .compose(
@@ -78,11 +79,13 @@ final class WatchEndpoints {
                 watch(
                     call,
                     request,
-                    ids -> gateway.askCostly(call, desk -> Snapshot.take(desk, ids))));
+                    ids ->
+                        gateway.askCostly(
+                            call, coordinatorApi -> Snapshot.take(coordinatorApi, ids))));
   }
 
   private Future<Void> watch(
-      Call call, Request request, Function<Set<String>, Future<Snapshot>> takeSnapshot) {
+      ApiRequest call, Request request, Function<Set<String>, Future<Snapshot>> takeSnapshot) {
     long resumeUs = Math.max(request.afterUs(), call.wholeHeader("Last-Event-ID", 0));
     return takeSnapshot
         .apply(request.queries())
@@ -96,7 +99,7 @@ final class WatchEndpoints {
   }
 
   /** The snapshot came by the same queue as the feed, so nothing is missed or seen out of order. */
-  private void open(Call call, Set<String> queries, long afterUs, Snapshot snapshot) {
+  private void open(ApiRequest call, Set<String> queries, long afterUs, Snapshot snapshot) {
     HttpServerResponse response = call.response();
     WatchStream stream = new WatchStream(new ResponseSocket(response), clock, afterUs);
     streams.add(call.owner(), stream, queries);

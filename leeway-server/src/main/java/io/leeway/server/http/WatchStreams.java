@@ -1,7 +1,7 @@
 package io.leeway.server.http;
 
 import io.leeway.core.answer.Answer;
-import io.leeway.core.answer.Audience;
+import io.leeway.core.answer.AnswerListener;
 import io.leeway.core.answer.Notice;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,7 +17,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** The open streams, indexed by query. News that nobody watches is not even encoded. */
-final class WatchStreams implements Audience {
+final class WatchStreams implements AnswerListener {
   private static final int MAX_STREAMS = 10_000;
 
   /** Each may cost an entry here and one in its stream: about 200 bytes in all. */

@@ -50,8 +50,8 @@ public final class EventLoops implements AutoCloseable {
   }
 
   /** A driver for one more machine, on the next loop in turn. */
-  public Driver newDriver() {
-    return new Driver(group.next(), onBug);
+  public MachineRunner newRunner() {
+    return new MachineRunner(group.next(), onBug);
   }
 
   public MalformedInput malformedInput() {

@@ -43,7 +43,7 @@ final class FrameSplitter extends LengthFieldBasedFrameDecoder {
   }
 
   private void identifySender(Channel channel) {
-    Identity sender = Entitlement.senderOn(channel);
+    Identity sender = LinkAuthorization.senderOn(channel);
     if (sender != null && sender.role() == Role.RELAY) {
       quota = links.quotaOf(sender.zone());
       quota.chargeLink(Clock.SYSTEM.monotonicUs());

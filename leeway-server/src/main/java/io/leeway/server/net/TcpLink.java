@@ -31,7 +31,7 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
   private final List<byte[]> awaitingConnection = new ArrayList<>();
   private String peer;
   private @Nullable SocketChannel channel;
-  private @Nullable Entitlement entitlement;
+  private @Nullable LinkAuthorization entitlement;
   private long unsentBytes;
   private boolean connected;
   private boolean knownToListener;
@@ -101,10 +101,10 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
   protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
     if (!closed && !broken) {
       if (entitlement == null) {
-        entitlement = Entitlement.of(context.channel(), links.loops().malformedInput());
+        entitlement = LinkAuthorization.of(context.channel(), links.loops().malformedInput());
       }
-      Entitlement sender = entitlement;
-      links.driver().deliver(() -> receive(bytes, sender));
+      LinkAuthorization sender = entitlement;
+      links.runner().deliver(() -> receive(bytes, sender));
     }
   }
 
@@ -144,7 +144,7 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
     if (channel != null) {
       channel.close();
     }
-    links.driver().execute(this::maybeTellListener);
+    links.runner().execute(this::maybeTellListener);
   }
 
   private void maybeTellListener() {
@@ -153,7 +153,7 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
     }
   }
 
-  private void receive(ByteBuf bytes, Entitlement sender) {
+  private void receive(ByteBuf bytes, LinkAuthorization sender) {
     try {
       Frame frame = sender.read(bytes.nioBuffer());
       links.tally().received(TcpLinks.LENGTH_BYTES + bytes.readableBytes(), frame.reports());
@@ -194,6 +194,6 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
   }
 
   private void after(long delayMs, Runnable task) {
-    links.driver().loop().schedule(task, delayMs, MILLISECONDS);
+    links.runner().loop().schedule(task, delayMs, MILLISECONDS);
   }
 }

@@ -44,8 +44,8 @@ public final class TcpLinks implements Link.Dialer {
   private static final int CONNECT_TIMEOUT_MS = 500;
 
   private final EventLoops loops;
-  private final Driver driver;
-  private final Tally tally;
+  private final MachineRunner runner;
+  private final TrafficCounter tally;
   private final @Nullable LinkTls tls;
   private final ChannelGroup channels;
 
@@ -60,19 +60,23 @@ public final class TcpLinks implements Link.Dialer {
   private boolean closed;
 
   /** With no credentials, the links have no TLS. */
-  public TcpLinks(EventLoops loops, Driver driver, Tally tally, @Nullable Credentials credentials) {
+  public TcpLinks(
+      EventLoops loops,
+      MachineRunner runner,
+      TrafficCounter tally,
+      @Nullable Credentials credentials) {
     this.tls = credentials == null ? null : new LinkTls(credentials, loops.handshakes());
     this.loops = loops;
-    this.driver = driver;
+    this.runner = runner;
     this.tally = tally;
-    this.channels = new DefaultChannelGroup(driver.loop(), true);
+    this.channels = new DefaultChannelGroup(runner.loop(), true);
   }
 
   /** Binds a port and returns its number. Nobody is let in until {@link #start}. */
   public int listen(InetSocketAddress address) throws IOException {
     ChannelFuture bound =
         new ServerBootstrap()
-            .group(driver.loop())
+            .group(runner.loop())
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
             .option(ChannelOption.AUTO_READ, false)
@@ -117,11 +121,11 @@ public final class TcpLinks implements Link.Dialer {
     channels.close();
   }
 
-  Driver driver() {
-    return driver;
+  MachineRunner runner() {
+    return runner;
   }
 
-  Tally tally() {
+  TrafficCounter tally() {
     return tally;
   }
 
@@ -150,7 +154,7 @@ public final class TcpLinks implements Link.Dialer {
 
   private void resolve(TcpLink link, InetSocketAddress target) {
     InetSocketAddress address = new InetSocketAddress(target.getHostString(), target.getPort());
-    driver.execute(() -> connect(link, address));
+    runner.execute(() -> connect(link, address));
   }
 
   private void connect(TcpLink link, InetSocketAddress address) {
@@ -158,7 +162,7 @@ public final class TcpLinks implements Link.Dialer {
       link.breakOff("no such host");
     } else if (!closed && !link.isBroken()) {
       new Bootstrap()
-          .group(driver.loop())
+          .group(runner.loop())
           .channel(NioSocketChannel.class)
           .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
           .disableResolver()

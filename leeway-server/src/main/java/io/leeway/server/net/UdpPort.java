@@ -5,8 +5,8 @@ import io.leeway.protocol.datagram.Alarm;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.Report;
-import io.leeway.protocol.seal.Courier;
 import io.leeway.protocol.seal.KeyRing;
+import io.leeway.protocol.seal.PacketCodec;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.MalformedMessageException;
 import io.netty.channel.nio.NioIoOps;
@@ -44,11 +44,11 @@ public final class UdpPort implements DatagramPort {
   /** Enough for a full zone and as many again that are asking to join. */
   private static final int MAX_SOURCES = 2 * Zone.MAX_SOURCES;
 
-  private final Courier courier;
+  private final PacketCodec codec;
   private final DatagramChannel channel;
   private final InetSocketAddress address;
-  private final Driver driver;
-  private final Tally tally;
+  private final MachineRunner runner;
+  private final TrafficCounter tally;
   private final MalformedInput malformedInput;
   private final ByteBuffer received = ByteBuffer.allocateDirect(2 * Datagram.MAX_BYTES);
   private BiConsumer<InetSocketAddress, Datagram> receiver = (from, datagram) -> {};
@@ -62,15 +62,15 @@ public final class UdpPort implements DatagramPort {
       InetSocketAddress listen,
       @Nullable Supplier<KeyRing> zoneKeys,
       EventLoops loops,
-      Driver driver,
-      Tally tally)
+      MachineRunner runner,
+      TrafficCounter tally)
       throws IOException {
-    this.driver = driver;
+    this.runner = runner;
     this.tally = tally;
-    courier =
+    codec =
         zoneKeys == null
-            ? Courier.plain(this::transmit)
-            : Courier.atRelay(zoneKeys, MAX_SOURCES, Clock.SYSTEM, this::transmit);
+            ? PacketCodec.plain(this::transmit)
+            : PacketCodec.atRelay(zoneKeys, MAX_SOURCES, Clock.SYSTEM, this::transmit);
     malformedInput = loops.malformedInput();
     channel = DatagramChannel.open();
     try {
@@ -96,10 +96,10 @@ public final class UdpPort implements DatagramPort {
         new NioSelectableChannelIoHandle<>(channel) {
           @Override
           protected void handle(DatagramChannel readable, SelectionKey key) {
-            driver.deliver(UdpPort.this::drain);
+            runner.deliver(UdpPort.this::drain);
           }
         };
-    driver.loop().register(handle).syncUninterruptibly().getNow().submit(NioIoOps.READ);
+    runner.loop().register(handle).syncUninterruptibly().getNow().submit(NioIoOps.READ);
   }
 
   /**
@@ -121,7 +121,7 @@ public final class UdpPort implements DatagramPort {
 
   @Override
   public void send(InetSocketAddress to, Datagram datagram) {
-    courier.send(to, datagram);
+    codec.send(to, datagram);
   }
 
   public void close() {
@@ -143,7 +143,7 @@ public final class UdpPort implements DatagramPort {
 
   private void receive(InetSocketAddress from, ByteBuffer bytes) {
     try {
-      Datagram datagram = courier.receive(from, bytes);
+      Datagram datagram = codec.receive(from, bytes);
       boolean carriesValue = datagram instanceof Report || datagram instanceof Alarm;
       tally.received(bytes.limit(), carriesValue ? 1 : 0);
       if (datagram != null) {

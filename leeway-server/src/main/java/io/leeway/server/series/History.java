@@ -1,7 +1,7 @@
 package io.leeway.server.series;
 
 import io.leeway.core.answer.Answer;
-import io.leeway.core.answer.Audience;
+import io.leeway.core.answer.AnswerListener;
 import io.leeway.core.answer.Notice;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,7 +17,7 @@ import java.util.function.Predicate;
  * on its track. So nothing is divided up or moved when queries come and go: the more there are, the
  * less far back they all reach.
  */
-public final class History implements Audience {
+public final class History implements AnswerListener {
   /** What the index knows of a track. It leaves the index when its newest point is dropped. */
   static final class Track {
     final Map<String, String> labels;

@@ -3,7 +3,7 @@ package io.leeway.server.series;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.core.answer.Answer;
-import io.leeway.core.answer.Estimate;
+import io.leeway.core.answer.Result;
 import io.leeway.core.metric.Range;
 import java.util.ArrayList;
 import java.util.List;
@@ -105,7 +105,7 @@ public enum Series {
     return value.startsWith(NO_VALUE) ? value + "_" : value;
   }
 
-  private static Point pointOf(Answer answer, Estimate estimate) {
+  private static Point pointOf(Answer answer, Result estimate) {
     Range range = estimate.range();
     return new Point(
         answer.timestampUs(),

@@ -1,7 +1,7 @@
 package io.leeway.server.http;
 
 import io.leeway.core.answer.Answer;
-import io.leeway.core.answer.Estimate;
+import io.leeway.core.answer.Result;
 import io.leeway.core.answer.Status;
 import io.leeway.core.metric.Range;
 import java.util.List;
@@ -17,7 +17,7 @@ final class Answers {
         7,
         timestampUs,
         timestampUs + SHELF_LIFE_US,
-        new Estimate(
+        new Result(
             Status.BOUNDED,
             new Range(1, 2.5),
             2,

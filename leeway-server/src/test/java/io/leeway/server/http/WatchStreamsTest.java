@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leeway.core.answer.Answer;
 import io.leeway.core.answer.Notice;
-import io.leeway.protocol.time.Bracket;
+import io.leeway.protocol.time.TimeInterval;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.buffer.Buffer;
@@ -110,7 +110,8 @@ class WatchStreamsTest {
   void keepsOnlyTheLatestNoticesForASlowClient() {
     Client slow = new Client(0).stall();
     for (int i = 1; i <= 1_000; i++) {
-      streams.onNotice(new Notice("a", new TreeMap<>(), "s", new Bracket(1, 2), true, i, false));
+      streams.onNotice(
+          new Notice("a", new TreeMap<>(), "s", new TimeInterval(1, 2), true, i, false));
     }
     slow.catchUp();
 
@@ -160,8 +161,8 @@ class WatchStreamsTest {
   void aFeedThatFallsBehindEndsTheStreamsRatherThanGrow() {
     Client client = new Client(0, "a");
     List<Runnable> stuckLoop = new ArrayList<>();
-    Feed feed = new Feed(stuckLoop::add, List.of(streams), streams::closeAll);
-    List<Answer> batch = Collections.nCopies(Feed.MAX_BACKLOG, bounded("b", 1));
+    AnswerFeed feed = new AnswerFeed(stuckLoop::add, List.of(streams), streams::closeAll);
+    List<Answer> batch = Collections.nCopies(AnswerFeed.MAX_BACKLOG, bounded("b", 1));
     for (int i = 0; i < 10; i++) {
       feed.onAnswers(batch);
     }

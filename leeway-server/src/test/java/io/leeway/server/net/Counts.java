@@ -2,7 +2,7 @@ package io.leeway.server.net;
 
 import java.util.concurrent.atomic.AtomicLong;
 
-final class Counts implements Tally {
+final class Counts implements TrafficCounter {
   final AtomicLong bytesSent = new AtomicLong();
   final AtomicLong bytesReceived = new AtomicLong();
 

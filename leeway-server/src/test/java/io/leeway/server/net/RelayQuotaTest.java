@@ -3,12 +3,12 @@ package io.leeway.server.net;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.leeway.core.link.Applications;
 import io.leeway.core.link.Frame;
 import io.leeway.core.link.Link;
-import io.leeway.core.link.Pulse;
 import io.leeway.core.link.Redirect;
+import io.leeway.core.link.RelayHeartbeat;
 import io.leeway.core.link.RelayHello;
+import io.leeway.core.link.RosterRequests;
 import io.leeway.security.Credentials;
 import io.leeway.security.Role;
 import io.leeway.security.authority.Authority;
@@ -42,12 +42,12 @@ class RelayQuotaTest implements Link.Listener {
     Authority authority = Authority.found(keys, List.of("127.0.0.1"));
     authority.issueRelay("hostile", List.of());
     authority.issueRelay("honest", List.of());
-    Driver driver = loops.newDriver();
+    MachineRunner runner = loops.newRunner();
     TcpLinks links =
         new TcpLinks(
-            loops, driver, new Counts(), Credentials.open(keys.coordinator(), Role.COORDINATOR));
+            loops, runner, new Counts(), Credentials.open(keys.coordinator(), Role.COORDINATOR));
     address = "127.0.0.1:" + links.listen(new InetSocketAddress("127.0.0.1", 0));
-    driver.execute(() -> links.start(this));
+    runner.execute(() -> links.start(this));
   }
 
   @AfterEach
@@ -63,7 +63,7 @@ class RelayQuotaTest implements Link.Listener {
   @Test
   void aSmallFrameOfMillionsOfElementsCostsTheLink() throws Exception {
     List<String> empties = Collections.nCopies(RelayQuota.MAX_FRAME_ELEMENTS + 1, "");
-    assertOnlyTheHostileZoneIsCutOff(List.of(new Applications(List.of(), empties)));
+    assertOnlyTheHostileZoneIsCutOff(List.of(new RosterRequests(List.of(), empties)));
   }
 
   @Test
@@ -90,16 +90,16 @@ class RelayQuotaTest implements Link.Listener {
   }
 
   private static List<Frame> pulsesThenRedirect(int pulses) {
-    List<Frame> frames = new ArrayList<>(Collections.nCopies(pulses, new Pulse(0)));
+    List<Frame> frames = new ArrayList<>(Collections.nCopies(pulses, new RelayHeartbeat(0)));
     frames.add(new Redirect("the last"));
     return frames;
   }
 
   private void send(String zone, List<Frame> frames) throws IOException {
-    Driver driver = loops.newDriver();
+    MachineRunner runner = loops.newRunner();
     TcpLinks links =
-        new TcpLinks(loops, driver, new Counts(), Credentials.open(keys.relay(zone), Role.RELAY));
-    driver.execute(
+        new TcpLinks(loops, runner, new Counts(), Credentials.open(keys.relay(zone), Role.RELAY));
+    runner.execute(
         () -> {
           links.start(new Deaf());
           Link link = links.dial(address);
@@ -110,7 +110,7 @@ class RelayQuotaTest implements Link.Listener {
 
   @Override
   public void onFrame(Link link, Frame frame) {
-    if (frame instanceof Redirect || frame instanceof Applications) {
+    if (frame instanceof Redirect || frame instanceof RosterRequests) {
       endings.add("delivered");
     }
   }

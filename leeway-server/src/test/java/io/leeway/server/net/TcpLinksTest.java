@@ -100,7 +100,7 @@ class TcpLinksTest {
       Link link = client.dial("127.0.0.1:" + deaf.getLocalPort(), dialled -> {});
       try (Socket accepted = deaf.accept()) {
         for (int i = 0; i < 3 * TcpLink.MAX_UNSENT_BYTES >> 20; i++) {
-          client.driver.execute(() -> link.send(LARGE));
+          client.runner.execute(() -> link.send(LARGE));
         }
         client.expect(CLOSED);
         assertThat(accepted.getInputStream().available()).as("left unread").isPositive();
@@ -144,7 +144,7 @@ class TcpLinksTest {
   @Test
   void namesAPortThatIsTaken() throws Exception {
     End first = new End((link, frame) -> {});
-    TcpLinks second = new TcpLinks(loops, loops.newDriver(), new Counts(), null);
+    TcpLinks second = new TcpLinks(loops, loops.newRunner(), new Counts(), null);
 
     assertThatThrownBy(() -> second.listen(new InetSocketAddress("127.0.0.1", first.port)))
         .isInstanceOf(BindException.class)
@@ -155,15 +155,15 @@ class TcpLinksTest {
   private final class End implements Link.Listener {
     final BlockingQueue<Object> heard = new LinkedBlockingQueue<>();
     final Counts counts = new Counts();
-    final Driver driver = loops.newDriver();
-    final TcpLinks links = new TcpLinks(loops, driver, counts, null);
+    final MachineRunner runner = loops.newRunner();
+    final TcpLinks links = new TcpLinks(loops, runner, counts, null);
     final BiConsumer<Link, Frame> reaction;
     final int port;
 
     End(BiConsumer<Link, Frame> reaction) throws IOException {
       this.reaction = reaction;
       port = links.listen(new InetSocketAddress("127.0.0.1", 0));
-      driver.execute(() -> links.start(this));
+      runner.execute(() -> links.start(this));
     }
 
     @Override
@@ -182,7 +182,7 @@ class TcpLinksTest {
     }
 
     Link dial(String address, Consumer<Link> then) {
-      return driver.call(
+      return runner.call(
           () -> {
             Link link = links.dial(address);
             then.accept(link);

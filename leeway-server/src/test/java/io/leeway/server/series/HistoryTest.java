@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leeway.core.answer.Answer;
-import io.leeway.core.answer.Estimate;
 import io.leeway.core.answer.Reason;
+import io.leeway.core.answer.Result;
 import io.leeway.core.answer.Status;
 import io.leeway.core.metric.Range;
 import java.util.ArrayDeque;
@@ -105,7 +105,7 @@ class HistoryTest {
   @Test
   void aGroupHasATrackOfItsOwnWhichEndsWithItsQuery() {
 
-    Estimate estimate = answer("q", 1, Status.BOUNDED).estimate();
+    Result estimate = answer("q", 1, Status.BOUNDED).estimate();
     Answer.Group group =
         new Answer.Group(new TreeMap<>(Map.of("site", "ams", "query", "")), estimate);
     Map<String, String> track = Map.of("query", "q", "site", "ams", "exported_query", "(none)");
@@ -172,7 +172,7 @@ class HistoryTest {
         1,
         second * SECOND,
         (second + 3) * SECOND,
-        new Estimate(
+        new Result(
             status,
             new Range(second, second + 1),
             1,

@@ -3,8 +3,8 @@ package io.leeway.simulation.invariant;
 import io.leeway.core.answer.Answer;
 import io.leeway.core.answer.Status;
 import io.leeway.core.query.Query;
-import io.leeway.simulation.truth.Ledger;
-import io.leeway.simulation.truth.Moment;
+import io.leeway.simulation.truth.CatalogHistory;
+import io.leeway.simulation.truth.MemberValues;
 import io.leeway.simulation.truth.TrueValue;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +19,10 @@ import java.util.stream.Stream;
  * @param moments how things stood at its timestamp; none for an answer that has no range
  */
 record Claim(
-    Answer answer, Ledger.Revision revision, Map<String, String> labels, List<Moment> moments) {
+    Answer answer,
+    CatalogHistory.Revision revision,
+    Map<String, String> labels,
+    List<MemberValues> moments) {
   Query query() {
     return TrueValue.ofGroup(revision.standing().query(), labels);
   }
@@ -29,12 +32,12 @@ record Claim(
   }
 
   /** The accounts that have as many members as the answer says. */
-  Stream<Moment> matching() {
+  Stream<MemberValues> matching() {
     return moments.stream().filter(moment -> moment.hasMembers(answer.members()));
   }
 
   /** The versions of an account that allow for the range that is assumed of missing members. */
-  Stream<Moment> assuming(Moment moment) {
+  Stream<MemberValues> assuming(MemberValues moment) {
     if (answer.missing() == 0) {
       return Stream.of(moment);
     }

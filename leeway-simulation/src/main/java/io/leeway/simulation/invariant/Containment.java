@@ -2,7 +2,7 @@ package io.leeway.simulation.invariant;
 
 import io.leeway.core.answer.Answer;
 import io.leeway.core.metric.Range;
-import io.leeway.simulation.truth.Moment;
+import io.leeway.simulation.truth.MemberValues;
 import io.leeway.simulation.truth.TrueValue;
 import java.util.List;
 
@@ -40,7 +40,7 @@ final class Containment implements Invariant {
    * Where the answer does not name all who are missing, the range must at least reach between the
    * values that leaving out the largest and the smallest would give.
    */
-  private static boolean couldBe(Range reported, Moment rest, int unnamed) {
+  private static boolean couldBe(Range reported, MemberValues rest, int unnamed) {
     if (unnamed == 0) {
       return rest.isWithin(reported);
     }

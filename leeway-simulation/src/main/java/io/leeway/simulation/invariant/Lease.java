@@ -1,8 +1,8 @@
 package io.leeway.simulation.invariant;
 
 import io.leeway.core.answer.Answer;
-import io.leeway.simulation.truth.Hearing;
-import io.leeway.simulation.truth.Moment;
+import io.leeway.simulation.truth.MemberValues;
+import io.leeway.simulation.truth.ReceptionLog;
 import io.leeway.simulation.truth.TrueValue;
 import io.leeway.simulation.truth.Truth;
 import java.util.HashMap;
@@ -67,7 +67,7 @@ final class Lease implements Invariant {
     long dueUs = truth.nowUs() - leaseUs - FLAG_WITHIN_US;
     long fromUs = Math.max(streak.fromUs(), dueUs - 2 * leaseUs);
     for (String member : claim.matching().findFirst().orElseThrow().members()) {
-      for (Hearing.Silence silence : truth.hearing().silences(member, fromUs, dueUs)) {
+      for (ReceptionLog.Silence silence : truth.hearing().silences(member, fromUs, dueUs)) {
         if (silence.lengthUs() > leaseUs + LEEWAY_US
             && isMemberThroughout(member, claim, silence)) {
           throw new Violation(this, "nothing showed " + member + "'s " + silence + claim);
@@ -76,16 +76,16 @@ final class Lease implements Invariant {
     }
   }
 
-  private boolean isMemberThroughout(String member, Claim claim, Hearing.Silence silence) {
-    return truth.ledger().rostersBetween(silence.fromUs(), silence.untilUs()).stream()
+  private boolean isMemberThroughout(String member, Claim claim, ReceptionLog.Silence silence) {
+    return truth.catalogHistory().rostersBetween(silence.fromUs(), silence.untilUs()).stream()
         .allMatch(roster -> TrueValue.members(claim.query(), roster).contains(member));
   }
 
-  private boolean allHeardSince(Moment moment, long instantUs) {
+  private boolean allHeardSince(MemberValues moment, long instantUs) {
     return moment.members().stream().allMatch(id -> truth.hearing().heardSince(id, instantUs));
   }
 
   private long leaseUs(long sinceUs) {
-    return truth.ledger().slowestRhythmSince(sinceUs).leaseUs();
+    return truth.catalogHistory().slowestTimetableSince(sinceUs).leaseUs();
   }
 }

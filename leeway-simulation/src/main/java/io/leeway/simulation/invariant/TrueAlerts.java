@@ -3,7 +3,7 @@ package io.leeway.simulation.invariant;
 import io.leeway.core.answer.AlertState;
 import io.leeway.core.query.Alert;
 import io.leeway.core.query.Query;
-import io.leeway.protocol.time.Rhythm;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.truth.TrueValue;
 import io.leeway.simulation.truth.Truth;
 import java.math.BigDecimal;
@@ -35,15 +35,15 @@ final class TrueAlerts implements Invariant {
     long timestampUs = claim.answer().timestampUs();
     Query whole = claim.revision().standing().query();
     require(
-        truth.ledger().rostersAt(timestampUs).stream()
+        truth.catalogHistory().rostersAt(timestampUs).stream()
             .anyMatch(roster -> TrueValue.hasMembers(whole, roster)),
         "it has no members, yet is decided",
         claim);
     boolean firing = state == AlertState.FIRING;
     LongPredicate bearsOut = instantUs -> isCertain(claim, alert, instantUs, firing);
     require(
-        truth.ledger().rhythmsSince(timestampUs).stream()
-            .map(rhythm -> window(alert, timestampUs, rhythm))
+        truth.catalogHistory().timetablesSince(timestampUs).stream()
+            .map(timetable -> window(alert, timestampUs, timetable))
             .anyMatch(window -> firing ? window.allMatch(bearsOut) : window.anyMatch(bearsOut)),
         "it is wrongly " + state,
         claim);
@@ -61,10 +61,10 @@ final class TrueAlerts implements Invariant {
   }
 
   /** The instant, and then beat after beat until the whole duration has been covered. */
-  private static LongStream window(Alert alert, long timestampUs, Rhythm rhythm) {
+  private static LongStream window(Alert alert, long timestampUs, Timetable timetable) {
     LongStream.Builder instants = LongStream.builder().add(timestampUs);
     for (long atUs = timestampUs; timestampUs - atUs < alert.forUs(); instants.add(atUs)) {
-      atUs = rhythm.beatAtOrBefore(atUs - 1);
+      atUs = timetable.beatAtOrBefore(atUs - 1);
     }
     return instants.build();
   }

@@ -2,8 +2,8 @@ package io.leeway.simulation.invariant;
 
 import io.leeway.core.answer.AlertState;
 import io.leeway.core.answer.Answer;
-import io.leeway.core.answer.Estimate;
 import io.leeway.core.answer.Reason;
+import io.leeway.core.answer.Result;
 import io.leeway.core.answer.Status;
 import io.leeway.core.query.Query;
 import io.leeway.simulation.truth.TrueValue;
@@ -31,13 +31,13 @@ final class TrueGroups {
       }
     }
     require(
-        truth.ledger().rostersAt(answer.timestampUs()).stream()
+        truth.catalogHistory().rostersAt(answer.timestampUs()).stream()
             .map(roster -> TrueValue.groups(query, roster))
             .anyMatch(
                 groups -> groups.size() == labels.size() && groups.equals(Set.copyOf(labels))),
         "its groups are not the roster's",
         answer);
-    List<Estimate> groups = answer.groups().stream().map(Answer.Group::estimate).toList();
+    List<Result> groups = answer.groups().stream().map(Answer.Group::estimate).toList();
     require(
         answer.status() != Status.BOUNDED
             || groups.stream().allMatch(group -> group.status() == Status.BOUNDED),

@@ -5,8 +5,8 @@ import io.leeway.core.query.Aggregate;
 import io.leeway.core.query.Alert;
 import io.leeway.core.query.Query;
 import io.leeway.core.roster.Roster;
-import io.leeway.protocol.time.Bracket;
-import io.leeway.simulation.truth.Ledger;
+import io.leeway.protocol.time.TimeInterval;
+import io.leeway.simulation.truth.CatalogHistory;
 import io.leeway.simulation.truth.TrueValue;
 import io.leeway.simulation.truth.Truth;
 import java.math.BigDecimal;
@@ -23,9 +23,10 @@ final class TrueNotices {
 
   /** A notice names no revision, so it may speak of any. */
   void check(Notice notice) {
-    Bracket when = notice.when();
-    for (Ledger.Revision revision : truth.ledger().revisionsOf(notice.query())) {
-      for (Roster roster : truth.ledger().rostersBetween(when.earliestUs(), when.latestUs())) {
+    TimeInterval when = notice.when();
+    for (CatalogHistory.Revision revision : truth.catalogHistory().revisionsOf(notice.query())) {
+      for (Roster roster :
+          truth.catalogHistory().rostersBetween(when.earliestUs(), when.latestUs())) {
         if (isTrue(notice, revision.standing().query(), roster)) {
           return;
         }

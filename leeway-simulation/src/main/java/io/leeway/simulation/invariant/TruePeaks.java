@@ -1,8 +1,8 @@
 package io.leeway.simulation.invariant;
 
 import io.leeway.core.query.Aggregate;
-import io.leeway.protocol.time.Bracket;
-import io.leeway.simulation.truth.Moment;
+import io.leeway.protocol.time.TimeInterval;
+import io.leeway.simulation.truth.MemberValues;
 import io.leeway.simulation.truth.Truth;
 import java.util.function.Predicate;
 
@@ -29,14 +29,14 @@ final class TruePeaks implements Invariant {
         claim);
   }
 
-  private boolean anyReached(Moment moment, long timestampUs, Predicate<Double> asFar) {
+  private boolean anyReached(MemberValues moment, long timestampUs, Predicate<Double> asFar) {
     return moment.members().stream()
         .anyMatch(id -> truth.reached(id, moment.metric(), window(id, timestampUs), asFar));
   }
 
   /** An agent keeps to the longer beat until it has heard that the lease was shortened. */
-  private Bracket window(String source, long timestampUs) {
+  private TimeInterval window(String source, long timestampUs) {
     long beatUs = truth.hearing().longestBeatSinceUs(source, timestampUs);
-    return new Bracket(timestampUs - beatUs, truth.nowUs());
+    return new TimeInterval(timestampUs - beatUs, truth.nowUs());
   }
 }

@@ -4,8 +4,8 @@ import io.leeway.core.answer.Answer;
 import io.leeway.core.answer.Ranked;
 import io.leeway.core.metric.Range;
 import io.leeway.core.query.Aggregate;
-import io.leeway.core.reduction.Top;
-import io.leeway.simulation.truth.Moment;
+import io.leeway.core.reduction.TopK;
+import io.leeway.simulation.truth.MemberValues;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -21,7 +21,7 @@ final class TrueRanking implements Invariant {
     List<Ranked> ranking = answer.estimate().ranking();
     Range cutOff = answer.range();
     if (cutOff == null
-        || !(claim.query().expression().terms().get(0).reduction() instanceof Top top)) {
+        || !(claim.query().expression().terms().get(0).reduction() instanceof TopK top)) {
       require(ranking.isEmpty(), "it has a ranking that was not asked for", claim);
       return;
     }
@@ -45,7 +45,7 @@ final class TrueRanking implements Invariant {
         claim);
   }
 
-  private static boolean isTrue(Ranked ranked, Moment moment, int sign) {
+  private static boolean isTrue(Ranked ranked, MemberValues moment, int sign) {
     double value = moment.values().getOrDefault(ranked.source(), Double.NaN);
     return ranked.range().lo() <= value
         && value <= ranked.range().hi()
@@ -55,13 +55,13 @@ final class TrueRanking implements Invariant {
             .allMatch(rank -> ranked.bestRank() <= rank && rank <= ranked.worstRank());
   }
 
-  private static boolean noneBeats(Range cutOff, Moment others, int sign) {
+  private static boolean noneBeats(Range cutOff, MemberValues others, int sign) {
     return possibilities(others)
         .flatMap(List::stream)
         .allMatch(value -> sign > 0 ? value <= cutOff.hi() : value >= cutOff.lo());
   }
 
-  private static Stream<List<Double>> possibilities(Moment moment) {
+  private static Stream<List<Double>> possibilities(MemberValues moment) {
     return Stream.of(moment.metric().min(), moment.metric().max()).map(moment::valuesWith);
   }
 }

@@ -3,10 +3,10 @@ package io.leeway.simulation.replay;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.core.answer.Answer;
-import io.leeway.core.answer.Audience;
+import io.leeway.core.answer.AnswerListener;
 import io.leeway.core.answer.Notice;
 import io.leeway.core.catalog.StandingQuery;
-import io.leeway.core.coordinator.Desk;
+import io.leeway.core.coordinator.CoordinatorApi;
 import io.leeway.core.metric.Range;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.World;
@@ -52,8 +52,8 @@ final class Clients {
         .every(HEARTBEAT_US, () -> IntStream.range(0, turns.length).forEach(this::checkOn));
   }
 
-  Audience audienceOf(CoordinatorHost host) {
-    return new Audience() {
+  AnswerListener answerListenerOf(CoordinatorHost host) {
+    return new AnswerListener() {
       @Override
       public void onAnswers(List<Answer> news) {
         news.stream()
@@ -91,15 +91,15 @@ final class Clients {
       turns[client]++;
       heardAtUs[client] = nowUs();
       if (coordinatorOf(client).isHealthy()) {
-        resume(client, coordinatorOf(client).desk());
+        resume(client, coordinatorOf(client).coordinatorApi());
       }
     }
   }
 
-  private void resume(int client, Desk desk) {
-    for (StandingQuery query : desk.catalog().queries().values()) {
+  private void resume(int client, CoordinatorApi coordinatorApi) {
+    for (StandingQuery query : coordinatorApi.catalog().queries().values()) {
       if (clientOf(query.id()) == client) {
-        receive(desk.latest(query));
+        receive(coordinatorApi.latest(query));
       }
     }
   }

@@ -46,7 +46,7 @@ final class Deployment {
             .toArray();
     long clockErrorUs = setup.clockErrorUs();
     for (int i = 0; i < COORDINATORS; i++) {
-      world.addCoordinator(clockErrorUs, setup.allocator(), clients::audienceOf);
+      world.addCoordinator(clockErrorUs, setup.allocator(), clients::answerListenerOf);
     }
     Map<Integer, List<RelayHost>> relaysBySource = new HashMap<>();
     for (Zone zone : zones) {
@@ -81,7 +81,7 @@ final class Deployment {
   /** The catalog as the best informed of the living coordinators has it. */
   Catalog catalog() {
     return world.coordinators().stream()
-        .map(host -> host.desk().catalog())
+        .map(host -> host.coordinatorApi().catalog())
         .max(Comparator.comparingLong(Catalog::revision))
         .orElseThrow();
   }

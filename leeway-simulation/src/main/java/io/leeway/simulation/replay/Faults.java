@@ -34,7 +34,7 @@ final class Faults {
   private final SortedMap<Integer, FaultRow> rows = new TreeMap<>();
 
   /** What ends a fault, and the sources held by the process that it struck, if it struck one. */
-  private record Blow(Runnable end, @Nullable List<Integer> held) {}
+  private record ActiveFault(Runnable end, @Nullable List<Integer> held) {}
 
   Faults(World world, Workload workload, Deployment deployment) {
     this.world = world;
@@ -54,7 +54,7 @@ final class Faults {
           .at(
               fromUs,
               () -> {
-                Blow blow = strike(fault);
+                ActiveFault blow = strike(fault);
                 rows.put(line, new FaultRow(line, fromUs, untilUs, blow.held()));
                 world.timeline().at(untilUs, blow.end());
               });
@@ -65,9 +65,9 @@ final class Faults {
     return rows.values();
   }
 
-  private Blow strike(Fault fault) {
+  private ActiveFault strike(Fault fault) {
     return switch (fault.kind()) {
-      case SURGE -> new Blow(() -> {}, null);
+      case SURGE -> new ActiveFault(() -> {}, null);
       // A replay has no regions, so all that runs in one is its sources.
       case CUT_SOURCES, CUT_REGION -> impair(fault, Conditions.CUT);
       case LOSS -> impair(fault, Conditions.lossy(fault.percent() / 100));
@@ -81,49 +81,49 @@ final class Faults {
     };
   }
 
-  private Blow impair(Fault fault, Conditions conditions) {
+  private ActiveFault impair(Fault fault, Conditions conditions) {
     Set<Host> struck = new HashSet<>(sourcesOf(fault));
-    return new Blow(
+    return new ActiveFault(
         world
             .network()
             .impair((from, to) -> struck.contains(from) || struck.contains(to), conditions),
         null);
   }
 
-  private Blow skew(Fault fault, long byUs) {
+  private ActiveFault skew(Fault fault, long byUs) {
     return eachSource(
         fault, host -> host.clock().stepWall(byUs), host -> host.clock().stepWall(-byUs));
   }
 
-  private Blow eachSource(Fault fault, Consumer<Host> begin, Consumer<Host> end) {
+  private ActiveFault eachSource(Fault fault, Consumer<Host> begin, Consumer<Host> end) {
     List<SourceHost> struck = sourcesOf(fault);
     struck.forEach(begin);
-    return new Blow(() -> struck.forEach(end), null);
+    return new ActiveFault(() -> struck.forEach(end), null);
   }
 
-  private Blow strikeCoordinator(Function<Host, Runnable> strike) {
+  private ActiveFault strikeCoordinator(Function<Host, Runnable> strike) {
     CoordinatorHost busiest =
         Collections.max(
             world.coordinators(), Comparator.comparingInt(host -> deployment.heldBy(host).size()));
-    return new Blow(strike.apply(busiest), deployment.heldBy(busiest));
+    return new ActiveFault(strike.apply(busiest), deployment.heldBy(busiest));
   }
 
   /**
    * Strikes the first relay of every zone, as when one of two processes that host them all dies.
    */
-  private Blow strikeRelay(Function<Host, Runnable> strike) {
+  private ActiveFault strikeRelay(Function<Host, Runnable> strike) {
     List<Runnable> ends = new ArrayList<>();
     List<Integer> held = new ArrayList<>();
     for (Zone zone : deployment.zones()) {
       ends.add(strike.apply(world.relaysOf(zone.name()).get(0)));
       held.addAll(zone.sources());
     }
-    return new Blow(() -> ends.forEach(Runnable::run), held);
+    return new ActiveFault(() -> ends.forEach(Runnable::run), held);
   }
 
-  private Blow holdElection() {
+  private ActiveFault holdElection() {
     world.timeline().after(ELECTION_US, world.log().impair((host, way) -> true, Conditions.CUT));
-    return new Blow(() -> {}, IntStream.range(0, workload.fleet().size()).boxed().toList());
+    return new ActiveFault(() -> {}, IntStream.range(0, workload.fleet().size()).boxed().toList());
   }
 
   private List<SourceHost> sourcesOf(Fault fault) {

@@ -5,7 +5,7 @@ import io.leeway.core.catalog.Command;
 import io.leeway.core.catalog.Settings;
 import io.leeway.core.metric.Metric;
 import io.leeway.core.roster.Roster;
-import io.leeway.protocol.time.Rhythm;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.Timeline;
 import io.leeway.simulation.world.World;
@@ -39,7 +39,8 @@ public final class Replay {
    * @param clockErrorUs what every host declares; their clocks are in fact right
    * @param roundTripUs between a relay and a coordinator, on top of a local network's
    */
-  public record Setup(Allocator allocator, long clockErrorUs, Rhythm rhythm, long roundTripUs) {}
+  public record Setup(
+      Allocator allocator, long clockErrorUs, Timetable timetable, long roundTripUs) {}
 
   /**
    * What a run showed. The breakdowns cover the verdict's window, in percent of streaming.
@@ -81,7 +82,7 @@ public final class Replay {
   /** Runs the workload, fills the record's folder, and judges it. */
   public static Result run(Workload workload, Setup setup, RecordFolder record) throws IOException {
     Replay replay = new Replay(workload, setup);
-    replay.enrolFleet(setup.rhythm());
+    replay.enrolFleet(setup.timetable());
     replay.play(record);
     Outline outline = workload.outline();
     double streamed = (double) workload.fleet().size() * (outline.steps() - outline.warmupSteps());
@@ -91,9 +92,9 @@ public final class Replay {
         replay.traffic.reportsPercent(streamed));
   }
 
-  private void enrolFleet(Rhythm rhythm) {
+  private void enrolFleet(Timetable timetable) {
     world.coordinators().forEach(Host::start);
-    writes.submit(new Command.Configure(new Settings(rhythm, 0)), outcome -> {});
+    writes.submit(new Command.Configure(new Settings(timetable, 0)), outcome -> {});
     for (var declared : outline.metrics()) {
       Metric metric =
           new Metric(declared.name(), "", declared.min(), declared.max(), declared.resolution());
@@ -110,7 +111,7 @@ public final class Replay {
       timeline.runUntil(timeline.nowUs() + SECOND_US);
     }
     // Starts part of the way through a beat, as a real run would.
-    timeline.runUntil(timeline.nowUs() + rhythm.leaseUs() + 12_345);
+    timeline.runUntil(timeline.nowUs() + timetable.leaseUs() + 12_345);
   }
 
   private int enrolled() {

@@ -2,7 +2,7 @@ package io.leeway.simulation.replay;
 
 import io.leeway.core.link.Digest;
 import io.leeway.core.link.Frame;
-import io.leeway.protocol.wire.Vocabulary;
+import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
@@ -27,7 +27,7 @@ final class Traffic implements Wiretap {
   private long allMessages;
 
   @Override
-  public void onSent(Host from, Host to, Vocabulary.Message message, int bytes) {
+  public void onSent(Host from, Host to, MessageCodec.Message message, int bytes) {
     int count = messagesIn(bytes);
     allMessages += count;
     if (from instanceof SourceHost) {
@@ -37,7 +37,7 @@ final class Traffic implements Wiretap {
   }
 
   @Override
-  public void onReceived(Host from, Host to, Vocabulary.Message message, int bytes) {
+  public void onReceived(Host from, Host to, MessageCodec.Message message, int bytes) {
     if (!(to instanceof CoordinatorHost && message instanceof Frame frame)) {
       return;
     }

@@ -16,12 +16,12 @@ import java.util.stream.IntStream;
  */
 record Budgets(int[][] members, double[] limits, int[][] budgetsOf, double[] caps) {
 
-  static Budgets of(Examiner examiner, int metric, int sources) {
+  static Budgets of(AccuracyJudge examiner, int metric, int sources) {
     List<int[]> members = new ArrayList<>();
     List<Double> limits = new ArrayList<>();
     double[] caps = uncapped(sources);
     for (int i = 0; i < examiner.questions().size(); i++) {
-      Question question = examiner.questions().get(i);
+      RivalQuery question = examiner.questions().get(i);
       if (question.metric() != metric) {
         continue;
       }

@@ -40,7 +40,7 @@ final class Hindsight {
   private final Trace trace;
   private final List<Budgets> budgets;
   private final int[] beatSteps;
-  private final Shopper[] shoppers;
+  private final SourceOptimizer[] shoppers;
 
   /** By metric and budget. */
   private final double[][] prices;
@@ -53,7 +53,7 @@ final class Hindsight {
             .map(step -> trace.beatAtOrBefore(step, 0))
             .distinct()
             .toArray();
-    this.shoppers = sources().parallel().mapToObj(this::shopper).toArray(Shopper[]::new);
+    this.shoppers = sources().parallel().mapToObj(this::shopper).toArray(SourceOptimizer[]::new);
     this.prices = budgets.stream().map(this::firstPrices).toArray(double[][]::new);
   }
 
@@ -70,17 +70,17 @@ final class Hindsight {
     return new Outcome(percent(reportsOfWidthsThatFit()), percent(atLeast));
   }
 
-  private Shopper shopper(int source) {
-    Menu[] menus = new Menu[trace.metrics()];
+  private SourceOptimizer shopper(int source) {
+    CandidateWidths[] menus = new CandidateWidths[trace.metrics()];
     for (int metric = 0; metric < menus.length; metric++) {
       double[] values = new double[beatSteps.length];
       for (int beat = 0; beat < values.length; beat++) {
         values[beat] = trace.values()[beatSteps[beat]][metric][source];
       }
       Budgets ofMetric = budgets.get(metric);
-      menus[metric] = Menu.of(values, ofMetric.mostReach(source, 0, ofMetric.limits()));
+      menus[metric] = CandidateWidths.of(values, ofMetric.mostReach(source, 0, ofMetric.limits()));
     }
-    return new Shopper(menus);
+    return new SourceOptimizer(menus);
   }
 
   /** A guess: that an equal part is worth a report at one beat in a hundred. */
@@ -92,7 +92,8 @@ final class Hindsight {
   }
 
   private double lowerBound() {
-    double bound = sources().parallel().mapToDouble(source -> buyFreely(source, Shopper.ALL)).sum();
+    double bound =
+        sources().parallel().mapToDouble(source -> buyFreely(source, SourceOptimizer.ALL)).sum();
     for (int metric = 0; metric < prices.length; metric++) {
       for (int budget = 0; budget < prices[metric].length; budget++) {
         bound -= prices[metric][budget] * budgets.get(metric).limits()[budget];
@@ -125,12 +126,12 @@ final class Hindsight {
     double[][] room = budgets.stream().map(of -> of.limits().clone()).toArray(double[][]::new);
     for (double discount : DISCOUNTS) {
       for (int source = 0; source < shoppers.length; source++) {
-        Shopper shopper = shoppers[source];
+        SourceOptimizer shopper = shoppers[source];
         for (int metric = 0; metric < prices.length; metric++) {
           double most = budgets.get(metric).mostReach(source, held[metric][source], room[metric]);
           shopper.offer(metric, discount * price(source, metric), most);
         }
-        shopper.choose(Shopper.ALL);
+        shopper.choose(SourceOptimizer.ALL);
         for (int metric = 0; metric < prices.length; metric++) {
           double growth = shopper.reach(metric) - held[metric][source];
           budgets.get(metric).spend(source, growth, room[metric]);
@@ -138,7 +139,7 @@ final class Hindsight {
         }
       }
     }
-    return Arrays.stream(shoppers).mapToLong(Shopper::reports).sum();
+    return Arrays.stream(shoppers).mapToLong(SourceOptimizer::reports).sum();
   }
 
   private double price(int source, int metric) {

@@ -1,6 +1,6 @@
 package io.leeway.simulation.rivals;
 
-import io.leeway.protocol.time.Rhythm;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.workload.Workload;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -46,13 +46,13 @@ public final class Rivals {
   }
 
   private final Trace trace;
-  private final Examiner examiner;
+  private final AccuracyJudge examiner;
   private final List<Budgets> budgets;
 
   private Rivals(Workload workload) {
-    List<Question> questions = Question.allOf(workload);
-    this.trace = Trace.of(workload, Rhythm.DEFAULT.beatUs());
-    this.examiner = new Examiner(trace, questions);
+    List<RivalQuery> questions = RivalQuery.allOf(workload);
+    this.trace = Trace.of(workload, Timetable.DEFAULT.beatUs());
+    this.examiner = new AccuracyJudge(trace, questions);
     this.budgets =
         IntStream.range(0, trace.metrics())
             .mapToObj(metric -> Budgets.of(examiner, metric, trace.sources()))

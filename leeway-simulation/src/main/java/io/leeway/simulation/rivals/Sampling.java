@@ -10,16 +10,17 @@ final class Sampling {
    * Everyone samples on the beat. The answer is exact for that instant, so this is only how often
    * it would mislead a client that took it for the present until the next one.
    */
-  static double alignedOutsidePercent(Trace trace, Examiner examiner) {
+  static double alignedOutsidePercent(Trace trace, AccuracyJudge examiner) {
     return outsidePercent(trace, examiner, source -> 0);
   }
 
   /** Samples are spread over the beat, as a scraper's are, so answers mix values of all ages. */
-  static double staggeredOutsidePercent(Trace trace, Examiner examiner) {
+  static double staggeredOutsidePercent(Trace trace, AccuracyJudge examiner) {
     return outsidePercent(trace, examiner, source -> source * trace.stepUs() % trace.beatUs());
   }
 
-  private static double outsidePercent(Trace trace, Examiner examiner, IntToLongFunction offsetUs) {
+  private static double outsidePercent(
+      Trace trace, AccuracyJudge examiner, IntToLongFunction offsetUs) {
     return trace
         .measuredSteps()
         .parallel()

@@ -18,13 +18,13 @@ public final class Campaign {
    *
    * @param progress told how many have finished, after each and on any thread
    */
-  public static Findings run(long firstSeed, long seeds, int threads, LongConsumer progress)
+  public static TrialResults run(long firstSeed, long seeds, int threads, LongConsumer progress)
       throws InterruptedException {
     AtomicLong begun = new AtomicLong();
     AtomicLong finished = new AtomicLong();
-    Callable<Findings> worker =
+    Callable<TrialResults> worker =
         () -> {
-          Findings own = Findings.NONE;
+          TrialResults own = TrialResults.NONE;
           for (long n = begun.getAndIncrement(); n < seeds; n = begun.getAndIncrement()) {
             own = own.plus(Trial.run(firstSeed + n, null));
             progress.accept(finished.incrementAndGet());
@@ -33,8 +33,8 @@ public final class Campaign {
         };
     ExecutorService pool = Executors.newFixedThreadPool(threads);
     try {
-      Findings all = Findings.NONE;
-      for (Future<Findings> result : pool.invokeAll(Collections.nCopies(threads, worker))) {
+      TrialResults all = TrialResults.NONE;
+      for (Future<TrialResults> result : pool.invokeAll(Collections.nCopies(threads, worker))) {
         all = all.plus(result.get());
       }
       return all;

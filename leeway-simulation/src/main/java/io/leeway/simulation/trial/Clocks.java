@@ -14,15 +14,15 @@ final class Clocks {
 
   private Clocks() {}
 
-  static long declaredErrorUs(Chance chance) {
+  static long declaredErrorUs(SeededRandom chance) {
     return chance.pick(List.of(100L, 1_000L, 1_000L, 10_000L, 50_000L));
   }
 
-  static OptionalLong optionalErrorUs(Chance chance) {
+  static OptionalLong optionalErrorUs(SeededRandom chance) {
     return chance.of(0.5) ? OptionalLong.empty() : OptionalLong.of(declaredErrorUs(chance));
   }
 
-  static void detune(Host host, Chance chance) {
+  static void detune(Host host, SeededRandom chance) {
     long driftPpm = towardsTheEdge(MAX_DRIFT_PPM, chance);
     OptionalLong errorUs = host.declaredClockErrorUs();
     if (errorUs.isPresent()) {
@@ -34,7 +34,7 @@ final class Clocks {
     }
   }
 
-  private static long towardsTheEdge(long limit, Chance chance) {
+  private static long towardsTheEdge(long limit, SeededRandom chance) {
     return chance.sign() * (chance.of(0.5) ? limit : chance.between(0, limit));
   }
 }

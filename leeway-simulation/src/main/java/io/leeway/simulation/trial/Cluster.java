@@ -1,9 +1,9 @@
 package io.leeway.simulation.trial;
 
 import io.leeway.core.allocation.Allocator;
-import io.leeway.core.answer.Audience;
-import io.leeway.protocol.time.Rhythm;
-import io.leeway.simulation.invariant.Witness;
+import io.leeway.core.answer.AnswerListener;
+import io.leeway.protocol.time.Timetable;
+import io.leeway.simulation.invariant.InvariantChecker;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
 import java.util.Collections;
@@ -16,13 +16,13 @@ import java.util.stream.IntStream;
 final class Cluster {
   private static final int MAX_COORDINATORS = 5;
 
-  private final Stage stage;
-  private final Chance chance;
+  private final TrialContext stage;
+  private final SeededRandom chance;
   private final Allocator allocator;
   private final long clockErrorUs;
-  private final Map<Host, Audience> witnesses = new HashMap<>();
+  private final Map<Host, AnswerListener> witnesses = new HashMap<>();
 
-  Cluster(Stage stage, Chance chance) {
+  Cluster(TrialContext stage, SeededRandom chance) {
     this.stage = stage;
     this.chance = chance;
     this.allocator = chance.of(0.5) ? Allocator.POOLED : chance.pick(List.of(Allocator.values()));
@@ -35,7 +35,7 @@ final class Cluster {
   }
 
   /** Who listens to each coordinator in its latest life. */
-  Map<Host, Audience> witnesses() {
+  Map<Host, AnswerListener> witnesses() {
     return Collections.unmodifiableMap(witnesses);
   }
 
@@ -43,7 +43,7 @@ final class Cluster {
    * One trial in four has the widest. Not drawn by chance, so that older seeds keep their faults.
    */
   private long spreadUs() {
-    return stage.calmFromUs() % 4 == 0 ? Rhythm.WIDEST_SPREAD_US : Rhythm.SPREAD_US;
+    return stage.calmFromUs() % 4 == 0 ? Timetable.WIDEST_SPREAD_US : Timetable.SPREAD_US;
   }
 
   void grow() {
@@ -56,8 +56,8 @@ final class Cluster {
     }
   }
 
-  private Audience newWitness(Host host) {
-    Audience witness = stage.trace().overhear(host, new Witness(stage.truth()));
+  private AnswerListener newWitness(Host host) {
+    AnswerListener witness = stage.trace().overhear(host, new InvariantChecker(stage.truth()));
     witnesses.put(host, witness);
     return witness;
   }

@@ -4,9 +4,9 @@ import java.util.List;
 import java.util.function.Function;
 
 /** Something that goes wrong for a while. */
-record Fault(String name, Blow blow) {
+record Fault(String name, ActiveFault blow) {
   /** Strikes some part of the world. */
-  interface Blow {
+  interface ActiveFault {
     /** Returns what puts it right, which is run after so long. */
     Runnable strike(long lengthUs);
   }

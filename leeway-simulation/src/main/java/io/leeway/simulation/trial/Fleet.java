@@ -21,14 +21,14 @@ final class Fleet {
           new Metric("balance", "", -1_000, 1_000, 0.25),
           new Metric("bytes", "B", 1e9, 1e12, 1_000));
 
-  private final Stage stage;
-  private final Chance chance;
+  private final TrialContext stage;
+  private final SeededRandom chance;
   private final List<Metric> metrics;
   private final List<String> zones = new ArrayList<>();
   private final List<Server> servers = new ArrayList<>();
   private int hosts;
 
-  Fleet(Stage stage, Chance chance) {
+  Fleet(TrialContext stage, SeededRandom chance) {
     this.stage = stage;
     this.chance = chance;
     this.metrics = chance.some(METRICS, 0.45);

@@ -21,9 +21,9 @@ final class HostFaults {
   private static final long LONGEST_SUBTLE_STEP_US = 5_000_000;
   private static final int MAX_TWINS = 3;
 
-  private final Stage stage;
-  private final Chance chance;
-  private final Victims victims;
+  private final TrialContext stage;
+  private final SeededRandom chance;
+  private final FaultTargets victims;
 
   /** One fault at a time for each clock, since two could cancel to a step too small to see. */
   private final Set<Host> clocksTampered = new HashSet<>();
@@ -32,7 +32,7 @@ final class HostFaults {
   private boolean coordinatorClockJumped;
   private int twins;
 
-  HostFaults(Stage stage, Chance chance, Victims victims) {
+  HostFaults(TrialContext stage, SeededRandom chance, FaultTargets victims) {
     this.stage = stage;
     this.chance = chance;
     this.victims = victims;

@@ -16,13 +16,13 @@ import java.util.function.BiPredicate;
 final class NetworkFaults {
   private static final long CONGESTION_BUILDS_US = 2_000_000;
 
-  private final Stage stage;
-  private final Chance chance;
-  private final Victims victims;
+  private final TrialContext stage;
+  private final SeededRandom chance;
+  private final FaultTargets victims;
   private final Network network;
   private final SimulatedLog log;
 
-  NetworkFaults(Stage stage, Chance chance, Victims victims) {
+  NetworkFaults(TrialContext stage, SeededRandom chance, FaultTargets victims) {
     this.stage = stage;
     this.chance = chance;
     this.victims = victims;

@@ -1,12 +1,12 @@
 package io.leeway.simulation.trial;
 
 import io.leeway.core.catalog.Command;
-import io.leeway.core.catalog.Seat;
+import io.leeway.core.catalog.CoordinatorEntry;
 import io.leeway.core.catalog.Settings;
 import io.leeway.core.metric.Metric;
 import io.leeway.core.roster.Zone;
-import io.leeway.protocol.time.Rhythm;
-import io.leeway.simulation.invariant.Tenure;
+import io.leeway.protocol.time.Timetable;
+import io.leeway.simulation.invariant.RosterRetention;
 import io.leeway.simulation.world.Writes;
 import java.util.List;
 import java.util.function.Consumer;
@@ -16,21 +16,21 @@ final class Operator {
   private static final long TIDY_EVERY_US = 1_000_000;
   private static final List<Long> LEASES_US = List.of(2_000_000L, 2_500_000L, 3_800_000L);
 
-  private final Stage stage;
-  private final Chance chance;
+  private final TrialContext stage;
+  private final SeededRandom chance;
   private final Writes writes;
   private final Fleet fleet;
   private final Cluster cluster;
-  private final Tenure tenure;
+  private final RosterRetention tenure;
   private int unfinished;
 
-  Operator(Stage stage, Chance chance, Writes writes, Fleet fleet, Cluster cluster) {
+  Operator(TrialContext stage, SeededRandom chance, Writes writes, Fleet fleet, Cluster cluster) {
     this.stage = stage;
     this.chance = chance;
     this.writes = writes;
     this.fleet = fleet;
     this.cluster = cluster;
-    this.tenure = new Tenure(stage.truth().ledger());
+    this.tenure = new RosterRetention(stage.truth().catalogHistory());
   }
 
   /** Declares the metrics, calls back, and then gets on with a seeded choice of its chores. */
@@ -118,9 +118,9 @@ final class Operator {
   }
 
   private void configure() {
-    Rhythm rhythm = new Rhythm(chance.pick(LEASES_US));
-    long retireAfterUs = chance.of(0.3) ? 2 * rhythm.leaseUs() : 0;
-    submit(new Command.Configure(new Settings(rhythm, retireAfterUs)), () -> {});
+    Timetable timetable = new Timetable(chance.pick(LEASES_US));
+    long retireAfterUs = chance.of(0.3) ? 2 * timetable.leaseUs() : 0;
+    submit(new Command.Configure(new Settings(timetable, retireAfterUs)), () -> {});
   }
 
   /** In the calm, does what only a person can: ends drains, and retires the dead and the twins. */
@@ -135,7 +135,7 @@ final class Operator {
       }
     }
     stage.catalog().placement().seats().stream()
-        .filter(Seat::draining)
+        .filter(CoordinatorEntry::draining)
         .forEach(seat -> submit(new Command.Drain(seat.id(), false), () -> {}));
   }
 

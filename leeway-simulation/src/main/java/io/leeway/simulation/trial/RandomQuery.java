@@ -32,9 +32,9 @@ final class RandomQuery {
   private static final Metric COUNTS = new Metric("count", "", 0, 8, 0.05);
 
   private final Fleet fleet;
-  private final Chance chance;
+  private final SeededRandom chance;
 
-  RandomQuery(Fleet fleet, Chance chance) {
+  RandomQuery(Fleet fleet, SeededRandom chance) {
     this.fleet = fleet;
     this.chance = chance;
   }

@@ -2,18 +2,18 @@ package io.leeway.simulation.trial;
 
 import io.leeway.core.answer.AlertState;
 import io.leeway.core.answer.Answer;
-import io.leeway.core.answer.Estimate;
 import io.leeway.core.answer.Reason;
+import io.leeway.core.answer.Result;
 import io.leeway.core.answer.Status;
 import io.leeway.core.catalog.StandingQuery;
-import io.leeway.core.coordinator.Desk;
+import io.leeway.core.coordinator.CoordinatorApi;
 import io.leeway.core.query.Alert;
 import io.leeway.core.query.Query;
 import io.leeway.core.query.Term;
 import io.leeway.core.roster.Member;
 import io.leeway.core.roster.Roster;
 import io.leeway.core.roster.Zone;
-import io.leeway.protocol.time.Rhythm;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.invariant.Violation;
 import io.leeway.simulation.truth.TrueValue;
 import io.leeway.simulation.world.CoordinatorHost;
@@ -35,13 +35,13 @@ final class Recovery {
   private static final int BEATS_TO_PROVE_IT = 3;
 
   /** Past the verdict, and the slowest clock's idea of it. */
-  private static final long LOOK_AFTER_US = Rhythm.VERDICT_US + 150_000;
+  private static final long LOOK_AFTER_US = Timetable.DEADLINE_US + 150_000;
 
-  private final Stage stage;
+  private final TrialContext stage;
   private final Fleet fleet;
   private final BooleanSupplier writesFinished;
 
-  Recovery(Stage stage, Fleet fleet, BooleanSupplier writesFinished) {
+  Recovery(TrialContext stage, Fleet fleet, BooleanSupplier writesFinished) {
     this.stage = stage;
     this.fleet = fleet;
     this.writesFinished = writesFinished;
@@ -51,11 +51,12 @@ final class Recovery {
   void await(long graceUs) {
     int goodBeats = 0;
     while (goodBeats < BEATS_TO_PROVE_IT) {
-      long beatUs = stage.rhythm().beatAfter(stage.nowUs());
+      long beatUs = stage.timetable().beatAfter(stage.nowUs());
       stage.timeline().runUntil(beatUs + LOOK_AFTER_US);
       Optional<String> complaint = complaints(beatUs).findFirst();
       goodBeats = complaint.isEmpty() ? goodBeats + 1 : 0;
-      long deadlineUs = stage.calmFromUs() + graceUs + BEATS_TO_RECOVER * stage.rhythm().beatUs();
+      long deadlineUs =
+          stage.calmFromUs() + graceUs + BEATS_TO_RECOVER * stage.timetable().beatUs();
       if (complaint.isPresent() && beatUs > deadlineUs) {
         throw new Violation(
             this, "faults stopped at " + stage.calmFromUs() + ", yet " + complaint.get());
@@ -83,13 +84,13 @@ final class Recovery {
   }
 
   private Stream<String> complaints(CoordinatorHost host, long beatUs) {
-    Desk desk = host.desk();
+    CoordinatorApi coordinatorApi = host.coordinatorApi();
     if (!host.isHealthy()) {
-      return Stream.of(host + " is not healthy: " + desk.problem());
+      return Stream.of(host + " is not healthy: " + coordinatorApi.problem());
     }
     return stage.catalog().queries().values().stream()
-        .filter(query -> !isGood(desk.latest(query), query, beatUs))
-        .map(query -> host + " answers " + query.query() + " with " + desk.latest(query));
+        .filter(query -> !isGood(coordinatorApi.latest(query), query, beatUs))
+        .map(query -> host + " answers " + query.query() + " with " + coordinatorApi.latest(query));
   }
 
   private boolean isGood(Answer answer, StandingQuery query, long beatUs) {
@@ -113,7 +114,7 @@ final class Recovery {
   }
 
   /** An alert that need not wait must be decided too. A ratio's members are its denominator's. */
-  private boolean isGood(Estimate estimate, Query query, long instantUs) {
+  private boolean isGood(Result estimate, Query query, long instantUs) {
     if (estimate.status() == Status.BOUNDED) {
       Alert alert = query.alert();
       return alert == null

@@ -11,8 +11,8 @@ final class Server {
   /** In the calm, values change only this far from a beat, as a real collector's would. */
   private static final long CLEARANCE_US = 500_000;
 
-  private final Stage stage;
-  private final Chance chance;
+  private final TrialContext stage;
+  private final SeededRandom chance;
   private final String zone;
   private final List<Metric> metrics;
   private final List<Signal> signals;
@@ -26,7 +26,8 @@ final class Server {
   private boolean gone;
 
   /** The metrics are in the order of the host's gauges. */
-  Server(Stage stage, Chance chance, String zone, List<Metric> metrics, SourceHost host) {
+  Server(
+      TrialContext stage, SeededRandom chance, String zone, List<Metric> metrics, SourceHost host) {
     this.stage = stage;
     this.chance = chance;
     this.zone = zone;
@@ -123,7 +124,7 @@ final class Server {
         .every(
             periodUs,
             () -> {
-              long beatUs = stage.rhythm().beatAtOrBefore(stage.nowUs() + CLEARANCE_US);
+              long beatUs = stage.timetable().beatAtOrBefore(stage.nowUs() + CLEARANCE_US);
               if (!stage.isCalm() || stage.nowUs() > beatUs + CLEARANCE_US) {
                 sample();
               }
@@ -134,7 +135,7 @@ final class Server {
   private void sampleNearBeats() {
     if (!stage.isCalm() && chance.of(0.9)) {
       stage.timeline().at(stage.nearBeatUs(chance), this::sample);
-      stage.timeline().after(stage.rhythm().beatUs(), this::sampleNearBeats);
+      stage.timeline().after(stage.timetable().beatUs(), this::sampleNearBeats);
     }
   }
 

@@ -14,13 +14,13 @@ final class Signal {
   }
 
   private final Metric metric;
-  private final Chance chance;
+  private final SeededRandom chance;
   private final Shape shape;
   private final double noise;
   private final double overshoot;
   private double level;
 
-  Signal(Metric metric, Chance chance) {
+  Signal(Metric metric, SeededRandom chance) {
     this.metric = metric;
     this.chance = chance;
     this.shape = chance.of(0.5) ? Shape.WANDERING : chance.pick(List.of(Shape.values()));

@@ -1,9 +1,9 @@
 package io.leeway.simulation.trial;
 
 import io.leeway.core.answer.Answer;
-import io.leeway.core.answer.Audience;
+import io.leeway.core.answer.AnswerListener;
 import io.leeway.core.answer.Notice;
-import io.leeway.protocol.wire.Vocabulary;
+import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.Timeline;
 import io.leeway.simulation.world.Wiretap;
@@ -22,7 +22,7 @@ final class Trace implements Wiretap {
 
   private final Timeline timeline;
   private final @Nullable Consumer<String> reader;
-  private Tally tally = Tally.NONE;
+  private CheckCounts tally = CheckCounts.NONE;
 
   Trace(Timeline timeline, @Nullable Consumer<String> reader) {
     this.timeline = timeline;
@@ -37,11 +37,11 @@ final class Trace implements Wiretap {
             time -> BigDecimal.valueOf(Long.parseLong(time.group()) - World.START_US, 6) + "s");
   }
 
-  Tally tally() {
+  CheckCounts tally() {
     return tally;
   }
 
-  void count(Tally what, Object... words) {
+  void count(CheckCounts what, Object... words) {
     tally = tally.plus(what);
     note(words);
   }
@@ -54,29 +54,29 @@ final class Trace implements Wiretap {
   }
 
   @Override
-  public void onReceived(Host from, Host to, Vocabulary.Message message, int bytes) {
+  public void onReceived(Host from, Host to, MessageCodec.Message message, int bytes) {
     note(from, "->", to, message);
   }
 
   /** Notes what a coordinator says before passing it on. */
-  Audience overhear(Host host, Audience audience) {
-    return new Audience() {
+  AnswerListener overhear(Host host, AnswerListener answerListener) {
+    return new AnswerListener() {
       @Override
       public void onAnswers(List<Answer> answers) {
-        answers.forEach(answer -> count(Tally.of(answer), host, "says", answer));
-        audience.onAnswers(answers);
+        answers.forEach(answer -> count(CheckCounts.of(answer), host, "says", answer));
+        answerListener.onAnswers(answers);
       }
 
       @Override
       public void onNotice(Notice notice) {
-        count(Tally.NOTICE, host, "says", notice);
-        audience.onNotice(notice);
+        count(CheckCounts.NOTICE, host, "says", notice);
+        answerListener.onNotice(notice);
       }
 
       @Override
       public void onDeleted(String query) {
         note(host, "says", query, "is deleted");
-        audience.onDeleted(query);
+        answerListener.onDeleted(query);
       }
     };
   }

@@ -18,26 +18,26 @@ public final class Trial {
   private static final long LONGEST_STORM_US = 35_000_000;
   private static final long LAST_LISTING_US = 100_000;
 
-  private final Stage stage;
-  private final Chance chance;
+  private final TrialContext stage;
+  private final SeededRandom chance;
 
   private Trial(long seed, @Nullable Consumer<String> reader) {
     SplittableRandom random = new SplittableRandom(seed);
     World world = new World(random.nextLong());
     Trace trace = new Trace(world.timeline(), reader);
-    this.chance = new Chance(random);
+    this.chance = new SeededRandom(random);
     long calmFromUs = World.START_US + chance.between(SHORTEST_STORM_US, LONGEST_STORM_US);
-    this.stage = new Stage(world, Truth.of(world), trace, calmFromUs);
+    this.stage = new TrialContext(world, Truth.of(world), trace, calmFromUs);
     world.network().tap(trace);
-    stage.truth().ledger().follow(command -> trace.note("the catalog commits", command));
+    stage.truth().catalogHistory().follow(command -> trace.note("the catalog commits", command));
   }
 
   /** Runs a seed, telling each of its events to the reader if there is one. */
-  public static Findings run(long seed, @Nullable Consumer<String> reader) {
+  public static TrialResults run(long seed, @Nullable Consumer<String> reader) {
     Trial trial = new Trial(seed, reader);
     try {
       trial.play();
-      return new Findings(trial.stage.trace().tally(), List.of());
+      return new TrialResults(trial.stage.trace().tally(), List.of());
     } catch (Violation violation) {
       return trial.failure(seed, violation.invariant(), violation.getMessage());
     } catch (RuntimeException crash) {
@@ -53,7 +53,7 @@ public final class Trial {
     Writes writes = new Writes(stage.world());
     Users users = new Users(stage, chance.split(), writes, fleet, cluster.witnesses());
     Operator operator = new Operator(stage, chance.split(), writes, fleet, cluster);
-    Storm storm = new Storm(stage, chance.split(), fleet);
+    FaultSchedule storm = new FaultSchedule(stage, chance.split(), fleet);
     operator.start(users::start);
     storm.start();
     stage.timeline().runUntil(stage.calmFromUs());
@@ -65,9 +65,9 @@ public final class Trial {
     stage.timeline().runUntil(stage.nowUs() + LAST_LISTING_US);
   }
 
-  private Findings failure(long seed, String invariant, @Nullable String complaint) {
+  private TrialResults failure(long seed, String invariant, @Nullable String complaint) {
     String description = Trace.inSeconds("at " + stage.nowUs() + ": " + complaint);
-    return new Findings(
-        stage.trace().tally(), List.of(new Findings.Failure(seed, invariant, description)));
+    return new TrialResults(
+        stage.trace().tally(), List.of(new TrialResults.Failure(seed, invariant, description)));
   }
 }

@@ -3,11 +3,11 @@ package io.leeway.simulation.trial;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.core.answer.Answer;
-import io.leeway.core.answer.Audience;
+import io.leeway.core.answer.AnswerListener;
 import io.leeway.core.catalog.Command;
 import io.leeway.core.catalog.Outcome;
 import io.leeway.core.catalog.StandingQuery;
-import io.leeway.core.explain.Canvass;
+import io.leeway.core.explain.QueryStatistics;
 import io.leeway.core.query.Query;
 import io.leeway.simulation.invariant.Durability;
 import io.leeway.simulation.world.CoordinatorHost;
@@ -26,16 +26,21 @@ import org.jspecify.annotations.Nullable;
 final class Users {
   private static final int MAX_QUERIES = 12;
 
-  private final Stage stage;
-  private final Chance chance;
+  private final TrialContext stage;
+  private final SeededRandom chance;
   private final Writes writes;
   private final RandomQuery randomQuery;
-  private final Map<Host, Audience> witnesses;
+  private final Map<Host, AnswerListener> witnesses;
   private final Durability durability = new Durability();
   private final Map<String, RandomQuery.Question> questions = new HashMap<>();
   private final Set<String> beingWritten = new HashSet<>();
 
-  Users(Stage stage, Chance chance, Writes writes, Fleet fleet, Map<Host, Audience> witnesses) {
+  Users(
+      TrialContext stage,
+      SeededRandom chance,
+      Writes writes,
+      Fleet fleet,
+      Map<Host, AnswerListener> witnesses) {
     this.stage = stage;
     this.chance = chance;
     this.writes = writes;
@@ -64,11 +69,11 @@ final class Users {
   void list(CoordinatorHost host) {
     Consumer<Map<String, StandingQuery>> check = durability.onListing();
     host.request(
-        desk ->
-            desk.whenCurrent(
+        coordinatorApi ->
+            coordinatorApi.whenCurrent(
                 current -> {
                   if (current) {
-                    check.accept(desk.catalog().queries());
+                    check.accept(coordinatorApi.catalog().queries());
                   }
                 }));
   }
@@ -110,7 +115,7 @@ final class Users {
     String id = "q" + chance.count(1, MAX_QUERIES);
     CoordinatorHost host = anyCoordinator();
     stage.trace().note("asks", host, "to refresh", id);
-    host.request(desk -> desk.refresh(id));
+    host.request(coordinatorApi -> coordinatorApi.refresh(id));
   }
 
   /** An explanation promises nothing, but its probes must not disturb the answers. */
@@ -119,19 +124,22 @@ final class Users {
     CoordinatorHost host = anyCoordinator();
     stage.trace().note("asks", host, "to explain", query);
     host.request(
-        desk ->
-            desk.canvass(
+        coordinatorApi ->
+            coordinatorApi.canvass(
                 query,
-                canvass -> stage.trace().note(host, "explains", canvass.map(Canvass::explain))));
+                canvass ->
+                    stage.trace().note(host, "explains", canvass.map(QueryStatistics::explain))));
   }
 
   /** A stream starts with the latest answers, so they are held to its order as well. */
   private void readLatest() {
     CoordinatorHost host = anyCoordinator();
     host.request(
-        desk -> {
+        coordinatorApi -> {
           List<Answer> latest =
-              desk.catalog().queries().values().stream().map(desk::latest).toList();
+              coordinatorApi.catalog().queries().values().stream()
+                  .map(coordinatorApi::latest)
+                  .toList();
           stage.trace().note("reads the latest answers at", host);
           requireNonNull(witnesses.get(host)).onAnswers(latest);
         });

@@ -6,7 +6,7 @@ import io.leeway.core.query.Term;
 import io.leeway.core.reduction.Count;
 import io.leeway.core.reduction.Quantile;
 import io.leeway.core.reduction.Reduction;
-import io.leeway.core.reduction.Top;
+import io.leeway.core.reduction.TopK;
 import io.leeway.core.roster.Member;
 import io.leeway.core.roster.Roster;
 import java.math.BigDecimal;
@@ -71,8 +71,8 @@ public final class TrueValue {
       case MAX -> values.stream().max(Double::compare).map(BigDecimal::new);
       case QUANTILE -> quantile(((Quantile) reduction).q(), values);
       case COUNT -> Optional.of(count(((Count) reduction).threshold(), values));
-      case TOPK -> lastPlace(((Top) reduction).k(), Comparator.reverseOrder(), values);
-      case BOTTOMK -> lastPlace(((Top) reduction).k(), Comparator.naturalOrder(), values);
+      case TOPK -> lastPlace(((TopK) reduction).k(), Comparator.reverseOrder(), values);
+      case BOTTOMK -> lastPlace(((TopK) reduction).k(), Comparator.naturalOrder(), values);
     };
   }
 

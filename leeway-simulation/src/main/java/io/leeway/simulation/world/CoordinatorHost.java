@@ -2,12 +2,12 @@ package io.leeway.simulation.world;
 
 import static java.util.Objects.requireNonNull;
 
-import io.leeway.core.answer.Audience;
+import io.leeway.core.answer.AnswerListener;
 import io.leeway.core.coordinator.Coordinator;
+import io.leeway.core.coordinator.CoordinatorApi;
 import io.leeway.core.coordinator.CoordinatorConfig;
-import io.leeway.core.coordinator.Desk;
 import io.leeway.core.failure.FailureListener;
-import io.leeway.protocol.time.Machine;
+import io.leeway.protocol.time.StateMachine;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -17,16 +17,16 @@ import org.jspecify.annotations.Nullable;
 /** Runs a coordinator. It keeps nothing on disk, so every restart is one with an empty disk. */
 public final class CoordinatorHost extends Host {
   private final CoordinatorConfig config;
-  private final Function<CoordinatorHost, Audience> audienceOfEachLife;
+  private final Function<CoordinatorHost, AnswerListener> answerListenerOfEachLife;
   private @Nullable Coordinator coordinator;
 
   CoordinatorHost(
       World world,
       CoordinatorConfig config,
-      Function<CoordinatorHost, Audience> audienceOfEachLife) {
+      Function<CoordinatorHost, AnswerListener> answerListenerOfEachLife) {
     super(world, config.id());
     this.config = config;
-    this.audienceOfEachLife = audienceOfEachLife;
+    this.answerListenerOfEachLife = answerListenerOfEachLife;
     world.network().listen(config.address(), this);
   }
 
@@ -40,22 +40,22 @@ public final class CoordinatorHost extends Host {
   }
 
   /** The coordinator in its latest life, to look at. Use {@link #request} to have it act. */
-  public Desk desk() {
-    return coordinator().desk();
+  public CoordinatorApi coordinatorApi() {
+    return coordinator().coordinatorApi();
   }
 
   /** Whether a client would stay with it. */
   public boolean isHealthy() {
-    return isRunning() && desk().problem() == null;
+    return isRunning() && coordinatorApi().problem() == null;
   }
 
   /** Does what the HTTP API would: at once, or when a paused process wakes, or never. */
-  public void request(Consumer<Desk> request) {
-    program().handle(() -> request.accept(desk()));
+  public void request(Consumer<CoordinatorApi> request) {
+    program().handle(() -> request.accept(coordinatorApi()));
   }
 
   @Override
-  Machine boot(Program life, RandomGenerator random) {
+  StateMachine boot(SimulatedProcess life, RandomGenerator random) {
     coordinator =
         new Coordinator(
             config,
@@ -63,7 +63,7 @@ public final class CoordinatorHost extends Host {
             random,
             world.network().dialer(life, this::coordinator),
             world.log().connect(life, () -> coordinator().logListener()),
-            audienceOfEachLife.apply(this),
+            answerListenerOfEachLife.apply(this),
             FailureListener.RETHROW);
     return coordinator;
   }

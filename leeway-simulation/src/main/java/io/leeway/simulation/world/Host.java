@@ -1,6 +1,6 @@
 package io.leeway.simulation.world;
 
-import io.leeway.protocol.time.Machine;
+import io.leeway.protocol.time.StateMachine;
 import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
 
@@ -9,19 +9,19 @@ public abstract sealed class Host permits SourceHost, RelayHost, CoordinatorHost
   final World world;
   private final String name;
   private final HostClock clock;
-  private Program program;
+  private SimulatedProcess program;
   private boolean powered = true;
 
   Host(World world, String name) {
     this.world = world;
     this.name = name;
     this.clock = new HostClock(world.timeline(), drawUptimeUs());
-    this.program = new Program(this, world.timeline());
+    this.program = new SimulatedProcess(this, world.timeline());
     program.kill(false);
   }
 
   /** Makes a new state machine, which remembers nothing. */
-  abstract Machine boot(Program life, RandomGenerator random);
+  abstract StateMachine boot(SimulatedProcess life, RandomGenerator random);
 
   /** How far its process is told to trust the wall clock, if at all. */
   public abstract OptionalLong declaredClockErrorUs();
@@ -46,7 +46,7 @@ public abstract sealed class Host permits SourceHost, RelayHost, CoordinatorHost
         clock.restartMonotonicAt(drawUptimeUs());
       }
       powered = true;
-      program = new Program(this, world.timeline());
+      program = new SimulatedProcess(this, world.timeline());
       program.start(boot(program, world.random().split()));
     }
   }
@@ -64,12 +64,12 @@ public abstract sealed class Host permits SourceHost, RelayHost, CoordinatorHost
 
   /** As by SIGSTOP. Returns what wakes it, which does nothing once the process has been killed. */
   public Runnable pause() {
-    Program paused = program;
+    SimulatedProcess paused = program;
     paused.pause();
     return () -> paused.resume(world.random().nextBoolean());
   }
 
-  Program program() {
+  SimulatedProcess program() {
     return program;
   }
 

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.leeway.core.link.Link;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.DatagramPort;
-import io.leeway.protocol.wire.Vocabulary;
+import io.leeway.protocol.wire.MessageCodec;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
@@ -26,7 +26,7 @@ public final class Network {
   private static final int UDP_PORT = 7400;
 
   /** What a host that has been taken over sends in place of a message: any of the same family. */
-  public interface Lie extends Function<Vocabulary.Message, List<Vocabulary.Message>> {}
+  public interface Lie extends Function<MessageCodec.Message, List<MessageCodec.Message>> {}
 
   private record Binding(Host host, BiConsumer<InetSocketAddress, Datagram> receiver) {}
 
@@ -90,7 +90,7 @@ public final class Network {
   DatagramPort port(Host host, InetSocketAddress address) {
     return (to, datagram) -> {
       Binding binding = requireNonNull(bindings.get(to));
-      for (Vocabulary.Message sent : asSentBy(host, datagram)) {
+      for (MessageCodec.Message sent : asSentBy(host, datagram)) {
         send(host, address, binding, (Datagram) sent);
       }
     };
@@ -100,11 +100,11 @@ public final class Network {
     return lies.containsKey(host);
   }
 
-  List<Vocabulary.Message> asSentBy(Host host, Vocabulary.Message message) {
+  List<MessageCodec.Message> asSentBy(Host host, MessageCodec.Message message) {
     return isLiar(host) ? requireNonNull(lies.get(host)).apply(message) : List.of(message);
   }
 
-  Link.Dialer dialer(Program program, Supplier<Link.Listener> listener) {
+  Link.Dialer dialer(SimulatedProcess program, Supplier<Link.Listener> listener) {
     return address ->
         Socket.dial(program, listener, requireNonNull(listeners.get(address), address));
   }
@@ -119,13 +119,13 @@ public final class Network {
     return conditions;
   }
 
-  void noteSent(Host from, Host to, Vocabulary.Message message, int bytes) {
+  void noteSent(Host from, Host to, MessageCodec.Message message, int bytes) {
     for (Wiretap tap : taps) {
       tap.onSent(from, to, message, bytes);
     }
   }
 
-  void noteReceived(Host from, Host to, Vocabulary.Message message, int bytes) {
+  void noteReceived(Host from, Host to, MessageCodec.Message message, int bytes) {
     for (Wiretap tap : taps) {
       tap.onReceived(from, to, message, bytes);
     }

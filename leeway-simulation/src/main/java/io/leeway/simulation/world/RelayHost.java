@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.core.relay.Relay;
 import io.leeway.core.relay.RelayConfig;
-import io.leeway.protocol.time.Machine;
+import io.leeway.protocol.time.StateMachine;
 import java.net.InetSocketAddress;
 import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
@@ -37,7 +37,7 @@ public final class RelayHost extends Host {
   }
 
   @Override
-  Machine boot(Program life, RandomGenerator random) {
+  StateMachine boot(SimulatedProcess life, RandomGenerator random) {
     Network network = world.network();
     relay =
         new Relay(

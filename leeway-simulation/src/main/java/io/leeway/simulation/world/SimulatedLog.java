@@ -59,7 +59,7 @@ public final class SimulatedLog {
     snapshot = state;
   }
 
-  CatalogLog connect(Program program, Supplier<CatalogLog.Listener> listener) {
+  CatalogLog connect(SimulatedProcess program, Supplier<CatalogLog.Listener> listener) {
     sessions.removeIf(session -> !session.program.isAlive());
     Session session = new Session(program, listener);
     sessions.add(session);
@@ -85,13 +85,13 @@ public final class SimulatedLog {
   }
 
   private final class Session implements CatalogLog {
-    private final Program program;
+    private final SimulatedProcess program;
     private final Supplier<Listener> listener;
     private final Pipe news = new Pipe(world, () -> conditions(Way.READING));
     private int delivered;
     private long confirmedToken;
 
-    Session(Program program, Supplier<Listener> listener) {
+    Session(SimulatedProcess program, Supplier<Listener> listener) {
       this.program = program;
       this.listener = listener;
     }

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.leeway.core.link.Frame;
 import io.leeway.core.link.Link;
 import io.leeway.protocol.wire.MalformedMessageException;
-import io.leeway.protocol.wire.Vocabulary;
+import io.leeway.protocol.wire.MessageCodec;
 import java.nio.ByteBuffer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +21,7 @@ final class Socket implements Link {
   private final Pipe outgoing;
 
   /** Null at the accepting end until the connection gets there. */
-  private @Nullable Program program;
+  private @Nullable SimulatedProcess program;
 
   private @Nullable Socket peer;
   private boolean closed;
@@ -36,7 +36,8 @@ final class Socket implements Link {
             () -> remote.isPowered() ? network.conditions(host, remote) : Conditions.CUT);
   }
 
-  static Link dial(Program program, Supplier<Link.Listener> listener, CoordinatorHost remote) {
+  static Link dial(
+      SimulatedProcess program, Supplier<Link.Listener> listener, CoordinatorHost remote) {
     Socket near = new Socket(program.host(), remote, listener);
     Socket far = new Socket(remote, program.host(), remote::coordinator);
     near.peer = far;
@@ -49,7 +50,7 @@ final class Socket implements Link {
   @Override
   public void send(Frame frame) {
     if (!closed) {
-      for (Vocabulary.Message sent : network.asSentBy(host, frame)) {
+      for (MessageCodec.Message sent : network.asSentBy(host, frame)) {
         byte[] bytes = Frame.WIRE.encode((Frame) sent);
         network.noteSent(host, peer().host, sent, PREFIX_BYTES + bytes.length);
         outgoing.send(() -> peer().onArrival(bytes));
@@ -71,7 +72,7 @@ final class Socket implements Link {
     onBroken();
   }
 
-  private void attach(Program owner) {
+  private void attach(SimulatedProcess owner) {
     program = owner;
     owner.sockets().add(this);
     if (!owner.isAlive()) {
@@ -113,7 +114,7 @@ final class Socket implements Link {
             });
   }
 
-  private Program program() {
+  private SimulatedProcess program() {
     return requireNonNull(program);
   }
 

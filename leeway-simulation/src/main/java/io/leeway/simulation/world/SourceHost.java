@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.leeway.agent.Gauge;
 import io.leeway.agent.Source;
 import io.leeway.agent.SourceConfig;
-import io.leeway.protocol.time.Machine;
+import io.leeway.protocol.time.StateMachine;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.OptionalLong;
@@ -52,7 +52,7 @@ public final class SourceHost extends Host {
   }
 
   @Override
-  Machine boot(Program life, RandomGenerator random) {
+  StateMachine boot(SimulatedProcess life, RandomGenerator random) {
     source = new Source(config, clock(), random, world.network().port(this, address), life::wake);
     for (int i = 0; i < gauges.length; i++) {
       gauges[i] = source.gauge(config.gauges().get(i));

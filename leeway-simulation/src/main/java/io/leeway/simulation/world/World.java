@@ -2,10 +2,10 @@ package io.leeway.simulation.world;
 
 import io.leeway.agent.SourceConfig;
 import io.leeway.core.allocation.Allocator;
-import io.leeway.core.answer.Audience;
+import io.leeway.core.answer.AnswerListener;
 import io.leeway.core.coordinator.CoordinatorConfig;
 import io.leeway.core.relay.RelayConfig;
-import io.leeway.protocol.time.Rhythm;
+import io.leeway.protocol.time.Timetable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -59,15 +59,17 @@ public final class World {
   }
 
   public CoordinatorHost addCoordinator(
-      long clockErrorUs, Allocator allocator, Function<CoordinatorHost, Audience> audience) {
-    return addCoordinator(clockErrorUs, Rhythm.SPREAD_US, allocator, audience);
+      long clockErrorUs,
+      Allocator allocator,
+      Function<CoordinatorHost, AnswerListener> answerListener) {
+    return addCoordinator(clockErrorUs, Timetable.SPREAD_US, allocator, answerListener);
   }
 
   public CoordinatorHost addCoordinator(
       long clockErrorUs,
       long spreadUs,
       Allocator allocator,
-      Function<CoordinatorHost, Audience> audience) {
+      Function<CoordinatorHost, AnswerListener> answerListener) {
     String id = "c" + (coordinators.size() + 1);
     CoordinatorConfig config =
         new CoordinatorConfig(
@@ -78,7 +80,7 @@ public final class World {
             spreadUs,
             allocator,
             COORDINATOR_HEAP_BYTES);
-    CoordinatorHost host = new CoordinatorHost(this, config, audience);
+    CoordinatorHost host = new CoordinatorHost(this, config, answerListener);
     coordinators.add(host);
     return host;
   }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.leeway.core.allocation.Allocator;
-import io.leeway.protocol.time.Rhythm;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.workload.Fault;
 import io.leeway.workload.Selector;
 import io.leeway.workload.generator.Generator;
@@ -20,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ReplayTest {
   private static final Replay.Setup SETUP =
-      new Replay.Setup(Allocator.POOLED, 100, Rhythm.DEFAULT, 0);
+      new Replay.Setup(Allocator.POOLED, 100, Timetable.DEFAULT, 0);
 
   @TempDir Path folder;
 

@@ -39,7 +39,7 @@ class HindsightTest {
 
   @Test
   void aMenuListsEveryReachThatChangesAnEscape() {
-    Menu menu = Menu.of(new double[] {0, 1, 3, 3}, 10);
+    CandidateWidths menu = CandidateWidths.of(new double[] {0, 1, 3, 3}, 10);
 
     assertThat(menu.reaches()).containsExactly(0, 1, 3);
     assertThat(menu.escapes()).containsExactly(0b110, 0b100, 0);

@@ -62,7 +62,8 @@ class RivalsTest {
   @Test
   void samplesOfARampGoStale() {
     Trace trace = Traces.of(1, 5, 1, 9, (step, metric, source) -> step);
-    Examiner examiner = new Examiner(trace, List.of(question(Aggregate.AVG, new Bound(3.5, 0))));
+    AccuracyJudge examiner =
+        new AccuracyJudge(trace, List.of(question(Aggregate.AVG, new Bound(3.5, 0))));
 
     // Aligned samples are 0 to 8 steps old in turn; staggered ones are always 4 on average.
     assertThat(Sampling.alignedOutsidePercent(trace, examiner)).isCloseTo(500.0 / 9, within(1e-9));
@@ -72,20 +73,20 @@ class RivalsTest {
   @Test
   void totalsShareTheirStrictestBoundAndRanksCapEachMember() {
     Trace trace = Traces.of(1, 1, 1, 9, (step, metric, source) -> 100);
-    List<Question> questions =
+    List<RivalQuery> questions =
         List.of(
             question(Aggregate.SUM, new Bound(0, 0.05), new Bound(0, 0.01)),
             question(Aggregate.AVG, new Bound(2, 0)),
             question(Aggregate.MAX, new Bound(0, 0.03)));
 
-    Budgets budgets = Budgets.of(new Examiner(trace, questions), 0, 9);
+    Budgets budgets = Budgets.of(new AccuracyJudge(trace, questions), 0, 9);
 
     assertThat(budgets.limits()).containsExactly(new double[] {9, 18}, within(1e-9));
     assertThat(budgets.caps()[0]).isCloseTo(3, within(1e-9));
   }
 
-  private static Question question(Aggregate aggregate, Bound... bounds) {
+  private static RivalQuery question(Aggregate aggregate, Bound... bounds) {
     Expression expression = new Expression(aggregate, 0, "load", Selector.EVERYONE);
-    return new Question(expression, 0, new int[] {0, 1, 2, 3, 4, 5, 6, 7, 8}, List.of(bounds));
+    return new RivalQuery(expression, 0, new int[] {0, 1, 2, 3, 4, 5, 6, 7, 8}, List.of(bounds));
   }
 }

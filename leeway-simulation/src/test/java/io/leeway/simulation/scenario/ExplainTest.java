@@ -1,7 +1,7 @@
 package io.leeway.simulation.scenario;
 
-import static io.leeway.simulation.scenario.Scene.BEAT_US;
-import static io.leeway.simulation.scenario.Scene.SECOND_US;
+import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
+import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.core.catalog.Command;
@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The scene's eight sources hold 100 to 110, and are spread over three coordinators. */
 class ExplainTest {
-  private final Scene scene = new Scene();
+  private final ScenarioCluster scene = new ScenarioCluster();
 
   @Test
   void aTightBoundCostsMostReportsAndALooserOneFewer() {
@@ -68,8 +68,8 @@ class ExplainTest {
     scene
         .ownerOf("a")
         .request(
-            desk ->
-                desk.canvass(
+            coordinatorApi ->
+                coordinatorApi.canvass(
                     Query.parse(query), canvass -> explained.add(canvass.orElseThrow().explain())));
     scene.run(SECOND_US);
     return explained.get(0);

@@ -25,7 +25,7 @@ final class Footprint {
 
   static long of(CoordinatorHost host) {
     Footprint footprint = new Footprint();
-    footprint.add(host.desk());
+    footprint.add(host.coordinatorApi());
     while (!footprint.waiting.isEmpty()) {
       footprint.visit(footprint.waiting.remove());
     }

@@ -1,13 +1,13 @@
 package io.leeway.simulation.scenario;
 
-import static io.leeway.simulation.scenario.Scene.BEAT_US;
+import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.core.answer.Status;
 import io.leeway.core.link.Digest;
 import io.leeway.protocol.datagram.Report;
-import io.leeway.protocol.wire.Vocabulary;
-import io.leeway.simulation.scenario.Scene.Told;
+import io.leeway.protocol.wire.MessageCodec;
+import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.Wiretap;
 import java.util.List;
@@ -23,7 +23,7 @@ class GreedyQueryTest implements Wiretap {
 
   @Test
   void aBoundThatCannotBeMetCostsOneReportABeatAndWidensNoOtherAnswer() {
-    Scene scene = new Scene();
+    ScenarioCluster scene = new ScenarioCluster();
     scene.put("greedy", "sum(load) within 1e-9");
     scene.run(BEAT_US);
     scene.world.network().tap(this);
@@ -40,7 +40,7 @@ class GreedyQueryTest implements Wiretap {
   }
 
   @Override
-  public void onSent(Host from, Host to, Vocabulary.Message message, int bytes) {
+  public void onSent(Host from, Host to, MessageCodec.Message message, int bytes) {
     reports += message instanceof Report ? 1 : 0;
     passedOn += message instanceof Digest digest ? digest.updates().size() : 0;
   }

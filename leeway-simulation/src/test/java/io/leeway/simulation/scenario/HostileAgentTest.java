@@ -12,8 +12,8 @@ import io.leeway.protocol.datagram.Alarm;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.Report;
-import io.leeway.protocol.time.Bracket;
-import io.leeway.protocol.wire.Vocabulary;
+import io.leeway.protocol.time.TimeInterval;
+import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.Network;
 import io.leeway.simulation.world.RelayHost;
@@ -35,19 +35,19 @@ class HostileAgentTest {
   private static final int BEATS = 10;
   private static final int ANSWERS_PER_BEAT = 4;
 
-  private final Scene scene = new Scene();
+  private final ScenarioCluster scene = new ScenarioCluster();
   private SourceHost hostile = scene.startRun("a0", "a", 0);
   private int runs;
 
   @BeforeEach
   void watchTheNeighbours() {
     scene.put("neighbours", "sum(load{id=~\"a1|a2\"}) within 20% every 450ms");
-    scene.run(3 * Scene.BEAT_US);
+    scene.run(3 * ScenarioCluster.BEAT_US);
   }
 
   @Test
   void anAgentThatKeepsChangingItsLabelsCostsItsNeighboursNoAnswer() {
-    scene.world.timeline().every(Scene.BEAT_US, this::restartWithOtherLabels);
+    scene.world.timeline().every(ScenarioCluster.BEAT_US, this::restartWithOtherLabels);
 
     assertNeighboursAreAnswered();
     Zone zone = requireNonNull(scene.catalog().rosters().zoneNamed("a"));
@@ -60,7 +60,7 @@ class HostileAgentTest {
     scene
         .world
         .timeline()
-        .every(2 * Scene.BEAT_US, () -> scene.submit(new Command.Retire(List.of("a0"))));
+        .every(2 * ScenarioCluster.BEAT_US, () -> scene.submit(new Command.Retire(List.of("a0"))));
 
     assertNeighboursAreAnswered();
   }
@@ -83,7 +83,7 @@ class HostileAgentTest {
   @Test
   void aFloodOfAlarmsIsNotPassedOn() {
     // From before the source was enrolled, so that none makes a notice.
-    Bracket when = new Bracket(0, 0);
+    TimeInterval when = new TimeInterval(0, 0);
     followEachReportWith(
         report -> Collections.nCopies(100, new Alarm("a0", report.incarnation(), 0, 100, when)));
 
@@ -122,7 +122,7 @@ class HostileAgentTest {
   private void followEachReportWith(Function<Report, List<Datagram>> extras) {
     Network.Lie lie =
         sent -> {
-          List<Vocabulary.Message> all = new ArrayList<>(List.of(sent));
+          List<MessageCodec.Message> all = new ArrayList<>(List.of(sent));
           if (sent instanceof Report report) {
             all.addAll(extras.apply(report));
           }
@@ -132,12 +132,12 @@ class HostileAgentTest {
   }
 
   /** Adds up what the zone's relays send while the neighbours are watched. */
-  private int countFromRelays(ToIntFunction<Vocabulary.Message> weight) {
+  private int countFromRelays(ToIntFunction<MessageCodec.Message> weight) {
     AtomicInteger count = new AtomicInteger();
     Wiretap tap =
         new Wiretap() {
           @Override
-          public void onSent(Host from, Host to, Vocabulary.Message message, int bytes) {
+          public void onSent(Host from, Host to, MessageCodec.Message message, int bytes) {
             if (from instanceof RelayHost relay && relay.zone().equals("a")) {
               count.addAndGet(weight.applyAsInt(message));
             }
@@ -151,9 +151,9 @@ class HostileAgentTest {
   private void assertNeighboursAreAnswered() {
     Host asked = scene.world.coordinators().get(0);
     long fromUs = scene.nowUs();
-    long untilUs = fromUs + BEATS * Scene.BEAT_US;
+    long untilUs = fromUs + BEATS * ScenarioCluster.BEAT_US;
     // A beat longer, so that the answer for the last instant has time to come.
-    assertThat(scene.run((BEATS + 1) * Scene.BEAT_US))
+    assertThat(scene.run((BEATS + 1) * ScenarioCluster.BEAT_US))
         .filteredOn(told -> told.answer().timestampUs() > fromUs)
         .filteredOn(told -> told.answer().timestampUs() <= untilUs)
         .filteredOn(told -> told.by() == asked && told.answer().query().equals("neighbours"))

@@ -4,16 +4,16 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.core.answer.Status;
-import io.leeway.core.link.Applications;
+import io.leeway.core.link.AgentAddresses;
 import io.leeway.core.link.Digest;
-import io.leeway.core.link.Directory;
+import io.leeway.core.link.FilterRules;
 import io.leeway.core.link.Frame;
 import io.leeway.core.link.Partial;
-import io.leeway.core.link.Rules;
+import io.leeway.core.link.RosterRequests;
 import io.leeway.core.roster.Member;
 import io.leeway.core.roster.Zone;
 import io.leeway.protocol.datagram.FilterRule;
-import io.leeway.protocol.wire.Vocabulary;
+import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.Network;
@@ -43,7 +43,7 @@ class HostileRelayTest {
   private static final int BEATS = 10;
   private static final int ANSWERS_PER_BEAT = 4;
 
-  private final Scene scene = new Scene();
+  private final ScenarioCluster scene = new ScenarioCluster();
   private final List<String> sharingAnOwner =
       SITES.stream().collect(Collectors.groupingBy(scene::ownerOf)).values().stream()
           .filter(sites -> sites.size() > 1)
@@ -56,7 +56,7 @@ class HostileRelayTest {
   void watchTheBystander() {
     String site = sharingAnOwner.get(1);
     scene.put("bystander", "sum(load{site=\"" + site + "\"}) within 20% every 450ms");
-    scene.run(2 * Scene.BEAT_US);
+    scene.run(2 * ScenarioCluster.BEAT_US);
   }
 
   @Test
@@ -65,7 +65,7 @@ class HostileRelayTest {
     Wiretap tap =
         new Wiretap() {
           @Override
-          public void onSent(Host from, Host to, Vocabulary.Message message, int bytes) {
+          public void onSent(Host from, Host to, MessageCodec.Message message, int bytes) {
             if (message instanceof Partial partial) {
               workedOn.add(partial.instantUs());
             }
@@ -113,7 +113,7 @@ class HostileRelayTest {
   private void followEachDigestWith(Function<Digest, List<Frame>> extras) {
     Network.Lie lie =
         sent -> {
-          List<Vocabulary.Message> all = new ArrayList<>(List.of(sent));
+          List<MessageCodec.Message> all = new ArrayList<>(List.of(sent));
           if (sent instanceof Digest digest && digest.first()) {
             all.addAll(extras.apply(digest));
           }
@@ -124,7 +124,7 @@ class HostileRelayTest {
 
   private void assertBystanderIsAnswered() {
     CoordinatorHost asked = scene.world.coordinators().get(0);
-    assertThat(scene.run(BEATS * Scene.BEAT_US))
+    assertThat(scene.run(BEATS * ScenarioCluster.BEAT_US))
         .filteredOn(told -> told.by() == asked && told.answer().query().equals("bystander"))
         .extracting(told -> told.answer().status())
         .containsOnly(Status.BOUNDED)
@@ -153,25 +153,25 @@ class HostileRelayTest {
   }
 
   /** Enough to reach the limit on a zone's addresses before memory is first measured. */
-  private Directory newListings() {
+  private AgentAddresses newListings() {
     InetSocketAddress address = scene.world.relaysOf(hostile).get(0).address();
-    return new Directory(
-        Stream.generate(() -> new Directory.Listing("s" + serial++, address))
+    return new AgentAddresses(
+        Stream.generate(() -> new AgentAddresses.Listing("s" + serial++, address))
             .limit(1_000)
             .toList());
   }
 
   /** For the last source of the zone, which is a new one at each beat. */
-  private Rules manyRules(Digest digest) {
+  private FilterRules manyRules(Digest digest) {
     List<FilterRule> rules = Collections.nCopies(10_000, FilterRule.EXACT);
-    return new Rules(
-        digest.session(), List.of(new Rules.ForSource(zone().size() > 2 ? 2 : 0, rules)));
+    return new FilterRules(
+        digest.session(), List.of(new FilterRules.ForSource(zone().size() > 2 ? 2 : 0, rules)));
   }
 
   /** Enrols a made-up source, and retires the last one. */
-  private Applications churn() {
+  private RosterRequests churn() {
     List<String> madeUp = zone().members().stream().skip(2).map(Member::id).toList();
-    return new Applications(List.of(new Member("x" + serial++, new TreeMap<>())), madeUp);
+    return new RosterRequests(List.of(new Member("x" + serial++, new TreeMap<>())), madeUp);
   }
 
   private Zone zone() {

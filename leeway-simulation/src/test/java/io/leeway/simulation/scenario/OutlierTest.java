@@ -1,17 +1,17 @@
 package io.leeway.simulation.scenario;
 
-import static io.leeway.simulation.scenario.Scene.BEAT_US;
+import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.core.answer.Answer;
 import io.leeway.core.catalog.Command;
-import io.leeway.simulation.scenario.Scene.Told;
+import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 class OutlierTest {
-  private final Scene scene = new Scene();
+  private final ScenarioCluster scene = new ScenarioCluster();
 
   @Test
   void aSilentOutlierIsRememberedThroughAFailoverAndAChangeOfItsZone() {

@@ -1,7 +1,7 @@
 package io.leeway.simulation.scenario;
 
-import static io.leeway.simulation.scenario.Scene.BEAT_US;
-import static io.leeway.simulation.scenario.Scene.SECOND_US;
+import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
+import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,8 +10,8 @@ import io.leeway.core.answer.Status;
 import io.leeway.core.catalog.Command;
 import io.leeway.core.link.Assignment;
 import io.leeway.protocol.datagram.Report;
-import io.leeway.protocol.wire.Vocabulary;
-import io.leeway.simulation.scenario.Scene.Told;
+import io.leeway.protocol.wire.MessageCodec;
+import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
@@ -31,7 +31,7 @@ import org.junit.jupiter.api.Test;
 class RegressionsTest {
   private static final long MILLISECOND_US = 1_000;
 
-  private final Scene scene = new Scene();
+  private final ScenarioCluster scene = new ScenarioCluster();
 
   /** The new relay cannot know when the silence began, and no coordinator kept the beat in it. */
   @Test
@@ -202,7 +202,7 @@ class RegressionsTest {
   }
 
   private interface Eavesdropper {
-    void onSent(Host from, Host to, Vocabulary.Message message);
+    void onSent(Host from, Host to, MessageCodec.Message message);
   }
 
   private void onSent(Eavesdropper eavesdropper) {
@@ -212,7 +212,7 @@ class RegressionsTest {
         .tap(
             new Wiretap() {
               @Override
-              public void onSent(Host from, Host to, Vocabulary.Message message, int bytes) {
+              public void onSent(Host from, Host to, MessageCodec.Message message, int bytes) {
                 eavesdropper.onSent(from, to, message);
               }
             });

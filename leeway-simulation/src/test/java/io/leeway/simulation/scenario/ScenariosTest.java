@@ -1,15 +1,15 @@
 package io.leeway.simulation.scenario;
 
-import static io.leeway.simulation.scenario.Scene.BEAT_US;
-import static io.leeway.simulation.scenario.Scene.SECOND_US;
+import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
+import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.core.answer.Reason;
 import io.leeway.core.answer.Status;
 import io.leeway.core.catalog.Command;
 import io.leeway.core.catalog.Settings;
-import io.leeway.protocol.time.Rhythm;
-import io.leeway.simulation.scenario.Scene.Told;
+import io.leeway.protocol.time.Timetable;
+import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
@@ -28,12 +28,12 @@ class ScenariosTest {
 
   private static final Conditions FAR = Conditions.delayed(40_000, 0);
 
-  private final Scene scene = new Scene();
+  private final ScenarioCluster scene = new ScenarioCluster();
 
   @Test
   void aCutSourceIsNamedInTimeAndCostsOtherQueriesNothing() {
     Host cut = scene.source("a1");
-    long lastHeardUs = Rhythm.DEFAULT.beatAtOrBefore(scene.nowUs());
+    long lastHeardUs = Timetable.DEFAULT.beatAtOrBefore(scene.nowUs());
     scene.world.network().impair((from, to) -> from == cut || to == cut, Conditions.CUT);
 
     List<Told> told = scene.run(3 * BEAT_US);
@@ -83,7 +83,7 @@ class ScenariosTest {
 
   @Test
   void onlyTheSilentAreRetiredAutomatically() {
-    scene.submit(new Command.Configure(new Settings(Rhythm.DEFAULT, 4 * SECOND_US)));
+    scene.submit(new Command.Configure(new Settings(Timetable.DEFAULT, 4 * SECOND_US)));
     scene.source("a1").kill();
     scene.addTwin("b1");
     scene.run(6 * BEAT_US);
@@ -131,7 +131,7 @@ class ScenariosTest {
   }
 
   @Test
-  void aFailoverThatEndsAfterTheVerdictOnlyDelaysAnswers() {
+  void aFailoverThatEndsAfterTheDeadlineOnlyDelaysAnswers() {
     scene.runPastBeat(BEAT_US - 10_000);
     scene.ownerOf("a").pause();
 
@@ -139,11 +139,11 @@ class ScenariosTest {
   }
 
   @Test
-  void aCoordinatorThatIsLateForTheVerdictOnlyDelaysAnswers() {
+  void aCoordinatorThatIsLateForTheDeadlineOnlyDelaysAnswers() {
     CoordinatorHost late = scene.ownerOf("a");
     scene.runPastBeat(BEAT_US - 10_000);
     Runnable wake = late.pause();
-    List<Told> told = new ArrayList<>(scene.run(Rhythm.VERDICT_US + 20_000));
+    List<Told> told = new ArrayList<>(scene.run(Timetable.DEADLINE_US + 20_000));
     wake.run();
     told.addAll(scene.run(BEAT_US));
 
@@ -157,7 +157,7 @@ class ScenariosTest {
         .filter(site -> scene.ownerOf(site) == owner)
         .forEach(site -> scene.world.relaysOf(site).forEach(Host::kill));
 
-    assertThat(scene.runPastBeat(Rhythm.VERDICT_US + 50_000))
+    assertThat(scene.runPastBeat(Timetable.DEADLINE_US + 50_000))
         .anyMatch(one -> isOf(one, "a") && !isBounded(one));
   }
 
@@ -172,7 +172,7 @@ class ScenariosTest {
     scene.ownerOf("a").pause();
     scene.source(elsewhere + "1").kill();
 
-    assertThat(scene.run(Rhythm.VERDICT_US + 50_000))
+    assertThat(scene.run(Timetable.DEADLINE_US + 50_000))
         .anyMatch(one -> isOf(one, "all") && !isBounded(one));
   }
 
@@ -324,7 +324,7 @@ class ScenariosTest {
   }
 
   @Test
-  void aCatalogThatConfirmsAfterTheVerdictOnlyDelaysAnswers() {
+  void aCatalogThatConfirmsAfterTheDeadlineOnlyDelaysAnswers() {
     scene.world.log().impair((host, way) -> true, Conditions.delayed(400_000, 0));
 
     assertAllBounded(scene.run(3 * BEAT_US));
@@ -334,11 +334,11 @@ class ScenariosTest {
   void aSlowCatalogDoesNotDelayTheNewsOfASilentSource() {
     scene.world.log().impair((host, way) -> true, Conditions.delayed(400_000, 0));
     scene.source("a1").kill();
-    long verdictUs = Rhythm.DEFAULT.beatAfter(scene.nowUs()) + Rhythm.VERDICT_US;
+    long deadlineUs = Timetable.DEFAULT.beatAfter(scene.nowUs()) + Timetable.DEADLINE_US;
 
     assertThat(scene.run(2 * BEAT_US))
         .filteredOn(one -> isOf(one, "a") && !isBounded(one))
-        .anyMatch(one -> one.atUs() < verdictUs + 50_000);
+        .anyMatch(one -> one.atUs() < deadlineUs + 50_000);
   }
 
   @Test
@@ -421,7 +421,7 @@ class ScenariosTest {
 
   private void assertStandsDown(CoordinatorHost wrong) {
     assertThat(scene.run(25 * BEAT_US)).noneMatch(one -> one.by() == wrong);
-    assertThat(wrong.desk().problem()).contains("clock");
+    assertThat(wrong.coordinatorApi().problem()).contains("clock");
     assertAllBounded(scene.run(BEAT_US));
   }
 

@@ -4,8 +4,8 @@ import static java.lang.Double.parseDouble;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.core.answer.Answer;
-import io.leeway.core.answer.Estimate;
 import io.leeway.core.answer.Ranked;
+import io.leeway.core.answer.Result;
 import io.leeway.core.metric.Range;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +19,7 @@ final class Facts {
   private static final double SLACK = 0.05;
 
   private final Answer answer;
-  private final Estimate estimate;
+  private final Result estimate;
 
   Facts(Answer answer, Map<String, String> labels) {
     this.answer = answer;

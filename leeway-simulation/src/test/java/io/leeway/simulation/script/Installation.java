@@ -6,14 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leeway.agent.SourceConfig;
 import io.leeway.core.allocation.Allocator;
 import io.leeway.core.answer.Answer;
-import io.leeway.core.answer.Audience;
+import io.leeway.core.answer.AnswerListener;
 import io.leeway.core.answer.Notice;
 import io.leeway.core.catalog.Command;
 import io.leeway.core.catalog.Outcome;
 import io.leeway.core.catalog.StandingQuery;
 import io.leeway.core.metric.Metric;
-import io.leeway.protocol.time.Rhythm;
-import io.leeway.simulation.invariant.Witness;
+import io.leeway.protocol.time.Timetable;
+import io.leeway.simulation.invariant.InvariantChecker;
 import io.leeway.simulation.truth.Truth;
 import io.leeway.simulation.truth.Values;
 import io.leeway.simulation.world.Conditions;
@@ -132,18 +132,18 @@ final class Installation {
 
   void runBeats(int beats) {
     for (int i = 0; i < beats; i++) {
-      world.timeline().runUntil(Rhythm.DEFAULT.beatAfter(nowUs()) + REST_US);
+      world.timeline().runUntil(Timetable.DEFAULT.beatAfter(nowUs()) + REST_US);
     }
   }
 
   /** Each coordinator's, which must be for the last beat. */
   List<Answer> answers(String id) {
     StandingQuery query =
-        requireNonNull(truth.ledger().catalog().queries().get(id), "no such query");
+        requireNonNull(truth.catalogHistory().catalog().queries().get(id), "no such query");
     List<Answer> answers =
-        world.coordinators().stream().map(host -> host.desk().latest(query)).toList();
+        world.coordinators().stream().map(host -> host.coordinatorApi().latest(query)).toList();
     assertThat(answers)
-        .allMatch(answer -> answer.timestampUs() == Rhythm.DEFAULT.beatAtOrBefore(nowUs()));
+        .allMatch(answer -> answer.timestampUs() == Timetable.DEFAULT.beatAtOrBefore(nowUs()));
     return answers;
   }
 
@@ -154,9 +154,9 @@ final class Installation {
     return taken;
   }
 
-  private Audience listenTo(Host host) {
-    Witness witness = new Witness(truth);
-    return new Audience() {
+  private AnswerListener listenTo(Host host) {
+    InvariantChecker witness = new InvariantChecker(truth);
+    return new AnswerListener() {
       @Override
       public void onAnswers(List<Answer> answers) {
         witness.onAnswers(answers);

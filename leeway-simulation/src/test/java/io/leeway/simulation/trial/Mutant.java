@@ -27,7 +27,7 @@ final class Mutant implements AutoCloseable {
   /**
    * Replaces some code, which must occur exactly once. White space does not matter.
    *
-   * @param type a class under io.leeway, such as "core.answer.Finding"
+   * @param type a class under io.leeway, such as "core.answer.TermResult"
    */
   record Patch(String type, String code, String replacement) {
     Path file() {

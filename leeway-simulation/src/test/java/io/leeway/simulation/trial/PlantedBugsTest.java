@@ -27,8 +27,8 @@ class PlantedBugsTest {
             "BitSet vouched = digest.present();",
             """
             BitSet vouched = (BitSet) digest.present().clone();
-            for (int source = 0; source < mirror.zone().size(); source++) {
-              boolean known = !mirror.metrics().isEmpty() && mirror.last(source, 0) != null;
+            for (int source = 0; source < relaySession.zone().size(); source++) {
+              boolean known = !relaySession.metrics().isEmpty() && relaySession.last(source, 0) != null;
               if (digest.complete() && known) vouched.set(source);
             }
             """)),
@@ -37,16 +37,16 @@ class PlantedBugsTest {
     A_SHRINK_COUNTS_BEFORE_IT_IS_CONFIRMED(
         "Containment",
         new Patch(
-            "core.zone.Post",
-            "send(new Rules(mirror.session(), orders));",
+            "core.zone.OwnedZone",
+            "send(new FilterRules(relaySession.session(), orders));",
             """
-            send(new Rules(mirror.session(), orders));
+            send(new FilterRules(relaySession.session(), orders));
             for (ForSource order : orders) {
               var hoped = new ArrayList<io.leeway.core.link.Sample>();
-              for (int m = 0; m < mirror.metrics().size(); m++) {
-                var was = mirror.last(order.position(), m);
+              for (int m = 0; m < relaySession.metrics().size(); m++) {
+                var was = relaySession.last(order.position(), m);
                 if (was == null || m >= order.rules().size()) break;
-                var metric = mirror.metrics().get(m);
+                var metric = relaySession.metrics().get(m);
                 var value = metric.range(was.reading());
                 var rule = order.rules().get(m);
                 double reach = rule.reach().at(value.lo());
@@ -57,11 +57,11 @@ class PlantedBugsTest {
                 hoped.add(new io.leeway.core.link.Sample(
                     was.reading(), filter, was.centre(), was.noise(), was.extremes()));
               }
-              if (hoped.size() == mirror.metrics().size()) {
+              if (hoped.size() == relaySession.metrics().size()) {
                 try {
-                  var held = Mirror.class.getDeclaredField("held");
+                  var held = RelaySession.class.getDeclaredField("held");
                   held.setAccessible(true);
-                  ((Object[]) held.get(mirror))[order.position()] =
+                  ((Object[]) held.get(relaySession))[order.position()] =
                       hoped.toArray(new io.leeway.core.link.Sample[0]);
                 } catch (ReflectiveOperationException e) {
                   throw new AssertionError(e);
@@ -74,12 +74,12 @@ class PlantedBugsTest {
     A_POOL_SHRINKS_BEFORE_IT_IS_CONFIRMED(
         "Containment",
         new Patch(
-            "core.evidence.Mirror",
-            "return plans.getOrDefault(id, Plan.NONE);",
+            "core.evidence.RelaySession",
+            "return plans.getOrDefault(id, PoolPlan.NONE);",
             """
-            Plan confirmed = plans.getOrDefault(id, Plan.NONE);
-            List<Plan.Pool> ordered = plans.lastEntry().getValue().pools();
-            return new Plan(id, confirmed.pools().stream()
+            PoolPlan confirmed = plans.getOrDefault(id, PoolPlan.NONE);
+            List<PoolPlan.Pool> ordered = plans.lastEntry().getValue().pools();
+            return new PoolPlan(id, confirmed.pools().stream()
                 .map(old -> ordered.stream().filter(pool -> pool.group().equals(old.group()))
                     .findAny().orElse(old))
                 .toList());
@@ -92,26 +92,27 @@ class PlantedBugsTest {
     A_SILENT_SOURCE_IS_FORGOTTEN_AT_FAILOVER(
         "Membership",
         new Patch(
-            "core.round.Answering",
-            "return new Finding(instantUs, expiresUs, metric, scope.members(), summary, assumed);",
+            "core.round.QueryEvaluator",
+            "return new TermResult(instantUs, expiresUs, metric, scope.members(), summary, assumed);",
             """
             int members = scope.members();
             for (var slice : scope.slices()) {
-              var mirror = around.mirrors().get(slice.zone().number());
-              if (mirror != null && verdict.isGiven() && mirror.matches(roster)) {
+              var relaySession = context.relaySessions().get(slice.zone().number());
+              if (relaySession != null && deadline.isGiven() && relaySession.matches(roster)) {
                 for (int i = 0; i < slice.positions().size(); i++) {
-                  if (mirror.last(slice.positions().get(i), 0) == null) members--;
+                  if (relaySession.last(slice.positions().get(i), 0) == null) members--;
                 }
               }
             }
             if (members != summary.reporting()) members = scope.members();
-            return new Finding(instantUs, expiresUs, metric, members, summary, assumed);
+            return new TermResult(instantUs, expiresUs, metric, members, summary, assumed);
             """)),
 
     /** The partials of two coordinators that both have a zone are both added in. */
     A_SITE_IS_COUNTED_TWICE(
         "Containment|Membership|Lease",
-        new Patch("core.round.Tally", "&& !sheet.zones.intersects(countedZones)", "")),
+        new Patch(
+            "core.round.PartialMerger", "&& !peerPartial.zones.intersects(countedZones)", "")),
 
     /**
      * An agent reports the value at its best guess of the instant, and not the hull of its doubt.
@@ -127,7 +128,7 @@ class PlantedBugsTest {
     AN_ANSWER_IS_LABELLED_BY_A_STALE_REVISION(
         "CurrentRevision",
         new Patch(
-            "core.round.Round", "around.whenCurrent(this::onConfirmed);", "onConfirmed(true);")),
+            "core.round.Round", "context.whenCurrent(this::onConfirmed);", "onConfirmed(true);")),
 
     A_DELETE_IS_ACKNOWLEDGED_BEFORE_IT_IS_DURABLE(
         "Durability",
@@ -142,7 +143,7 @@ class PlantedBugsTest {
     A_LATE_ANSWER_OVERTAKES_A_NEWER_ONE(
         "Order",
         new Patch(
-            "core.round.Bulletin",
+            "core.round.LatestAnswers",
             "return answer.timestampUs() > last.timestampUs();",
             "return true;")),
 
@@ -152,7 +153,7 @@ class PlantedBugsTest {
     A_BOUND_IS_TAKEN_AS_TWICE_AS_LOOSE(
         "Width",
         new Patch(
-            "core.answer.Finding",
+            "core.answer.TermResult",
             "range.width() <= allowedWidth",
             "range.width() <= 2 * allowedWidth")),
 
@@ -166,12 +167,14 @@ class PlantedBugsTest {
     A_RANK_IGNORES_THE_MISSING(
         "TrueRanking",
         new Patch(
-            "core.answer.Finding", "summary.reporting(), missing())", "summary.reporting(), 0)")),
+            "core.answer.TermResult",
+            "summary.reporting(), missing())",
+            "summary.reporting(), 0)")),
 
     A_GROUP_THAT_IS_ALL_SILENT_IS_LEFT_OUT(
         "TrueGroups",
         new Patch(
-            "core.round.Drafts",
+            "core.round.AnswerBuilder",
             "estimates.add(new Answer.Group(group.labels(), estimate));",
             """
             if (estimates.isEmpty() || estimate.range() != null) {
@@ -182,7 +185,7 @@ class PlantedBugsTest {
     A_VALUE_OUTSIDE_ITS_RANGE_IS_TAKEN_TO_BE_INSIDE(
         "Containment|TrueAlerts|TrueRanking",
         new Patch(
-            "core.relay.Testimony",
+            "core.relay.SourceReport",
             "Interval value = metric.ticks(reading.lo(), reading.hi());",
             """
             if (reading.lo() > metric.max()) {

@@ -17,9 +17,9 @@ class TrialTest {
   void everyPromiseHoldsAndTheClusterRecovers() throws InterruptedException {
     int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
 
-    Findings findings = Campaign.run(1, SEEDS, threads, finished -> {});
+    TrialResults findings = Campaign.run(1, SEEDS, threads, finished -> {});
 
-    Tally checked = findings.checked();
+    CheckCounts checked = findings.checked();
     assertThat(findings.failures())
         .as("replay one with ./leeway simulate --seed S --trace")
         .isEmpty();

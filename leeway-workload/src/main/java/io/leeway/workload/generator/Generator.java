@@ -31,9 +31,9 @@ public final class Generator {
   private final Outline outline;
   private final Fleet fleet;
   private final List<BitSet> struck;
-  private final double[] fleetTide;
+  private final double[] fleetScaleFactor;
 
-  private Generator(Recipe recipe, List<Fault> faults, Dice dice) {
+  private Generator(Recipe recipe, List<Fault> faults, Distributions dice) {
     this.recipe = recipe;
     this.faults = faults;
     this.outline =
@@ -47,7 +47,7 @@ public final class Generator {
                 .toList());
     this.fleet = Servers.make(recipe.sources(), dice.split());
     this.struck = faults.stream().map(fault -> fleet.select(fault.sources())).toList();
-    this.fleetTide = Signal.tide(recipe.steps(), dice.split());
+    this.fleetScaleFactor = Signal.scaleFactor(recipe.steps(), dice.split());
   }
 
   /**
@@ -63,7 +63,7 @@ public final class Generator {
   public static Workload write(Recipe recipe, List<Fault> faults, Shard shard, Path folder)
       throws IOException {
     Files.createDirectories(folder);
-    Dice dice = new Dice(recipe.seed());
+    Distributions dice = new Distributions(recipe.seed());
     Generator generator = new Generator(recipe, faults, dice.split());
     Values values = Values.create(folder, generator.outline, recipe.sources());
     generator.fill(values, shard, dice.split());
@@ -79,20 +79,22 @@ public final class Generator {
     return WorkloadFolder.read(folder);
   }
 
-  private void fill(Values values, Shard shard, Dice dice) {
-    Map<String, double[]> siteTides = new HashMap<>();
-    List<double[]> tides =
+  private void fill(Values values, Shard shard, Distributions dice) {
+    Map<String, double[]> siteScaleFactors = new HashMap<>();
+    List<double[]> scaleFactors =
         fleet.servers().stream()
             .map(
-                s -> siteTides.computeIfAbsent(s.site(), site -> Signal.tide(recipe.steps(), dice)))
+                s ->
+                    siteScaleFactors.computeIfAbsent(
+                        s.site(), site -> Signal.scaleFactor(recipe.steps(), dice)))
             .toList();
-    List<Dice> ownDice = fleet.servers().stream().map(server -> dice.split()).toList();
+    List<Distributions> ownDice = fleet.servers().stream().map(server -> dice.split()).toList();
     IntStream.of(shard.sources(fleet))
         .parallel()
-        .forEach(source -> fill(values, source, tides.get(source), ownDice.get(source)));
+        .forEach(source -> fill(values, source, scaleFactors.get(source), ownDice.get(source)));
   }
 
-  private void fill(Values values, int source, double[] siteTide, Dice dice) {
+  private void fill(Values values, int source, double[] siteScaleFactor, Distributions dice) {
     List<Fault> own =
         IntStream.range(0, faults.size())
             .filter(line -> struck.get(line).get(source))
@@ -102,7 +104,8 @@ public final class Generator {
       Metric metric = outline.metrics().get(index);
       Signal signal = new Signal(Quantity.ofMetric(index), recipe, dice);
       for (int step = 0; step < recipe.steps(); step++) {
-        double value = signal.next(siteTide[step], fleetTide[step]) * disturbance(own, step);
+        double value =
+            signal.next(siteScaleFactor[step], fleetScaleFactor[step]) * disturbance(own, step);
         double rounded = Math.rint(value / metric.resolution()) * metric.resolution();
         values.set(
             step, source, index, (float) Math.max(metric.min(), Math.min(metric.max(), rounded)));

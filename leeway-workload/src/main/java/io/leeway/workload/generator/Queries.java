@@ -35,18 +35,18 @@ final class Queries {
 
   private final Recipe recipe;
   private final Fleet fleet;
-  private final Dice dice;
+  private final Distributions dice;
   private final List<Operation> operations = new ArrayList<>();
   private final List<Operation.Put> standing = new ArrayList<>();
   private int made;
 
-  private Queries(Recipe recipe, Fleet fleet, Dice dice) {
+  private Queries(Recipe recipe, Fleet fleet, Distributions dice) {
     this.recipe = recipe;
     this.fleet = fleet;
     this.dice = dice;
   }
 
-  static List<Operation> make(Recipe recipe, Fleet fleet, Dice dice) {
+  static List<Operation> make(Recipe recipe, Fleet fleet, Distributions dice) {
     Queries queries = new Queries(recipe, fleet, dice);
     for (int i = 0; i < recipe.queries(); i++) {
       queries.add(0);

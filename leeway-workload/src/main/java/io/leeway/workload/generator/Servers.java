@@ -21,7 +21,7 @@ final class Servers {
 
   private Servers() {}
 
-  static Fleet make(int count, Dice dice) {
+  static Fleet make(int count, Distributions dice) {
     double medianSite = Math.min(MEDIAN_SITE, (double) count / FEWEST_SITES);
     int pools = Math.max(4, count / SOURCES_PER_POOL);
     int stepMs = 1_000 / Recipe.STEPS_PER_SECOND;

@@ -11,14 +11,14 @@ final class Signal {
   private final Quantity quantity;
   private final Profile profile;
   private final double noise;
-  private final Dice dice;
+  private final Distributions dice;
   private final double level;
   private final double jitter;
   private final double whiteShare;
   private double wander;
   private double spike;
 
-  Signal(Quantity quantity, Recipe recipe, Dice dice) {
+  Signal(Quantity quantity, Recipe recipe, Distributions dice) {
     this.quantity = quantity;
     this.profile = recipe.profile();
     this.noise = recipe.noise();
@@ -30,24 +30,24 @@ final class Signal {
   }
 
   /** A walk that many signals can follow together, with a standard deviation of 1. */
-  static double[] tide(int steps, Dice dice) {
-    double[] tide = new double[steps];
+  static double[] scaleFactor(int steps, Distributions dice) {
+    double[] scaleFactor = new double[steps];
     for (int step = 1; step < steps; step++) {
-      tide[step] = MEMORY * tide[step - 1] + dice.normal() / SETTLED_DEVIATION;
+      scaleFactor[step] = MEMORY * scaleFactor[step - 1] + dice.normal() / SETTLED_DEVIATION;
     }
-    return tide;
+    return scaleFactor;
   }
 
-  double next(double siteTide, double fleetTide) {
+  double next(double siteScaleFactor, double fleetScaleFactor) {
     wander = MEMORY * wander + dice.normal();
     return switch (profile) {
       case EVERYDAY ->
-          level * StrictMath.exp(jitter * wander + 0.01 * noise * siteTide)
+          level * StrictMath.exp(jitter * wander + 0.01 * noise * siteScaleFactor)
               + (quantity == Quantity.ERROR_RATE ? nextSpike(0.0001) : 0);
       case WHITE_NOISE -> level * (1 + whiteShare * dice.normal());
       case SPIKES -> nextSpike(0.002 * noise);
       case NEAR_ZERO -> level * jitter * wander;
-      case LOCKSTEP -> level * StrictMath.exp(0.15 * noise * fleetTide);
+      case LOCKSTEP -> level * StrictMath.exp(0.15 * noise * fleetScaleFactor);
     };
   }
 

@@ -17,7 +17,7 @@ final class Containment {
   private final Truth truth;
   private final Offences offences;
 
-  private record Claim(QueryHistory query, Seen answer) {}
+  private record Claim(QueryHistory query, ReceivedAnswer answer) {}
 
   Containment(History history, Truth truth, Offences offences) {
     this.history = history;
@@ -51,9 +51,9 @@ final class Containment {
         .forEach(notice -> offences.add(Offence.FALSE_NOTICE, notice, "no member went that far"));
   }
 
-  private boolean makesSense(Seen answer) {
+  private boolean makesSense(ReceivedAnswer answer) {
     long latestUs = answer.receivedUs() + history.run.clockSlackUs() + FUTURE_GRACE_US;
-    if (answer.timestampUs() == Seen.NONE || !(answer.lo() <= answer.hi())) {
+    if (answer.timestampUs() == ReceivedAnswer.NONE || !(answer.lo() <= answer.hi())) {
       offences.add(Offence.NONSENSE, answer, "it has no timestamp, or its interval is inverted");
     } else if (answer.bounded() && !Double.isFinite(answer.hi() - answer.lo())) {
       offences.add(Offence.NONSENSE, answer, "it is bounded but not finite");
@@ -65,7 +65,7 @@ final class Containment {
     return false;
   }
 
-  private void check(QueryHistory query, Seen answer, Snapshot snapshot) {
+  private void check(QueryHistory query, ReceivedAnswer answer, Snapshot snapshot) {
     Expression expression = query.expression;
     if (query.members.length == 0 && expression.aggregate() != Aggregate.SUM) {
       if (answer.bounded()) {
@@ -73,7 +73,7 @@ final class Containment {
       }
       return;
     }
-    Possibilities held = snapshot.of(expression, query.members, !answer.bounded());
+    PossibleValues held = snapshot.of(expression, query.members, !answer.bounded());
     if (answer.bounded() && held.blanks() > 0) {
       offences.add(Offence.CONTAINMENT, answer, held.blanks() + " members had no value yet");
     } else if (!held.admit(expression, answer.lo(), answer.hi())) {

@@ -31,13 +31,14 @@ final class Durability {
         .filter(other -> other.row().line() < put.row().line() && other.ackedUs() <= put.sentUs())
         .mapToLong(Request::revision)
         .max()
-        .orElse(Seen.NONE);
+        .orElse(ReceivedAnswer.NONE);
   }
 
   private static void checkListing(QueryHistory query, @Nullable Long listed, Offences offences) {
-    long promised = query.puts.stream().mapToLong(Request::revision).max().orElse(Seen.NONE);
+    long promised =
+        query.puts.stream().mapToLong(Request::revision).max().orElse(ReceivedAnswer.NONE);
     if (listed == null) {
-      if (promised != Seen.NONE && query.delete == null) {
+      if (promised != ReceivedAnswer.NONE && query.delete == null) {
         offences.add(Offence.DURABILITY, query.id, "acknowledged but not listed");
       }
     } else if (query.delete != null && query.delete.acked()) {

@@ -30,7 +30,7 @@ final class History {
   final Run run;
   final Map<String, QueryHistory> queries = new LinkedHashMap<>();
   final List<Request<Operation>> requests = new ArrayList<>();
-  final List<Incident> incidents = new ArrayList<>();
+  final List<RecordedFault> incidents = new ArrayList<>();
 
   History(Workload workload, RecordFolder record, Offences offences) throws IOException {
     this.workload = workload;
@@ -41,9 +41,9 @@ final class History {
     for (AnswerRow row : record.answers().read()) {
       QueryHistory query = queries.get(row.query());
       if (query == null) {
-        offences.add(Offence.NONSENSE, new Seen(row), "no such query was put");
+        offences.add(Offence.NONSENSE, new ReceivedAnswer(row), "no such query was put");
       } else {
-        query.add(new Seen(row));
+        query.add(new ReceivedAnswer(row));
       }
     }
   }
@@ -92,7 +92,7 @@ final class History {
               .collect(Collectors.toSet());
       Span span = new Span(row.startUs(), row.endUs());
       incidents.add(
-          new Incident(row.line(), fault.kind(), span, affected.cardinality(), dependent));
+          new RecordedFault(row.line(), fault.kind(), span, affected.cardinality(), dependent));
     }
   }
 

@@ -42,10 +42,10 @@ public final class Judge {
         measurer.figures(notices.size(), worstLagUs));
   }
 
-  private static void checkOrder(List<Seen> stream, Offences offences) {
-    long previousUs = Seen.NONE;
-    for (Seen answer : stream) {
-      if (answer.timestampUs() != Seen.NONE) {
+  private static void checkOrder(List<ReceivedAnswer> stream, Offences offences) {
+    long previousUs = ReceivedAnswer.NONE;
+    for (ReceivedAnswer answer : stream) {
+      if (answer.timestampUs() != ReceivedAnswer.NONE) {
         if (answer.timestampUs() < previousUs) {
           offences.add(Offence.ORDER, answer, "it follows one stamped " + previousUs);
         }

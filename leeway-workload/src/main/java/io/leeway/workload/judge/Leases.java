@@ -23,7 +23,7 @@ final class Leases {
   }
 
   static void check(History history, Offences offences) {
-    for (Incident incident : history.incidents) {
+    for (RecordedFault incident : history.incidents) {
       if (incident.kind().silences()) {
         Leases leases = new Leases(incident.span(), history.run.clockSlackUs(), offences);
         for (QueryHistory query : incident.dependent()) {
@@ -34,12 +34,12 @@ final class Leases {
     }
   }
 
-  private void check(List<Seen> stream, long owedUntilUs) {
+  private void check(List<ReceivedAnswer> stream, long owedUntilUs) {
     boolean mustFlag = silence.lengthUs() > MUST_FLAG_AFTER_US;
     long deadlineUs = silence.fromUs() + FLAG_WITHIN_US + slackUs;
     Span unheard =
         new Span(silence.fromUs() + IN_FLIGHT_US + slackUs + 1, silence.untilUs() - slackUs);
-    for (Seen answer : stream) {
+    for (ReceivedAnswer answer : stream) {
       if (!answer.bounded() || answer.receivedUs() >= unheard.untilUs()) {
         continue;
       }
@@ -54,21 +54,22 @@ final class Leases {
     }
   }
 
-  private void checkFlagged(List<Seen> stream, long deadlineUs, boolean stillSilent) {
+  private void checkFlagged(List<ReceivedAnswer> stream, long deadlineUs, boolean stillSilent) {
     int atStart = latestAt(stream, silence.fromUs() - slackUs);
     int atDeadline = latestAt(stream, deadlineUs);
     if (atDeadline < 0 || !stream.get(atDeadline).bounded()) {
       return;
     }
     boolean neverFlagged =
-        atStart >= 0 && stream.subList(atStart, atDeadline).stream().allMatch(Seen::bounded);
+        atStart >= 0
+            && stream.subList(atStart, atDeadline).stream().allMatch(ReceivedAnswer::bounded);
     if (stillSilent || neverFlagged) {
       offences.add(
           Offence.LEASE, stream.get(atDeadline), "it stood 3 s into the silence " + silence);
     }
   }
 
-  private static int latestAt(List<Seen> stream, long instantUs) {
+  private static int latestAt(List<ReceivedAnswer> stream, long instantUs) {
     return (int) stream.stream().takeWhile(answer -> answer.receivedUs() <= instantUs).count() - 1;
   }
 }

@@ -27,7 +27,7 @@ final class Measurer {
   }
 
   Figures figures(int notices, long worstLagUs) {
-    List<Incident> foreground =
+    List<RecordedFault> foreground =
         history.incidents.stream()
             .filter(incident -> !history.workload.faults().get(incident.line()).background())
             .toList();
@@ -37,8 +37,8 @@ final class Measurer {
         count(Status.WIDENED),
         count(Status.UNAVAILABLE),
         notices,
-        Beliefs.boundedShare(queries, List.of(measured)),
-        Beliefs.boundedShare(queries, measured.without(troubled)),
+        HeldAnswers.boundedShare(queries, List.of(measured)),
+        HeldAnswers.boundedShare(queries, measured.without(troubled)),
         seconds(
             answers()
                 .filter(answer -> answer.bounded() && measured.holds(answer.receivedUs()))
@@ -61,7 +61,7 @@ final class Measurer {
         foreground.parallelStream().map(this::figures).toList());
   }
 
-  private Figures.OfFault figures(Incident incident) {
+  private Figures.OfFault figures(RecordedFault incident) {
     Span span = incident.span();
     boolean silences = incident.kind().silences();
     List<QueryHistory> standing =
@@ -79,14 +79,14 @@ final class Measurer {
         span.lengthUs() / 1e6,
         incident.sources(),
         incident.dependent().size(),
-        silences ? Beliefs.secondsUntilFlagged(standing, toFlag) : null,
-        Beliefs.secondsUntilBounded(standing, toRecover, span.fromUs()),
-        Beliefs.boundedShare(incident.dependent(), troubled),
-        Beliefs.boundedShare(independent, troubled),
+        silences ? HeldAnswers.secondsUntilFlagged(standing, toFlag) : null,
+        HeldAnswers.secondsUntilBounded(standing, toRecover, span.fromUs()),
+        HeldAnswers.boundedShare(incident.dependent(), troubled),
+        HeldAnswers.boundedShare(independent, troubled),
         peak(span));
   }
 
-  private Stream<Seen> answers() {
+  private Stream<ReceivedAnswer> answers() {
     return queries.stream().flatMap(QueryHistory::answers);
   }
 
@@ -127,7 +127,7 @@ final class Measurer {
     return 100 * messagesPerSecond / history.workload.streamingMessagesPerSecond();
   }
 
-  private static Span withAftermath(Incident incident) {
+  private static Span withAftermath(RecordedFault incident) {
     return new Span(incident.span().fromUs(), incident.span().untilUs() + AFTERMATH_US);
   }
 

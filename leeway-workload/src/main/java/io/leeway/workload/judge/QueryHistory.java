@@ -18,7 +18,7 @@ final class QueryHistory {
   final List<Request<Operation.Put>> puts = new ArrayList<>();
   @Nullable Request<Operation.Delete> delete;
 
-  private final Map<Integer, List<Seen>> answersByClient = new HashMap<>();
+  private final Map<Integer, List<ReceivedAnswer>> answersByClient = new HashMap<>();
 
   QueryHistory(String id, Expression expression, int[] members) {
     this.id = id;
@@ -26,16 +26,16 @@ final class QueryHistory {
     this.members = members;
   }
 
-  void add(Seen answer) {
+  void add(ReceivedAnswer answer) {
     answersByClient.computeIfAbsent(answer.row().client(), c -> new ArrayList<>()).add(answer);
   }
 
   /** What each client received, in order. If nobody received anything, that is one empty stream. */
-  Collection<List<Seen>> streams() {
+  Collection<List<ReceivedAnswer>> streams() {
     return answersByClient.isEmpty() ? List.of(List.of()) : answersByClient.values();
   }
 
-  Stream<Seen> answers() {
+  Stream<ReceivedAnswer> answers() {
     return answersByClient.values().stream().flatMap(List::stream);
   }
 

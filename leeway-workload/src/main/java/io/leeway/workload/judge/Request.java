@@ -19,6 +19,6 @@ record Request<T extends Operation>(T operation, OperationRow row) {
   }
 
   long revision() {
-    return row.revision() == null ? Seen.NONE : row.revision();
+    return row.revision() == null ? ReceivedAnswer.NONE : row.revision();
   }
 }

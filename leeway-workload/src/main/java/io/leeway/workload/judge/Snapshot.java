@@ -31,7 +31,7 @@ final class Snapshot {
    * @param blanksAllowed whether a member that may have no value yet can count as anything in the
    *     metric's range; if not, it counts as its first value, provided that one was on its way
    */
-  Possibilities of(Expression expression, int[] members, boolean blanksAllowed) {
+  PossibleValues of(Expression expression, int[] members, boolean blanksAllowed) {
     int metric = workload.outline().metricIndex(expression.metric());
     double[] certain = new double[members.length];
     int certainCount = 0;
@@ -51,7 +51,7 @@ final class Snapshot {
         choices.add(held);
       }
     }
-    return new Possibilities(
+    return new PossibleValues(
         Arrays.copyOf(certain, certainCount),
         choices,
         blanks,

@@ -11,11 +11,15 @@ final class Widths {
   static void check(History history, Offences offences) {
     long slackUs = history.run.clockSlackUs();
     for (QueryHistory query : history.queries.values()) {
-      query.answers().filter(Seen::bounded).forEach(a -> check(query, a, slackUs, offences));
+      query
+          .answers()
+          .filter(ReceivedAnswer::bounded)
+          .forEach(a -> check(query, a, slackUs, offences));
     }
   }
 
-  private static void check(QueryHistory query, Seen answer, long slackUs, Offences offences) {
+  private static void check(
+      QueryHistory query, ReceivedAnswer answer, long slackUs, Offences offences) {
     List<Request<Put>> sent =
         query.puts.stream().filter(put -> put.sentUs() <= answer.receivedUs() + slackUs).toList();
     List<Request<Put>> named = named(sent, answer.revision());
@@ -30,7 +34,7 @@ final class Widths {
 
   /** A bound that was acknowledged before the answer's timestamp binds it, whatever it names. */
   private static void checkAgainstNewerBound(
-      Seen answer, List<Request<Put>> sent, long slackUs, Offences offences) {
+      ReceivedAnswer answer, List<Request<Put>> sent, long slackUs, Offences offences) {
     Request<Put> newer =
         sent.stream()
             .filter(put -> put.revision() > answer.revision())
@@ -59,9 +63,9 @@ final class Widths {
     return put.acked() ? put.revision() >= first.revision() : put.row().line() > first.row().line();
   }
 
-  private static boolean meets(Seen answer, Request<Put> put) {
+  private static boolean meets(ReceivedAnswer answer, Request<Put> put) {
     double rounding =
-        Possibilities.ROUNDING * Math.max(Math.abs(answer.lo()), Math.abs(answer.hi()));
+        PossibleValues.ROUNDING * Math.max(Math.abs(answer.lo()), Math.abs(answer.hi()));
     double allowed = put.operation().bound().allowedWidth(answer.lo(), answer.hi());
     return answer.hi() - answer.lo() <= allowed + rounding;
   }

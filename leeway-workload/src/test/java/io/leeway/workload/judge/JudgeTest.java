@@ -13,7 +13,10 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Each offence, beside the nearest thing that is allowed. {@link Story} gives the true values. */
+/**
+ * Each offence, beside the nearest thing that is allowed. {@link HandMadeRun} gives the true
+ * values.
+ */
 class JudgeTest {
   @TempDir Path folder;
 
@@ -22,9 +25,10 @@ class JudgeTest {
     double[] truthAtOneSecond = {63, 21, 11, 31, 21};
     for (Aggregate aggregate : Aggregate.values()) {
       double truth = truthAtOneSecond[aggregate.ordinal()];
-      passes(new Story(aggregate).bounded(1.5, truth, truth));
-      commits(Offence.CONTAINMENT, new Story(aggregate).bounded(1.5, truth + 0.001, truth + 1));
-      commits(Offence.CONTAINMENT, new Story(aggregate).widened(1.5, 0, truth - 0.001));
+      passes(new HandMadeRun(aggregate).bounded(1.5, truth, truth));
+      commits(
+          Offence.CONTAINMENT, new HandMadeRun(aggregate).bounded(1.5, truth + 0.001, truth + 1));
+      commits(Offence.CONTAINMENT, new HandMadeRun(aggregate).widened(1.5, 0, truth - 0.001));
     }
   }
 
@@ -34,8 +38,8 @@ class JudgeTest {
     commits(Offence.CONTAINMENT, sum().bounded(1.005, 61.2, 61.8));
     commits(Offence.CONTAINMENT, sum().bounded(1.011, 61, 62));
     passes(sum().bounded(1.011, 61, 62).slack(0.002));
-    passes(new Story(Aggregate.MAX).bounded(1.005, 30, 30).bounded(1.005, 31, 31));
-    commits(Offence.CONTAINMENT, new Story(Aggregate.MAX).bounded(1.005, 30.2, 30.8));
+    passes(new HandMadeRun(Aggregate.MAX).bounded(1.005, 30, 30).bounded(1.005, 31, 31));
+    commits(Offence.CONTAINMENT, new HandMadeRun(Aggregate.MAX).bounded(1.005, 30.2, 30.8));
   }
 
   @Test
@@ -114,7 +118,7 @@ class JudgeTest {
     commits(Offence.DURABILITY, sum().put(1, new Bound(2, 0), 2L));
     commits(Offence.DURABILITY, sum().put(1, new Bound(2, 0), 1L));
     commits(Offence.DURABILITY, sum().delete(1, 2));
-    Story lost = sum();
+    HandMadeRun lost = sum();
     lost.catalog.clear();
     commits(Offence.DURABILITY, lost);
     passes(lost.delete(1, 2));
@@ -124,15 +128,16 @@ class JudgeTest {
 
   @Test
   void aNoticeNeedsAWitnessInItsSpan() throws IOException {
-    passes(new Story(Aggregate.MAX).notice(1.5, 2.5, 32.0, null));
-    commits(Offence.FALSE_NOTICE, new Story(Aggregate.MAX).notice(1.5, 1.9, 32.0, null));
-    passes(new Story(Aggregate.MIN).notice(1.5, 2.5, null, 11.0));
-    commits(Offence.FALSE_NOTICE, new Story(Aggregate.MIN).notice(2.1, 2.5, null, 11.0));
+    passes(new HandMadeRun(Aggregate.MAX).notice(1.5, 2.5, 32.0, null));
+    commits(Offence.FALSE_NOTICE, new HandMadeRun(Aggregate.MAX).notice(1.5, 1.9, 32.0, null));
+    passes(new HandMadeRun(Aggregate.MIN).notice(1.5, 2.5, null, 11.0));
+    commits(Offence.FALSE_NOTICE, new HandMadeRun(Aggregate.MIN).notice(2.1, 2.5, null, 11.0));
   }
 
   @Test
   void measuresAvailabilityRecoveryAndTraffic() throws IOException {
-    Story story = sum().bounded(1.5, 63, 63).cut(2, 8).widened(3.9, 0, 300).bounded(8.9, 84, 84);
+    HandMadeRun story =
+        sum().bounded(1.5, 63, 63).cut(2, 8).widened(3.9, 0, 300).bounded(8.9, 84, 84);
 
     Figures figures = story.judge(folder).figures();
 
@@ -145,20 +150,20 @@ class JudgeTest {
     assertThat(figures.traffic().peak().sourceMessagesPercent()).isCloseTo(105, within(1e-9));
   }
 
-  private static Story sum() {
-    return new Story(Aggregate.SUM);
+  private static HandMadeRun sum() {
+    return new HandMadeRun(Aggregate.SUM);
   }
 
-  private static Story listedAt(long revision, Story story) {
+  private static HandMadeRun listedAt(long revision, HandMadeRun story) {
     story.catalog.set(0, new CatalogRow("q", revision));
     return story;
   }
 
-  private void passes(Story story) throws IOException {
+  private void passes(HandMadeRun story) throws IOException {
     assertThat(story.judge(Files.createTempDirectory(folder, "run")).examples()).isEmpty();
   }
 
-  private void commits(Offence offence, Story story) throws IOException {
+  private void commits(Offence offence, HandMadeRun story) throws IOException {
     assertThat(story.judge(Files.createTempDirectory(folder, "run")).offences())
         .containsOnlyKeys(offence);
   }

@@ -1,0 +1,165 @@
+package io.leeway.bench;
+
+import io.leeway.bench.fleet.Secrets;
+import io.leeway.bench.fleet.SimulatedFleet;
+import io.leeway.bench.fleet.Timeline;
+import io.leeway.bench.local.Child;
+import io.leeway.bench.local.ClockErrors;
+import io.leeway.bench.local.Launcher;
+import io.leeway.bench.local.LocalCluster;
+import io.leeway.bench.local.Placement;
+import io.leeway.bench.local.Sizing;
+import io.leeway.bench.local.TemporaryFolder;
+import io.leeway.bench.role.Background;
+import io.leeway.bench.role.Setup;
+import io.leeway.client.LeewayClient;
+import io.leeway.workload.Shard;
+import io.leeway.workload.Workload;
+import io.leeway.workload.generator.Generator;
+import io.leeway.workload.generator.Recipe;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** A small cluster and a simulated fleet to try things on. It keeps nothing once it is stopped. */
+public record DemoCluster(int port, int sources, Consumer<String> out) {
+  public static final int USUAL_PORT = 7400;
+
+  private static final int COORDINATORS = 3;
+  private static final int COORDINATOR_HEAP_MEGABYTES = 256;
+  private static final Duration CLOCK_ERROR = Duration.ofMillis(1);
+
+  /** Every site gets its own relays, so that there are zones to move about. */
+  private static final int ZONE_SIZE = 1;
+
+  /** The fleet's values repeat after this long. */
+  private static final int LOOP_SECONDS = 600;
+
+  private static final long STARTUP_US = 90_000_000;
+  private static final long CHECK_EVERY_US = 250_000;
+
+  /** A process that the user kills stays down for long enough to see the others take over. */
+  private static final long DOWNTIME_US = 10_000_000;
+
+  private static final Map<String, String> EXAMPLES =
+      Map.of(
+          "total-egress", "sum(egress_mbps) within 1%",
+          "eu-egress", "sum(egress_mbps{region=~\"eu-.*\"}) within 1%",
+          "worst-errors", "max(error_rate) within 0.5",
+          "mean-errors", "avg(error_rate{pool=\"p0\"}) within 0.05",
+          "p99-connections", "quantile(0.99, connections) within 2%");
+
+  /** Runs until the process is stopped or the thread interrupted. */
+  public void run(Launcher.Program program) throws IOException, InterruptedException {
+    Recipe recipe = Recipe.of(sources, LOOP_SECONDS);
+    Sizing sizing = Sizing.of(sources, recipe.metrics());
+    try (TemporaryFolder folder = new TemporaryFolder();
+        Launcher launcher = new Launcher(program, sizing, folder.path().resolve("logs"))) {
+      Path workloadFolder = folder.path().resolve("workload");
+      Workload workload = Generator.write(recipe, List.of(), workloadFolder);
+      LocalCluster cluster =
+          new LocalCluster(
+              shape(),
+              Secrets.NONE,
+              workload,
+              sizing,
+              launcher,
+              new Placement(workload, sizing, folder.path()),
+              folder.path());
+      out.accept("Starting a catalog, %d coordinators and the relays".formatted(COORDINATORS));
+      cluster.startCore();
+      cluster.awaitHealthy();
+      cluster.startRelays(workloadFolder);
+      out.accept("Enrolling %,d simulated servers".formatted(sources));
+      try (Background<?> fleet = Background.run("fleet", () -> playForEver(workload, cluster));
+          LeewayClient client = LeewayClient.builder(cluster.urls()).build()) {
+        Setup setup = new Setup(client, workload, Timeline.nowUs() + STARTUP_US);
+        setup.declareMetrics();
+        setup.awaitFleet();
+        EXAMPLES.forEach(client::putQuery);
+        launcher.check();
+        out.accept(welcome(cluster, folder.path()));
+        reviveForEver(launcher, fleet);
+      }
+    }
+  }
+
+  private LocalCluster.Shape shape() {
+    return new LocalCluster.Shape(
+        1,
+        COORDINATORS,
+        OptionalInt.of(COORDINATOR_HEAP_MEGABYTES),
+        OptionalInt.of(port),
+        Optional.empty(),
+        ClockErrors.everywhere(CLOCK_ERROR),
+        ZONE_SIZE);
+  }
+
+  private static void playForEver(Workload workload, LocalCluster cluster)
+      throws IOException, InterruptedException {
+    Timeline timeline = new Timeline(Timeline.nowUs(), workload.outline());
+    SimulatedFleet.Options options =
+        new SimulatedFleet.Options(
+            cluster.relays(), Shard.WHOLE, 1, Optional.of(CLOCK_ERROR), cluster.secrets());
+    try (SimulatedFleet fleet = new SimulatedFleet(workload, timeline, options)) {
+      fleet.play(Integer.MAX_VALUE, (step, source, beforeUs, afterUs) -> {});
+    }
+  }
+
+  private void reviveForEver(Launcher launcher, Background<?> fleet)
+      throws IOException, InterruptedException {
+    Map<Child, Long> diedAtUs = new HashMap<>();
+    while (!fleet.isDone()) {
+      Timeline.sleepUntil(Timeline.nowUs() + CHECK_EVERY_US);
+      for (Child child : launcher.children()) {
+        if (child.isAlive()) {
+          continue;
+        }
+        if (Timeline.nowUs() - diedAtUs.computeIfAbsent(child, c -> Timeline.nowUs())
+            > DOWNTIME_US) {
+          diedAtUs.remove(child);
+          child.restart();
+          out.accept(
+              "%s had stopped, and is back as process %d".formatted(child.name(), child.pid()));
+        }
+      }
+    }
+    fleet.await();
+  }
+
+  private String welcome(LocalCluster cluster, Path folder) {
+    String servers = cluster.urls().stream().map(URI::toString).collect(Collectors.joining(","));
+    return """
+
+        Leeway is up. See it in a browser at %s
+
+        Its servers have the metrics egress_mbps, connections and error_rate, and the
+        labels site, region, rack, pool and hardware. In another terminal, try:
+        %s
+          ./leeway watch
+          ./leeway query add mine 'sum(connections{region="us-east"}) within 2%%'
+          ./leeway status
+          curl %s/v1/queries/total-egress/answer
+
+        Then kill a coordinator while you watch. It will be started again after %d s.
+
+          kill -9 %d
+
+        Logs are in %s. Ctrl-C stops everything and keeps nothing."""
+        .formatted(
+            cluster.urls().get(1),
+            port == USUAL_PORT ? "" : "\n  export LEEWAY_SERVER=" + servers,
+            cluster.urls().get(0),
+            DOWNTIME_US / 1_000_000,
+            cluster.coordinators().get(0).pid(),
+            folder.resolve("logs"));
+  }
+}

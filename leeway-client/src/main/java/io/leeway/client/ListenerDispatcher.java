@@ -1,0 +1,104 @@
+package io.leeway.client;
+
+import io.leeway.client.LatestAnswers.Held;
+import java.lang.System.Logger.Level;
+import java.net.URI;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * What a watch's listener currently believes, and the only caller of that listener. It passes on
+ * changes, drops repeats, and withdraws an answer that expires. Used only on the watch's executor.
+ */
+final class ListenerDispatcher {
+
+  private static final System.Logger LOG = System.getLogger(Watch.class.getName());
+
+  private final WatchListener listener;
+  private final Supplier<Selection> wanted;
+  private final LatestAnswers latest;
+  private final LocalClock clock;
+  private final Map<String, Held> shown = new HashMap<>();
+  private final RecentNotices recentNotices = new RecentNotices();
+
+  /** No shown answer expires before this. */
+  private long nextExpiryUs = Long.MAX_VALUE;
+
+  ListenerDispatcher(
+      WatchListener listener, Supplier<Selection> wanted, LatestAnswers latest, LocalClock clock) {
+    this.listener = listener;
+    this.wanted = wanted;
+    this.latest = latest;
+    this.clock = clock;
+  }
+
+  void show(Event event, ServerTime time) {
+    if (event instanceof Event.Answered answered) {
+      showAnswer(Held.of(answered.answer(), time));
+    } else if (event instanceof Event.Noticed noticed) {
+      showNotice(noticed.notice());
+    } else if (event instanceof Event.Deleted deleted) {
+      shown.remove(deleted.query());
+      tellOf(deleted.query(), () -> listener.onDeleted(deleted.query()));
+    }
+  }
+
+  /** Withdraws what has expired, and returns the local time by which to be called again. */
+  long poll() {
+    if (clock.nowUs() >= nextExpiryUs) {
+      nextExpiryUs = Long.MAX_VALUE;
+      List.copyOf(shown.values()).forEach(this::showAnswer);
+    }
+    return nextExpiryUs;
+  }
+
+  /** After this, a query's current answer counts as news if the query is watched again. */
+  void forget(Set<String> queries) {
+    queries.forEach(shown::remove);
+  }
+
+  void connected(URI coordinator) {
+    tell(() -> listener.onConnected(coordinator));
+  }
+
+  void trouble(URI coordinator, String why) {
+    tell(() -> listener.onTrouble(coordinator, why));
+  }
+
+  private void showAnswer(Held arrived) {
+    String query = arrived.answer().query();
+    if (!wanted.get().includes(query)) {
+      return;
+    }
+    Held now = latest.admit(arrived).at(clock.nowUs());
+    Held before = shown.put(query, now);
+    nextExpiryUs = Math.min(nextExpiryUs, now.goodUntilUs());
+    if (before == null || !before.answer().equals(now.answer())) {
+      tell(() -> listener.onAnswer(now.answer()));
+    }
+  }
+
+  private void showNotice(Notice notice) {
+    if (recentNotices.add(notice, clock.nowUs())) {
+      tellOf(notice.query(), () -> listener.onNotice(notice));
+    }
+  }
+
+  private void tellOf(String query, Runnable call) {
+    if (wanted.get().includes(query)) {
+      tell(call);
+    }
+  }
+
+  /** A listener's bug must not stop the watch: it would leave old answers standing for ever. */
+  private static void tell(Runnable call) {
+    try {
+      call.run();
+    } catch (RuntimeException e) {
+      LOG.log(Level.ERROR, "a watch's listener threw", e);
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package io.leeway.protocol.seal;
+
+import static io.leeway.protocol.wire.WireReader.require;
+
+import io.leeway.protocol.datagram.Datagram;
+import io.leeway.protocol.datagram.DatagramPort;
+import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.wire.MalformedMessageException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Turns datagrams into packets and back. It belongs to its socket's thread. */
+public interface PacketCodec extends DatagramPort {
+  /** Where packets go. Never blocks, and drops what it cannot send. */
+  interface Socket {
+    void send(InetSocketAddress to, byte[] packet);
+  }
+
+  /**
+   * Opens the packet that lies between 0 and the buffer's limit.
+   *
+   * @return null if it was authentic, but served only to agree on a session
+   * @throws MalformedMessageException if it is garbage, forged or replayed. Nothing was sent
+   */
+  @Nullable Datagram receive(InetSocketAddress from, ByteBuffer packet);
+
+  static PacketCodec atSource(String id, Supplier<KeyRing> sourceKeys, Clock clock, Socket socket) {
+    return new AuthenticatedChannel(Side.SOURCE, id, sourceKeys, clock, socket);
+  }
+
+  static PacketCodec atRelay(
+      Supplier<KeyRing> zoneKeys, int maxSources, Clock clock, Socket socket) {
+    return new ZonePacketCodec(zoneKeys, maxSources, clock, socket);
+  }
+
+  /** Seals nothing, and believes anyone. */
+  static PacketCodec plain(Socket socket) {
+    return new PacketCodec() {
+      @Override
+      public void send(InetSocketAddress to, Datagram datagram) {
+        socket.send(to, Datagram.WIRE.encode(datagram));
+      }
+
+      @Override
+      public Datagram receive(InetSocketAddress from, ByteBuffer packet) {
+        require(!Packet.isSealed(packet), "it is sealed, and this end was given no key");
+        return Datagram.WIRE.decode(packet);
+      }
+    };
+  }
+
+  /** Whose packet this claims to be, for a socket that several sources share. */
+  static String claimedSource(ByteBuffer packet) {
+    return Packet.claimedSource(packet);
+  }
+}

@@ -1,0 +1,61 @@
+package io.leeway.protocol.seal;
+
+import io.leeway.protocol.datagram.Datagram;
+import io.leeway.protocol.time.Clock;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A relay's end of the correspondence with every source of its zone. */
+final class ZonePacketCodec implements PacketCodec {
+  private final Supplier<KeyRing> zoneKeys;
+  private final Clock clock;
+  private final Socket socket;
+  private final int maxSources;
+
+  /** The least recently met first. One that is forgotten costs a challenge, and nothing worse. */
+  private final Map<String, AuthenticatedChannel> bySource = new LinkedHashMap<>(16, 0.75f, true);
+
+  ZonePacketCodec(Supplier<KeyRing> zoneKeys, int maxSources, Clock clock, Socket socket) {
+    this.clock = clock;
+    this.zoneKeys = zoneKeys;
+    this.maxSources = maxSources;
+    this.socket = socket;
+  }
+
+  @Override
+  public void send(InetSocketAddress to, Datagram datagram) {
+    AuthenticatedChannel known = bySource.get(datagram.source());
+    (known == null ? meet(datagram.source()) : known).send(to, datagram);
+  }
+
+  @Override
+  public @Nullable Datagram receive(InetSocketAddress from, ByteBuffer bytes) {
+    String source = Packet.claimedSource(bytes);
+    AuthenticatedChannel known = bySource.get(source);
+    if (known != null) {
+      return known.receive(from, bytes);
+    }
+    // Checked before anything is kept, so that forgeries take up no room.
+    Packet.open(bytes, Side.RELAY, zoneKeys.get().forSource(source));
+    return meet(source).receive(from, bytes);
+  }
+
+  int sourcesKnown() {
+    return bySource.size();
+  }
+
+  private AuthenticatedChannel meet(String source) {
+    if (bySource.size() == maxSources) {
+      bySource.remove(bySource.keySet().iterator().next());
+    }
+    AuthenticatedChannel met =
+        new AuthenticatedChannel(
+            Side.RELAY, source, new SourceKeys(zoneKeys, source), clock, socket);
+    bySource.put(source, met);
+    return met;
+  }
+}

@@ -1,0 +1,76 @@
+package io.leeway.protocol.time;
+
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How an agent or a relay knows the time: by round trips to the tier above it, narrowed by its own
+ * wall clock if that has a declared error and no round trip has contradicted it.
+ */
+public final class ClockSync {
+  /** Thousands of years, and yet near enough that no sum or difference of times overflows. */
+  private static final long FARTHEST_US = 1L << 58;
+
+  private final Clock clock;
+  private final WallClock wall;
+  private final boolean errorDeclared;
+  private @Nullable TimeFix measured;
+  private boolean wallRefuted;
+  private int stepsSeen;
+
+  /** Round trips begun before this may have spanned a halt of the monotonic clock. */
+  private long soundSinceUs;
+
+  public ClockSync(Clock clock, OptionalLong declaredErrorUs) {
+    this.clock = clock;
+    this.wall = new WallClock(clock, declaredErrorUs.orElse(0));
+    this.errorDeclared = declaredErrorUs.isPresent();
+    this.soundSinceUs = clock.monotonicUs();
+  }
+
+  /** The time now, or null until a round trip has been made since the start or the last step. */
+  public @Nullable TimeFix now() {
+    TimeFix own = readWall();
+    if (measured == null) {
+      return null;
+    }
+    TimeInterval byRoundTrip = measured.at(own.monotonicUs());
+    wallRefuted |= !byRoundTrip.overlaps(own.time());
+    boolean believeWall = errorDeclared && !wallRefuted;
+    return new TimeFix(
+        own.monotonicUs(), believeWall ? byRoundTrip.intersect(own.time()) : byRoundTrip);
+  }
+
+  /**
+   * The reading of the monotonic clock since which it is known not to have halted. It stands still
+   * while a host sleeps, so earlier readings may be of earlier times than {@link #now} implies.
+   */
+  public long soundSinceUs() {
+    return soundSinceUs;
+  }
+
+  public void onEcho(Echo echo) {
+    readWall();
+    long nowUs = clock.monotonicUs();
+    if (echo.askedAtUs() < soundSinceUs || echo.askedAtUs() > nowUs || !isPlausible(echo.time())) {
+      return;
+    }
+    TimeInterval fresh = echo.arrivingAt(nowUs).time();
+    TimeInterval known = measured == null ? fresh : measured.at(nowUs);
+    measured = new TimeFix(nowUs, known.overlaps(fresh) ? known.intersect(fresh) : fresh);
+  }
+
+  private static boolean isPlausible(TimeInterval time) {
+    return time.earliestUs() > -FARTHEST_US && time.latestUs() < FARTHEST_US;
+  }
+
+  private TimeFix readWall() {
+    TimeFix own = wall.read();
+    if (wall.steps() != stepsSeen) {
+      stepsSeen = wall.steps();
+      soundSinceUs = own.monotonicUs();
+      measured = null;
+    }
+    return own;
+  }
+}

@@ -1,0 +1,167 @@
+package io.leeway.protocol.time;
+
+import static io.leeway.protocol.time.DriftingClock.MAX_DRIFT_PPM;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Random;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.LongRange;
+
+class TimekeeperTest {
+  private static final long DECLARED_ERROR_US = 1_000;
+  private static final long SECOND = 1_000_000;
+
+  private final DriftingClock clock = new DriftingClock();
+
+  @Example
+  void aTimeThatWouldOverflowIsIgnored() {
+    ClockSync misled = new ClockSync(clock, OptionalLong.empty());
+
+    for (long absurdUs : new long[] {Long.MIN_VALUE, Long.MAX_VALUE}) {
+      misled.onEcho(new Echo(clock.monotonicUs(), 0, new TimeInterval(absurdUs, absurdUs)));
+      assertThat(misled.now()).isNull();
+    }
+  }
+
+  @Property
+  void holdsTheTrueTimeWhateverHappensToClocksAndMessages(
+      @ForAll long seed, @ForAll boolean declared) {
+    Random random = new Random(seed);
+    DriftingClock host = new DriftingClock();
+    host.wallErrorUs = random.nextLong(-DECLARED_ERROR_US, DECLARED_ERROR_US);
+    ClockSync keeper =
+        new ClockSync(host, declared ? OptionalLong.of(DECLARED_ERROR_US) : OptionalLong.empty());
+    List<Echo> sent = new ArrayList<>();
+    for (int step = 0; step < 300; step++) {
+      switch (random.nextInt(20)) {
+        case 0 -> host.sleep(random.nextLong(10_000, 100 * SECOND));
+        // A declared error is a promise. It may be broken, but only by more than a round trip.
+        case 1 ->
+            host.wallErrorUs = random.nextBoolean() ? 0 : random.nextInt(-9, 9) * 3_600 * SECOND;
+        case 2, 3 -> host.driftPpm = random.nextInt(-1, 2) * MAX_DRIFT_PPM;
+        case 4, 5, 6 -> sent.add(answer(host, random));
+        case 7, 8 -> keeper.onEcho(answer(host, random));
+        case 9, 10 ->
+            sent.stream()
+                .skip(random.nextInt(sent.size() + 1))
+                .findFirst()
+                .ifPresent(keeper::onEcho);
+        default -> host.pass(duration(random, 2 * SECOND));
+      }
+      TimeFix now = keeper.now();
+      if (now != null) {
+        assertThat(host.trueUs())
+            .as("step %d", step)
+            .isBetween(now.time().earliestUs(), now.time().latestUs());
+      }
+    }
+  }
+
+  @Property
+  void anInstantFallsBetweenItsTwoMonotonicReadings(
+      @ForAll @IntRange(min = -MAX_DRIFT_PPM, max = MAX_DRIFT_PPM) int driftPpm,
+      @ForAll @LongRange(max = SECOND) long startUs,
+      @ForAll @LongRange(max = 100 * SECOND) long gapUs) {
+    DriftingClock host = new DriftingClock();
+    host.driftPpm = driftPpm;
+    host.pass(startUs);
+    TimeFix first = new TimeFix(host.monotonicUs(), new TimeInterval(host.trueUs(), host.trueUs()));
+    host.pass(gapUs);
+    TimeFix second =
+        new TimeFix(host.monotonicUs(), new TimeInterval(host.trueUs(), host.trueUs()));
+
+    assertPlaces(first, second);
+    assertPlaces(second, first);
+  }
+
+  @Example
+  void knowsNothingUntilARoundTripAndThenIsAsSharpAsThat() {
+    ClockSync keeper = new ClockSync(clock, OptionalLong.empty());
+    assertThat(keeper.now()).isNull();
+
+    roundTrip(keeper, 10_000);
+    assertThat(widthUs(keeper)).isBetween(10_000L, 10_020L);
+
+    roundTrip(keeper, 400);
+    roundTrip(keeper, 50_000);
+    assertThat(widthUs(keeper)).as("a slow round trip does not spoil a quick one").isLessThan(450);
+  }
+
+  @Example
+  void aDeclaredErrorSharpensASlowRoundTrip() {
+    ClockSync keeper = new ClockSync(clock, OptionalLong.of(DECLARED_ERROR_US));
+    roundTrip(keeper, 80_000);
+
+    assertThat(widthUs(keeper)).isLessThan(2 * DECLARED_ERROR_US + 100);
+  }
+
+  @Example
+  void aWallClockOnceProvedWrongIsNotBelievedWhenDoubtGrowsToCoverIt() {
+    clock.wallErrorUs = 5_000;
+    ClockSync keeper = new ClockSync(clock, OptionalLong.of(DECLARED_ERROR_US));
+    roundTrip(keeper, 400);
+    keeper.now();
+    clock.pass(60 * SECOND);
+
+    assertThat(requireNonNull(keeper.now()).time().earliestUs())
+        .isLessThanOrEqualTo(clock.trueUs());
+  }
+
+  @Example
+  void aStepTooSmallForARoundTripToSeeIsDoubtedThroughItsProbation() {
+    ClockSync keeper = new ClockSync(clock, OptionalLong.of(DECLARED_ERROR_US));
+    roundTrip(keeper, 80_000);
+    clock.wallErrorUs = 5_000;
+    assertThat(keeper.now()).isNull();
+
+    roundTrip(keeper, 80_000);
+    clock.pass(WallClock.PROBATION_US - SECOND);
+    assertThat(requireNonNull(keeper.now()).time().earliestUs())
+        .isLessThanOrEqualTo(clock.trueUs());
+  }
+
+  /** Takes a question to the tier above, whose own clock is unsure and drifts too. */
+  private static Echo answer(DriftingClock host, Random random) {
+    long askedAtUs = host.monotonicUs();
+    host.pass(duration(random, 200_000));
+    long heldUs = duration(random, 500_000);
+    host.pass(heldUs);
+    long heldByItsClockUs = heldUs + heldUs * MAX_DRIFT_PPM / SECOND * random.nextInt(-1, 2);
+    TimeInterval time =
+        new TimeInterval(
+            host.trueUs() - duration(random, 5_000), host.trueUs() + duration(random, 5_000));
+    return new Echo(askedAtUs, heldByItsClockUs, time);
+  }
+
+  /** Often zero, since a bracket has least to spare when a delay is all in one direction. */
+  private static long duration(Random random, long longestUs) {
+    return random.nextBoolean() ? 0 : random.nextLong(longestUs);
+  }
+
+  private static void assertPlaces(TimeFix known, TimeFix other) {
+    long instantUs = other.time().earliestUs();
+    TimeInterval then = known.at(other.monotonicUs());
+    assertThat(instantUs).isBetween(then.earliestUs(), then.latestUs());
+    assertThat(other.monotonicUs())
+        .isBetween(known.monotonicBefore(instantUs), known.monotonicAfter(instantUs));
+  }
+
+  private void roundTrip(ClockSync keeper, long lengthUs) {
+    long askedAtUs = clock.monotonicUs();
+    clock.pass(lengthUs / 2);
+    Echo echo = new Echo(askedAtUs, 0, new TimeInterval(clock.trueUs(), clock.trueUs()));
+    clock.pass(lengthUs / 2);
+    keeper.onEcho(echo);
+  }
+
+  private static long widthUs(ClockSync keeper) {
+    return requireNonNull(keeper.now()).time().widthUs();
+  }
+}

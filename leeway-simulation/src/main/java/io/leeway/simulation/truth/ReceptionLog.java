@@ -1,0 +1,76 @@
+package io.leeway.simulation.truth;
+
+import io.leeway.protocol.datagram.Order;
+import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.wire.MessageCodec;
+import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.SourceHost;
+import io.leeway.simulation.world.Timeline;
+import io.leeway.simulation.world.Wiretap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** When each source was heard by any relay, and which rhythms it was told. */
+public final class ReceptionLog implements Wiretap {
+  private static final long DEFAULT_BEAT_US = Timetable.DEFAULT.beatUs();
+
+  /** The time from one message to the next, or to now. */
+  public record Silence(long fromUs, long untilUs) {
+    public long lengthUs() {
+      return untilUs - fromUs;
+    }
+  }
+
+  private final Timeline timeline;
+  private final Map<String, TreeSet<Long>> heardAtUs = new HashMap<>();
+
+  /** By source, host and time. Twins share an id, and each keeps to what it was told itself. */
+  private final Map<String, Map<Host, TreeMap<Long, Long>>> beatsToldUs = new HashMap<>();
+
+  ReceptionLog(Timeline timeline) {
+    this.timeline = timeline;
+  }
+
+  @Override
+  public void onReceived(Host from, Host to, MessageCodec.Message message, int bytes) {
+    if (from instanceof SourceHost source) {
+      timesOf(source.config().id()).add(timeline.nowUs());
+    } else if (message instanceof Order order) {
+      beatsToldUs
+          .computeIfAbsent(order.source(), id -> new HashMap<>())
+          .computeIfAbsent(to, host -> new TreeMap<>(Map.of(Long.MIN_VALUE, DEFAULT_BEAT_US)))
+          .merge(timeline.nowUs(), order.timetable().beatUs(), Math::max);
+    }
+  }
+
+  /** The longest beat that a source can have been keeping to, from an instant until now. */
+  public long longestBeatSinceUs(String source, long instantUs) {
+    return beatsToldUs.getOrDefault(source, Map.of()).values().stream()
+        .flatMap(told -> told.tailMap(told.lowerKey(instantUs)).values().stream())
+        .reduce(DEFAULT_BEAT_US, Math::max);
+  }
+
+  public boolean heardSince(String source, long instantUs) {
+    return timesOf(source).ceiling(instantUs) != null;
+  }
+
+  /** The silences that began between two times. */
+  public List<Silence> silences(String source, long fromUs, long untilUs) {
+    List<Silence> silences = new ArrayList<>();
+    TreeSet<Long> times = timesOf(source);
+    for (Long atUs = times.ceiling(fromUs); atUs != null && atUs <= untilUs; ) {
+      Long nextUs = times.higher(atUs);
+      silences.add(new Silence(atUs, nextUs == null ? timeline.nowUs() : nextUs));
+      atUs = nextUs;
+    }
+    return silences;
+  }
+
+  private TreeSet<Long> timesOf(String source) {
+    return heardAtUs.computeIfAbsent(source, id -> new TreeSet<>());
+  }
+}

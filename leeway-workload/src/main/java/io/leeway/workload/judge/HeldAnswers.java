@@ -1,0 +1,114 @@
+package io.leeway.workload.judge;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** What clients believed over time: each answer stands until the next one arrives. */
+final class HeldAnswers {
+  /** How long after its timestamp a bounded answer is of use. */
+  private static final long FRESH_US = 3_000_000;
+
+  /** How long a new query or a new bound may take before it counts against the system. */
+  private static final long SETTLING_US = 5_000_000;
+
+  private static final Span NO_TIME = new Span(0, 0);
+
+  private HeldAnswers() {}
+
+  private record Belief(ReceivedAnswer answer, Span held) {
+    Span freshAndBounded() {
+      return answer.bounded() ? held.within(new Span(0, answer.timestampUs() + FRESH_US)) : NO_TIME;
+    }
+  }
+
+  /** The share of the time in these windows for which clients held a fresh bounded answer. */
+  static @Nullable Double boundedShare(Collection<QueryHistory> queries, List<Span> windows) {
+    double boundedUs = 0;
+    double owedUs = 0;
+    for (QueryHistory query : queries) {
+      List<Span> owed = windows.stream().flatMap(w -> w.without(excused(query)).stream()).toList();
+      for (List<ReceivedAnswer> stream : query.streams()) {
+        List<Belief> beliefs = beliefs(stream);
+        for (Span span : owed) {
+          owedUs += span.lengthUs();
+          boundedUs +=
+              beliefs.stream().mapToLong(b -> b.freshAndBounded().within(span).lengthUs()).sum();
+        }
+      }
+    }
+    return owedUs == 0 ? null : boundedUs / owedUs;
+  }
+
+  /** How far into the window 99% of the clients first held an answer that was not bounded. */
+  static @Nullable Double secondsUntilFlagged(Collection<QueryHistory> queries, Span window) {
+    return secondsUntilMost(queries, window, b -> b.answer().bounded() ? NO_TIME : b.held());
+  }
+
+  /** How far into the window 99% first held a fresh bounded answer stamped after an instant. */
+  static @Nullable Double secondsUntilBounded(
+      Collection<QueryHistory> queries, Span window, long stampedAfterUs) {
+    return secondsUntilMost(
+        queries,
+        window,
+        b -> b.answer().timestampUs() > stampedAfterUs ? b.freshAndBounded() : NO_TIME);
+  }
+
+  /**
+   * Each client owes 99 points while it watches, and earns 100 while it meets the condition. So 99%
+   * meet it whenever somebody earns and the balance is not negative.
+   */
+  private static @Nullable Double secondsUntilMost(
+      Collection<QueryHistory> queries, Span window, Function<Belief, Span> meeting) {
+    TreeMap<Long, Integer> changes = new TreeMap<>();
+    long lastWatchedUs = window.fromUs();
+    for (QueryHistory query : queries) {
+      Span watched = window.within(new Span(0, query.closedUs()));
+      lastWatchedUs = Math.max(lastWatchedUs, watched.untilUs());
+      for (List<ReceivedAnswer> stream : query.streams()) {
+        credit(changes, watched, -99);
+        beliefs(stream).forEach(b -> credit(changes, meeting.apply(b).within(watched), 100));
+      }
+    }
+    long balance = 0;
+    for (Map.Entry<Long, Integer> change : changes.headMap(lastWatchedUs).entrySet()) {
+      balance += change.getValue();
+      if (balance >= 0) {
+        return (change.getKey() - window.fromUs()) / 1e6;
+      }
+    }
+    return null;
+  }
+
+  private static void credit(Map<Long, Integer> changes, Span span, int points) {
+    if (span.lengthUs() > 0) {
+      changes.merge(span.fromUs(), points, Integer::sum);
+      changes.merge(span.untilUs(), -points, Integer::sum);
+    }
+  }
+
+  /** When no bounded answer is owed: before a bound has settled, and after the query's end. */
+  private static List<Span> excused(QueryHistory query) {
+    List<Span> excused = new ArrayList<>();
+    excused.add(new Span(0, query.firstAckUs() + SETTLING_US));
+    excused.add(new Span(query.closedUs(), Span.NEVER));
+    for (Request<?> put : query.puts.subList(1, query.puts.size())) {
+      excused.add(
+          new Span(put.sentUs(), (put.acked() ? put.ackedUs() : put.sentUs()) + SETTLING_US));
+    }
+    return excused;
+  }
+
+  private static List<Belief> beliefs(List<ReceivedAnswer> stream) {
+    List<Belief> beliefs = new ArrayList<>();
+    for (int i = 0; i < stream.size(); i++) {
+      long untilUs = i + 1 < stream.size() ? stream.get(i + 1).receivedUs() : Span.NEVER;
+      beliefs.add(new Belief(stream.get(i), new Span(stream.get(i).receivedUs(), untilUs)));
+    }
+    return beliefs;
+  }
+}

@@ -1,0 +1,153 @@
+package io.leeway.workload.judge;
+
+import io.leeway.workload.Aggregate;
+import io.leeway.workload.Bound;
+import io.leeway.workload.Expression;
+import io.leeway.workload.Fault;
+import io.leeway.workload.Fleet;
+import io.leeway.workload.Metric;
+import io.leeway.workload.Operation;
+import io.leeway.workload.Outline;
+import io.leeway.workload.Selector;
+import io.leeway.workload.Server;
+import io.leeway.workload.Values;
+import io.leeway.workload.Workload;
+import io.leeway.workload.record.AnswerRow;
+import io.leeway.workload.record.AnswerRow.Status;
+import io.leeway.workload.record.Applied;
+import io.leeway.workload.record.CatalogRow;
+import io.leeway.workload.record.FaultRow;
+import io.leeway.workload.record.NoticeRow;
+import io.leeway.workload.record.OperationRow;
+import io.leeway.workload.record.RecordFolder;
+import io.leeway.workload.record.Run;
+import io.leeway.workload.record.TrafficRow;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A hand-made run of 20 s with one query, "q". Sources 0, 1 and 2 hold 10, 20 and 30 plus the whole
+ * seconds since the start, and each handover takes 10 ms. Times are in seconds from the start.
+ */
+final class HandMadeRun {
+  private static final Selector ONE = Selector.of("id", List.of("s1"));
+  private static final long START_US = 1_000_000_000;
+  private static final int STEPS = 20;
+
+  final List<CatalogRow> catalog = new ArrayList<>(List.of(new CatalogRow("q", 1)));
+
+  private final Expression expression;
+  private final List<Operation> operations = new ArrayList<>();
+  private final List<OperationRow> outcomes = new ArrayList<>();
+  private final List<Fault> faults = new ArrayList<>();
+  private final List<FaultRow> faultRows = new ArrayList<>();
+  private final List<AnswerRow> answers = new ArrayList<>();
+  private final List<NoticeRow> notices = new ArrayList<>();
+  private long slackUs;
+
+  /** The query starts at revision 1, within 1. */
+  HandMadeRun(Aggregate aggregate) {
+    expression = new Expression(aggregate, 0.5, "m", Selector.EVERYONE);
+    put(-10, new Bound(1, 0), 1L);
+  }
+
+  /** It is acknowledged 0.1 s later, unless the revision is null. */
+  HandMadeRun put(double sentS, Bound bound, @Nullable Long revision) {
+    return request(new Operation.Put((int) sentS, "q", expression, bound), sentS, revision);
+  }
+
+  HandMadeRun delete(double sentS, long revision) {
+    return request(new Operation.Delete((int) sentS, "q"), sentS, revision);
+  }
+
+  HandMadeRun bounded(double stampS, double lo, double hi) {
+    return answer(Status.BOUNDED, 1, stampS, stampS + 0.1, lo, hi);
+  }
+
+  HandMadeRun widened(double stampS, double lo, double hi) {
+    return answer(Status.WIDENED, 1, stampS, stampS + 0.1, lo, hi);
+  }
+
+  HandMadeRun answer(
+      Status status, long revision, double stampS, double gotS, double lo, double hi) {
+    answers.add(new AnswerRow(0, "q", revision, us(gotS), status, us(stampS), lo, hi));
+    return this;
+  }
+
+  HandMadeRun notice(double fromS, double untilS, @Nullable Double lo, @Nullable Double hi) {
+    notices.add(new NoticeRow(0, "q", us(untilS), us(fromS), us(untilS), lo, hi));
+    return this;
+  }
+
+  HandMadeRun cut(double fromS, double untilS) {
+    return silence(Fault.ofSources((int) fromS, 1, Fault.Kind.CUT_SOURCES, ONE), fromS, untilS);
+  }
+
+  HandMadeRun cutRegion(double fromS, double untilS) {
+    return silence(Fault.ofSources((int) fromS, 1, Fault.Kind.CUT_REGION, ONE), fromS, untilS);
+  }
+
+  HandMadeRun cutInBackground(double fromS, double untilS) {
+    return silence(
+        new Fault((int) fromS, 1, Fault.Kind.CUT_SOURCES, ONE, 0, 0, false, true), fromS, untilS);
+  }
+
+  private HandMadeRun silence(Fault fault, double fromS, double untilS) {
+    faultRows.add(new FaultRow(faults.size(), us(fromS), us(untilS), null));
+    faults.add(fault);
+    return this;
+  }
+
+  HandMadeRun slack(double seconds) {
+    slackUs = us(seconds) - START_US;
+    return this;
+  }
+
+  Verdict judge(Path folder) throws IOException {
+    Outline outline = new Outline("story", 1_000, STEPS, 0, List.of(new Metric("m", 0, 100, 1)));
+    Fleet fleet =
+        new Fleet(IntStream.range(0, 3).mapToObj(i -> new Server("s" + i, 0, Map.of())).toList());
+    RecordFolder record = RecordFolder.create(folder);
+    Values values = Values.create(folder, outline, fleet.size());
+    Applied applied = record.createApplied(STEPS, fleet.size());
+    for (int step = 0; step < STEPS; step++) {
+      for (int source = 0; source < fleet.size(); source++) {
+        values.set(step, source, 0, 10 * (source + 1) + step);
+        applied.set(step, source, step * 1_000_000L, step * 1_000_000L + 10_000);
+      }
+    }
+    record.writeRun(new Run(START_US, us(STEPS), slackUs));
+    record.answers().write(answers);
+    record.notices().write(notices);
+    record.operations().write(outcomes);
+    record.catalog().write(catalog);
+    record.faults().write(faultRows);
+    record
+        .traffic()
+        .write(
+            List.of(
+                new TrafficRow(us(0), 0, 0, 0, 0, 0),
+                new TrafficRow(us(10), 3, 1, 2, 100, 4),
+                new TrafficRow(us(10.5), 6, 1, 2, 100, 8),
+                new TrafficRow(us(20), 6, 3, 4, 200, 12)));
+    return Judge.judge(
+        new Workload(outline, fleet, values, operations, faults, Optional.empty()), record);
+  }
+
+  private HandMadeRun request(Operation operation, double sentS, @Nullable Long revision) {
+    Long ackedUs = revision == null ? null : us(sentS + 0.1);
+    outcomes.add(new OperationRow(operations.size(), us(sentS), ackedUs, revision));
+    operations.add(operation);
+    return this;
+  }
+
+  private static long us(double seconds) {
+    return START_US + Math.round(seconds * 1e6);
+  }
+}
