@@ -12,20 +12,25 @@
   <description>Standing queries over a large fleet, answered within a guaranteed bound.</description>
 
   <modules>
-    <module>leeway-protocol</module>
-    <module>leeway-agent</module>
-    <module>leeway-core</module>
-    <module>leeway-security</module>
-    <module>leeway-catalog</module>
-    <module>leeway-server</module>
-    <module>leeway-client</module>
-    <module>leeway-daemon</module>
-    <module>leeway-micrometer</module>
-    <module>leeway-workload</module>
-    <module>leeway-simulation</module>
-    <module>leeway-bench</module>
-    <module>leeway-cli</module>
-    <module>leeway-fuzz</module>
+    <module>common/protocol</module>
+    <module>common/model</module>
+    <module>common/link</module>
+    <module>common/security</module>
+    <module>common/network</module>
+    <module>agent/library</module>
+    <module>agent/daemon</module>
+    <module>agent/micrometer</module>
+    <module>relay</module>
+    <module>catalog/state</module>
+    <module>catalog/zookeeper</module>
+    <module>coordinator/core</module>
+    <module>coordinator/server</module>
+    <module>clients/java</module>
+    <module>testing/workload</module>
+    <module>testing/simulation</module>
+    <module>testing/bench</module>
+    <module>testing/fuzz</module>
+    <module>cli</module>
   </modules>
 
   <properties>
@@ -77,7 +82,27 @@
       </dependency>
       <dependency>
         <groupId>io.leeway</groupId>
-        <artifactId>leeway-core</artifactId>
+        <artifactId>leeway-model</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.leeway</groupId>
+        <artifactId>leeway-link</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.leeway</groupId>
+        <artifactId>leeway-network</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.leeway</groupId>
+        <artifactId>leeway-relay</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.leeway</groupId>
+        <artifactId>leeway-coordinator</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -87,7 +112,12 @@
       </dependency>
       <dependency>
         <groupId>io.leeway</groupId>
-        <artifactId>leeway-catalog</artifactId>
+        <artifactId>leeway-catalog-state</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.leeway</groupId>
+        <artifactId>leeway-catalog-zookeeper</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -299,7 +329,7 @@
     <profile>
       <id>jmh</id>
       <modules>
-        <module>leeway-jmh</module>
+        <module>testing/jmh</module>
       </modules>
     </profile>
   </profiles>

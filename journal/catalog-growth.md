@@ -19,7 +19,7 @@ another. Unless the key is used up, the first try could take effect after the cl
 
 ## Numbers
 
-`leeway up --sources 300`, then `tools/catalog-flood.py 7400 refused 25000`, or `churn` for puts that are accepted and
+`leeway up --sources 300`, then `testing/tools/catalog-flood.py 7400 refused 25000`, or `churn` for puts that are accepted and
 replace one another. The catalog's live heap is by `jcmd PID GC.class_histogram`. One run each.
 
 | 25,000 puts of 16 KB | | failed with 503 | heap | disk |

@@ -25,7 +25,7 @@ number of each label's values. Queries that read one metric of the same members 
 ## The estimate against the heap
 
 `leeway up --sources N` has three coordinators with 256 MB each, of which 133 MB is for queries. Each row fills that with
-`tools/catalog-flood.py 7400 QUERY 6000`. The growth is in the live heap, by `jcmd PID GC.class_histogram`, 12 s later.
+`testing/tools/catalog-flood.py 7400 QUERY 6000`. The growth is in the live heap, by `jcmd PID GC.class_histogram`, 12 s later.
 One run each, and every query was bounded.
 
 | query, for many N | sources | admitted | estimate | growth |

@@ -4,7 +4,7 @@ Every traffic figure comes from counters inside our own processes. A kind of mes
 every one of them look better, and nothing else would notice. So they were checked once against the kernel.
 
     python3 ../shared/workloads/make.py kestrel w --sources 6000 --seconds 60 --seed 12
-    sudo unshare --net tools/check-counters.py w record
+    sudo unshare --net testing/tools/check-counters.py w record
 
 The bench runs in a network namespace of its own, where nftables counts packets by port. The loopback is given a
 1,400-byte TCP payload and no offloads, so that one segment is one message. Both counts are read at the same quiet moment

@@ -1,0 +1,74 @@
+package io.leeway.daemon.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import io.leeway.daemon.input.Input;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ConfigFileTest {
+  private final ConfigFile reader = new ConfigFile(Path.of("."), address -> address);
+
+  @Test
+  void theDocumentedExampleIsValid() throws IOException {
+    DaemonConfig config = reader.parse(Files.readString(Path.of("../../examples/agent.toml")));
+
+    assertThat(config.source().id()).isEqualTo("cache-17");
+    assertThat(config.source().labels()).containsEntry("site", "ams-3");
+    assertThat(config.source().relays()).hasSize(2);
+    assertThat(config.source().gauges())
+        .contains("egress_mbps", "error_rate", "load", "jobs_queued");
+    assertThat(config.inputs())
+        .extracting(Input::name)
+        .hasSize(4)
+        .contains("host", "nginx", "statsd");
+    assertThat(config.retireOnStop()).isFalse();
+  }
+
+  @Test
+  void aValueStandsForTwoIntervals() {
+    DaemonConfig config =
+        reader.parse("id='a'\nrelays=['r:1']\ninterval='250ms'\nwindow='1m'\n[host]");
+
+    assertThat(config.source().maxAgeUs()).isEqualTo(500_000);
+    assertThat(config.sampling().window()).isEqualTo(Duration.ofMinutes(1));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          intervall='1s';[host]                       | line 3: intervall: there is no such key
+          [host];interface=['eth0']                   | line 4: host.interface: there is no such key: remove it, or use one of interfaces
+          [host];interfaces='eth0'                    | line 4: host.interfaces: give a list
+          interval=1;[host]                           | line 3: interval: give text in quotes
+          window='5 s';[host]                         | line 3: window: '5 s' is not a duration
+          window='10ms';[host]                        | give a window between the interval and 10m
+          retire_on_stop='yes';[host]                 | give true or false
+          key_file='no-such.key';[host]               | line 3: key_file:
+          [host                                       | line 3:
+          [labels];site='a'                           | there is nothing to report
+          [labels];'a-b'='c';[host]                   | the label name "a-b" may hold only
+          [nginx]                                     | nginx.status_url is missing
+          [nginx];status_url='localhost/status'       | line 4: nginx.status_url: give a URL
+          [prometheus];url='http://a'                 | headed [[prometheus]]
+          [[prometheus]];url='http://a'               | has no metrics
+          [[prometheus]];url='http://a';rates.x='y{'  | line 5: prometheus.rates.x: expected a series
+          [host];[statsd];gauges.connections='c'      | a gauge is named twice
+          [host];[relay];zone='z';listen='a:1'        | relay.coordinators is missing
+          """)
+  void aMistakeIsRefusedWithAdvice(String lines, String advice) {
+    String text = "id='a'\nrelays=['r:1']\n" + lines.replace(';', '\n');
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> reader.parse(text))
+        .withMessageContaining(advice);
+  }
+}

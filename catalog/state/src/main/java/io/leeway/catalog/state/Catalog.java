@@ -1,0 +1,260 @@
+package io.leeway.catalog.state;
+
+import io.leeway.catalog.state.Command.Activate;
+import io.leeway.catalog.state.Command.Adopt;
+import io.leeway.catalog.state.Command.Announce;
+import io.leeway.catalog.state.Command.CompleteLeaseChange;
+import io.leeway.catalog.state.Command.Configure;
+import io.leeway.catalog.state.Command.DeclareHeap;
+import io.leeway.catalog.state.Command.DeclareMetric;
+import io.leeway.catalog.state.Command.DeleteQuery;
+import io.leeway.catalog.state.Command.Drain;
+import io.leeway.catalog.state.Command.Enrol;
+import io.leeway.catalog.state.Command.Evict;
+import io.leeway.catalog.state.Command.Forget;
+import io.leeway.catalog.state.Command.PutQuery;
+import io.leeway.catalog.state.Command.Refuse;
+import io.leeway.catalog.state.Command.RestoreQueries;
+import io.leeway.catalog.state.Command.Retire;
+import io.leeway.catalog.state.LogEntry.Request;
+import io.leeway.catalog.state.Outcome.Kind;
+import io.leeway.catalog.state.RosterHistory.Effect;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.query.Expression;
+import io.leeway.model.query.Query;
+import io.leeway.model.query.Term;
+import io.leeway.model.roster.Grouping;
+import io.leeway.model.roster.Progress;
+import io.leeway.model.roster.Roster;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/** The state that the log adds up to. Read it only on its coordinator's thread. */
+public final class Catalog {
+  private static final int SNAPSHOT_VERSION = 4;
+  private static final int FIRST_VERSION_WITH_LEASE_CHANGE = 3;
+
+  /** A paused coordinator can wake with a write that its client has long since made elsewhere. */
+  private static final int OUTCOMES_KEPT = 100_000;
+
+  /** Every coordinator stops to match a new selector. This is 40 instructions for 60,000 ids. */
+  private static final long MAX_MATCHING_COST = 2_400_000;
+
+  private final Queries queries = new Queries();
+  private final LinkedHashMap<String, Outcome> outcomes = new LinkedHashMap<>();
+  private final RosterHistory rosters;
+  private final Placement placement;
+  private Settings settings;
+  private @Nullable LeaseChange leaseChange;
+  private long revision;
+
+  Catalog(Progress progress) {
+    this(
+        0,
+        Settings.DEFAULT,
+        new RosterHistory(Long.MIN_VALUE, Roster.empty(progress)),
+        new Placement());
+  }
+
+  private Catalog(long revision, Settings settings, RosterHistory rosters, Placement placement) {
+    this.revision = revision;
+    this.settings = settings;
+    this.rosters = rosters;
+    this.placement = placement;
+  }
+
+  /** Rises with each command that is applied. */
+  public long revision() {
+    return revision;
+  }
+
+  /** By id. */
+  public SortedMap<String, StandingQuery> queries() {
+    return queries.byId();
+  }
+
+  public RosterHistory rosters() {
+    return rosters;
+  }
+
+  public Placement placement() {
+    return placement;
+  }
+
+  public Settings settings() {
+    return settings;
+  }
+
+  /** Null unless one is under way. */
+  public @Nullable LeaseChange leaseChange() {
+    return leaseChange;
+  }
+
+  /** Why an expression could not be registered as things stand, or null if it could. */
+  public @Nullable String problemWith(Expression expression) {
+    Roster roster = rosters.latest();
+    for (Term term : expression.terms()) {
+      if (roster.metricIndex(term.metric()) < 0) {
+        return "no metric is named %s; declare it with `leeway metric add`, or use one of %s"
+            .formatted(term.metric(), roster.metrics().stream().map(Metric::name).toList());
+      }
+      if (roster.matchingCost(term.selector()) > MAX_MATCHING_COST) {
+        return "the regular expressions cost too much for a label with so many values; shorten them, list the values as a|b|c, or give those sources a label";
+      }
+    }
+    if (expression.isGrouped() && new Grouping(expression).in(roster).isEmpty()) {
+      return "by (%s) makes more than %d groups; select fewer members, or use topk"
+          .formatted(String.join(", ", expression.by()), Grouping.MAX_GROUPS);
+    }
+    return null;
+  }
+
+  Outcome apply(Request request, long stampUs) {
+    Outcome earlier = outcomes.get(request.key());
+    if (earlier != null) {
+      return earlier.recalled();
+    }
+    revision++;
+    Outcome outcome = apply(request.command(), stampUs);
+    if (!request.key().isEmpty()) {
+      outcomes.put(request.key(), outcome.withoutProblem());
+      if (outcomes.size() > OUTCOMES_KEPT) {
+        outcomes.remove(outcomes.keySet().iterator().next());
+      }
+    }
+    return outcome;
+  }
+
+  private Outcome apply(Command command, long stampUs) {
+    Effect occasion = Effect.of(revision, stampUs, settings.timetable());
+    if (command instanceof PutQuery put) {
+      return put(put, stampUs);
+    } else if (command instanceof RestoreQueries backup) {
+      return reinstate(backup, stampUs);
+    } else if (command instanceof Refuse) {
+      return Outcome.failed(Kind.INVALID, "the query was not admitted");
+    } else if (command instanceof DeleteQuery delete) {
+      queries.remove(delete.id());
+      return Outcome.done(revision);
+    } else if (command instanceof Configure configure) {
+      return configure(configure.settings());
+    } else if (command instanceof CompleteLeaseChange complete) {
+      return complete(complete);
+    } else if (command instanceof DeclareMetric declare) {
+      return rosters.declare(declare.metric(), occasion);
+    } else if (command instanceof Retire retire) {
+      return rosters.retire(retire.sources(), occasion);
+    } else if (command instanceof Enrol enrol) {
+      return thenPlaceOrphans(rosters.enrol(enrol.zone(), enrol.members(), occasion), stampUs);
+    } else if (command instanceof Announce announce) {
+      return placement.announce(announce, revision);
+    } else if (command instanceof DeclareHeap heap) {
+      return placement.declareHeap(heap.coordinator(), heap.bytes(), revision);
+    } else if (command instanceof Activate activate) {
+      return thenEvenOut(placement.activate(activate.coordinator(), revision), stampUs);
+    } else if (command instanceof Evict evict) {
+      return thenPlaceOrphans(placement.evict(evict, revision), stampUs);
+    } else if (command instanceof Adopt adopt) {
+      return placement.adopt(adopt, revision, stampUs);
+    } else if (command instanceof Drain drain) {
+      return thenEvenOut(placement.drain(drain.coordinator(), drain.draining(), revision), stampUs);
+    }
+    return placement.forget(((Forget) command).coordinator(), revision);
+  }
+
+  private Outcome configure(Settings next) {
+    if (!next.timetable().equals(settings.timetable())) {
+      LeaseChange change = new LeaseChange(revision, settings.timetable());
+      leaseChange = leaseChange == null ? change : change.after(leaseChange);
+    }
+    settings = next;
+    return Outcome.done(revision);
+  }
+
+  private Outcome complete(CompleteLeaseChange command) {
+    if (leaseChange != null && leaseChange.revision() == command.revision()) {
+      leaseChange = null;
+    }
+    return Outcome.done(revision);
+  }
+
+  private Outcome thenPlaceOrphans(Outcome outcome, long stampUs) {
+    placement.place(rosters.latest().zones(), /* evenOut= */ false, stampUs);
+    return outcome;
+  }
+
+  private Outcome thenEvenOut(Outcome outcome, long stampUs) {
+    placement.place(rosters.latest().zones(), /* evenOut= */ true, stampUs);
+    return outcome;
+  }
+
+  private Outcome put(PutQuery put, long stampUs) {
+    Query query = put.query();
+    StandingQuery old = queries().get(put.id());
+    if (old != null && old.query().equals(query)) {
+      return Outcome.done(old.revision());
+    }
+    String problem = problemWith(query.expression());
+    if (problem == null) {
+      problem = queries.problemWith(put, rosters.latest(), settings.timetable());
+    }
+    if (problem != null) {
+      return Outcome.failed(Kind.INVALID, problem);
+    }
+    long sinceUs = old != null && old.query().asksTheSameAs(query) ? old.sinceUs() : stampUs;
+    queries.put(new StandingQuery(put.id(), query, revision, sinceUs, put.owner()));
+    return Outcome.done(revision);
+  }
+
+  /** They fitted the limits once. None is answered until the restored roster counts. */
+  private Outcome reinstate(RestoreQueries backup, long stampUs) {
+    long sinceUs = Math.max(stampUs, rosters.latestStartUs());
+    revision = Math.max(revision, backup.revision());
+    for (StandingQuery saved : backup.queries()) {
+      if (!queries().containsKey(saved.id())) {
+        queries.put(
+            new StandingQuery(saved.id(), saved.query(), saved.revision(), sinceUs, saved.owner()));
+      }
+    }
+    return Outcome.done(revision);
+  }
+
+  /** What {@link CatalogLog#compact} keeps in place of the entries so far. */
+  public byte[] toSnapshot() {
+    WireWriter out = new WireWriter().octet(SNAPSHOT_VERSION).unsigned(revision);
+    settings.write(out);
+    rosters.write(out);
+    placement.write(out);
+    out.list(queries().values(), StandingQuery::write);
+    out.list(outcomes.entrySet(), (entry, o) -> entry.getValue().write(o.text(entry.getKey())));
+    out.optional(leaseChange, LeaseChange::write);
+    return out.toBytes();
+  }
+
+  static Catalog fromSnapshot(byte[] snapshot, Progress progress) {
+    return WireReader.decode(ByteBuffer.wrap(snapshot), in -> read(in, progress));
+  }
+
+  private static Catalog read(WireReader in, Progress progress) {
+    int version = in.octet();
+    WireReader.require(version <= SNAPSHOT_VERSION, "the catalog is from a newer Leeway");
+    Catalog catalog =
+        new Catalog(
+            in.unsigned(),
+            Settings.read(in),
+            RosterHistory.read(in, progress),
+            Placement.read(in, version));
+    in.list(StandingQuery::read).forEach(catalog.queries::put);
+    for (int left = in.length(); left > 0; left--) {
+      catalog.outcomes.put(in.text(), Outcome.read(in).withoutProblem());
+    }
+    if (version >= FIRST_VERSION_WITH_LEASE_CHANGE) {
+      catalog.leaseChange = in.optional(LeaseChange::read);
+    }
+    return catalog;
+  }
+}

@@ -1,0 +1,40 @@
+package io.leeway.catalog.state;
+
+/**
+ * The durable, totally ordered log that the catalog is a fold of, as one coordinator sees it.
+ * Entries are opaque here, and indexed 1, 2, 3 and so on with no gaps.
+ *
+ * <p>No method blocks. Each may be called while the log is out of reach, and then has no effect, or
+ * a late one: callers keep their own timeouts.
+ */
+public interface CatalogLog {
+  /** No entry is longer than this. */
+  int MAX_ENTRY_BYTES = 512 * 1024;
+
+  /**
+   * Tries to append an entry. It has succeeded when it comes back through {@link Listener#onEntry}.
+   * It may be appended more than once.
+   */
+  void append(byte[] entry);
+
+  /**
+   * Proves that this view of the log is current, by a write that needs a quorum. {@link
+   * Listener#onCurrent} follows once every entry committed before this call has been delivered.
+   */
+  void confirm(long token);
+
+  /** Offers the state as of an index, of any size, so that the entries up to it can be dropped. */
+  void compact(long index, byte[] snapshot);
+
+  /** Called on the coordinator's thread, in order. */
+  interface Listener {
+    /** Stands in for all entries up to the index, which is beyond the last one delivered. */
+    void onSnapshot(long index, byte[] snapshot);
+
+    /** The next committed entry. */
+    void onEntry(long index, byte[] entry);
+
+    /** Tokens rise, and a later one implies all earlier ones, which may then be skipped. */
+    void onCurrent(long token);
+  }
+}

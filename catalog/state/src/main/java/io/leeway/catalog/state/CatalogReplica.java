@@ -1,0 +1,236 @@
+package io.leeway.catalog.state;
+
+import io.leeway.catalog.state.LogEntry.Request;
+import io.leeway.catalog.state.Outcome.Kind;
+import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** One coordinator's copy of the catalog, and its way of changing it and proving it current. */
+public final class CatalogReplica implements CatalogLog.Listener {
+  private static final int MAX_WAITING = 50_000;
+  private static final long PATIENCE_US = 2_000_000;
+  private static final long RETRY_US = 300_000;
+
+  /**
+   * An entry takes no more writes from clients once it has this much of them. ZooKeeper keeps its
+   * last 500 transactions in memory, whatever their size.
+   */
+  private static final int MAX_CLIENT_BYTES = 48 * 1024;
+
+  /** Leaves room for the entry's own fields. */
+  private static final int MAX_BATCH_BYTES = CatalogLog.MAX_ENTRY_BYTES - 64;
+
+  /**
+   * Every coordinator applies an entry in one go, and in a large fleet a put takes a millisecond.
+   */
+  private static final int MAX_BATCH_WRITES = 500;
+
+  /** Entries that take this long to apply can come faster than they are applied. */
+  private static final long HEAVY_ENTRY_US = 10_000;
+
+  /** One that is behind comes to its next such entry within this, whatever else it has to do. */
+  private static final long BETWEEN_HEAVY_ENTRIES_US = 1_000_000;
+
+  private static final Outcome NO_QUORUM =
+      Outcome.failed(
+          Kind.UNCERTAIN,
+          "the catalog did not confirm the write in time, so it may or may not take effect;"
+              + " retry, and check that most catalog members are running");
+  private static final Outcome OVERLOADED =
+      Outcome.failed(Kind.UNCERTAIN, "too many writes are waiting; retry shortly");
+
+  /** Told of each change, after it is made. */
+  public interface Observer {
+    void onApplied(Command command);
+
+    /** Anything may have changed. */
+    void onReplaced();
+
+    /** The {@link Progress} of long work, by the catalog or by whoever searches its rosters. */
+    default void onProgress() {}
+  }
+
+  private record Write(Request request, int bytes, long deadlineUs, Consumer<Outcome> done) {}
+
+  private record Read(long token, long deadlineUs, Consumer<Boolean> done) {}
+
+  private final CatalogLog log;
+  private final Clock clock;
+  private final RandomGenerator random;
+  private final Observer observer;
+  private final Deque<Write> waiting = new ArrayDeque<>();
+  private final List<Write> inFlight = new ArrayList<>();
+  private final Deque<Read> reads = new ArrayDeque<>();
+  private final Compaction compaction = new Compaction();
+  private Catalog catalog;
+  private long ticket;
+  private long appendedAtUs;
+  private long lastToken;
+  private long confirmedToken;
+  private long askedAtUs;
+  private long busyUntilUs = Long.MIN_VALUE;
+
+  public CatalogReplica(CatalogLog log, Clock clock, RandomGenerator random, Observer observer) {
+    this.log = log;
+    this.clock = clock;
+    this.random = random;
+    this.observer = observer;
+    this.catalog = new Catalog(observer::onProgress);
+  }
+
+  /** As far as it has been heard of, which may be behind. */
+  public Catalog catalog() {
+    return catalog;
+  }
+
+  /** Whether a confirmation that is late may only be queued behind entries that it is applying. */
+  public boolean isCatchingUp(long nowUs) {
+    return nowUs < busyUntilUs;
+  }
+
+  /** Calls back once, with an outcome that is durable unless it is uncertain. */
+  public void submit(String key, Command command, Consumer<Outcome> done) {
+    Request request = new Request(key, command);
+    WireWriter encoded = new WireWriter();
+    request.write(encoded);
+    int bytes = encoded.toBytes().length;
+    if (bytes > MAX_BATCH_BYTES) {
+      done.accept(Outcome.failed(Kind.INVALID, "the write is too large; split it"));
+    } else if (waiting.size() >= MAX_WAITING) {
+      done.accept(OVERLOADED);
+    } else {
+      waiting.add(new Write(request, bytes, clock.monotonicUs() + PATIENCE_US, done));
+    }
+  }
+
+  /** For a coordinator's own commands, which it proposes again for as long as they are needed. */
+  public void propose(Command command) {
+    submit("", command, outcome -> {});
+  }
+
+  /** Calls back with true once the catalog holds all that was committed before this call. */
+  public void whenCurrent(Consumer<Boolean> done) {
+    if (reads.size() >= MAX_WAITING) {
+      done.accept(false);
+    } else {
+      reads.add(new Read(lastToken + 1, clock.monotonicUs() + PATIENCE_US, done));
+    }
+  }
+
+  /**
+   * Sends what is waiting, and gives up on what has waited too long.
+   *
+   * @param stampUs the time, which decides the beat from which a change to the roster counts
+   * @return when to poll again, on the monotonic clock
+   */
+  public long poll(long stampUs) {
+    long nowUs = clock.monotonicUs();
+    return Math.min(pollWrites(nowUs, stampUs), pollReads(nowUs));
+  }
+
+  private long pollWrites(long nowUs, long stampUs) {
+    if (!inFlight.isEmpty() && nowUs - appendedAtUs < RETRY_US) {
+      return appendedAtUs + RETRY_US;
+    }
+    if (!inFlight.isEmpty() && inFlight.get(0).deadlineUs() <= nowUs) {
+      for (int i = inFlight.size() - 1; i >= 0; i--) {
+        waiting.addFirst(inFlight.remove(i));
+      }
+    }
+    while (!waiting.isEmpty() && waiting.element().deadlineUs() <= nowUs) {
+      waiting.remove().done().accept(NO_QUORUM);
+    }
+    if (inFlight.isEmpty()) {
+      fillBatch();
+    }
+    if (inFlight.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    appendedAtUs = nowUs;
+    List<Request> requests = inFlight.stream().map(Write::request).toList();
+    log.append(new LogEntry(ticket, stampUs, requests).encode());
+    return nowUs + RETRY_US;
+  }
+
+  private void fillBatch() {
+    int bytes = 0;
+    int clientBytes = 0;
+    while (!waiting.isEmpty()
+        && clientBytes < MAX_CLIENT_BYTES
+        && inFlight.size() < MAX_BATCH_WRITES
+        && bytes + waiting.element().bytes() <= MAX_BATCH_BYTES) {
+      bytes += waiting.element().bytes();
+      clientBytes += waiting.element().request().key().isEmpty() ? 0 : waiting.element().bytes();
+      inFlight.add(waiting.remove());
+      ticket = random.nextLong();
+    }
+    if (!inFlight.isEmpty()) {
+      compaction.onProposed(ticket);
+    }
+  }
+
+  private long pollReads(long nowUs) {
+    while (!reads.isEmpty() && reads.element().deadlineUs() <= nowUs) {
+      reads.remove().done().accept(false);
+    }
+    if (reads.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    if (confirmedToken == lastToken || nowUs - askedAtUs >= RETRY_US) {
+      askedAtUs = nowUs;
+      log.confirm(++lastToken);
+    }
+    return askedAtUs + RETRY_US;
+  }
+
+  @Override
+  public void onSnapshot(long index, byte[] snapshot) {
+    catalog = Catalog.fromSnapshot(snapshot, observer::onProgress);
+    compaction.onSnapshot();
+    observer.onReplaced();
+  }
+
+  @Override
+  public void onEntry(long index, byte[] bytes) {
+    long beganAtUs = clock.monotonicUs();
+    LogEntry entry = LogEntry.decode(bytes);
+    List<Outcome> outcomes = new ArrayList<>();
+    for (Request request : entry.requests()) {
+      outcomes.add(catalog.apply(request, entry.stampUs()));
+      observer.onApplied(request.command());
+      long nowUs = clock.monotonicUs();
+      if (nowUs - beganAtUs > HEAVY_ENTRY_US) {
+        busyUntilUs = nowUs + BETWEEN_HEAVY_ENTRIES_US;
+      }
+      observer.onProgress();
+    }
+    if (!inFlight.isEmpty() && entry.ticket() == ticket) {
+      complete(outcomes);
+    }
+    if (compaction.onEntry(entry.ticket(), bytes.length, catalog.rosters().sources())) {
+      log.compact(index, catalog.toSnapshot());
+    }
+  }
+
+  private void complete(List<Outcome> outcomes) {
+    List<Write> done = List.copyOf(inFlight);
+    inFlight.clear();
+    for (int i = 0; i < done.size(); i++) {
+      done.get(i).done().accept(outcomes.get(i));
+    }
+  }
+
+  @Override
+  public void onCurrent(long token) {
+    confirmedToken = Math.max(confirmedToken, token);
+    while (!reads.isEmpty() && reads.element().token() <= token) {
+      reads.remove().done().accept(true);
+    }
+  }
+}

@@ -1,0 +1,202 @@
+package io.leeway.catalog.state;
+
+import io.leeway.model.metric.Metric;
+import io.leeway.model.query.Query;
+import io.leeway.model.roster.Member;
+import io.leeway.protocol.datagram.Names;
+import io.leeway.protocol.wire.MessageCodec;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.List;
+
+/** A change to the catalog. Whether it is valid is decided when it is applied, in log order. */
+public sealed interface Command extends MessageCodec.Message {
+  MessageCodec<Command> WIRE =
+      new MessageCodec<Command>(1)
+          .with(1, PutQuery.class, in -> new PutQuery(in.text(), Query.parse(in.text()), in.text()))
+          .with(2, DeleteQuery.class, in -> new DeleteQuery(in.text()))
+          .with(3, DeclareMetric.class, in -> new DeclareMetric(Metric.read(in)))
+          .with(4, Enrol.class, in -> new Enrol(in.text(), in.list(Member::read)))
+          .with(5, Retire.class, in -> new Retire(in.texts()))
+          .with(6, Configure.class, in -> new Configure(Settings.read(in)))
+          .with(7, Announce.class, in -> new Announce(in.text(), in.text(), in.text()))
+          .with(8, Activate.class, in -> new Activate(in.text()))
+          .with(9, Evict.class, in -> new Evict(in.text(), in.text(), in.unsigned(), in.flag()))
+          .with(10, Drain.class, in -> new Drain(in.text(), in.flag()))
+          .with(11, Forget.class, in -> new Forget(in.text()))
+          .with(
+              12,
+              RestoreQueries.class,
+              in -> new RestoreQueries(in.unsigned(), in.list(StandingQuery::read)))
+          .with(13, Adopt.class, in -> new Adopt(in.text(), in.text(), in.index()))
+          .with(14, CompleteLeaseChange.class, in -> new CompleteLeaseChange(in.unsigned()))
+          .with(15, Refuse.class, in -> new Refuse())
+          .with(16, DeclareHeap.class, in -> new DeclareHeap(in.text(), in.unsigned()));
+
+  /**
+   * Registers a query or replaces it. Putting the same query again makes no new revision.
+   *
+   * @param owner the token whose quota it counts against, or empty for none
+   */
+  record PutQuery(String id, Query query, String owner) implements Command {
+    public PutQuery(String id, Query query) {
+      this(id, query, "");
+    }
+
+    public PutQuery {
+      Names.checkText("query id", id);
+    }
+
+    @Override
+    public void write(WireWriter out) {
+      out.text(id).text(query.toString()).text(owner);
+    }
+  }
+
+  /**
+   * Brings queries back from a backup with the revisions that they had, unless their ids are taken.
+   *
+   * @param revision the backup's, which every later one is to exceed
+   */
+  record RestoreQueries(long revision, List<StandingQuery> queries) implements Command {
+    public RestoreQueries {
+      if (revision > Long.MAX_VALUE / 2) {
+        throw new IllegalArgumentException("the revision " + revision + " leaves no room to count");
+      }
+    }
+
+    @Override
+    public void write(WireWriter out) {
+      out.unsigned(revision).list(queries, StandingQuery::write);
+    }
+  }
+
+  /**
+   * Stands in for a put that was not admitted. It uses up the write's key, so that an earlier try
+   * of the same write cannot take effect after its client has been refused.
+   */
+  record Refuse() implements Command {
+    @Override
+    public void write(WireWriter out) {}
+  }
+
+  /** Succeeds whether or not the query exists. */
+  record DeleteQuery(String id) implements Command {
+    @Override
+    public void write(WireWriter out) {
+      out.text(id);
+    }
+  }
+
+  /** Declares a metric, or changes its declaration. */
+  record DeclareMetric(Metric metric) implements Command {
+    @Override
+    public void write(WireWriter out) {
+      metric.write(out);
+    }
+  }
+
+  /** Adds sources to a zone, or changes their labels. Opens the zone if it is new. */
+  record Enrol(String zone, List<Member> members) implements Command {
+    public Enrol {
+      Names.checkText("zone name", zone);
+    }
+
+    @Override
+    public void write(WireWriter out) {
+      out.text(zone).list(members, Member::write);
+    }
+  }
+
+  /** Takes sources off the roster. Refused only if none of them is on it. */
+  record Retire(List<String> sources) implements Command {
+    @Override
+    public void write(WireWriter out) {
+      out.texts(sources);
+    }
+  }
+
+  /** Replaces the cluster's settings. */
+  record Configure(Settings settings) implements Command {
+    @Override
+    public void write(WireWriter out) {
+      settings.write(out);
+    }
+  }
+
+  /**
+   * Ends the {@link LeaseChange} of this revision. Does nothing if there has been another since.
+   */
+  record CompleteLeaseChange(long revision) implements Command {
+    @Override
+    public void write(WireWriter out) {
+      out.unsigned(revision);
+    }
+  }
+
+  /** A coordinator gives its addresses, and so shows that it is alive. */
+  record Announce(String coordinator, String address, String httpAddress) implements Command {
+    @Override
+    public void write(WireWriter out) {
+      out.text(coordinator).text(address).text(httpAddress);
+    }
+  }
+
+  /** A coordinator gives the size of its heap. The smallest decides how many queries fit. */
+  record DeclareHeap(String coordinator, long bytes) implements Command {
+    @Override
+    public void write(WireWriter out) {
+      out.text(coordinator).unsigned(bytes);
+    }
+  }
+
+  /** Makes a coordinator active if it is not, and takes a step towards an even share of zones. */
+  record Activate(String coordinator) implements Command {
+    @Override
+    public void write(WireWriter out) {
+      out.text(coordinator);
+    }
+  }
+
+  /**
+   * Moves a coordinator's zones to the others. Of two that evict each other, the first in the log
+   * wins, since an evicted coordinator cannot evict.
+   *
+   * @param ifSeenAt the target's {@link CoordinatorEntry#seenAt}; a later sign of life voids the
+   *     eviction
+   * @param usurp lets one that is not active evict, when no active one shows any sign of life
+   */
+  record Evict(String by, String target, long ifSeenAt, boolean usurp) implements Command {
+    @Override
+    public void write(WireWriter out) {
+      out.text(by).text(target).unsigned(ifSeenAt).flag(usurp);
+    }
+  }
+
+  /**
+   * Moves one zone from a coordinator that its relays cannot reach to one that they can.
+   *
+   * @param from the adoption is void if the zone has moved meanwhile
+   */
+  record Adopt(String by, String from, int zone) implements Command {
+    @Override
+    public void write(WireWriter out) {
+      out.text(by).text(from).unsigned(zone);
+    }
+  }
+
+  /** An operator has a coordinator give up its zones and clients, or take them again. */
+  record Drain(String coordinator, boolean draining) implements Command {
+    @Override
+    public void write(WireWriter out) {
+      out.text(coordinator).flag(draining);
+    }
+  }
+
+  /** An operator removes a coordinator that is gone for good. */
+  record Forget(String coordinator) implements Command {
+    @Override
+    public void write(WireWriter out) {
+      out.text(coordinator);
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package io.leeway.catalog.state;
+
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * The commands that one coordinator appends together.
+ *
+ * @param ticket lets the proposer recognise the entry when it comes back
+ * @param stampUs the proposer's time
+ */
+record LogEntry(long ticket, long stampUs, List<Request> requests) {
+  /** A command, with the key that makes a client's retries of it count once; empty for none. */
+  record Request(String key, Command command) {
+    void write(WireWriter out) {
+      Command.WIRE.write(command, out.text(key));
+    }
+
+    static Request read(WireReader in) {
+      return new Request(in.text(), Command.WIRE.read(in));
+    }
+  }
+
+  byte[] encode() {
+    return new WireWriter()
+        .fixed64(ticket)
+        .signed(stampUs)
+        .list(requests, Request::write)
+        .toBytes();
+  }
+
+  static LogEntry decode(byte[] bytes) {
+    return WireReader.decode(
+        ByteBuffer.wrap(bytes),
+        in -> new LogEntry(in.fixed64(), in.signed(), in.list(Request::read)));
+  }
+}

@@ -1,0 +1,51 @@
+package io.leeway.catalog.state;
+
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+
+/**
+ * What became of a command.
+ *
+ * @param revision of the query that was put, or else the command's place in the log
+ * @param effectiveUs the beat from which a change to the roster counts, or 0
+ * @param problem empty if it was done, and otherwise what to do about it
+ */
+public record Outcome(Kind kind, long revision, long effectiveUs, String problem) {
+  /** Only {@code UNCERTAIN} leaves open whether anything changed. */
+  public enum Kind {
+    DONE,
+    INVALID,
+    NOT_FOUND,
+    CONFLICT,
+    UNCERTAIN
+  }
+
+  static Outcome done(long revision) {
+    return new Outcome(Kind.DONE, revision, 0, "");
+  }
+
+  public static Outcome failed(Kind kind, String problem) {
+    return new Outcome(kind, 0, 0, problem);
+  }
+
+  /** As it is remembered for retries. A problem can quote the command, and so be as long. */
+  Outcome withoutProblem() {
+    return new Outcome(kind, revision, effectiveUs, "");
+  }
+
+  /** As it is told to a retry. */
+  Outcome recalled() {
+    return kind == Kind.DONE
+        ? this
+        : failed(
+            kind, "an earlier try of this write was refused; send it with a new key to see why");
+  }
+
+  void write(WireWriter out) {
+    out.choice(kind).unsigned(revision).signed(effectiveUs).text(problem);
+  }
+
+  static Outcome read(WireReader in) {
+    return new Outcome(in.choice(Kind.values()), in.unsigned(), in.signed(), in.text());
+  }
+}

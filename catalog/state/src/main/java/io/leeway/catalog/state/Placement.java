@@ -1,0 +1,269 @@
+package io.leeway.catalog.state;
+
+import io.leeway.catalog.state.Command.Adopt;
+import io.leeway.catalog.state.Command.Announce;
+import io.leeway.catalog.state.Command.Evict;
+import io.leeway.catalog.state.Outcome.Kind;
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The coordinators, and which owns each zone. Few zones move, since a move costs a full digest. */
+public final class Placement {
+  private static final String NOBODY = "";
+  private static final int MAX_SEATS = 128;
+
+  /** A zone costs a connection and a digest whatever its size: about as much as so many sources. */
+  private static final int ZONE_OVERHEAD = 10;
+
+  /** Zones are moved for balance while one coordinator has this much more than another. */
+  private static final double TOLERABLE_IMBALANCE = 1.15;
+
+  /**
+   * Only about one zone in this many is moved for balance at a time. A coordinator that has just
+   * started runs uncompiled code, and would miss its first verdict with a full share.
+   */
+  private static final int EVENING_STEPS = 24;
+
+  /** For so long a coordinator that some zone could not reach is given no others to go dark. */
+  private static final long SHUNNED_US = 300_000_000;
+
+  private final SortedMap<String, CoordinatorEntry> seats = new TreeMap<>();
+  private final List<String> owners = new ArrayList<>();
+
+  private final SortedMap<String, Long> shunnedUntilUs = new TreeMap<>();
+  private final SortedMap<String, Long> heapBytes = new TreeMap<>();
+
+  /** By coordinator, for those that have declared it, whether or not they are active. */
+  public SortedMap<String, Long> heapBytes() {
+    return Collections.unmodifiableSortedMap(heapBytes);
+  }
+
+  public Collection<CoordinatorEntry> seats() {
+    return Collections.unmodifiableCollection(seats.values());
+  }
+
+  public @Nullable CoordinatorEntry seat(String id) {
+    return seats.get(id);
+  }
+
+  public @Nullable CoordinatorEntry ownerOf(int zone) {
+    return zone < owners.size() ? seats.get(owners.get(zone)) : null;
+  }
+
+  public boolean owns(String id, int zone) {
+    return zone < owners.size() && owners.get(zone).equals(id);
+  }
+
+  public boolean isActive(String id) {
+    CoordinatorEntry seat = seats.get(id);
+    return seat != null && seat.active();
+  }
+
+  /** Whether it is active and not draining. */
+  public boolean isServing(String id) {
+    return serving().contains(id);
+  }
+
+  Outcome announce(Announce announce, long revision) {
+    CoordinatorEntry old = seats.get(announce.coordinator());
+    if (old == null && seats.size() >= MAX_SEATS) {
+      return Outcome.failed(Kind.INVALID, "too many coordinators; forget those that are gone");
+    }
+    return put(
+        new CoordinatorEntry(
+            announce.coordinator(),
+            announce.address(),
+            announce.httpAddress(),
+            old != null && old.active(),
+            old != null && old.draining(),
+            revision),
+        revision);
+  }
+
+  Outcome declareHeap(String id, long bytes, long revision) {
+    if (!seats.containsKey(id)) {
+      return unknown(id);
+    }
+    heapBytes.put(id, bytes);
+    return Outcome.done(revision);
+  }
+
+  Outcome activate(String id, long revision) {
+    CoordinatorEntry seat = seats.get(id);
+    return seat == null ? unknown(id) : put(seat.with(true, seat.draining(), revision), revision);
+  }
+
+  Outcome evict(Evict evict, long revision) {
+    CoordinatorEntry seat = seats.get(evict.target());
+    if (seat == null
+        || seat.seenAt() != evict.ifSeenAt()
+        || !(evict.usurp() || isActive(evict.by()))) {
+      return Outcome.failed(Kind.CONFLICT, "the eviction was overtaken");
+    }
+    // The trouble was its own, and not the path's. When it is back it may have its share.
+    shunnedUntilUs.remove(seat.id());
+    return put(seat.with(false, seat.draining(), seat.seenAt()), revision);
+  }
+
+  Outcome adopt(Adopt adopt, long revision, long stampUs) {
+    if (!owns(adopt.from(), adopt.zone()) || !isServing(adopt.by())) {
+      return Outcome.failed(Kind.CONFLICT, "the adoption was overtaken");
+    }
+    owners.set(adopt.zone(), adopt.by());
+    shunnedUntilUs.put(adopt.from(), stampUs + SHUNNED_US);
+    return Outcome.done(revision);
+  }
+
+  Outcome drain(String id, boolean draining, long revision) {
+    CoordinatorEntry seat = seats.get(id);
+    if (seat == null) {
+      return unknown(id);
+    }
+    if (draining && serving().stream().allMatch(id::equals)) {
+      return Outcome.failed(Kind.CONFLICT, "no other coordinator could take over; add one first");
+    }
+    return put(seat.with(seat.active(), draining, seat.seenAt()), revision);
+  }
+
+  Outcome forget(String id, long revision) {
+    if (isActive(id)) {
+      return Outcome.failed(Kind.CONFLICT, id + " is active; drain it and stop it first");
+    }
+    shunnedUntilUs.remove(id);
+    heapBytes.remove(id);
+    return seats.remove(id) == null ? unknown(id) : Outcome.done(revision);
+  }
+
+  /**
+   * Gives an owner to each zone that has none fit to own it, and evens the loads a little if asked.
+   */
+  void place(List<Zone> zones, boolean evenOut, long nowUs) {
+    shunnedUntilUs.values().removeIf(untilUs -> untilUs <= nowUs);
+    while (owners.size() < zones.size()) {
+      owners.add(NOBODY);
+    }
+    Map<String, Integer> loads = new TreeMap<>();
+    (serving().isEmpty() ? active() : serving()).forEach(id -> loads.put(id, 0));
+    if (!evenOut && new HashSet<>(loads.keySet()).containsAll(owners)) {
+      // As at nearly every enrolment, of which a new fleet has thousands.
+      return;
+    }
+    List<Zone> orphans = new ArrayList<>();
+    for (Zone zone : zones) {
+      if (loads.computeIfPresent(owners.get(zone.number()), (id, n) -> n + load(zone)) == null) {
+        orphans.add(zone);
+      }
+    }
+    orphans.sort(Comparator.comparingInt(Zone::size).reversed());
+    for (Zone zone : orphans) {
+      String owner = loads.isEmpty() ? NOBODY : lightest(loads).getKey();
+      owners.set(zone.number(), owner);
+      loads.computeIfPresent(owner, (id, n) -> n + load(zone));
+    }
+    int moves = evenOut && !loads.isEmpty() ? 1 + zones.size() / EVENING_STEPS : 0;
+    while (moves > 0 && moveOneZone(zones, loads)) {
+      moves--;
+    }
+  }
+
+  /** Whether evening out would move anything. */
+  public boolean isLopsided(List<Zone> zones, long nowUs) {
+    Placement trial = new Placement();
+    trial.seats.putAll(seats);
+    trial.owners.addAll(owners);
+    trial.shunnedUntilUs.putAll(shunnedUntilUs);
+    trial.place(zones, true, nowUs);
+    return !trial.owners.equals(owners);
+  }
+
+  /** Each move narrows the gap between two loads, so no zone is moved back and forth. */
+  private boolean moveOneZone(List<Zone> zones, Map<String, Integer> loads) {
+    Map.Entry<String, Integer> from =
+        Collections.max(loads.entrySet(), Map.Entry.comparingByValue());
+    Map.Entry<String, Integer> to = lightest(loads);
+    if (from.getValue() <= TOLERABLE_IMBALANCE * to.getValue()) {
+      return false;
+    }
+    int gap = from.getValue() - to.getValue();
+    Zone best =
+        IntStream.range(0, zones.size())
+            .filter(number -> owns(from.getKey(), number))
+            .mapToObj(zones::get)
+            .filter(zone -> load(zone) < gap)
+            .min(Comparator.comparingInt(zone -> Math.abs(2 * load(zone) - gap)))
+            .orElse(null);
+    if (best == null) {
+      return false;
+    }
+    owners.set(best.number(), to.getKey());
+    from.setValue(from.getValue() - load(best));
+    to.setValue(to.getValue() + load(best));
+    return true;
+  }
+
+  /** One that is shunned only if all are. */
+  private Map.Entry<String, Integer> lightest(Map<String, Integer> loads) {
+    Comparator<Map.Entry<String, Integer>> shunnedLast =
+        Comparator.comparing(load -> shunnedUntilUs.containsKey(load.getKey()));
+    return Collections.min(loads.entrySet(), shunnedLast.thenComparing(Map.Entry::getValue));
+  }
+
+  private static int load(Zone zone) {
+    return zone.size() + ZONE_OVERHEAD;
+  }
+
+  private List<String> active() {
+    return seats.values().stream()
+        .filter(CoordinatorEntry::active)
+        .map(CoordinatorEntry::id)
+        .toList();
+  }
+
+  private List<String> serving() {
+    return seats.values().stream()
+        .filter(seat -> seat.active() && !seat.draining())
+        .map(CoordinatorEntry::id)
+        .toList();
+  }
+
+  private Outcome put(CoordinatorEntry seat, long revision) {
+    seats.put(seat.id(), seat);
+    return Outcome.done(revision);
+  }
+
+  private static Outcome unknown(String id) {
+    return Outcome.failed(Kind.NOT_FOUND, "no coordinator is named " + id + "; status lists them");
+  }
+
+  void write(WireWriter out) {
+    out.list(seats.values(), CoordinatorEntry::write).texts(owners);
+    out.list(
+        shunnedUntilUs.entrySet(), (until, o) -> o.text(until.getKey()).signed(until.getValue()));
+    out.list(heapBytes.entrySet(), (heap, o) -> o.text(heap.getKey()).unsigned(heap.getValue()));
+  }
+
+  static Placement read(WireReader in, int snapshotVersion) {
+    Placement placement = new Placement();
+    in.list(CoordinatorEntry::read).forEach(seat -> placement.seats.put(seat.id(), seat));
+    placement.owners.addAll(in.texts());
+    for (int left = snapshotVersion > 1 ? in.length() : 0; left > 0; left--) {
+      placement.shunnedUntilUs.put(in.text(), in.signed());
+    }
+    for (int left = snapshotVersion > 3 ? in.length() : 0; left > 0; left--) {
+      placement.heapBytes.put(in.text(), in.unsigned());
+    }
+    return placement;
+  }
+}

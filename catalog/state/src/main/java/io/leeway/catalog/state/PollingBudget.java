@@ -1,0 +1,72 @@
+package io.leeway.catalog.state;
+
+import io.leeway.model.query.Query;
+import io.leeway.model.query.Selector;
+import io.leeway.model.roster.MemberSet;
+import io.leeway.model.roster.Roster;
+import io.leeway.protocol.time.Timetable;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The budget for queries that want answers between beats. No filter can save those reports: each
+ * member must be asked for each extra instant. Together such queries may about double what the
+ * fleet sends, and no one of them may take more than half of that.
+ */
+final class PollingBudget {
+  /** Reports a beat, on top of one for each source, so that a small fleet is not held back. */
+  private static final int SPARE_REPORTS = 20_000;
+
+  /** Only saves work: a count is the same whatever was counted before, as on every replica. */
+  private final Map<Selector, MemberSet> scopes = new HashMap<>();
+
+  /**
+   * Why the query does not fit, or null if it does. Queries with one selector share their reports.
+   *
+   * @param others every other frequent query
+   */
+  @Nullable String problemWith(
+      Query query, Collection<Query> others, Roster roster, Timetable timetable) {
+    Map<Selector, Integer> instants = new HashMap<>();
+    others.forEach(other -> addInstants(other, timetable, instants));
+    scopes.keySet().retainAll(instants.keySet());
+    long spent = reports(instants, roster);
+    addInstants(query, timetable, instants);
+    long total = reports(instants, roster);
+    long alone = reports(addInstants(query, timetable, new HashMap<>()), roster);
+    long budget = roster.sources() + SPARE_REPORTS;
+    if (alone > budget / 2) {
+      return "this query would poll %d extra reports a beat, and one query may poll %d; make \"every\" longer, or select fewer sources"
+          .formatted(alone, budget / 2);
+    }
+    if (total > spent && total > budget) {
+      return "this query would poll %d extra reports a beat, and others use %d of the cluster's %d; make \"every\" longer, select fewer sources, or delete another query that has \"every\""
+          .formatted(total - spent, spent, budget);
+    }
+    return null;
+  }
+
+  private static Map<Selector, Integer> addInstants(
+      Query query, Timetable timetable, Map<Selector, Integer> instants) {
+    int extra = timetable.partsNoLongerThan(query.everyUs()) - 1;
+    query.expression().terms().forEach(term -> instants.merge(term.selector(), extra, Math::max));
+    return instants;
+  }
+
+  private long reports(Map<Selector, Integer> instants, Roster roster) {
+    long reports = 0;
+    for (Map.Entry<Selector, Integer> extra : instants.entrySet()) {
+      reports += (long) extra.getValue() * members(extra.getKey(), roster);
+    }
+    return reports;
+  }
+
+  private int members(Selector selector, Roster roster) {
+    MemberSet known = scopes.getOrDefault(selector, MemberSet.NONE);
+    MemberSet scope = known.roster() == roster ? known : known.in(roster, selector);
+    scopes.put(selector, scope);
+    return scope.members();
+  }
+}

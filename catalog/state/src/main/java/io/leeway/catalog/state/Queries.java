@@ -1,0 +1,67 @@
+package io.leeway.catalog.state;
+
+import io.leeway.catalog.state.Command.PutQuery;
+import io.leeway.model.query.Query;
+import io.leeway.model.roster.Roster;
+import io.leeway.protocol.time.Timetable;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The standing queries, and the limits that keep any one user from crowding out the others. */
+final class Queries {
+  static final int MAX_PER_OWNER = 10_000;
+  private static final int MAX_IN_ALL = 200_000;
+
+  private final SortedMap<String, StandingQuery> byId = new TreeMap<>();
+  private final Map<String, Integer> countByOwner = new HashMap<>();
+  private final Map<String, Query> frequent = new HashMap<>();
+  private final PollingBudget polling = new PollingBudget();
+
+  SortedMap<String, StandingQuery> byId() {
+    return Collections.unmodifiableSortedMap(byId);
+  }
+
+  /** Which limit the put would break, or null if none. */
+  @Nullable String problemWith(PutQuery put, Roster roster, Timetable timetable) {
+    StandingQuery old = byId.get(put.id());
+    if (old == null && byId.size() >= MAX_IN_ALL) {
+      return "there are " + MAX_IN_ALL + " queries; delete some";
+    }
+    boolean gainsOne = old == null || !old.owner().equals(put.owner());
+    if (gainsOne && !put.owner().isEmpty() && countOf(put.owner()) >= MAX_PER_OWNER) {
+      return "the token %s has %d queries; delete some, or merge them with \"by\""
+          .formatted(put.owner(), MAX_PER_OWNER);
+    }
+    if (put.query().everyUs() >= timetable.beatUs()) {
+      return null;
+    }
+    Map<String, Query> others = new HashMap<>(frequent);
+    others.remove(put.id());
+    return polling.problemWith(put.query(), others.values(), roster, timetable);
+  }
+
+  void put(StandingQuery query) {
+    remove(query.id());
+    byId.put(query.id(), query);
+    countByOwner.merge(query.owner(), 1, Integer::sum);
+    if (query.query().everyUs() != Query.EVERY_BEAT) {
+      frequent.put(query.id(), query.query());
+    }
+  }
+
+  void remove(String id) {
+    StandingQuery old = byId.remove(id);
+    if (old != null) {
+      countByOwner.computeIfPresent(old.owner(), (owner, count) -> count > 1 ? count - 1 : null);
+      frequent.remove(id);
+    }
+  }
+
+  private int countOf(String owner) {
+    return countByOwner.getOrDefault(owner, 0);
+  }
+}

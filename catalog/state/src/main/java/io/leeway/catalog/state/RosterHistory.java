@@ -1,0 +1,156 @@
+package io.leeway.catalog.state;
+
+import io.leeway.catalog.state.Outcome.Kind;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Progress;
+import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The roster through time. A change counts from a beat that is still some way off when it is
+ * proposed, so that by then every coordinator and relay has it and they agree on the members.
+ */
+public final class RosterHistory {
+  private static final long NOTICE_US = 500_000;
+
+  /** Longer than any instant is worked on after the change that replaces its roster is made. */
+  private static final int VERSIONS_KEPT = 4;
+
+  private final NavigableMap<Long, Roster> byStart = new TreeMap<>();
+  private final Map<String, Integer> zoneByName = new HashMap<>();
+  private final Map<String, Integer> zoneBySource = new HashMap<>();
+
+  /** The revision that a change would be, and the beat from which it would count. */
+  record Effect(long revision, long beatUs) {
+    static Effect of(long revision, long stampUs, Timetable timetable) {
+      return new Effect(revision, timetable.beatAfter(stampUs + NOTICE_US));
+    }
+  }
+
+  RosterHistory(long startUs, Roster roster) {
+    byStart.put(startUs, roster);
+    for (Zone zone : roster.zones()) {
+      zoneByName.put(zone.name(), zone.number());
+      zone.members().forEach(member -> zoneBySource.put(member.id(), zone.number()));
+      roster.progress().onStep();
+    }
+  }
+
+  /** Null for an instant too far in the past. */
+  public @Nullable Roster at(long instantUs) {
+    Map.Entry<Long, Roster> entry = byStart.floorEntry(instantUs);
+    return entry == null ? null : entry.getValue();
+  }
+
+  /** With every change made so far, including those that do not count yet. */
+  public Roster latest() {
+    return byStart.lastEntry().getValue();
+  }
+
+  /** In the latest roster. */
+  int sources() {
+    return zoneBySource.size();
+  }
+
+  /** The beat from which the latest roster counts. */
+  public long latestStartUs() {
+    return byStart.lastKey();
+  }
+
+  /** In the latest roster. */
+  public @Nullable Zone zoneNamed(String name) {
+    Integer number = zoneByName.get(name);
+    return number == null ? null : latest().zone(number);
+  }
+
+  /** In the latest roster. */
+  public @Nullable Zone zoneOf(String source) {
+    Integer number = zoneBySource.get(source);
+    return number == null ? null : latest().zone(number);
+  }
+
+  Outcome declare(Metric metric, Effect occasion) {
+    List<Metric> metrics = latest().metrics();
+    if (latest().metricIndex(metric.name()) < 0 && metrics.size() >= Roster.MAX_METRICS) {
+      return Outcome.failed(Kind.INVALID, "at most " + Roster.MAX_METRICS + " metrics are allowed");
+    }
+    if (!metrics.contains(metric)) {
+      advance(latest().withMetric(occasion.revision(), metric), occasion);
+    }
+    return done(occasion);
+  }
+
+  /** A source that is enrolled in another zone stays there: it may be a twin, not a move. */
+  Outcome enrol(String name, List<Member> joining, Effect occasion) {
+    Zone zone = zoneNamed(name);
+    int number = zone == null ? latest().zones().size() : zone.number();
+    if (number >= Roster.MAX_ZONES) {
+      return Outcome.failed(Kind.INVALID, "at most " + Roster.MAX_ZONES + " zones are allowed");
+    }
+    Map<String, Member> members = new HashMap<>();
+    if (zone != null) {
+      zone.members().forEach(member -> members.put(member.id(), member));
+    }
+    boolean changed = zone == null;
+    for (Member member : joining) {
+      boolean room = members.size() < Zone.MAX_SOURCES && zoneBySource.size() < Roster.MAX_SOURCES;
+      if (members.containsKey(member.id()) || (room && !zoneBySource.containsKey(member.id()))) {
+        zoneBySource.put(member.id(), number);
+        changed |= !member.equals(members.put(member.id(), member));
+      }
+    }
+    if (changed) {
+      zoneByName.put(name, number);
+      advance(latest().withZone(occasion.revision(), number, name, members.values()), occasion);
+    }
+    return done(occasion);
+  }
+
+  Outcome retire(List<String> sources, Effect occasion) {
+    SortedSet<Integer> affected = new TreeSet<>();
+    sources.stream().map(zoneBySource::remove).filter(Objects::nonNull).forEach(affected::add);
+    if (affected.isEmpty()) {
+      return Outcome.failed(Kind.NOT_FOUND, "no such source is enrolled; list them to see the ids");
+    }
+    for (int number : affected) {
+      Zone zone = latest().zones().get(number);
+      List<Member> staying =
+          zone.members().stream().filter(member -> zoneBySource.containsKey(member.id())).toList();
+      advance(latest().withZone(occasion.revision(), number, zone.name(), staying), occasion);
+    }
+    return done(occasion);
+  }
+
+  private void advance(Roster roster, Effect occasion) {
+    byStart.put(Math.max(occasion.beatUs(), byStart.lastKey()), roster);
+    if (byStart.size() > VERSIONS_KEPT) {
+      byStart.pollFirstEntry();
+    }
+  }
+
+  private Outcome done(Effect occasion) {
+    return new Outcome(Kind.DONE, occasion.revision(), byStart.lastKey(), "");
+  }
+
+  /** Whoever starts from a snapshot cannot answer for instants before its latest roster. */
+  void write(WireWriter out) {
+    latest().write(out.signed(byStart.lastKey()));
+  }
+
+  static RosterHistory read(WireReader in, Progress progress) {
+    return new RosterHistory(in.signed(), Roster.read(in, progress));
+  }
+}

@@ -1,0 +1,27 @@
+package io.leeway.catalog.state;
+
+import io.leeway.model.query.Query;
+import io.leeway.protocol.datagram.Names;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+
+/**
+ * A registered query.
+ *
+ * @param sinceUs when its expression was registered; no earlier instant is answered
+ * @param owner as in {@link Command.PutQuery}
+ */
+public record StandingQuery(String id, Query query, long revision, long sinceUs, String owner) {
+  public StandingQuery {
+    Names.checkText("query id", id);
+  }
+
+  void write(WireWriter out) {
+    out.text(id).text(query.toString()).unsigned(revision).signed(sinceUs).text(owner);
+  }
+
+  static StandingQuery read(WireReader in) {
+    return new StandingQuery(
+        in.text(), Query.parse(in.text()), in.unsigned(), in.signed(), in.text());
+  }
+}

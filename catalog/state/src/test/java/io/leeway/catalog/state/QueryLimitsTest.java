@@ -1,0 +1,119 @@
+package io.leeway.catalog.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.catalog.state.Command.DeclareMetric;
+import io.leeway.catalog.state.Command.DeleteQuery;
+import io.leeway.catalog.state.Command.Enrol;
+import io.leeway.catalog.state.Command.PutQuery;
+import io.leeway.catalog.state.Command.RestoreQueries;
+import io.leeway.catalog.state.LogEntry.Request;
+import io.leeway.catalog.state.Outcome.Kind;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.query.Query;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Progress;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Four sites of 1,000 sources, and so a budget of 24,000 extra reports a beat. */
+class QueryLimitsTest {
+  private static final long NOW_US = 1_800_000_000;
+
+  private Catalog catalog = new Catalog(Progress.IGNORED);
+
+  QueryLimitsTest() {
+    apply(new DeclareMetric(new Metric("load", "", 0, 100, 1)));
+    List.of("a", "b", "c", "d").forEach(site -> apply(enrol(site)));
+  }
+
+  @Test
+  void oneQueryMayTakeHalfOfThePollingBudget() {
+    assertThat(put("q", "sum(load) within 1 every 450ms").kind()).isEqualTo(Kind.DONE);
+
+    Outcome refused = put("q", "sum(load) within 1 every 440ms");
+
+    assertThat(refused.kind()).isEqualTo(Kind.INVALID);
+    assertThat(refused.problem()).contains("28000", "12000", "make \"every\" longer");
+    assertThat(catalog.queries().values()).singleElement().asString().contains("450ms");
+  }
+
+  @Test
+  void theBudgetIsSharedAndADeletionGivesItBack() {
+    List.of("a", "b", "c").forEach(site -> assertThat(pollFast(site).kind()).isEqualTo(Kind.DONE));
+    catalog = Catalog.fromSnapshot(catalog.toSnapshot(), Progress.IGNORED);
+
+    assertThat(pollFast("d").problem()).contains("7000", "21000", "24000");
+    apply(new DeleteQuery("a"));
+    assertThat(pollFast("d").kind()).isEqualTo(Kind.DONE);
+  }
+
+  @Test
+  void whatPollsNothingMoreIsLetIn() {
+    List.of("a", "b", "c").forEach(this::pollFast);
+
+    assertThat(put("same", "max(load{site='a'}) within 1 every 250ms").kind()).isEqualTo(Kind.DONE);
+    assertThat(put("slow", "max(load) within 1 every 10s").kind()).isEqualTo(Kind.DONE);
+  }
+
+  @Test
+  void aRegularExpressionIsChargedForEveryValueThatItMustTry() {
+    String costly = "sum(load{%1$s=~'(.?){95}x', %1$s!~'(.?){95}y'}) within 1";
+
+    assertThat(put("q", costly.formatted("id")).problem()).contains("cost too much", "a|b|c");
+    assertThat(put("q", costly.formatted("site")).kind()).isEqualTo(Kind.DONE);
+    assertThat(put("q", "sum(load{id=~'a1.*'}) within 1").kind()).isEqualTo(Kind.DONE);
+  }
+
+  @Test
+  void aTokenThatHasUsedItsQuotaHindersNoOther() {
+    Query query = Query.parse("sum(load) within 1");
+    for (int number = 0; number < Queries.MAX_PER_OWNER; number++) {
+      apply(new PutQuery("q" + number, query, "greedy"));
+    }
+    catalog = Catalog.fromSnapshot(catalog.toSnapshot(), Progress.IGNORED);
+
+    assertThat(apply(new PutQuery("more", query, "greedy")).problem()).contains("greedy", "10000");
+    assertThat(apply(new PutQuery("q0", Query.parse("max(load) within 1"), "greedy")).kind())
+        .isEqualTo(Kind.DONE);
+    assertThat(apply(new PutQuery("other", query, "modest")).kind()).isEqualTo(Kind.DONE);
+    apply(new DeleteQuery("q1"));
+    assertThat(apply(new PutQuery("more", query, "greedy")).kind()).isEqualTo(Kind.DONE);
+  }
+
+  @Test
+  void aRestoredQueryWaitsForTheRestoredRoster() {
+    StandingQuery saved = new StandingQuery("q", Query.parse("sum(load) within 1"), 70, 0, "");
+
+    apply(new RestoreQueries(90, List.of(saved)));
+
+    long sinceUs = catalog.rosters().latestStartUs();
+    assertThat(sinceUs).isGreaterThan(NOW_US);
+    assertThat(catalog.queries().values())
+        .containsExactly(new StandingQuery("q", saved.query(), 70, sinceUs, ""));
+    assertThat(put("next", "max(load) within 1").revision()).isGreaterThan(90);
+  }
+
+  private Outcome pollFast(String site) {
+    return put(site, "sum(load{site='" + site + "'}) within 1 every 250ms");
+  }
+
+  private Outcome put(String id, String text) {
+    return apply(new PutQuery(id, Query.parse(text)));
+  }
+
+  private Outcome apply(Command command) {
+    return catalog.apply(new Request("", command), NOW_US);
+  }
+
+  private static Enrol enrol(String site) {
+    return new Enrol(
+        site,
+        IntStream.range(0, 1_000)
+            .mapToObj(number -> new Member(site + number, new TreeMap<>(Map.of("site", site))))
+            .toList());
+  }
+}

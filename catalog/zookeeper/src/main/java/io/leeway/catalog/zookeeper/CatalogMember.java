@@ -1,0 +1,159 @@
+package io.leeway.catalog.zookeeper;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One member of the bundled catalog: a ZooKeeper server inside this process, which catches up
+ * before it votes whatever has happened to its disk, and stops if that disk fails.
+ */
+public final class CatalogMember implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(CatalogMember.class);
+
+  private static final int RELEASE_CHECKS = 100;
+  private static final long RELEASE_CHECK_MS = 20;
+
+  private final MemberConfig config;
+  private final MemberStatusServer standingServer;
+  private final MemberDisk disk;
+  private final GuardedPeer peer;
+  private final Thread thread;
+
+  /** Completes when the member is to stop, with what went wrong if it was not asked to. */
+  private final CompletableFuture<Optional<String>> end = new CompletableFuture<>();
+
+  private CatalogMember(MemberConfig config, MemberStatusServer standingServer) throws IOException {
+    this.config = config;
+    this.standingServer = standingServer;
+    this.disk = new MemberDisk(Files.createDirectories(config.dataDir()), this::onDiskFailure);
+    this.peer = load();
+    this.thread = Threads.daemon("catalog-member-" + config.id(), this::run);
+  }
+
+  /** Starts a member, and returns without waiting for the others. */
+  public static CatalogMember start(MemberConfig config) throws IOException {
+    PeerSettings.applyToProcess();
+    if (config.credentials() != null) {
+      MemberTls.applyToProcess(config.credentials());
+    }
+    // The port comes first, so that a member started twice fails before it touches the folder.
+    MemberStatusServer standingServer =
+        new MemberStatusServer(
+            config.id(), config.standingAddress(config.id()), MemberTls.amongMembers(config));
+    try {
+      CatalogMember member = new CatalogMember(config, standingServer);
+      standingServer.serve(member.peer::standing);
+      member.thread.start();
+      member.end.thenRun(member.thread::interrupt);
+      return member;
+    } catch (IOException | RuntimeException e) {
+      standingServer.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Waits until the member has been closed.
+   *
+   * @throws IOException if it stopped by itself, saying why
+   */
+  public void awaitStop() throws IOException, InterruptedException {
+    thread.join();
+    Optional<String> failure = end.join();
+    if (failure.isPresent()) {
+      throw new IOException(failure.get());
+    }
+  }
+
+  /** Returns once the ports and the folder are free. */
+  @Override
+  public void close() {
+    end.complete(Optional.empty());
+    try {
+      thread.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private GuardedPeer load() throws IOException {
+    try {
+      return new GuardedPeer(config, disk);
+    } catch (IOException | RuntimeException e) {
+      throw new IOException(
+          "cannot use %s (%s). ".formatted(config.dataDir(), e.getMessage())
+              + "If its disk is full, make room. If it is damaged and the other members are well,"
+              + " empty it: this member will copy from them.",
+          e);
+    }
+  }
+
+  private void run() {
+    try (standingServer) {
+      peer.awaitEvidence();
+      PeerSettings.start(peer, config);
+      peer.join();
+      fail("its ZooKeeper server ended. Start it again.");
+    } catch (IOException | RuntimeException e) {
+      fail(e + ". Check that its four ports are free, and start it again.");
+    } catch (InterruptedException e) {
+      LOG.debug("Catalog member {} is stopping", config.id());
+    }
+    shutDown();
+  }
+
+  private void shutDown() {
+    // The request to stop may have come while this thread was not waiting.
+    Thread.interrupted();
+    try {
+      peer.shutdown();
+      peer.join();
+      disk.close();
+      awaitPortsReleased();
+    } catch (IOException | InterruptedException e) {
+      LOG.debug("Catalog member {} did not stop cleanly", config.id(), e);
+    }
+  }
+
+  /** ZooKeeper's listeners close on threads of their own, after its shutdown has returned. */
+  private void awaitPortsReleased() throws InterruptedException {
+    int id = config.id();
+    List<InetSocketAddress> ports =
+        List.of(
+            config.clientAddress(id), config.replicationAddress(id), config.electionAddress(id));
+    for (int left = RELEASE_CHECKS;
+        left > 0 && !ports.stream().allMatch(CatalogMember::isFree);
+        left--) {
+      Thread.sleep(RELEASE_CHECK_MS);
+    }
+  }
+
+  private static boolean isFree(InetSocketAddress port) {
+    try (ServerSocket socket = new ServerSocket()) {
+      socket.bind(port);
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private void onDiskFailure(IOException cause) {
+    fail(
+        "it cannot write to %s (%s). Make room or replace the disk, and start it again."
+            .formatted(config.dataDir(), cause.getMessage()));
+  }
+
+  private void fail(String reason) {
+    String message = "catalog member " + config.id() + " has stopped: " + reason;
+    if (end.complete(Optional.of(message))) {
+      LOG.error(message);
+    }
+  }
+}

@@ -1,0 +1,176 @@
+package io.leeway.catalog.zookeeper;
+
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.util.Optional;
+import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.Election;
+import org.apache.zookeeper.server.quorum.Leader;
+import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.Vote;
+import org.apache.zookeeper.server.util.ZxidUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A ZooKeeper server that puts each election's result to its {@link VoteGuard}, until it has caught
+ * up.
+ *
+ * <p>ZooKeeper's election only nominates. A leader gets its authority afterwards, from a majority
+ * that connects to it and accepts its history, and that is the step which is withheld here.
+ */
+final class GuardedPeer extends QuorumPeer {
+  private static final Logger LOG = LoggerFactory.getLogger(GuardedPeer.class);
+  private static final long REELECTION_PAUSE_MS = 50;
+  private static final int OWN_PROPOSALS_TIMEOUT_MS = 1_000;
+
+  private final MemberDisk disk;
+  private final VoteGuard guard;
+  private volatile @Nullable Leader leading;
+  private volatile boolean caughtUp;
+
+  /** Reads the disk. The server is started once {@link #awaitEvidence} has returned. */
+  GuardedPeer(MemberConfig config, MemberDisk disk) throws IOException {
+    this.disk = disk;
+    this.guard = new VoteGuard(config, this::standing);
+    PeerSettings.apply(this, config, disk);
+    // A copy to throw away: the server loads its own when it starts, and cannot load it twice.
+    settleAt(new ZKDatabase(disk).loadDataBase());
+  }
+
+  void awaitEvidence() throws IOException, InterruptedException {
+    guard.awaitEvidence();
+  }
+
+  /** May be called on any thread. */
+  MemberStatus standing() throws IOException, InterruptedException {
+    awaitOwnProposals();
+    long epochStart = ZxidUtils.makeZxid(getCurrentEpoch(), 0);
+    return new MemberStatus(Math.max(epochStart, disk.durableZxid()), getAcceptedEpoch());
+  }
+
+  @Override
+  protected Election makeLEStrategy() {
+    Election election = super.makeLEStrategy();
+    return new Election() {
+      @Override
+      public Vote lookForLeader() throws InterruptedException {
+        try {
+          return elect(election);
+        } catch (IOException e) {
+          // The disk has reported it, and the member is stopping. ZooKeeper asks again till then.
+          throw new IllegalStateException(e);
+        }
+      }
+
+      @Override
+      public void shutdown() {
+        election.shutdown();
+      }
+    };
+  }
+
+  @Override
+  protected Leader makeLeader(FileTxnSnapLog log) throws IOException {
+    return new DiskAwareLeader(this, new LeaderZooKeeperServer(log, this, getZkDb()));
+  }
+
+  @Override
+  public void setZabState(ZabState state) {
+    super.setZabState(state);
+    if (state == ZabState.BROADCAST) {
+      caughtUp = true;
+      LOG.info("Catalog member {} is up to date, and {}", getMyId(), getServerState());
+    }
+  }
+
+  @Override
+  protected synchronized void setLeader(@Nullable Leader leader) {
+    super.setLeader(leader);
+    leading = leader;
+  }
+
+  @Override
+  public void setCurrentEpoch(long epoch) throws IOException {
+    disk.perform(() -> super.setCurrentEpoch(epoch));
+  }
+
+  @Override
+  public void setAcceptedEpoch(long epoch) throws IOException {
+    disk.perform(() -> super.setAcceptedEpoch(epoch));
+  }
+
+  /** Like ZooKeeper's election, returns null only when the server is shutting down. */
+  @SuppressWarnings("NullAway")
+  private Vote elect(Election election) throws IOException, InterruptedException {
+    settleAt(getLastLoggedZxid());
+    while (true) {
+      Vote vote = election.lookForLeader();
+      if (vote == null || caughtUp) {
+        return vote;
+      }
+      // Until the guard agrees, nobody should hear that this member leads or follows.
+      ServerState role = getPeerState();
+      setPeerState(ServerState.LOOKING);
+      Optional<StatusSurvey> roll = guard.vet((int) vote.getId());
+      if (roll.isPresent()) {
+        promiseAtLeast(roll.get().greatestPromisedEpoch());
+        setCurrentVote(vote);
+        setPeerState(role);
+        return vote;
+      }
+      Thread.sleep(REELECTION_PAUSE_MS);
+    }
+  }
+
+  /** Takes stock of the disk, between elections, when nothing is being written. */
+  private void settleAt(long lastZxid) throws IOException {
+    disk.settleAt(lastZxid);
+    // A follower saves its leader's history first and the epoch second. If it was interrupted in
+    // between, ZooKeeper would refuse to start, although that history is whole.
+    long epoch = ZxidUtils.getEpochFromZxid(lastZxid);
+    if (orMissing(this::getCurrentEpoch) < epoch) {
+      setCurrentEpoch(epoch);
+    }
+    promiseAtLeast(getCurrentEpoch());
+  }
+
+  private void promiseAtLeast(long epoch) throws IOException {
+    if (orMissing(this::getAcceptedEpoch) < epoch) {
+      setAcceptedEpoch(epoch);
+    }
+  }
+
+  /**
+   * A leader may hold an acknowledgement from the asker's previous life for a proposal that is not
+   * on its own disk yet, and go on to commit it. So its standing must cover all it has proposed.
+   */
+  private void awaitOwnProposals() throws IOException, InterruptedException {
+    Leader leader = leading;
+    long proposedZxid = leader == null ? 0 : leader.getLastProposed();
+    if (ZxidUtils.getCounterFromZxid(proposedZxid) == 0) {
+      return;
+    }
+    for (int waitedMs = 0; disk.durableZxid() < proposedZxid; waitedMs++) {
+      if (waitedMs == OWN_PROPOSALS_TIMEOUT_MS) {
+        throw new IOException("the leader's disk is behind its proposals");
+      }
+      Thread.sleep(1);
+    }
+  }
+
+  private interface EpochFile {
+    long read() throws IOException;
+  }
+
+  private static long orMissing(EpochFile file) throws IOException {
+    try {
+      return file.read();
+    } catch (FileNotFoundException e) {
+      return -1;
+    }
+  }
+}

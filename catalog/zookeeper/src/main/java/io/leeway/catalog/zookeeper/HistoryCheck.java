@@ -1,0 +1,45 @@
+package io.leeway.catalog.zookeeper;
+
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.Stat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Notices a catalog that was erased, or that lost writes, while it was being read. Going on would
+ * give the listener a mixture of two histories. Either event breaks every session, so it is enough
+ * to check each new one. Any thread may call.
+ */
+final class HistoryCheck {
+  private static final long UNKNOWN = 0;
+
+  private record Delivered(long index, @Nullable Stat entry) {}
+
+  private final AtomicLong foundedAtMs = new AtomicLong(UNKNOWN);
+  private volatile Delivered last = new Delivered(0, null);
+
+  void onEntry(long index, Stat entry) {
+    last = new Delivered(index, entry);
+  }
+
+  void onSnapshot(long index) {
+    last = new Delivered(index, null);
+  }
+
+  boolean holdsAt(ZooKeeper member) throws KeeperException, InterruptedException {
+    Delivered delivered = last;
+    // A write, so that a member that only lags is not taken for one that has forgotten.
+    Stat log = member.setData(Nodes.LOG, new byte[0], Nodes.ANY_VERSION);
+    foundedAtMs.compareAndSet(UNKNOWN, log.getCtime());
+    if (foundedAtMs.get() != log.getCtime() || Nodes.lastIndex(log) < delivered.index()) {
+      return false;
+    }
+    Stat then = delivered.entry();
+    if (then == null) {
+      return true;
+    }
+    Stat now = member.exists(Nodes.entry(delivered.index()), false);
+    return now == null || now.getCzxid() == then.getCzxid();
+  }
+}

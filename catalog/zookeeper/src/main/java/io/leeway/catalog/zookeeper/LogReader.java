@@ -1,0 +1,151 @@
+package io.leeway.catalog.zookeeper;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.leeway.catalog.state.CatalogLog.Listener;
+import io.leeway.catalog.zookeeper.Snapshots.Snapshot;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
+import org.apache.zookeeper.KeeperException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Hands the listener every entry in order, or a snapshot in place of those that were dropped.
+ * Entries never change, so it does not matter which member each comes from.
+ *
+ * <p>All state belongs to the log's thread.
+ */
+final class LogReader {
+  private static final Logger LOG = LoggerFactory.getLogger(LogReader.class);
+
+  /** Entries being fetched or waiting for the listener: 32 MiB if all are of the largest size. */
+  private static final int WINDOW = 64;
+
+  private static final long RETRY_MS = 50;
+
+  private final Ensemble ensemble;
+  private final Snapshots snapshots;
+  private final HistoryCheck continuity;
+  private final ScheduledExecutorService loop;
+  private final Executor snapshotThread;
+  private final Executor listenerThread;
+  private final Listener listener;
+  private final Runnable onProgress;
+
+  /** The entries that follow {@link #deliveredIndex}, in order. */
+  private final Deque<CompletableFuture<Request.Content>> fetches = new ArrayDeque<>();
+
+  private long deliveredIndex;
+  private int waitingForListener;
+  private boolean recovering;
+
+  LogReader(
+      Ensemble ensemble,
+      HistoryCheck continuity,
+      ScheduledExecutorService loop,
+      Executor snapshotThread,
+      Executor listenerThread,
+      Listener listener,
+      Runnable onProgress) {
+    this.ensemble = ensemble;
+    this.snapshots = new Snapshots(ensemble);
+    this.continuity = continuity;
+    this.loop = loop;
+    this.snapshotThread = snapshotThread;
+    this.listenerThread = listenerThread;
+    this.listener = listener;
+    this.onProgress = onProgress;
+  }
+
+  long deliveredIndex() {
+    return deliveredIndex;
+  }
+
+  /** Delivers what has arrived, and asks for what the members have announced. */
+  void advance() {
+    while (!fetches.isEmpty() && fetches.getFirst().isDone()) {
+      fetches.removeFirst().whenComplete(this::onFetched);
+    }
+    onProgress.run();
+    long lastIndex = ensemble.lastIndex();
+    while (!recovering
+        && deliveredIndex + fetches.size() < lastIndex
+        && fetches.size() + waitingForListener < WINDOW) {
+      long index = deliveredIndex + fetches.size() + 1;
+      CompletableFuture<Request.Content> fetch =
+          ensemble.callMemberWith(index, Request.read(Nodes.entry(index)));
+      fetches.addLast(fetch);
+      fetch.whenComplete((content, failure) -> advance());
+    }
+  }
+
+  /** Calls the listener, after all that has been delivered so far. */
+  void deliver(Consumer<Listener> event) {
+    waitingForListener++;
+    listenerThread.execute(
+        () -> {
+          try {
+            event.accept(listener);
+          } finally {
+            loop.execute(this::onHeard);
+          }
+        });
+  }
+
+  private void onHeard() {
+    waitingForListener--;
+    advance();
+  }
+
+  private void onFetched(Request.Content content, @Nullable Throwable failure) {
+    long index = deliveredIndex + 1;
+    if (failure == null) {
+      deliveredIndex = index;
+      continuity.onEntry(index, content.stat());
+      deliver(to -> to.onEntry(index, content.data()));
+      return;
+    }
+    fetches.clear();
+    recovering = true;
+    if (failure instanceof KeeperException.NoNodeException) {
+      // The member once had this entry, so it has been dropped.
+      CompletableFuture.supplyAsync(() -> fetchSnapshot(index), snapshotThread)
+          .whenCompleteAsync(this::onSnapshot, loop);
+    } else {
+      loop.schedule(this::resume, RETRY_MS, MILLISECONDS);
+    }
+  }
+
+  private Snapshot fetchSnapshot(long index) {
+    try {
+      return snapshots.fetch(index);
+    } catch (KeeperException | IOException | InterruptedException e) {
+      throw new CompletionException(e);
+    }
+  }
+
+  private void onSnapshot(Snapshot snapshot, @Nullable Throwable failure) {
+    if (failure != null) {
+      LOG.info("Will try again to fetch the catalog's snapshot: {}", failure.getMessage());
+      loop.schedule(this::resume, RETRY_MS, MILLISECONDS);
+      return;
+    }
+    deliveredIndex = snapshot.index();
+    continuity.onSnapshot(deliveredIndex);
+    deliver(to -> to.onSnapshot(snapshot.index(), snapshot.state()));
+    resume();
+  }
+
+  private void resume() {
+    recovering = false;
+    advance();
+  }
+}

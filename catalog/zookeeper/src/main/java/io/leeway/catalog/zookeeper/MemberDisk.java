@@ -1,0 +1,121 @@
+package io.leeway.catalog.zookeeper;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.persistence.Util;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * ZooKeeper's files, with three additions: it knows how far they durably reach, it deletes those
+ * that are no longer needed, and its first failure is its last. Left alone, ZooKeeper would rejoin
+ * after a failed write and carry on with the same torn file.
+ */
+final class MemberDisk extends FileTxnSnapLog {
+  private static final int SNAPSHOTS_KEPT = 3;
+
+  interface Action {
+    void run() throws IOException;
+  }
+
+  private interface Write<T> {
+    T run() throws IOException;
+  }
+
+  private final Consumer<IOException> onFailure;
+  private volatile @Nullable IOException failure;
+  private volatile long appendedZxid;
+  private volatile long durableZxid;
+
+  MemberDisk(Path dir, Consumer<IOException> onFailure) throws IOException {
+    super(dir.toFile(), dir.toFile());
+    this.onFailure = onFailure;
+  }
+
+  /** No transaction beyond this one has been acknowledged. */
+  long durableZxid() {
+    return durableZxid;
+  }
+
+  /** Says where the files end, at a moment when nothing is being written. */
+  void settleAt(long zxid) {
+    appendedZxid = zxid;
+    durableZxid = zxid;
+  }
+
+  @Override
+  public boolean append(Request request) throws IOException {
+    boolean appended = write(() -> super.append(request));
+    if (appended) {
+      appendedZxid = request.getHdr().getZxid();
+    }
+    return appended;
+  }
+
+  @Override
+  public void commit() throws IOException {
+    long zxid = appendedZxid;
+    perform(super::commit);
+    durableZxid = zxid;
+  }
+
+  @Override
+  public void rollLog() throws IOException {
+    perform(super::rollLog);
+  }
+
+  @Override
+  public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean sync)
+      throws IOException {
+    // Always synced, because older files are about to be deleted on the strength of it.
+    File snapshot = write(() -> super.save(tree, sessions, true));
+    perform(this::purge);
+    return snapshot;
+  }
+
+  /** Runs something that writes to this disk, unless an earlier write has failed. */
+  void perform(Action action) throws IOException {
+    write(
+        () -> {
+          action.run();
+          return true;
+        });
+  }
+
+  private <T> T write(Write<T> write) throws IOException {
+    if (failure != null) {
+      throw new IOException("an earlier write failed", failure);
+    }
+    try {
+      return write.run();
+    } catch (IOException e) {
+      failure = e;
+      onFailure.accept(e);
+      throw e;
+    }
+  }
+
+  private void purge() throws IOException {
+    List<File> kept = findNValidSnapshots(SNAPSHOTS_KEPT);
+    if (kept.size() < SNAPSHOTS_KEPT) {
+      return;
+    }
+    long oldestZxid = Util.getZxidFromName(kept.get(SNAPSHOTS_KEPT - 1).getName(), "snapshot");
+    List<File> neededLogs = List.of(getSnapshotLogs(oldestZxid));
+    for (File file : Objects.requireNonNull(getSnapDir().listFiles())) {
+      String kind = Util.isLogFileName(file.getName()) ? "log" : "snapshot";
+      long zxid = Util.getZxidFromName(file.getName(), kind);
+      if (zxid >= 0 && zxid < oldestZxid && !neededLogs.contains(file)) {
+        Files.deleteIfExists(file.toPath());
+      }
+    }
+  }
+}

@@ -1,0 +1,180 @@
+package io.leeway.catalog.zookeeper;
+
+import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.CountDownLatch;
+import javax.net.ssl.SSLHandshakeException;
+import org.apache.zookeeper.AddWatchMode;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.WatchedEvent;
+import org.apache.zookeeper.Watcher;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.client.FourLetterWordMain;
+import org.apache.zookeeper.common.X509Exception;
+import org.apache.zookeeper.data.Stat;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a session open with one member, on a thread of its own.
+ *
+ * <p>ZooKeeper's client sleeps for up to two seconds before it reconnects. Our sessions own
+ * nothing, so a broken one is thrown away, and a new one is opened as soon as the member serves
+ * again.
+ */
+final class MemberLink implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(MemberLink.class);
+
+  /** Generous, as nothing waits for it: a request to a silent member is sent to another. */
+  private static final int SESSION_TIMEOUT_MS = 6_000;
+
+  private static final int PROBE_TIMEOUT_MS = 1_000;
+
+  /** Called on various threads. Entries may be announced before their session is. */
+  interface Events {
+    void onOpened(Session session, long lastIndex);
+
+    /** The member holds a log other than the one that has been read so far. */
+    void onDiscontinuity();
+
+    void onEntry(Session session, long index);
+
+    void onLost(Session session);
+  }
+
+  private final InetSocketAddress member;
+  private final String connectString;
+  private final ClientSettings settings;
+  private final HistoryCheck continuity;
+  private final Events events;
+  private final Thread thread;
+  private volatile boolean closed;
+
+  MemberLink(
+      InetSocketAddress member,
+      String chroot,
+      ClientSettings settings,
+      HistoryCheck continuity,
+      Events events) {
+    this.member = member;
+    this.connectString = Addresses.format(member) + chroot;
+    this.settings = settings;
+    this.continuity = continuity;
+    this.events = events;
+    this.thread = Threads.daemon("catalog-link-" + connectString, this::run);
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    thread.interrupt();
+  }
+
+  private void run() {
+    try {
+      Retries retries = new Retries();
+      while (!closed) {
+        if (isServing() && holdSession()) {
+          LOG.info("Lost catalog member {}", connectString);
+          retries = new Retries();
+        }
+        retries.rest();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /**
+   * Far cheaper than a session. An ensemble that forbids the question gets the benefit of doubt.
+   */
+  private boolean isServing() {
+    try {
+      String status =
+          FourLetterWordMain.send4LetterWord(
+              member.getHostString(),
+              member.getPort(),
+              "srvr",
+              settings.tls() != null,
+              PROBE_TIMEOUT_MS,
+              settings.tls());
+      return !status.contains("not currently serving");
+    } catch (SSLHandshakeException e) {
+      settings.warnOfHandshake(connectString, e);
+      return false;
+    } catch (IOException | X509Exception.SSLContextException e) {
+      return false;
+    }
+  }
+
+  /** Returns once the session has broken, and says whether it ever worked. */
+  private boolean holdSession() throws InterruptedException {
+    CountDownLatch broken = new CountDownLatch(1);
+    try {
+      Session session = new Session(connect(broken));
+      try {
+        Stat log = prepare(session);
+        if (!continuity.holdsAt(session.zooKeeper())) {
+          events.onDiscontinuity();
+          return false;
+        }
+        events.onOpened(session, Nodes.lastIndex(log));
+        LOG.info("Connected to catalog member {}", connectString);
+        broken.await();
+        return true;
+      } finally {
+        events.onLost(session);
+        session.close();
+      }
+    } catch (KeeperException.ConnectionLossException e) {
+      return false;
+    } catch (IOException | KeeperException e) {
+      LOG.warn("Cannot use catalog member {}: {}", connectString, e.getMessage());
+      return false;
+    }
+  }
+
+  private ZooKeeper connect(CountDownLatch broken) throws IOException {
+    Watcher onStateChange =
+        event -> {
+          switch (event.getState()) {
+            case Disconnected, Expired, AuthFailed, Closed -> broken.countDown();
+            default -> {}
+          }
+        };
+    return new ZooKeeper(connectString, SESSION_TIMEOUT_MS, onStateChange, settings.forSession());
+  }
+
+  /** Watches first and looks second, so that no entry falls between the two. */
+  private Stat prepare(Session session) throws KeeperException, InterruptedException {
+    ZooKeeper zooKeeper = session.zooKeeper();
+    zooKeeper.addWatch(
+        Nodes.LOG, event -> onLogEvent(session, event), AddWatchMode.PERSISTENT_RECURSIVE);
+    Stat log = zooKeeper.exists(Nodes.LOG, false);
+    if (log != null) {
+      return log;
+    }
+    for (String path : Nodes.FIXED) {
+      try {
+        zooKeeper.create(path, new byte[0], OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
+      } catch (KeeperException.NodeExistsException e) {
+        LOG.debug("{} was created through another link", path);
+      }
+    }
+    return zooKeeper.exists(Nodes.LOG, false);
+  }
+
+  private void onLogEvent(Session session, WatchedEvent event) {
+    if (event.getType() == Watcher.Event.EventType.NodeCreated
+        && event.getPath().startsWith(Nodes.ENTRY_PREFIX)) {
+      events.onEntry(session, Nodes.indexOf(event.getPath()));
+    }
+  }
+}

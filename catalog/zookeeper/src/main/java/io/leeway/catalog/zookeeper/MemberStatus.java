@@ -1,0 +1,16 @@
+package io.leeway.catalog.zookeeper;
+
+/**
+ * What a member has to show when another one starts.
+ *
+ * @param historyZxid how far its durable history reaches: its last transaction, or the beginning of
+ *     the last epoch that it joined if that is later. A history that reaches as far as another has
+ *     every committed write that the other has
+ * @param promisedEpoch it has promised to follow no leader of an earlier epoch
+ */
+record MemberStatus(long historyZxid, long promisedEpoch) {
+  /** Whether it has never been part of a catalog, as far as its disk knows. */
+  boolean isEmpty() {
+    return historyZxid == 0;
+  }
+}

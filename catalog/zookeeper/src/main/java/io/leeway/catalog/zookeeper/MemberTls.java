@@ -1,0 +1,86 @@
+package io.leeway.catalog.zookeeper;
+
+import io.leeway.security.Credentials;
+import io.leeway.security.Role;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
+import org.apache.zookeeper.server.ServerCnxnFactory;
+import org.apache.zookeeper.server.auth.ProviderRegistry;
+import org.apache.zookeeper.server.auth.X509AuthenticationProvider;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * TLS for a member's ports. Given only files, ZooKeeper would admit any certificate of the
+ * cluster's, a relay's too. It takes other rules only as classes named in system properties, so the
+ * members in one process share their credentials.
+ */
+public final class MemberTls {
+  private static final String NETTY_FACTORY = "org.apache.zookeeper.server.NettyServerCnxnFactory";
+
+  private static volatile @Nullable Credentials ofProcess;
+
+  private MemberTls() {}
+
+  /** The replication and election ports admit only members. ZooKeeper makes this. */
+  public static final class Quorum implements Supplier<SSLContext> {
+    @Override
+    public SSLContext get() {
+      return Objects.requireNonNull(ofProcess).contextFor(Role.CATALOG);
+    }
+  }
+
+  /** The client port admits only coordinators. ZooKeeper makes this. */
+  public static final class Clients extends X509AuthenticationProvider {
+    public Clients() {
+      super(
+          Objects.requireNonNull(ofProcess).trustIn(Role.COORDINATOR),
+          Objects.requireNonNull(ofProcess).keyManager());
+    }
+  }
+
+  static void applyToProcess(Credentials credentials) {
+    ofProcess = credentials;
+    System.getProperties()
+        .putAll(
+            Map.of(
+                "zookeeper.ssl.quorum.context.supplier.class",
+                Quorum.class.getName(),
+                "zookeeper.ssl.quorum.enabledProtocols",
+                Credentials.PROTOCOL,
+                "zookeeper.ssl.quorum.clientAuth",
+                "need",
+                "zookeeper.ssl.authProvider",
+                "x509",
+                "zookeeper.ssl.enabledProtocols",
+                Credentials.PROTOCOL,
+                "zookeeper.ssl.clientAuth",
+                "need",
+                "zookeeper.ssl.clientHostnameVerification",
+                "false",
+                "zookeeper.authProvider.x509",
+                Clients.class.getName()));
+    ProviderRegistry.addOrUpdateProvider("zookeeper.authProvider.x509");
+  }
+
+  /** For the port on which members ask each other's standing; null without TLS. */
+  static @Nullable SSLContext amongMembers(MemberConfig config) {
+    return config.credentials() == null ? null : config.credentials().contextFor(Role.CATALOG);
+  }
+
+  /** Of ZooKeeper's two transports only Netty's has TLS, and it too is chosen by a property. */
+  static synchronized ServerCnxnFactory clientPort(InetSocketAddress address, int maxPerHost)
+      throws IOException {
+    System.setProperty(ServerCnxnFactory.ZOOKEEPER_SERVER_CNXN_FACTORY, NETTY_FACTORY);
+    try {
+      ServerCnxnFactory factory = ServerCnxnFactory.createFactory();
+      factory.configure(address, maxPerHost, -1, true);
+      return factory;
+    } finally {
+      System.clearProperty(ServerCnxnFactory.ZOOKEEPER_SERVER_CNXN_FACTORY);
+    }
+  }
+}

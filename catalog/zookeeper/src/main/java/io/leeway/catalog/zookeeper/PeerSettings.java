@@ -1,0 +1,92 @@
+package io.leeway.catalog.zookeeper;
+
+import static java.util.Map.entry;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.zookeeper.server.ServerCnxnFactory;
+import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.QuorumPeer.QuorumServer;
+import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
+
+/** How the bundled ZooKeeper server is set up. */
+final class PeerSettings {
+  private static final int TICK_MS = 100;
+
+  /**
+   * How long a leader or a follower may be silent. An answer lasts 1.2 s beyond the next beat, and
+   * this plus an election should fit in that. Less would mistake a busy machine for a dead one.
+   */
+  private static final int SILENCE_TICKS = 6;
+
+  /** How long a follower may take to fetch the leader's state. */
+  private static final int CATCH_UP_TICKS = 50;
+
+  private static final int MIN_SESSION_MS = 2_000;
+  private static final int MAX_SESSION_MS = 30_000;
+  private static final int MAX_CONNECTIONS_PER_HOST = 256;
+  private static final int FAST_LEADER_ELECTION = 3;
+
+  private PeerSettings() {}
+
+  /** Sets what ZooKeeper reads only from system properties, and once, unless the user has. */
+  static void applyToProcess() {
+    Map.ofEntries(
+            // It would need Jetty, and a port that is the same for every member.
+            entry("zookeeper.admin.enableServer", "false"),
+            // Members without a quorum would back off until they tried only once a minute.
+            entry("zookeeper.fastleader.maxNotificationInterval", "400"),
+            // A follower is often a moment quicker than its new leader.
+            entry("zookeeper.leaderConnectDelayDuringRetryMs", "40"),
+            // Closing a TLS socket waits for the other end, here one that was just given up on.
+            entry("zookeeper.learner.closeSocketAsync", "true"),
+            entry("zookeeper.leader.closeSocketAsync", "true"),
+            // A snapshot lets files be deleted. By default up to 4 GiB are logged between two.
+            entry("zookeeper.snapCount", "20000"),
+            entry("zookeeper.snapSizeLimitInKb", "65536"),
+            // Room set aside counts as logged, so the default of 64 MiB makes every write a
+            // snapshot.
+            entry("zookeeper.preAllocSize", "4096"),
+            // The default of several threads a core is meant for thousands of clients.
+            entry("zookeeper.nio.numSelectorThreads", "1"),
+            entry("zookeeper.nio.numWorkerThreads", "2"),
+            entry("zookeeper.commitProcessor.numWorkerThreads", "2"))
+        .forEach(System.getProperties()::putIfAbsent);
+  }
+
+  static void apply(QuorumPeer peer, MemberConfig config, FileTxnSnapLog disk) throws IOException {
+    Map<Long, QuorumServer> servers = new HashMap<>();
+    for (int id = 1; id <= config.members().size(); id++) {
+      servers.put(
+          (long) id,
+          new QuorumServer(id, config.replicationAddress(id), config.electionAddress(id)));
+    }
+    peer.setMyid(config.id());
+    peer.setTxnFactory(disk);
+    peer.setZKDatabase(new ZKDatabase(disk));
+    peer.setQuorumVerifier(new QuorumMaj(servers), false);
+    peer.setElectionType(FAST_LEADER_ELECTION);
+    peer.setTickTime(TICK_MS);
+    peer.setSyncLimit(SILENCE_TICKS);
+    peer.setInitLimit(CATCH_UP_TICKS);
+    peer.setMinSessionTimeout(MIN_SESSION_MS);
+    peer.setMaxSessionTimeout(MAX_SESSION_MS);
+    peer.setSslQuorum(config.credentials() != null);
+    peer.initialize();
+  }
+
+  /** Opens the ports, and starts to take part in elections. */
+  static void start(QuorumPeer peer, MemberConfig config) throws IOException {
+    InetSocketAddress address = config.clientAddress(config.id());
+    if (config.credentials() == null) {
+      peer.setCnxnFactory(ServerCnxnFactory.createFactory(address, MAX_CONNECTIONS_PER_HOST));
+    } else {
+      peer.setSecureCnxnFactory(MemberTls.clientPort(address, MAX_CONNECTIONS_PER_HOST));
+    }
+    peer.start();
+  }
+}

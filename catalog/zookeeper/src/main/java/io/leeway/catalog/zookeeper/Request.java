@@ -1,0 +1,75 @@
+package io.leeway.catalog.zookeeper;
+
+import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.KeeperException.Code;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.Stat;
+
+/** A ZooKeeper operation as a value, so that it can be sent to more than one member. */
+interface Request<T> {
+  void send(ZooKeeper session, CompletableFuture<T> reply);
+
+  record Content(byte[] data, Stat stat) {}
+
+  static Request<Content> read(String path) {
+    return (session, reply) ->
+        session.getData(
+            path,
+            false,
+            (code, at, context, data, stat) -> settle(reply, code, at, new Content(data, stat)),
+            null);
+  }
+
+  static Request<Stat> stat(String path) {
+    return (session, reply) ->
+        session.exists(
+            path, false, (code, at, context, stat) -> settle(reply, code, at, stat), null);
+  }
+
+  static Request<List<String>> children(String path) {
+    return (session, reply) ->
+        session.getChildren(
+            path, false, (code, at, context, names) -> settle(reply, code, at, names), null);
+  }
+
+  static Request<String> create(String path, byte[] data, CreateMode mode) {
+    return (session, reply) ->
+        session.create(
+            path,
+            data,
+            OPEN_ACL_UNSAFE,
+            mode,
+            (code, at, context, name) -> settle(reply, code, at, name),
+            null);
+  }
+
+  static Request<Stat> write(String path, byte[] data, int version) {
+    return (session, reply) ->
+        session.setData(
+            path, data, version, (code, at, context, stat) -> settle(reply, code, at, stat), null);
+  }
+
+  /** Deletes all of the nodes, or none. */
+  static Request<List<String>> delete(List<String> paths) {
+    List<Op> deletions = paths.stream().map(path -> Op.delete(path, Nodes.ANY_VERSION)).toList();
+    return (session, reply) ->
+        session.multi(
+            deletions,
+            (code, at, context, results) -> settle(reply, code, paths.get(0), paths),
+            null);
+  }
+
+  private static <T> void settle(CompletableFuture<T> reply, int code, String path, T value) {
+    if (code == Code.OK.intValue()) {
+      reply.complete(value);
+    } else {
+      reply.completeExceptionally(KeeperException.create(Code.get(code), path));
+    }
+  }
+}

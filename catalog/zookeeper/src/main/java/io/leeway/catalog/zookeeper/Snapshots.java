@@ -1,0 +1,199 @@
+package io.leeway.catalog.zookeeper;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.LongStream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.data.Stat;
+
+/**
+ * Stores and fetches snapshots, and drops what they replace. Methods block.
+ *
+ * <p>A snapshot is written as chunks under a name of its own, and comes into force by one
+ * compare-and-set that only ever raises the index. Only what the snapshot in force covers is
+ * dropped. So a writer may die at any step and writers may race, and the worst outcome is litter
+ * that the next one clears. A reader whose chunks vanish starts again with the newer snapshot.
+ */
+final class Snapshots {
+  /** A quarter of ZooKeeper's limit, and sent one at a time, so that no confirm waits for long. */
+  private static final int CHUNK_BYTES = 256 * 1024;
+
+  /** Kept behind a snapshot, so that a reader that is a moment late need not fetch it. */
+  static final int SPARE_ENTRIES = 128;
+
+  /** Fewer are kept if they are large, since ZooKeeper holds them in memory. */
+  private static final long SPARE_BYTES = 2 << 20;
+
+  private static final int DELETIONS_AT_ONCE = 256;
+
+  record Snapshot(long index, byte[] state) {}
+
+  private final Ensemble ensemble;
+
+  Snapshots(Ensemble ensemble) {
+    this.ensemble = ensemble;
+  }
+
+  /** Fetches the snapshot in force at a member that has reached the given entry. */
+  Snapshot fetch(long index) throws KeeperException, InterruptedException, IOException {
+    Manifest manifest =
+        Manifest.decode(await(ensemble.callMemberWith(index, Request.read(Nodes.SNAPSHOT))).data());
+    if (manifest.index() < index) {
+      throw new IOException("this member has no snapshot that covers entry " + index);
+    }
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    for (int chunk = 0; chunk < manifest.chunks(); chunk++) {
+      packed.write(await(ensemble.call(Request.read(manifest.chunkPath(chunk)))).data());
+    }
+    try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(packed.toByteArray()))) {
+      return new Snapshot(manifest.index(), in.readAllBytes());
+    }
+  }
+
+  void store(Snapshot snapshot) throws KeeperException, InterruptedException, IOException {
+    if (manifestInForce().index() < snapshot.index()) {
+      publish(writeChunks(snapshot));
+    }
+    Manifest inForce = manifestInForce();
+    try {
+      dropEntriesUpTo(inForce.index() - spareEntriesUpTo(inForce.index()));
+      dropChunksReplacedBy(inForce);
+    } catch (KeeperException.NoNodeException e) {
+      // Another coordinator is clearing up. Whatever it leaves goes with the next snapshot.
+    }
+  }
+
+  private Manifest manifestInForce() throws KeeperException, InterruptedException {
+    return Manifest.decode(await(ensemble.call(Request.read(Nodes.SNAPSHOT))).data());
+  }
+
+  private Manifest writeChunks(Snapshot snapshot)
+      throws KeeperException, InterruptedException, IOException {
+    byte[] packed = pack(snapshot.state());
+    int chunks = (packed.length + CHUNK_BYTES - 1) / CHUNK_BYTES;
+    Manifest manifest = new Manifest(snapshot.index(), UUID.randomUUID().toString(), chunks);
+    for (int chunk = 0; chunk < chunks; chunk++) {
+      int from = chunk * CHUNK_BYTES;
+      byte[] data = Arrays.copyOfRange(packed, from, Math.min(packed.length, from + CHUNK_BYTES));
+      String path = manifest.chunkPath(chunk);
+      try {
+        await(ensemble.call(Request.create(path, data, CreateMode.PERSISTENT)));
+      } catch (KeeperException.NodeExistsException e) {
+        // Nobody else uses this name, so it was the same request, through another member.
+      }
+    }
+    return manifest;
+  }
+
+  /** Gzip also brings a checksum, which covers the cutting and joining of chunks. */
+  private static byte[] pack(byte[] state) throws IOException {
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    try (OutputStream out = new GZIPOutputStream(packed)) {
+      out.write(state);
+    }
+    return packed.toByteArray();
+  }
+
+  private void publish(Manifest manifest) throws KeeperException, InterruptedException {
+    while (true) {
+      Request.Content current = await(ensemble.call(Request.read(Nodes.SNAPSHOT)));
+      if (Manifest.decode(current.data()).index() >= manifest.index()) {
+        return;
+      }
+      try {
+        await(
+            ensemble.call(
+                Request.write(Nodes.SNAPSHOT, manifest.encode(), current.stat().getVersion())));
+        return;
+      } catch (KeeperException.BadVersionException e) {
+        // Someone else published first: see whether ours is still the newer.
+      }
+    }
+  }
+
+  private int spareEntriesUpTo(long lastIndex) throws KeeperException, InterruptedException {
+    long firstIndex = Nodes.firstIndex(await(ensemble.call(Request.stat(Nodes.LOG))));
+    List<CompletableFuture<Stat>> newestFirst =
+        LongStream.iterate(lastIndex, index -> index >= firstIndex, index -> index - 1)
+            .limit(SPARE_ENTRIES)
+            .mapToObj(index -> ensemble.callMemberWith(index, Request.stat(Nodes.entry(index))))
+            .toList();
+    long bytes = 0;
+    for (int spare = 0; spare < newestFirst.size(); spare++) {
+      bytes += await(newestFirst.get(spare)).getDataLength();
+      if (bytes > SPARE_BYTES) {
+        return spare;
+      }
+    }
+    return newestFirst.size();
+  }
+
+  private void dropEntriesUpTo(long lastIndex) throws KeeperException, InterruptedException {
+    Stat log = await(ensemble.call(Request.stat(Nodes.LOG)));
+    for (long from = Nodes.firstIndex(log); from <= lastIndex; from += DELETIONS_AT_ONCE) {
+      long to = Math.min(lastIndex, from + DELETIONS_AT_ONCE - 1);
+      List<String> paths = LongStream.rangeClosed(from, to).mapToObj(Nodes::entry).toList();
+      await(ensemble.call(Request.delete(paths)));
+    }
+  }
+
+  private void dropChunksReplacedBy(Manifest inForce) throws KeeperException, InterruptedException {
+    for (String chunk : await(ensemble.call(Request.children(Nodes.SNAPSHOT)))) {
+      if (inForce.replaces(chunk)) {
+        await(ensemble.call(Request.delete(List.of(Nodes.SNAPSHOT + "/" + chunk))));
+      }
+    }
+  }
+
+  private static <T> T await(CompletableFuture<T> reply)
+      throws KeeperException, InterruptedException {
+    try {
+      return reply.get();
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof KeeperException failure) {
+        throw failure;
+      }
+      throw new IllegalStateException(e);
+    }
+  }
+
+  /**
+   * Names a snapshot. It is stored as the text INDEX_AUTHOR_CHUNKS, or nothing before the first.
+   */
+  private record Manifest(long index, String author, int chunks) {
+    static Manifest decode(byte[] data) {
+      if (data.length == 0) {
+        return new Manifest(0, "", 0);
+      }
+      String[] fields = new String(data, US_ASCII).split("_");
+      return new Manifest(Long.parseLong(fields[0]), fields[1], Integer.parseInt(fields[2]));
+    }
+
+    byte[] encode() {
+      return (index + "_" + author + "_" + chunks).getBytes(US_ASCII);
+    }
+
+    String chunkPath(int chunk) {
+      return Nodes.SNAPSHOT + "/" + index + "_" + author + "_" + chunk;
+    }
+
+    /** Whether the chunk belongs to a snapshot that can no longer come into force. */
+    boolean replaces(String chunkName) {
+      String[] fields = chunkName.split("_");
+      return Long.parseLong(fields[0]) <= index && !fields[1].equals(author);
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package io.leeway.catalog.zookeeper;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when a member that has just started may vote, and for whom.
+ *
+ * <p>A member cannot tell that its disk is old, so it distrusts the disk at every start. Whatever
+ * it acknowledged or promised before, a leader had proposed, and whatever was committed is on a
+ * majority. So it asks <em>every</em> other member how far its history reaches. It then takes on
+ * the highest promise that it heard, and backs only a leader whose history reaches as far as all of
+ * theirs. That leader brings it up to date before counting it, and from then on it is an ordinary
+ * member. The others need not be voting to answer, so an ensemble that restarts as a whole recovers
+ * by itself.
+ *
+ * <p>The price is that a member cannot return while another is away. The override is a file that is
+ * used up, because an option would be left in a service file.
+ */
+final class VoteGuard {
+  private static final Logger LOG = LoggerFactory.getLogger(VoteGuard.class);
+
+  static final String ACCEPT_LOSS_FILE = "accept-loss";
+
+  /** Members that start together miss each other for a while, which is not worth a warning. */
+  private static final long FIRST_WARNING_NS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final long WARNING_INTERVAL_NS = TimeUnit.SECONDS.toNanos(30);
+
+  private final MemberConfig config;
+  private final MemberStatusServer.Source self;
+  private final @Nullable SSLContext tls;
+  private final Path acceptLossFile;
+  private boolean lossAccepted;
+  private long nextWarningNs = System.nanoTime() + FIRST_WARNING_NS;
+
+  VoteGuard(MemberConfig config, MemberStatusServer.Source self) throws IOException {
+    this.config = config;
+    this.self = self;
+    this.tls = MemberTls.amongMembers(config);
+    this.acceptLossFile = config.dataDir().resolve(ACCEPT_LOSS_FILE).toAbsolutePath();
+    // One that is here already was meant for another occasion, and may have come with an old disk.
+    Files.deleteIfExists(acceptLossFile);
+  }
+
+  /** Returns once there is a point in holding an election. */
+  void awaitEvidence() throws IOException, InterruptedException {
+    Retries retries = new Retries();
+    while (!suffices(callRoll(config.id()))) {
+      retries.rest();
+    }
+  }
+
+  /** The roll call that shows it is safe to back this leader, if one made now does. */
+  Optional<StatusSurvey> vet(int leaderId) throws IOException, InterruptedException {
+    StatusSurvey roll = callRoll(leaderId);
+    if (!suffices(roll)) {
+      return Optional.empty();
+    }
+    if (!roll.isForemost(leaderId)) {
+      warn("member " + leaderId + " was elected, but another has writes that it lacks. " + roll);
+      return Optional.empty();
+    }
+    return Optional.of(roll);
+  }
+
+  /** A leader is asked last, or under load its followers would seem to be ahead of it. */
+  private StatusSurvey callRoll(int lastId) throws IOException, InterruptedException {
+    int size = config.members().size();
+    Map<Integer, MemberStatus> standings = new HashMap<>();
+    for (int i = 0; i < size; i++) {
+      int id = (lastId + i) % size + 1;
+      if (id == config.id()) {
+        standings.put(id, self.standing());
+      } else {
+        MemberStatusServer.ask(id, config.standingAddress(id), tls)
+            .ifPresent(standing -> standings.put(id, standing));
+      }
+    }
+    return new StatusSurvey(size, standings);
+  }
+
+  private boolean suffices(StatusSurvey roll) throws IOException {
+    Optional<String> obstacle = obstacle(roll);
+    obstacle.ifPresent(this::warn);
+    return obstacle.isEmpty();
+  }
+
+  private Optional<String> obstacle(StatusSurvey roll) throws IOException {
+    String absent = "no answer from members " + roll.absent();
+    return switch (roll.verdict()) {
+      case COMPLETE -> Optional.empty();
+      case TOO_FEW -> Optional.of(absent + ". Start them.");
+      case SOME_ABSENT ->
+          unlessLossAccepted(absent + ", which may hold the latest writes. Start them.");
+      case MOSTLY_EMPTY -> unlessLossAccepted("most members' folders are empty. Restore them.");
+      case ALL_EMPTY ->
+          config.bootstrap()
+              ? Optional.empty()
+              : Optional.of(
+                  "every member's folder is empty. Check --data, or found a new catalog by"
+                      + " starting the members with --bootstrap.");
+    };
+  }
+
+  private Optional<String> unlessLossAccepted(String obstacle) throws IOException {
+    if (Files.deleteIfExists(acceptLossFile)) {
+      LOG.warn("Going on at the operator's word. Acknowledged writes may have been lost.");
+      lossAccepted = true;
+    }
+    return lossAccepted
+        ? Optional.empty()
+        : Optional.of(
+            obstacle
+                + " If they are lost for good, and you accept that acknowledged writes may be too,"
+                + " create the file "
+                + acceptLossFile
+                + " and restart the coordinators.");
+  }
+
+  private void warn(String reason) {
+    if (System.nanoTime() - nextWarningNs >= 0) {
+      nextWarningNs = System.nanoTime() + WARNING_INTERVAL_NS;
+      LOG.warn("Catalog member {} is not voting yet: {}", config.id(), reason);
+    }
+  }
+}

@@ -1,0 +1,229 @@
+package io.leeway.catalog.zookeeper;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.leeway.catalog.state.CatalogLog;
+import io.leeway.catalog.zookeeper.Snapshots.Snapshot;
+import io.leeway.security.Credentials;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.client.ConnectStringParser;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The catalog's log in a ZooKeeper ensemble, bundled or the user's own.
+ *
+ * <p>An entry is a sequential node, so that concurrent writers neither collide nor leave gaps. A
+ * confirm is a write to the entries' parent, whose reply says how many entries were committed
+ * before it. That number comes from the quorum, so it is right whichever member or session brought
+ * it, and the view is current once that many entries have been delivered.
+ *
+ * <p>Any thread may call, and none is blocked. The work is done on the log's own thread.
+ */
+public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperLog.class);
+
+  /** Further appends are dropped, like any that are lost on the way. */
+  private static final int MAX_APPENDS_IN_FLIGHT = 64;
+
+  private static final long CONFIRM_RETRY_MS = 20;
+  private static final long NO_TOKEN = Long.MIN_VALUE;
+
+  private final ScheduledExecutorService loop = Threads.loop("catalog-log");
+  private final ExecutorService snapshotThread = Threads.loop("catalog-snapshots");
+  private final Ensemble ensemble = new Ensemble(loop);
+  private final HistoryCheck continuity = new HistoryCheck();
+  private final Executor listenerThread;
+  private final List<MemberLink> links;
+
+  private final Semaphore appendPermits = new Semaphore(MAX_APPENDS_IN_FLIGHT);
+  private final AtomicLong wantedToken = new AtomicLong(NO_TOKEN);
+  private final AtomicReference<@Nullable Snapshot> offeredSnapshot = new AtomicReference<>();
+
+  // The rest belongs to the log's thread.
+  private @Nullable LogReader reader;
+
+  private @Nullable Proof proof;
+  private boolean confirming;
+  private long confirmedToken = NO_TOKEN;
+
+  /** The token is confirmed once the entries up to the index have been delivered. */
+  private record Proof(long token, long index) {}
+
+  /**
+   * Prepares a log. Nothing is contacted until {@link #start}.
+   *
+   * @param connectString the members as {@code host:port,host:port}, optionally followed by the
+   *     path of an existing node under which to keep everything
+   * @param credentials a coordinator's, for TLS, or null for none
+   * @param listenerThread runs the listener's calls, one at a time and in order
+   */
+  public ZooKeeperLog(
+      String connectString, @Nullable Credentials credentials, Executor listenerThread) {
+    ClientSettings settings = new ClientSettings(credentials);
+    ConnectStringParser parsed = new ConnectStringParser(connectString);
+    if (parsed.getServerAddresses().isEmpty()) {
+      throw new IllegalArgumentException("give the catalog's members as host:port,host:port,...");
+    }
+    String chroot = Objects.requireNonNullElse(parsed.getChrootPath(), "");
+    this.listenerThread = listenerThread;
+    this.links =
+        parsed.getServerAddresses().stream()
+            .map(member -> new MemberLink(member, chroot, settings, continuity, new LinkEvents()))
+            .toList();
+  }
+
+  /** Starts to deliver the log from its beginning, as soon as a member can be reached. */
+  public void start(Listener listener) {
+    LogReader started =
+        new LogReader(
+            ensemble,
+            continuity,
+            loop,
+            snapshotThread,
+            listenerThread,
+            listener,
+            this::maybeCurrent);
+    loop.execute(() -> reader = started);
+    links.forEach(MemberLink::start);
+  }
+
+  @Override
+  public void append(byte[] entry) {
+    if (entry.length > MAX_ENTRY_BYTES) {
+      throw new IllegalArgumentException(
+          "an entry may have " + MAX_ENTRY_BYTES + " bytes, not " + entry.length);
+    }
+    if (appendPermits.tryAcquire()) {
+      ensemble
+          .call(Request.create(Nodes.ENTRY_PREFIX, entry, CreateMode.PERSISTENT_SEQUENTIAL))
+          .whenComplete((path, failure) -> onAppended(failure));
+    }
+  }
+
+  @Override
+  public void confirm(long token) {
+    wantedToken.accumulateAndGet(token, Math::max);
+    loop.execute(this::maybeConfirm);
+  }
+
+  @Override
+  public void compact(long index, byte[] snapshot) {
+    // At most one offer waits, and a later one takes its place.
+    if (offeredSnapshot.getAndSet(new Snapshot(index, snapshot)) == null) {
+      snapshotThread.execute(this::storeOfferedSnapshot);
+    }
+  }
+
+  @Override
+  public void close() {
+    links.forEach(MemberLink::close);
+    snapshotThread.shutdownNow();
+    loop.shutdownNow();
+  }
+
+  private void onAppended(@Nullable Throwable failure) {
+    appendPermits.release();
+    if (failure != null && !(failure instanceof KeeperException.OperationTimeoutException)) {
+      LOG.warn("The catalog refused an entry: {}", failure.getMessage());
+    }
+  }
+
+  /** One write at a time, which serves every token that was asked for before it was sent. */
+  private void maybeConfirm() {
+    long token = wantedToken.get();
+    if (confirming || token == confirmedToken) {
+      return;
+    }
+    confirming = true;
+
+    ensemble
+        .call(Request.write(Nodes.LOG, new byte[0], Nodes.ANY_VERSION))
+        .whenComplete(
+            (log, failure) -> {
+              if (failure != null) {
+                loop.schedule(this::finishConfirm, CONFIRM_RETRY_MS, MILLISECONDS);
+
+              } else {
+                proof = new Proof(token, Nodes.lastIndex(log));
+                maybeCurrent();
+              }
+            });
+  }
+
+  private void maybeCurrent() {
+    if (proof != null && reader != null && reader.deliveredIndex() >= proof.index()) {
+      long token = proof.token();
+      proof = null;
+      confirmedToken = token;
+      reader.deliver(listener -> listener.onCurrent(token));
+      finishConfirm();
+    }
+  }
+
+  private void finishConfirm() {
+    confirming = false;
+    maybeConfirm();
+  }
+
+  private void storeOfferedSnapshot() {
+    Snapshot snapshot = Objects.requireNonNull(offeredSnapshot.getAndSet(null));
+    try {
+      new Snapshots(ensemble).store(snapshot);
+    } catch (KeeperException | IOException e) {
+      LOG.warn("The catalog's log stays long until the next snapshot: {}", e.getMessage());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** What the listener has been told is no longer true, and it cannot be told otherwise. */
+  private void abandon() {
+    LOG.error(
+        "The catalog is not the one that this coordinator has been reading: it was erased or rolled"
+            + " back, or the members given are not one ensemble. Restart this coordinator.");
+    close();
+  }
+
+  private final class LinkEvents implements MemberLink.Events {
+    @Override
+    public void onOpened(Session session, long lastIndex) {
+      loop.execute(
+          () -> {
+            session.sawEntry(lastIndex);
+            ensemble.add(session);
+            Objects.requireNonNull(reader).advance();
+          });
+    }
+
+    @Override
+    public void onEntry(Session session, long index) {
+      loop.execute(
+          () -> {
+            session.sawEntry(index);
+            Objects.requireNonNull(reader).advance();
+          });
+    }
+
+    @Override
+    public void onDiscontinuity() {
+      loop.execute(ZooKeeperLog.this::abandon);
+    }
+
+    @Override
+    public void onLost(Session session) {
+      loop.execute(() -> ensemble.remove(session));
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package io.leeway.catalog.zookeeper;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.platform.commons.util.ReflectionUtils.tryToReadFieldValue;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.util.ZxidUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CatalogMemberTest {
+  private static final Duration SEVERAL_ELECTIONS = Duration.ofSeconds(2);
+
+  @TempDir Path dir;
+  private final List<CatalogMember> members = new ArrayList<>();
+
+  @AfterEach
+  void stop() {
+    members.forEach(CatalogMember::close);
+  }
+
+  /** The third member answers roll calls but is cut off from elections, so the others win them. */
+  @Test
+  void backsNoLeaderThatLacksAWriteAndKeepsPromisesThatItHearsOf() throws IOException {
+    List<InetSocketAddress> addresses = Ports.forMembers(3);
+    MemberConfig third = config(3, addresses, true);
+    AtomicReference<MemberStatus> claim = new AtomicReference<>(new MemberStatus(0, 0));
+    try (MemberStatusServer server = new MemberStatusServer(3, third.standingAddress(3), null);
+        Client client = new Client(third.connectString())) {
+      server.serve(() -> Objects.requireNonNull(claim.get()));
+      start(2, addresses, true);
+      client.write("founded");
+      stop();
+
+      claim.set(new MemberStatus(ZxidUtils.makeZxid(20, 1), 20));
+      start(2, addresses, true);
+      assertThat(client.tryConfirm(SEVERAL_ELECTIONS)).isFalse();
+
+      claim.set(new MemberStatus(1, 20));
+      assertThat(client.read()).contains("founded");
+      assertThat(promisedEpochOf(config(1, addresses, true))).isGreaterThan(20);
+    }
+  }
+
+  @Test
+  void foundsNoCatalogWithoutLeave() throws IOException {
+    List<InetSocketAddress> addresses = Ports.forMembers(1);
+    start(1, addresses, false);
+    try (Client client = new Client(Addresses.format(addresses.get(0)))) {
+      assertThat(client.tryConfirm(SEVERAL_ELECTIONS)).isFalse();
+    }
+  }
+
+  @Test
+  void restartsAfterACrashBetweenSavingAHistoryAndItsEpoch() throws IOException {
+    List<InetSocketAddress> addresses = Ports.forMembers(1);
+    start(1, addresses, true);
+    try (Client client = new Client(Addresses.format(addresses.get(0)))) {
+      client.write("kept");
+      stop();
+      Files.writeString(dir.resolve("member1/version-2/currentEpoch"), "0");
+      start(1, addresses, false);
+      assertThat(client.read()).contains("kept");
+    }
+  }
+
+  @Test
+  void savesNoSnapshotForAFewWrites() throws IOException {
+    List<InetSocketAddress> addresses = Ports.forMembers(1);
+    start(1, addresses, true);
+    try (Client client = new Client(Addresses.format(addresses.get(0)))) {
+      client.write("first");
+      String[] files = dir.resolve("member1/version-2").toFile().list();
+
+      IntStream.range(0, 20).forEach(entry -> client.write("entry" + entry));
+
+      assertThat(dir.resolve("member1/version-2").toFile().list()).containsOnly(files);
+    }
+  }
+
+  @Test
+  void holdsNoElectionBecauseOfSlowDisks() throws Exception {
+    List<InetSocketAddress> addresses = Ports.forMembers(3);
+    MemberConfig first = config(1, addresses, true);
+    start(3, addresses, true);
+    try (Client client = new Client(first.connectString())) {
+      client.write("before");
+      long epoch = promisedEpochOf(first);
+
+      synchronized (lockOnLogOf(members.get(0))) {
+        synchronized (lockOnLogOf(members.get(1))) {
+          synchronized (lockOnLogOf(members.get(2))) {
+            assertThat(client.tryWrite("during", SEVERAL_ELECTIONS)).isFalse();
+          }
+        }
+      }
+
+      assertThat(client.read()).contains("before", "during");
+      assertThat(promisedEpochOf(first)).isEqualTo(epoch);
+    }
+  }
+
+  /** ZooKeeper writes and syncs under this lock, so holding it is as good as a stalled disk. */
+  private static Object lockOnLogOf(CatalogMember member) throws Exception {
+    MemberDisk disk = (MemberDisk) tryToReadFieldValue(CatalogMember.class, "disk", member).get();
+    return tryToReadFieldValue(FileTxnSnapLog.class, "txnLog", disk).get();
+  }
+
+  private static long promisedEpochOf(MemberConfig member) {
+    return MemberStatusServer.ask(member.id(), member.standingAddress(member.id()), null)
+        .orElseThrow()
+        .promisedEpoch();
+  }
+
+  private void start(int count, List<InetSocketAddress> addresses, boolean bootstrap)
+      throws IOException {
+    for (int id = 1; id <= count; id++) {
+      members.add(CatalogMember.start(config(id, addresses, bootstrap)));
+    }
+  }
+
+  private MemberConfig config(int id, List<InetSocketAddress> addresses, boolean bootstrap) {
+    return new MemberConfig(id, addresses, dir.resolve("member" + id), bootstrap);
+  }
+}

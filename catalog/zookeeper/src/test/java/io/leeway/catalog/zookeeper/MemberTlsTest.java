@@ -1,0 +1,93 @@
+package io.leeway.catalog.zookeeper;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.security.Credentials;
+import io.leeway.security.Role;
+import io.leeway.security.authority.Authority;
+import io.leeway.security.authority.KeyFolder;
+import io.leeway.security.authority.Rotation;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.SocketTimeoutException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One test, since the members in a process share their credentials. */
+class MemberTlsTest {
+  private static final int READ_TIMEOUT_MS = 1_500;
+  private static final long REREAD_MS = 2_000;
+
+  @TempDir Path dir;
+  private final List<CatalogMember> members = new ArrayList<>();
+
+  @AfterEach
+  void stop() {
+    members.forEach(CatalogMember::close);
+  }
+
+  @Test
+  void onlyMembersAndCoordinatorsGetInAndARotationNeedsNoRestart() throws Exception {
+    KeyFolder keys = new KeyFolder(dir.resolve("keys"));
+    Authority authority = Authority.found(keys, List.of("127.0.0.1"));
+    Credentials member = Credentials.open(keys.catalog(), Role.CATALOG);
+    Credentials coordinator = Credentials.open(keys.coordinator(), Role.COORDINATOR);
+    Credentials relay = Credentials.open(authority.issueRelay("ams", List.of()), Role.RELAY);
+    List<InetSocketAddress> addresses = Ports.forMembers(3);
+    List<MemberConfig> configs = new ArrayList<>();
+    for (int id = 1; id <= 3; id++) {
+      configs.add(new MemberConfig(id, addresses, dir.resolve("member" + id), true, member));
+      members.add(CatalogMember.start(configs.get(id - 1)));
+    }
+    MemberConfig config = configs.get(0);
+
+    try (Client client = new Client(config.connectString(), coordinator);
+        Client plain = new Client(config.connectString());
+        Client impostor = new Client(config.connectString(), relay)) {
+      client.write("before");
+      assertThat(impostor.tryWrite("forged", Duration.ofSeconds(1))).isFalse();
+      assertThat(plain.delivered()).isEmpty();
+    }
+    assertThat(isKeptOn(coordinator, config.clientAddress(1))).isTrue();
+    assertThat(isKeptOn(member, config.standingAddress(1))).isTrue();
+    for (int id = 1; id <= 3; id++) {
+      assertThat(isKeptOn(relay, config.clientAddress(id))).isFalse();
+      assertThat(isKeptOn(relay, config.replicationAddress(id))).isFalse();
+      assertThat(isKeptOn(coordinator, config.electionAddress(id))).isFalse();
+      assertThat(isKeptOn(relay, config.standingAddress(id))).isFalse();
+    }
+
+    for (Rotation step : Rotation.values()) {
+      authority.rotateCertificates(step);
+    }
+    Thread.sleep(REREAD_MS);
+    members.get(2).close();
+    members.set(2, CatalogMember.start(configs.get(2)));
+    try (Client client = new Client(Addresses.format(addresses.get(2)), coordinator)) {
+      client.write("after");
+      assertThat(client.read()).containsOnly("before", "after");
+    }
+  }
+
+  /** In TLS 1.3 a caller learns that it was refused only when it reads. */
+  private static boolean isKeptOn(Credentials caller, InetSocketAddress port) {
+    SSLContext tls = caller.contextFor(Role.CATALOG);
+    try (SSLSocket socket =
+        (SSLSocket) tls.getSocketFactory().createSocket(port.getAddress(), port.getPort())) {
+      socket.startHandshake();
+      socket.setSoTimeout(READ_TIMEOUT_MS);
+      return socket.getInputStream().read() >= 0;
+    } catch (SocketTimeoutException e) {
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+}

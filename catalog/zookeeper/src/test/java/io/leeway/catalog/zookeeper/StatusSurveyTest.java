@@ -1,0 +1,51 @@
+package io.leeway.catalog.zookeeper;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.catalog.zookeeper.StatusSurvey.Verdict;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RollCallTest {
+  @ParameterizedTest
+  @CsvSource({
+    "7, COMPLETE",
+    "0, ALL_EMPTY",
+    "7 5 3, COMPLETE",
+    "7 5 0, COMPLETE",
+    "7 0 0, MOSTLY_EMPTY",
+    "0 0 0, ALL_EMPTY",
+    "7 7 -, SOME_ABSENT",
+    "7 0 -, SOME_ABSENT",
+    "0 0 -, TOO_FEW",
+    "7 - -, TOO_FEW",
+    "7 7 7 0 0, COMPLETE",
+    "7 7 0 0 0, MOSTLY_EMPTY",
+    "7 7 7 7 -, SOME_ABSENT",
+    "7 7 - - -, TOO_FEW"
+  })
+  void judgesWhoAnswered(String histories, Verdict expected) {
+    assertThat(roll(histories).verdict()).isEqualTo(expected);
+  }
+
+  @Test
+  void onlyTheLongestHistoriesMayLead() {
+    StatusSurvey roll = roll("7 6 7 - 0");
+    assertThat(new Integer[] {1, 2, 3, 4, 5}).filteredOn(roll::isForemost).containsExactly(1, 3);
+  }
+
+  /** One word for each member: how far its history reaches, or a dash if it is absent. */
+  private static StatusSurvey roll(String histories) {
+    String[] words = histories.split(" ");
+    Map<Integer, MemberStatus> standings = new HashMap<>();
+    for (int i = 0; i < words.length; i++) {
+      if (!words[i].equals("-")) {
+        standings.put(i + 1, new MemberStatus(Long.parseLong(words[i]), 1));
+      }
+    }
+    return new StatusSurvey(words.length, standings);
+  }
+}

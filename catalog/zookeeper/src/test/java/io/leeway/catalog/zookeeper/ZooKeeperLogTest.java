@@ -1,0 +1,201 @@
+package io.leeway.catalog.zookeeper;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
+import org.apache.zookeeper.ZooKeeper;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ZooKeeperLogTest {
+  @TempDir Path dir;
+  private final List<CatalogMember> members = new ArrayList<>();
+  private final List<Client> clients = new ArrayList<>();
+  private String connectString = "";
+
+  @AfterEach
+  void stop() {
+    clients.forEach(Client::close);
+    members.forEach(CatalogMember::close);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 5})
+  void concurrentWritersSeeOneLogWithoutGaps(int size) throws IOException {
+    startMembers(Ports.forMembers(size), "data");
+    List<CompletableFuture<Void>> writers = new ArrayList<>();
+    for (String name : List.of("a", "b", "c")) {
+      Client client = newClient();
+      writers.add(
+          CompletableFuture.runAsync(
+              () -> write(client, name, 40), task -> new Thread(task).start()));
+    }
+    writers.forEach(CompletableFuture::join);
+
+    List<String> log = clients.get(0).read();
+    assertThat(log.stream().distinct()).hasSize(120);
+    for (Client client : clients) {
+      assertThat(client.read()).startsWith(log.toArray(String[]::new));
+    }
+  }
+
+  @Test
+  void aConfirmedViewHoldsEveryAcknowledgedWrite() throws IOException {
+    startMembers(Ports.forMembers(3), "data");
+    Client writer = newClient();
+    write(writer, "backlog", 150);
+    Client reader = newClient();
+    for (int i = 0; i < 50; i++) {
+      String[] acknowledged = writer.delivered().toArray(String[]::new);
+      assertThat(reader.read()).startsWith(acknowledged);
+      writer.write("w" + i);
+    }
+  }
+
+  @Test
+  void aLargeSnapshotStandsInForDroppedEntries() throws Exception {
+    startMembers(Ports.forMembers(1), "data");
+    Client writer = newClient();
+    writer.write("first");
+    Client laggard = newClient();
+    laggard.read();
+    Semaphore wake = new Semaphore(0);
+    laggard.occupy(wake::acquireUninterruptibly);
+    Random random = new Random(1);
+    for (int i = 0; i < 6; i++) {
+      byte[] noise = new byte[300_000];
+      random.nextBytes(noise);
+      writer.write(Base64.getEncoder().encodeToString(noise));
+    }
+    writer.compact();
+    write(writer, "w", 2 * Snapshots.SPARE_ENTRIES);
+    writer.compact();
+    awaitOneSnapshotAndAShortLog();
+    writer.write("last");
+    String[] acknowledged = writer.delivered().toArray(String[]::new);
+    wake.release();
+
+    for (Client reader : List.of(laggard, newClient())) {
+      assertThat(reader.read()).startsWith(acknowledged);
+      assertThat(reader.snapshots()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void readersStartWhileWritersRaceToCompact() throws IOException {
+    startMembers(Ports.forMembers(3), "data");
+    List<Client> writers = List.of(newClient(), newClient());
+    write(writers.get(0), "backlog", Snapshots.SPARE_ENTRIES);
+    for (int round = 0; round < 8; round++) {
+      write(writers.get(round % 2), round + "-", 20);
+      List<String> acknowledged = writers.get(round % 2).delivered();
+      writers.forEach(Client::compact);
+      try (Client reader = new Client(connectString)) {
+        assertThat(reader.read()).startsWith(acknowledged.toArray(String[]::new));
+      }
+    }
+  }
+
+  @Test
+  void anErasedCatalogConfirmsNothingToThoseWhoReadTheOldOne() throws IOException {
+    List<InetSocketAddress> addresses = Ports.forMembers(1);
+    startMembers(addresses, "old");
+    Client veteran = newClient();
+    veteran.write("old");
+    members.remove(0).close();
+    startMembers(addresses, "new");
+    write(newClient(), "new", 5);
+
+    assertThat(veteran.tryConfirm(Duration.ofSeconds(1))).isFalse();
+    assertThat(veteran.delivered()).containsOnly("old");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10})
+  void aRolledBackCatalogConfirmsNothingToThoseWhoReadTheLostWrites(int laterWrites)
+      throws Exception {
+    List<InetSocketAddress> addresses = Ports.forMembers(1);
+    startMembers(addresses, "data");
+    Client veteran = newClient();
+    veteran.write("kept");
+    assertThat(
+            new ProcessBuilder("cp", "-R", "data1", "backup1")
+                .directory(dir.toFile())
+                .start()
+                .waitFor())
+        .isZero();
+    write(veteran, "lost", 3);
+    members.remove(0).close();
+
+    // The other history grows out of the veteran's sight.
+    startMembers(Ports.forMembers(1), "backup");
+    write(newClient(), "other", laterWrites);
+    members.remove(0).close();
+    startMembers(addresses, "backup");
+    assertThat(newClient().read()).contains("kept");
+
+    assertThat(veteran.tryConfirm(Duration.ofSeconds(1))).isFalse();
+    assertThat(veteran.delivered()).noneMatch(entry -> entry.startsWith("other"));
+  }
+
+  @Test
+  void fewerEntriesAreKeptBehindASnapshotIfTheyAreLarge() throws Exception {
+    startMembers(Ports.forMembers(1), "data");
+    Client writer = newClient();
+    write(writer, "x".repeat(400_000), 20);
+
+    writer.compact();
+
+    awaitOneSnapshotAndAtMost(10);
+  }
+
+  private void startMembers(List<InetSocketAddress> addresses, String folder) throws IOException {
+    for (int id = 1; id <= addresses.size(); id++) {
+      MemberConfig config = new MemberConfig(id, addresses, dir.resolve(folder + id), true);
+      connectString = config.connectString();
+      members.add(CatalogMember.start(config));
+    }
+  }
+
+  private Client newClient() {
+    Client client = new Client(connectString);
+    clients.add(client);
+    return client;
+  }
+
+  private static void write(Client client, String prefix, int count) {
+    IntStream.range(0, count).forEach(i -> client.write(prefix + i));
+  }
+
+  private void awaitOneSnapshotAndAShortLog() throws Exception {
+    awaitOneSnapshotAndAtMost(Snapshots.SPARE_ENTRIES + 10);
+  }
+
+  private void awaitOneSnapshotAndAtMost(int entries) throws Exception {
+    long deadlineNs = System.nanoTime() + Client.PATIENCE.toNanos();
+    try (ZooKeeper zooKeeper = new ZooKeeper(connectString, 30_000, event -> {})) {
+      while (zooKeeper.getChildren(Nodes.LOG, false).size() > entries
+          || snapshotsIn(zooKeeper.getChildren(Nodes.SNAPSHOT, false)) != 1) {
+        assertThat(System.nanoTime()).as("time to drop what was replaced").isLessThan(deadlineNs);
+        Thread.sleep(20);
+      }
+    }
+  }
+
+  private static long snapshotsIn(List<String> chunks) {
+    return chunks.stream().map(name -> name.substring(0, name.lastIndexOf('_'))).distinct().count();
+  }
+}

@@ -1,0 +1,178 @@
+package io.leeway.cli.client;
+
+import io.leeway.cli.CommandFailure;
+import io.leeway.cli.Exit;
+import io.leeway.client.LeewayClient;
+import io.leeway.client.LeewayException;
+import io.leeway.client.Metric;
+import io.leeway.client.Query;
+import io.leeway.model.query.Term;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "apply",
+    description = "Make the cluster's metrics and queries match a file.",
+    footer = {
+      "%nThe whole file is checked first, and then only what differs is written, so it is safe to run again, and after a failure. The file is TOML:",
+      "%n  [metrics.egress_mbps]",
+      "  unit = \"Mbit/s\"",
+      "  min = 0",
+      "  max = 40000",
+      "  resolution = 0.01",
+      "%n  [queries]",
+      "  eu-egress = 'sum(egress_mbps{region=\"eu-west\"}) within 1%%'"
+    })
+public final class ApplyCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "FILE", description = "The metrics and queries that are wanted.")
+  Path file = Path.of("");
+
+  @Option(
+      names = {"-n", "--dry-run"},
+      description = "Show the difference, and change nothing.")
+  boolean dryRun;
+
+  @Option(
+      names = "--prune",
+      description = "Also delete every query that is not in the file, whoever registered it.")
+  boolean prune;
+
+  @Mixin ClientOptions options;
+
+  /** Each change and what makes it, in the order in which they must be made. */
+  private final Map<Change, Runnable> steps = new LinkedHashMap<>();
+
+  /** The file's queries as the cluster last gave them, with their warnings, by id. */
+  private final Map<String, Query> applied = new TreeMap<>();
+
+  @Override
+  public Integer call() throws IOException {
+    Manifest manifest = read();
+    LeewayClient client = options.client();
+    Set<String> metrics = planMetrics(manifest, client);
+    requireDeclared(manifest, metrics);
+    planQueries(manifest, client);
+    if (!dryRun) {
+      make();
+    }
+    options.print(Map.of("applied", !dryRun, "changes", steps.keySet()), this::describe);
+    applied.values().forEach(options::warnOf);
+    return Exit.OK.code();
+  }
+
+  private Manifest read() throws IOException {
+    try {
+      return Manifest.parse(Files.readString(file));
+    } catch (IllegalArgumentException e) {
+      throw new CommandFailure(Exit.BAD_INPUT, file + ": " + e.getMessage());
+    }
+  }
+
+  /** Returns the names of all the metrics that there will then be. */
+  private Set<String> planMetrics(Manifest manifest, LeewayClient client) {
+    Map<String, Metric> metrics = new HashMap<>();
+    client.listMetrics().forEach(metric -> metrics.put(metric.name(), metric));
+    for (Metric wanted : manifest.metrics()) {
+      Metric old = metrics.put(wanted.name(), wanted);
+      if (!wanted.equals(old)) {
+        steps.put(
+            new Change("metric", wanted.name(), old == null ? null : spell(old), spell(wanted)),
+            () -> client.putMetric(wanted));
+      }
+    }
+    return metrics.keySet();
+  }
+
+  private void requireDeclared(Manifest manifest, Set<String> metrics) {
+    manifest
+        .queries()
+        .forEach(
+            (id, query) -> {
+              for (Term term : query.expression().terms()) {
+                if (!metrics.contains(term.metric())) {
+                  throw new CommandFailure(
+                      Exit.BAD_INPUT,
+                      "%s: %s: no metric is named %s; add [metrics.%s] to the file"
+                          .formatted(file, id, term.metric(), term.metric()));
+                }
+              }
+            });
+  }
+
+  /** Texts are compared in their canonical spelling, which is how the cluster lists them. */
+  private void planQueries(Manifest manifest, LeewayClient client) {
+    Map<String, Query> registered = new TreeMap<>();
+    client.listQueries().forEach(query -> registered.put(query.id(), query));
+    manifest
+        .queries()
+        .forEach(
+            (id, query) -> {
+              Query old = registered.remove(id);
+              String wanted = query.toString();
+              if (old != null && wanted.equals(old.query())) {
+                applied.put(id, old);
+              } else {
+                steps.put(
+                    new Change("query", id, old == null ? null : old.query(), wanted),
+                    () -> applied.put(id, client.putQuery(id, wanted)));
+              }
+            });
+    if (prune) {
+      registered.forEach(
+          (id, old) ->
+              steps.put(new Change("query", id, old.query(), null), () -> client.deleteQuery(id)));
+    }
+  }
+
+  private void make() {
+    int made = 0;
+    for (Map.Entry<Change, Runnable> step : steps.entrySet()) {
+      try {
+        step.getValue().run();
+        made++;
+      } catch (LeewayException e) {
+        String progress =
+            "stopped at %s %s, after %d of %d changes; apply the file again to make the rest"
+                .formatted(step.getKey().kind(), step.getKey().name(), made, steps.size());
+        // The exit codes of a refusal say that nothing was changed.
+        if (made > 0 && e.kind() != LeewayException.Kind.UNAVAILABLE) {
+          throw new CommandFailure(Exit.FAILED, e.getMessage() + "\n" + progress);
+        }
+        options.remark(progress);
+        throw e;
+      }
+    }
+  }
+
+  private String describe() {
+    if (steps.isEmpty()) {
+      return "Nothing to change.";
+    }
+    String count = steps.size() + (steps.size() == 1 ? " change" : " changes");
+    String outcome = dryRun ? "Would make " + count + "." : "Made " + count + ".";
+    return Stream.concat(steps.keySet().stream().map(Change::toString), Stream.of(outcome))
+        .collect(Collectors.joining(System.lineSeparator()));
+  }
+
+  private static String spell(Metric metric) {
+    return "%s to %s%s, in steps of %s"
+        .formatted(
+            AnswerText.number(metric.min()),
+            AnswerText.number(metric.max()),
+            metric.unit().isEmpty() ? "" : " " + metric.unit(),
+            AnswerText.number(metric.resolution()));
+  }
+}

@@ -1,0 +1,100 @@
+package io.leeway.cli.node;
+
+import io.leeway.cli.Exit;
+import io.leeway.cli.Table;
+import io.leeway.daemon.Daemon;
+import io.leeway.daemon.config.ConfigFile;
+import io.leeway.daemon.config.DaemonConfig;
+import io.leeway.daemon.input.Input;
+import io.leeway.network.EventLoops;
+import io.leeway.network.TrafficMeter;
+import io.leeway.relay.RelayConfig;
+import io.leeway.relay.host.RelayHost;
+import io.leeway.security.Credentials;
+import io.leeway.security.Role;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "agent",
+    description =
+        "Report this server's numbers: from /proc, nginx, Prometheus endpoints or StatsD.",
+    footer = {
+      "",
+      "The least that a config can say (docs/agent.md has the rest):",
+      "  relays = [\"127.0.0.1:7420\"]",
+      "  [host]"
+    })
+public final class AgentCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+
+  @Option(names = "--config", required = true, paramLabel = "FILE", description = "A TOML file.")
+  Path file;
+
+  @Option(names = "--check", description = "Check the file and list its metrics; start nothing.")
+  boolean check;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    DaemonConfig config = ConfigFile.read(file);
+    config.source().checkSecurity();
+    Optional<RelayConfig> relay = config.relay().map(own -> relayConfig(own, config));
+    if (check) {
+      describe(config);
+      return Exit.OK.code();
+    }
+    if (relay.isPresent()) {
+      startRelay(relay.get(), config);
+    }
+    Daemon daemon = Daemon.start(config);
+    Runtime.getRuntime().addShutdownHook(new Thread(daemon::close, "stop"));
+    Thread.sleep(Long.MAX_VALUE);
+    return Exit.OK.code();
+  }
+
+  /** It has nothing to save, and must outlast the agent's retirement, so it is never closed. */
+  private static void startRelay(RelayConfig identity, DaemonConfig config) throws IOException {
+    DaemonConfig.Relay relay = config.relay().orElseThrow();
+    Credentials credentials = credentialsOf(relay, config.source().insecureNetwork());
+    RelayHost.start(
+        identity, relay.listen(), credentials, new EventLoops("relay", 1), TrafficMeter.inMemory());
+  }
+
+  private static @Nullable Credentials credentialsOf(
+      DaemonConfig.Relay relay, boolean insecureNetwork) throws IOException {
+    if (relay.credentials().isPresent()) {
+      return Credentials.open(relay.credentials().get(), Role.RELAY);
+    }
+    if (!insecureNetwork && !relay.listen().getAddress().isLoopbackAddress()) {
+      throw new IllegalArgumentException(
+          "[relay] listens beyond loopback: give it credentials (see 'leeway init'), or set allow_insecure_network = true");
+    }
+    return null;
+  }
+
+  private static RelayConfig relayConfig(DaemonConfig.Relay relay, DaemonConfig config) {
+    return new RelayConfig(
+        relay.zone(), config.source().id(), relay.coordinators(), config.source().clockErrorUs());
+  }
+
+  private void describe(DaemonConfig config) {
+    Table table = new Table("METRIC", "INPUT");
+    for (Input input : config.inputs()) {
+      input.metrics().forEach(metric -> table.row(metric, input.name()));
+    }
+    PrintWriter out = spec.commandLine().getOut();
+    out.printf(
+        "%s is valid. %s %s will report:%n%n",
+        file, config.source().id(), config.source().labels());
+    out.println(table);
+    out.printf("%nA metric can be queried once it is declared, with 'leeway metric add'.%n");
+  }
+}

@@ -1,0 +1,118 @@
+package io.leeway.cli;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import io.leeway.protocol.time.Clock;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+
+/** The rules that docs/architecture.md states. Maven enforces those between modules. */
+class ArchitectureTest {
+  private static final JavaClasses LEEWAY =
+      new ClassFileImporter()
+          .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+          .importPackages("io.leeway");
+
+  /** The state machines and what they are made of. The simulation runs all of it unchanged. */
+  private static final String[] CORE = {
+    "io.leeway.model..",
+    "io.leeway.link..",
+    "io.leeway.relay",
+    "io.leeway.catalog.state..",
+    "io.leeway.coordinator.."
+  };
+
+  @Test
+  void answersAreMadeWithoutKnowingWhatWasIntended() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(
+            "..coordinator.evidence..",
+            "..model.reduction..",
+            "..coordinator.round..",
+            "..coordinator.answer..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("..coordinator.allocation..", "..coordinator.zone..")
+        .check(LEEWAY);
+  }
+
+  @Test
+  void theCoresPackagesFormNoCycle() {
+    slices().matching("io.leeway.coordinator.(*)..").should().beFreeOfCycles().check(LEEWAY);
+    slices().matching("io.leeway.model.(*)..").should().beFreeOfCycles().check(LEEWAY);
+  }
+
+  @Test
+  void aRelayKnowsNoQueries() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.leeway.relay..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("..model.query..", "io.leeway.catalog..", "io.leeway.coordinator..")
+        .check(LEEWAY);
+  }
+
+  @Test
+  void theCoreHasNoThreadSocketOrDiskOfItsOwn() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(CORE)
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching(
+            "java\\.(util\\.concurrent|nio\\.channels|nio\\.file)\\..*|java\\.lang\\.Thread"
+                + "|java\\.io\\.File.*|java\\.net\\.(Datagram|Server)?Socket|io\\.(netty|vertx)\\..*")
+        .check(LEEWAY);
+  }
+
+  @Test
+  void theCoreIsHandedItsTimeAndItsRandomness() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(CORE)
+        .should()
+        .accessField(Clock.class, "SYSTEM")
+        .orShould()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(Instant.class, "now")
+        .orShould()
+        .callMethod(Math.class, "random")
+        .check(LEEWAY);
+  }
+
+  @Test
+  void theAgentLibraryDragsNothingIn() {
+    classes()
+        .that()
+        .resideInAnyPackage("io.leeway.agent..", "io.leeway.protocol..")
+        .should()
+        .onlyDependOnClassesThat()
+        .resideInAnyPackage(
+            "io.leeway.agent..", "io.leeway.protocol..", "java..", "javax..", "org.jspecify..")
+        .check(LEEWAY);
+  }
+
+  @Test
+  void theJudgeSharesNoCodeWithWhatItJudges() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.leeway.workload..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(CORE)
+        .orShould()
+        .dependOnClassesThat()
+        .resideInAnyPackage("io.leeway.protocol..", "io.leeway.agent..")
+        .check(LEEWAY);
+  }
+}

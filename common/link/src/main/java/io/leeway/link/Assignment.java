@@ -1,0 +1,47 @@
+package io.leeway.link;
+
+import io.leeway.model.metric.Metric;
+import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.List;
+
+/**
+ * Gives a relay its zone's roster, and starts a session in which nothing has been said yet. Later
+ * frames of the session name sources and metrics by their positions here.
+ *
+ * @param active false for the relay that stands by
+ * @param spreadUs over how long after a beat the whole fleet reports
+ */
+public record Assignment(
+    long session,
+    boolean active,
+    Timetable timetable,
+    long spreadUs,
+    List<Metric> metrics,
+    List<Enrolled> sources)
+    implements Frame {
+
+  /** A source, with {@link io.leeway.model.roster.Member#fingerprint} of its labels. */
+  public record Enrolled(String id, long fingerprint) {}
+
+  @Override
+  public void write(WireWriter out) {
+    out.unsigned(session)
+        .flag(active)
+        .unsigned(timetable.leaseUs())
+        .unsigned(spreadUs)
+        .list(metrics, Metric::write);
+    out.list(sources, (source, o) -> o.text(source.id()).unsigned(source.fingerprint()));
+  }
+
+  static Assignment read(WireReader in) {
+    return new Assignment(
+        in.unsigned(),
+        in.flag(),
+        new Timetable(in.unsigned()),
+        Math.max(Timetable.SPREAD_US, Math.min(Timetable.WIDEST_SPREAD_US, in.unsigned())),
+        in.list(Metric::read),
+        in.list(i -> new Enrolled(i.text(), i.unsigned())));
+  }
+}

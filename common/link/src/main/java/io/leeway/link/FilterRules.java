@@ -1,0 +1,31 @@
+package io.leeway.link;
+
+import io.leeway.protocol.datagram.FilterRule;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.List;
+
+/**
+ * Filter rules for some sources. Downwards they are orders. Upwards, at the start of a link, they
+ * are what an earlier coordinator ordered, so that its successor need not learn it all again.
+ */
+public record FilterRules(long session, List<ForSource> sources) implements Frame {
+  /** One rule for each metric. */
+  public record ForSource(int position, List<FilterRule> rules) {}
+
+  @Override
+  public int reports() {
+    return sources.size();
+  }
+
+  @Override
+  public void write(WireWriter out) {
+    out.unsigned(session);
+    out.list(sources, (one, o) -> o.unsigned(one.position()).list(one.rules(), FilterRule::write));
+  }
+
+  static FilterRules read(WireReader in) {
+    return new FilterRules(
+        in.unsigned(), in.list(i -> new ForSource(i.index(), i.list(FilterRule::read))));
+  }
+}

@@ -1,0 +1,35 @@
+package io.leeway.link;
+
+import io.leeway.protocol.wire.MessageCodec;
+
+/** A message on a link. */
+public interface Frame extends MessageCodec.Message {
+  int MAX_BYTES = 64 << 20;
+
+  /** A new codec for the frames that a relay knows, and the hello that opens any other link. */
+  static MessageCodec<Frame> relayCodec() {
+    return new MessageCodec<Frame>(4)
+        .with(1, RelayHello.class, RelayHello::read)
+        .with(2, Redirect.class, Redirect::read)
+        .with(3, RelayHeartbeat.class, RelayHeartbeat::read)
+        .with(4, Heartbeat.class, Heartbeat::read)
+        .with(5, Assignment.class, Assignment::read)
+        .with(6, AgentAddresses.class, AgentAddresses::read)
+        .with(7, RosterRequests.class, RosterRequests::read)
+        .with(8, Digest.class, Digest::read)
+        .with(9, PoolPlan.class, PoolPlan::read)
+        .with(10, FilterRules.class, FilterRules::read)
+        .with(11, Poll.class, Poll::read)
+        .with(12, Probe.class, Probe::read)
+        .with(13, Spikes.class, Spikes::read)
+        .with(20, PeerHello.class, PeerHello::read);
+  }
+
+  /**
+   * For how many sources, or groups of them, this carries a value, an interval or a statistic from
+   * the sources' side. Counted so that batching is not mistaken for filtering.
+   */
+  default int reports() {
+    return 0;
+  }
+}

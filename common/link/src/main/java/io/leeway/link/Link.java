@@ -1,0 +1,24 @@
+package io.leeway.link;
+
+/** One end of a connection. Frames arrive in order, until it breaks. */
+public interface Link {
+  /** Never blocks. A link that cannot keep up is broken rather than left to drop a frame. */
+  void send(Frame frame);
+
+  /** Closes it after what was sent. The listener is not told, and hears nothing more from it. */
+  void close();
+
+  /** Opens links. */
+  interface Dialer {
+    /** Returns at once. Frames wait for the connection; if it fails the listener is told later. */
+    Link dial(String hostAndPort);
+  }
+
+  /** Hears from the links that a machine dialled or accepted. */
+  interface Listener {
+    /** A link that was accepted is first seen here. */
+    void onFrame(Link link, Frame frame);
+
+    void onClosed(Link link);
+  }
+}

@@ -1,0 +1,20 @@
+package io.leeway.link;
+
+import io.leeway.model.roster.Positions;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+
+/** One metric of some sources in one zone, whose sum is of interest. */
+public record SourceSet(int metric, Positions sources) {
+  public boolean fits(int zoneSize, int metrics) {
+    return metric < metrics && sources.allBelow(zoneSize);
+  }
+
+  void write(WireWriter out) {
+    sources.write(out.unsigned(metric));
+  }
+
+  static SourceSet read(WireReader in) {
+    return new SourceSet(in.index(), Positions.read(in));
+  }
+}

@@ -1,0 +1,134 @@
+package io.leeway.model.query;
+
+import com.google.re2j.Pattern;
+import com.google.re2j.PatternSyntaxException;
+import java.lang.ref.SoftReference;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compiles regular expressions, within a limit on their cost. RE2 takes time in proportion to the
+ * text and to the compiled program, but it unrolls counted repeats, so a short pattern can make a
+ * program that fills the heap. Every coordinator compiles every query, and runs it over the roster.
+ */
+final class Patterns {
+  private static final int MAX_INSTRUCTIONS = 400;
+  private static final int MAX_CHARACTERS = 400;
+
+  /** What may be compiled in order to count its instructions. The estimate is far from tight. */
+  private static final double MAX_ESTIMATE = 50_000;
+
+  private static final String OPERATORS = "\\.+*?()|[]{}^$";
+  private static final Pattern COUNTED_REPEAT = Pattern.compile("\\{(\\d*,)?(\\d+),?\\}");
+  private static final Pattern IGNORING_CASE = Pattern.compile("\\(\\?[a-zA-Z]*i");
+  private static final Pattern BEYOND_ASCII = Pattern.compile("[^[:ascii:]]|\\\\x\\{");
+
+  /**
+   * A test of whole values.
+   *
+   * @param instructions the most steps that it takes for each character; 0 if it is a mere lookup
+   */
+  record Compiled(Predicate<String> matches, int instructions) {}
+
+  private Patterns() {}
+
+  /** Throws {@link PatternSyntaxException} if it is wrong, or costs too much. */
+  static Compiled compile(String pattern) {
+    Compiled compiled = build(pattern);
+    return new Compiled(new Evictable(pattern, compiled), compiled.instructions());
+  }
+
+  /**
+   * A compiled pattern can take hundreds of times the memory of its text. The catalog holds every
+   * query, even those that there is no room to serve, so the collector may take it when it must.
+   */
+  private static final class Evictable implements Predicate<String> {
+    private final String pattern;
+    private volatile SoftReference<Predicate<String>> cached;
+
+    Evictable(String pattern, Compiled compiled) {
+      this.pattern = pattern;
+      this.cached = new SoftReference<>(compiled.matches());
+    }
+
+    @Override
+    public boolean test(String value) {
+      Predicate<String> matches = cached.get();
+      if (matches == null) {
+        matches = build(pattern).matches();
+        cached = new SoftReference<>(matches);
+      }
+      return matches.test(value);
+    }
+  }
+
+  private static Compiled build(String pattern) {
+    Set<String> listed = asList(pattern);
+    if (listed != null) {
+      return new Compiled(listed::contains, 0);
+    }
+    if (pattern.length() > MAX_CHARACTERS || unrolledSize(pattern) > MAX_ESTIMATE) {
+      throw tooCostly();
+    }
+    // RE2/J loops for ever over the cases of letters that the JDK knows and its own tables do not.
+    if (IGNORING_CASE.matcher(pattern).find() && BEYOND_ASCII.matcher(pattern).find()) {
+      throw new PatternSyntaxException("(?i) works only with ASCII; write both cases, as in [éÉ]");
+    }
+    Pattern compiled = Pattern.compile(pattern);
+    if (compiled.programSize() > MAX_INSTRUCTIONS) {
+      throw tooCostly();
+    }
+    return new Compiled(compiled::matches, compiled.programSize());
+  }
+
+  /** The values, if it only lists some, as in {@code a|b\.c}. Such a list may be of any length. */
+  private static @Nullable Set<String> asList(String pattern) {
+    Set<String> values = new HashSet<>();
+    StringBuilder value = new StringBuilder();
+    for (int at = 0; at < pattern.length(); at++) {
+      char next = pattern.charAt(at);
+      if (next == '|') {
+        values.add(value.toString());
+        value.setLength(0);
+      } else if (!isOperator(next)) {
+        value.append(next);
+      } else if (next == '\\' && at + 1 < pattern.length() && isOperator(pattern.charAt(at + 1))) {
+        value.append(pattern.charAt(++at));
+      } else {
+        return null;
+      }
+    }
+    values.add(value.toString());
+    return values;
+  }
+
+  private static boolean isOperator(char character) {
+    return OPERATORS.indexOf(character) >= 0;
+  }
+
+  /**
+   * Errs on the high side, with no need to parse. A repeat can contain another only if it follows a
+   * group or the \E that ends a quotation, so only those multiply.
+   */
+  private static double unrolledSize(String pattern) {
+    double nested = 1;
+    double innermost = 1;
+    for (com.google.re2j.Matcher repeat = COUNTED_REPEAT.matcher(pattern); repeat.find(); ) {
+      double count = Math.max(1, Double.parseDouble(repeat.group(2)));
+      if (pattern.startsWith(")", repeat.start() - 1)
+          || pattern.startsWith("\\E", repeat.start() - 2)) {
+        nested *= count;
+      } else {
+        innermost = Math.max(innermost, count);
+      }
+    }
+    return pattern.length() * nested * innermost;
+  }
+
+  private static PatternSyntaxException tooCostly() {
+    return new PatternSyntaxException(
+        "it costs too much to match; shorten it, use * or + for counted repeats, or list the values as a|b|c");
+  }
+}

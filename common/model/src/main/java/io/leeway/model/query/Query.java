@@ -1,0 +1,40 @@
+package io.leeway.model.query;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A parsed query. Its {@code toString} is its canonical text, which parses back to an equal query.
+ *
+ * @param everyUs the longest wanted between answers, or {@link #EVERY_BEAT}
+ */
+public record Query(Expression expression, @Nullable Alert alert, Bound bound, long everyUs) {
+  public static final long EVERY_BEAT = Long.MAX_VALUE;
+
+  /** Throws {@link QuerySyntaxException}, which says where and what was expected. */
+  public static Query parse(String text) {
+    Query query = new QueryParser(text).query();
+    try {
+      // The catalog keeps the canonical text, and every coordinator must be able to read it.
+      return new QueryParser(query.toString()).query();
+    } catch (QuerySyntaxException e) {
+      throw new QuerySyntaxException(
+          1, "written out in full, it or one of its numbers is too long");
+    }
+  }
+
+  public Aggregate aggregate() {
+    return expression.aggregate();
+  }
+
+  /** Whether an answer to one is an answer to the other, though perhaps not a bounded one. */
+  public boolean asksTheSameAs(Query other) {
+    return expression.equals(other.expression) && Objects.equals(alert, other.alert);
+  }
+
+  @Override
+  public String toString() {
+    String every = everyUs == EVERY_BEAT ? "" : " every " + everyUs / 1_000 + "ms";
+    return expression + (alert == null ? "" : " " + alert) + " " + bound + every;
+  }
+}

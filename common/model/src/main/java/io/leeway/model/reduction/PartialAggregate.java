@@ -1,0 +1,89 @@
+package io.leeway.model.reduction;
+
+import io.leeway.model.metric.Interval;
+import io.leeway.model.metric.Sides;
+import io.leeway.protocol.wire.MessageCodec;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.List;
+
+/** What a reduction keeps of some members: its result for them, and what a merge needs besides. */
+public sealed interface PartialAggregate extends MessageCodec.Message {
+  MessageCodec<PartialAggregate> WIRE =
+      new MessageCodec<PartialAggregate>(1)
+          .with(1, Total.class, in -> new Total(Interval.read(in), in.choice(Sides.values())))
+          .with(2, Peaked.class, in -> new Peaked(Interval.read(in), in.signed()))
+          .with(3, Spread.class, Spread::read)
+          .with(4, Leaders.class, Leaders::read);
+
+  /** The result over these members alone. */
+  Interval value();
+
+  /**
+   * Of a sum or a count.
+   *
+   * @param open the sides on which a saturated value went into it
+   */
+  record Total(Interval value, Sides open) implements PartialAggregate {
+    public Total(Interval value) {
+      this(value, Sides.NONE);
+    }
+
+    @Override
+    public void write(WireWriter out) {
+      value.write(out);
+      out.choice(open);
+    }
+  }
+
+  /**
+   * Of a max or a min.
+   *
+   * @param peak the furthest that a member is known to have gone
+   */
+  record Peaked(Interval value, long peak) implements PartialAggregate {
+    @Override
+    public void write(WireWriter out) {
+      value.write(out);
+      out.signed(peak);
+    }
+  }
+
+  /** Of a quantile: the lower ends of the members' intervals, and their upper ends. */
+  record Spread(Interval value, SortedCounts lows, SortedCounts highs) implements PartialAggregate {
+    @Override
+    public void write(WireWriter out) {
+      value.write(out);
+      lows.write(out);
+      highs.write(out);
+    }
+
+    private static Spread read(WireReader in) {
+      Spread spread = new Spread(Interval.read(in), SortedCounts.read(in), SortedCounts.read(in));
+      WireReader.require(spread.lows.size() == spread.highs.size(), "an interval has one end");
+      return spread;
+    }
+  }
+
+  /** A member, by name. */
+  record Leader(String source, Interval value) {}
+
+  /**
+   * Of a topk or a bottomk.
+   *
+   * @param named the furthest first
+   * @param rest the furthest that any other may be, with signs turned so that further is greater
+   */
+  record Leaders(Interval value, List<Leader> named, long rest) implements PartialAggregate {
+    @Override
+    public void write(WireWriter out) {
+      value.write(out);
+      out.list(named, (leader, o) -> leader.value().write(o.text(leader.source()))).signed(rest);
+    }
+
+    private static Leaders read(WireReader in) {
+      return new Leaders(
+          Interval.read(in), in.list(i -> new Leader(i.text(), Interval.read(i))), in.signed());
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package io.leeway.model.reduction;
+
+import io.leeway.model.metric.Interval;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.reduction.PartialAggregate.Spread;
+import io.leeway.protocol.datagram.HalfWidth;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Takes the value of nearest rank: the ceil(q n)-th smallest, and at least the first.
+ *
+ * <p>The k-th smallest value lies between the k-th smallest of the intervals' lower ends and the
+ * k-th smallest of their upper ends. So the two are counted apart, and nobody's name is needed.
+ */
+public record Quantile(BigDecimal q) implements BandedReduction {
+  /** Of the allowed width. Two close reaches and the grid's rounding must fit in it. */
+  private static final double CLOSE = 0.42;
+
+  /** Also of the allowed width: the room to move that the fence leaves, and its tolerance. */
+  private static final double MARGIN = 0.4;
+
+  private static final double TOLERANCE = 0.5;
+
+  public Quantile {
+    q = q.stripTrailingZeros();
+  }
+
+  @Override
+  public PartialAggregate reduce(List<Readings> zones, Metric metric, Interval focus) {
+    long[] lows = new long[zones.stream().mapToInt(Readings::size).sum()];
+    long[] highs = new long[lows.length];
+    int next = 0;
+    for (Readings zone : zones) {
+      for (int member = 0; member < zone.size(); member++, next++) {
+        lows[next] = zone.value(member).lo();
+        highs[next] = zone.value(member).hi();
+      }
+    }
+    QuantileGrid grid = new QuantileGrid(focus);
+    return spread(grid.round(lows, Math::min), grid.round(highs, Math::max));
+  }
+
+  @Override
+  public PartialAggregate merge(PartialAggregate a, PartialAggregate b) {
+    Spread one = (Spread) a;
+    Spread other = (Spread) b;
+    return spread(one.lows().plus(other.lows()), one.highs().plus(other.highs()));
+  }
+
+  /** For the lower end the missing are all as low as they may be, and for the upper end as high. */
+  @Override
+  public Interval withMissing(
+      PartialAggregate aggregate, int missing, Interval assumed, Metric metric) {
+    Spread spread = (Spread) aggregate;
+    return new Interval(
+        among(spread.lows(), missing, assumed.lo()), among(spread.highs(), missing, assumed.hi()));
+  }
+
+  /** A result is never wider than the widest of the intervals that reach into it. */
+  @Override
+  public Predicate<Interval> blurring(Interval result, double allowed, Metric metric) {
+    double rounding = QuantileGrid.ROUNDING * allowed;
+    return member ->
+        member.width() > allowed - rounding
+            && member.lo() < result.hi()
+            && member.hi() > result.lo();
+  }
+
+  @Override
+  public ExclusionBand fence(Interval lately, AllowedWidth allowance, Metric metric) {
+    double width = allowance.ticks();
+    double tick = metric.tick();
+    HalfWidth close =
+        HalfWidth.of(CLOSE * width * tick, lately.middle() * tick, allowance.relative());
+    return new ExclusionBand(
+        lately.lo() - MARGIN * width, lately.hi() + MARGIN * width, TOLERANCE * width, close);
+  }
+
+  @Override
+  public String spell(String series) {
+    return "quantile(" + q.toPlainString() + ", " + series + ")";
+  }
+
+  /** The quantile of some numbers together with so many copies of one more. */
+  private long among(SortedCounts known, int copies, long extra) {
+    int rank = rankAmong(known.size() + copies);
+    long ifAllBelow = rank > copies ? known.at(rank - copies) : Long.MIN_VALUE;
+    long ifAllAbove = rank <= known.size() ? known.at(rank) : Long.MAX_VALUE;
+    return Math.min(ifAllAbove, Math.max(ifAllBelow, extra));
+  }
+
+  private Spread spread(SortedCounts lows, SortedCounts highs) {
+    int rank = rankAmong(lows.size());
+    return new Spread(new Interval(lows.at(rank), highs.at(rank)), lows, highs);
+  }
+
+  /** In decimal, since 0.07 times 100 is more than 7 in binary. */
+  private int rankAmong(int members) {
+    BigDecimal place = q.multiply(BigDecimal.valueOf(members));
+    return Math.max(1, place.setScale(0, RoundingMode.CEILING).intValueExact());
+  }
+}

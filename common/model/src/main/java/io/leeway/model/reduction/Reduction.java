@@ -1,0 +1,32 @@
+package io.leeway.model.reduction;
+
+import io.leeway.model.metric.Interval;
+import io.leeway.model.metric.Metric;
+import java.util.List;
+
+/**
+ * How intervals combine, in a metric's ticks. Each coordinator reduces the members that it has, and
+ * the parts can be merged in any order.
+ */
+public sealed interface Reduction permits Sum, SelectiveReduction {
+  Reduction SUM = new Sum();
+  Extreme MIN = new Extreme(-1);
+  Extreme MAX = new Extreme(1);
+
+  /**
+   * Reduces some members.
+   *
+   * @param zones at least one, and none empty
+   * @param focus where the result is expected; a wrong guess can only make it wider
+   */
+  PartialAggregate reduce(List<Readings> zones, Metric metric, Interval focus);
+
+  /** The gist of both, which must be of this reduction and cover different members. */
+  PartialAggregate merge(PartialAggregate a, PartialAggregate b);
+
+  /** The result, counting some more members that may each have any value in an interval. */
+  Interval withMissing(PartialAggregate aggregate, int missing, Interval assumed, Metric metric);
+
+  /** As it is written in a query, around a metric and its selector. */
+  String spell(String series);
+}

@@ -1,0 +1,145 @@
+package io.leeway.model.reduction;
+
+import io.leeway.model.metric.Interval;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.metric.Ticks;
+import io.leeway.model.reduction.PartialAggregate.Leader;
+import io.leeway.model.reduction.PartialAggregate.Leaders;
+import io.leeway.protocol.datagram.HalfWidth;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Names the k members that are furthest in one direction, going by what each has certainly reached.
+ * Its result is the cut-off: an interval that holds the k-th value, that every one of those named
+ * has reached, and that none of the others goes beyond.
+ *
+ * @param direction 1 for the highest, or -1 for the lowest
+ */
+public record TopK(int k, int direction) implements BandedReduction {
+  public static final int MAX_K = 100;
+
+  /** Of the allowed width: a close filter's reach, and the fence's room to move and tolerance. */
+  private static final double CLOSE = 0.42;
+
+  private static final double MARGIN = 0.5;
+  private static final double TOLERANCE = 0.4;
+
+  @Override
+  public PartialAggregate reduce(List<Readings> zones, Metric metric, Interval focus) {
+    Podium podium = new Podium();
+    for (Readings zone : zones) {
+      for (int member = 0; member < zone.size(); member++) {
+        podium.offer(zone.id(member), zone.value(member));
+      }
+    }
+    return podium.leaders();
+  }
+
+  @Override
+  public PartialAggregate merge(PartialAggregate a, PartialAggregate b) {
+    Podium podium = new Podium();
+    for (Leaders part : List.of((Leaders) a, (Leaders) b)) {
+      part.named().forEach(leader -> podium.offer(leader.source(), leader.value()));
+      podium.rest = Math.max(podium.rest, part.rest());
+    }
+    return podium.leaders();
+  }
+
+  /** A missing member may be beyond them all, and if few are named it may be the k-th itself. */
+  @Override
+  public Interval withMissing(
+      PartialAggregate aggregate, int missing, Interval assumed, Metric metric) {
+    if (missing == 0) {
+      return aggregate.value();
+    }
+    Interval cutOff = aggregate.value();
+    boolean full = ((Leaders) aggregate).named().size() == k;
+    long inner = full ? inner(cutOff) : Math.min(inner(cutOff), inner(assumed));
+    return span(inner, Math.max(outer(cutOff), outer(assumed)));
+  }
+
+  @Override
+  public Predicate<Interval> blurring(Interval result, double allowed, Metric metric) {
+    return member -> outer(member) - inner(result) > allowed;
+  }
+
+  /** Nobody roams on the leaders' side, since each of them is shown with its own interval. */
+  @Override
+  public ExclusionBand fence(Interval lately, AllowedWidth allowance, Metric metric) {
+    double width = allowance.ticks();
+    double tick = metric.tick();
+    double edge = direction * (inner(lately) - MARGIN * width);
+    HalfWidth close =
+        HalfWidth.of(CLOSE * width * tick, lately.middle() * tick, allowance.relative());
+
+    return direction > 0
+        ? new ExclusionBand(edge, (double) Ticks.LIMIT, TOLERANCE * width, close)
+        : new ExclusionBand((double) -Ticks.LIMIT, edge, TOLERANCE * width, close);
+  }
+
+  @Override
+  public String spell(String series) {
+    return (direction > 0 ? "topk(" : "bottomk(") + k + ", " + series + ")";
+  }
+
+  /** One more than the number of members that are certainly further out than a leader. */
+  public int bestRank(Leader leader, Leaders all) {
+    return 1 + count(all, other -> inner(other.value()) > outer(leader.value()));
+  }
+
+  /**
+   * One more than the number that may be further out. Of those not named only the furthest is
+   * known, so if it may be, they all are counted.
+   */
+  public int worstRank(Leader leader, Leaders all, int reporting, int missing) {
+    long reached = inner(leader.value());
+    int named = count(all, other -> !other.equals(leader) && outer(other.value()) > reached);
+    return 1 + named + (all.rest() > reached ? reporting - all.named().size() : 0) + missing;
+  }
+
+  private static int count(Leaders all, Predicate<Leader> test) {
+    return (int) all.named().stream().filter(test).count();
+  }
+
+  /** How far out a value certainly is, with signs turned so that further is greater. */
+  private long inner(Interval value) {
+    return direction > 0 ? value.lo() : -value.hi();
+  }
+
+  /** How far out it may be. */
+  private long outer(Interval value) {
+    return direction > 0 ? value.hi() : -value.lo();
+  }
+
+  private Interval span(long inner, long outer) {
+    return direction > 0 ? new Interval(inner, outer) : new Interval(-outer, -inner);
+  }
+
+  /** The best k so far, in order. Of equals, the one that came first stays ahead. */
+  private final class Podium {
+    private final List<Leader> named = new ArrayList<>();
+    private long rest = Long.MIN_VALUE;
+
+    void offer(String source, Interval value) {
+      int place = named.size();
+      while (place > 0 && inner(value) > inner(named.get(place - 1).value())) {
+        place--;
+      }
+      if (place == k) {
+        rest = Math.max(rest, outer(value));
+        return;
+      }
+      named.add(place, new Leader(source, value));
+      if (named.size() > k) {
+        rest = Math.max(rest, outer(named.remove(k).value()));
+      }
+    }
+
+    Leaders leaders() {
+      Interval last = named.get(named.size() - 1).value();
+      return new Leaders(span(inner(last), Math.max(outer(last), rest)), named, rest);
+    }
+  }
+}

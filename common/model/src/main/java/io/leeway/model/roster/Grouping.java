@@ -1,0 +1,72 @@
+package io.leeway.model.roster;
+
+import io.leeway.model.query.Expression;
+import io.leeway.model.query.Selector;
+import io.leeway.model.query.Term;
+import io.leeway.model.roster.MemberSet.Slice;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Finds the groups that an expression's {@code by} makes of a roster. It remembers the last roster,
+ * so that only the zones that have changed since are searched.
+ */
+public final class Grouping {
+  /** Each group is a term at every coordinator, and a line in every answer. */
+  public static final int MAX_GROUPS = 1_000;
+
+  private static final Comparator<SortedMap<String, String>> BY_VALUES =
+      Comparator.comparing(labels -> labels.values().toArray(String[]::new), Arrays::compare);
+
+  private final Expression expression;
+  private final Map<Selector, MemberSet> scopes = new HashMap<>();
+  private Map<Slice, Set<SortedMap<String, String>>> bySlice = Map.of();
+
+  public Grouping(Expression expression) {
+    this.expression = expression;
+  }
+
+  /** Each group's labels, in the order of their values; nothing if there are too many. */
+  public Optional<List<SortedMap<String, String>>> in(Roster roster) {
+    Map<Slice, Set<SortedMap<String, String>>> known = bySlice;
+    bySlice = new HashMap<>();
+    Set<SortedMap<String, String>> groups = new HashSet<>();
+    for (Term term : expression.terms()) {
+      MemberSet scope =
+          scopes.getOrDefault(term.selector(), MemberSet.NONE).in(roster, term.selector());
+      scopes.put(term.selector(), scope);
+      for (Slice slice : scope.slices()) {
+        Set<SortedMap<String, String>> here =
+            Objects.requireNonNullElseGet(known.get(slice), () -> groupsIn(slice));
+        bySlice.put(slice, here);
+        groups.addAll(here);
+        roster.progress().onStep();
+        if (groups.size() > MAX_GROUPS) {
+          return Optional.empty();
+        }
+      }
+    }
+    return Optional.of(groups.stream().sorted(BY_VALUES).toList());
+  }
+
+  private Set<SortedMap<String, String>> groupsIn(Slice slice) {
+    Set<SortedMap<String, String>> groups = new HashSet<>();
+    for (int i = 0; i < slice.positions().size(); i++) {
+      Member member = slice.zone().members().get(slice.positions().get(i));
+      SortedMap<String, String> labels = new TreeMap<>();
+      expression.by().forEach(name -> labels.put(name, member.label(name)));
+      groups.add(Collections.unmodifiableSortedMap(labels));
+    }
+    return groups;
+  }
+}

@@ -1,0 +1,56 @@
+package io.leeway.model.roster;
+
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The labels and values that a roster's sources have. It moves to another roster by reading only
+ * the zones that differ. It uses none of the roster's own indexes, so it need not be on the
+ * coordinator's thread. Not thread-safe.
+ */
+final class LabelCounts {
+  private final Map<String, Object2IntOpenHashMap<String>> sourcesByLabelAndValue = new HashMap<>();
+  private Roster counted = Roster.EMPTY;
+
+  void moveTo(Roster roster) {
+    if (roster != counted) {
+      for (int number : roster.zonesUnlike(counted)) {
+        add(roster.zone(number), 1);
+        add(counted.zone(number), -1);
+      }
+      counted = roster;
+    }
+  }
+
+  Set<String> labels() {
+    return sourcesByLabelAndValue.keySet();
+  }
+
+  Set<String> valuesOf(String label) {
+    Map<String, Integer> sourcesByValue = sourcesByLabelAndValue.get(label);
+    return sourcesByValue == null ? Set.of() : sourcesByValue.keySet();
+  }
+
+  private void add(@Nullable Zone zone, int change) {
+    if (zone != null) {
+      for (Member member : zone.members()) {
+        add(Member.ID_LABEL, member.id(), change);
+        member.labels().forEach((label, value) -> add(label, value, change));
+      }
+    }
+  }
+
+  private void add(String label, String value, int change) {
+    Object2IntOpenHashMap<String> sourcesByValue =
+        sourcesByLabelAndValue.computeIfAbsent(label, absent -> new Object2IntOpenHashMap<>());
+    if (sourcesByValue.addTo(value, change) + change == 0) {
+      sourcesByValue.removeInt(value);
+    }
+    if (sourcesByValue.isEmpty()) {
+      sourcesByLabelAndValue.remove(label);
+    }
+  }
+}

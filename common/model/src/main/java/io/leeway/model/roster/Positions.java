@@ -1,0 +1,103 @@
+package io.leeway.model.roster;
+
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.Arrays;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/** Some sources of one zone, by their positions in its roster, in rising order. */
+public final class Positions {
+  private final int[] positions;
+  private final int hash;
+
+  private Positions(int[] positions) {
+    this.positions = positions;
+    this.hash = Arrays.hashCode(positions);
+  }
+
+  public static Positions of(BitSet chosen) {
+    int[] positions = new int[chosen.cardinality()];
+    for (int i = 0, next = -1; i < positions.length; i++) {
+      next = chosen.nextSetBit(next + 1);
+      positions[i] = next;
+    }
+    return new Positions(positions);
+  }
+
+  public static Positions only(int position) {
+    return new Positions(new int[] {position});
+  }
+
+  public int size() {
+    return positions.length;
+  }
+
+  public int get(int index) {
+    return positions[index];
+  }
+
+  public boolean contains(int position) {
+    return Arrays.binarySearch(positions, position) >= 0;
+  }
+
+  public boolean allBelow(int limit) {
+    return positions.length == 0 || positions[positions.length - 1] < limit;
+  }
+
+  public boolean allIn(BitSet set) {
+    for (int position : positions) {
+      if (!set.get(position)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Those that are in a set. */
+  public Positions within(BitSet set) {
+    return allIn(set) ? this : new Positions(Arrays.stream(positions).filter(set::get).toArray());
+  }
+
+  public void addTo(BitSet set) {
+    for (int position : positions) {
+      set.set(position);
+    }
+  }
+
+  /** As the gaps between them, which mostly take a byte each. */
+  public void write(WireWriter out) {
+    out.unsigned(positions.length);
+    int next = 0;
+    for (int position : positions) {
+      out.unsigned(position - next);
+      next = position + 1;
+    }
+  }
+
+  public static Positions read(WireReader in) {
+    int[] positions = new int[in.length()];
+    long next = 0;
+    for (int i = 0; i < positions.length; i++) {
+      next += in.index();
+      WireReader.require(next < Zone.MAX_SOURCES, "a position is beyond any zone");
+      positions[i] = (int) next++;
+    }
+    return new Positions(positions);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Positions that && Arrays.equals(positions, that.positions);
+  }
+
+  @Override
+  public int hashCode() {
+    return hash;
+  }
+
+  @Override
+  public String toString() {
+    return Arrays.toString(positions);
+  }
+}

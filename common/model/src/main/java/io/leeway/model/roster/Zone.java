@@ -1,0 +1,165 @@
+package io.leeway.model.roster;
+
+import io.leeway.model.query.Matcher;
+import io.leeway.model.query.Selector;
+import io.leeway.model.roster.MemberSet.Slice;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.lang.ref.WeakReference;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.WeakHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One version of what a pair of relays serves: a site, or several small ones. It is the unit that
+ * coordinators own. Not thread-safe, since it builds its label index on demand.
+ */
+public final class Zone {
+  public static final int MAX_SOURCES = 20_000;
+
+  /** No label has this name, so its index serves for every label that no member has. */
+  private static final String ABSENT_LABEL = "";
+
+  /** As many as one query can have. Its check, its groups and its terms all ask for the same. */
+  private static final int PATTERNS_KEPT = 32;
+
+  private final int number;
+  private final String name;
+  private final long version;
+  private final List<Member> members;
+  private final Map<String, Map<String, Positions>> byLabel = new HashMap<>();
+
+  /** Weak, because clients can select any number of sets. A slice stays while it is in use. */
+  private final Map<Positions, WeakReference<Slice>> slices = new WeakHashMap<>();
+
+  /** Who passes the latest regular expressions, oldest first. */
+  private final Map<Matcher, BitSet> byPattern = new LinkedHashMap<>();
+
+  private @Nullable Set<String> labelNames;
+
+  Zone(int number, String name, long version, Collection<Member> members) {
+    this.number = number;
+    this.name = name;
+    this.version = version;
+    this.members = members.stream().sorted(Comparator.comparing(Member::id)).toList();
+  }
+
+  /** Its index in every roster that has it. */
+  public int number() {
+    return number;
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public long version() {
+    return version;
+  }
+
+  /** In order of id. */
+  public List<Member> members() {
+    return members;
+  }
+
+  public int size() {
+    return members.size();
+  }
+
+  /** Negative if the source is not here. */
+  public int positionOf(String id) {
+    return Collections.binarySearch(
+        members, new Member(id, new TreeMap<>()), Comparator.comparing(Member::id));
+  }
+
+  /** The members that have each value of a label. */
+  public Map<String, Positions> byValueOf(String label) {
+    return byLabel.computeIfAbsent(hasLabel(label) ? label : ABSENT_LABEL, this::index);
+  }
+
+  private boolean hasLabel(String label) {
+    if (labelNames == null) {
+      labelNames = new HashSet<>(Set.of(Member.ID_LABEL));
+      for (Member member : members) {
+        labelNames.addAll(member.labels().keySet());
+      }
+    }
+    return labelNames.contains(label);
+  }
+
+  /** Selectors that pick the same members here share one slice, and so the work done on it. */
+  Slice sliceOf(Positions positions) {
+    WeakReference<Slice> known = slices.get(positions);
+    Slice slice = known == null ? null : known.get();
+    if (slice == null) {
+      slice = new Slice(this, positions);
+      // A put alone would keep the old key, which this slice does not keep alive.
+      slices.remove(positions);
+      slices.put(positions, new WeakReference<>(slice));
+    }
+    return slice;
+  }
+
+  BitSet select(Selector selector) {
+    BitSet chosen = new BitSet();
+    chosen.set(0, size());
+    for (Matcher matcher : selector.matchers()) {
+      if (!chosen.isEmpty()) {
+        chosen.and(passing(matcher));
+      }
+    }
+    return chosen;
+  }
+
+  private BitSet passing(Matcher matcher) {
+    if (matcher.instructions() == 0) {
+      return match(matcher);
+    }
+    BitSet passing = byPattern.computeIfAbsent(matcher, this::match);
+    if (byPattern.size() > PATTERNS_KEPT) {
+      byPattern.remove(byPattern.keySet().iterator().next());
+    }
+    return passing;
+  }
+
+  private BitSet match(Matcher matcher) {
+    BitSet passing = new BitSet();
+    Map<String, Positions> byValue = byValueOf(matcher.label());
+    String onlyValue = matcher.onlyValue();
+    for (String value : onlyValue == null ? byValue.keySet() : Set.of(onlyValue)) {
+      Positions positions = byValue.get(value);
+      if (positions != null && matcher.accepts(value)) {
+        positions.addTo(passing);
+      }
+    }
+    return passing;
+  }
+
+  private Map<String, Positions> index(String label) {
+    Map<String, BitSet> sets = new HashMap<>();
+    for (int position = 0; position < size(); position++) {
+      sets.computeIfAbsent(members.get(position).label(label), value -> new BitSet()).set(position);
+    }
+    Map<String, Positions> index = new HashMap<>();
+    sets.forEach((value, set) -> index.put(value, Positions.of(set)));
+    return index;
+  }
+
+  void write(WireWriter out) {
+    out.unsigned(number).text(name).unsigned(version).list(members, Member::write);
+  }
+
+  static Zone read(WireReader in) {
+    return new Zone(in.index(), in.text(), in.unsigned(), in.list(Member::read));
+  }
+}

@@ -1,0 +1,106 @@
+package io.leeway.model.roster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.model.query.Selector;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ScopeTest {
+  private static final List<Selector> SELECTORS =
+      Stream.of(
+              "{}",
+              "{site=\"1\"}",
+              "{site=\"1\", pool=\"2\"}",
+              "{pool=\"\"}",
+              "{pool!=\"0\", site=\"3\"}",
+              "{site=~\"0|2\"}",
+              "{site=\"nowhere\"}")
+          .map(Selector::parse)
+          .toList();
+
+  private int steps;
+
+  @Test
+  void findsTheSameMembersFromAnyVersionAsASearchOfEverySource() {
+    SplittableRandom random = new SplittableRandom(1);
+    List<Roster> versions = new ArrayList<>(List.of(Roster.EMPTY));
+    Map<Selector, MemberSet> carried = new HashMap<>();
+    for (int version = 1; version <= 300; version++) {
+      Roster latest = versions.get(version - 1);
+      int zone = random.nextInt(Math.min(12, latest.zones().size() + 1));
+      versions.add(latest.withZone(version, zone, "z" + zone, randomMembers(zone, random)));
+
+      Roster asked = versions.get(random.nextInt(Math.max(0, version - 8), version + 1));
+      for (Selector selector : SELECTORS) {
+        MemberSet moved = carried.getOrDefault(selector, MemberSet.NONE).in(asked, selector);
+        carried.put(selector, moved);
+        List<String> expected = searchEverySource(asked, selector);
+        for (MemberSet scope : List.of(moved, MemberSet.NONE.in(asked, selector))) {
+          assertThat(scope.namesOutside(new BitSet(), Integer.MAX_VALUE)).isEqualTo(expected);
+          assertThat(scope.members()).isEqualTo(expected.size());
+        }
+      }
+    }
+  }
+
+  @Test
+  void searchesOnlyTheZonesThatHaveTheRarestValueOrHaveChanged() {
+    Roster roster = Roster.empty(() -> steps++);
+    for (int zone = 0; zone < 500; zone++) {
+      roster = roster.withZone(zone + 1, zone, "z" + zone, List.of(member("s" + zone, zone, "0")));
+    }
+    Selector first = Selector.parse("{pool=\"0\", site=\"7\"}");
+    MemberSet scope = MemberSet.NONE.in(roster, first);
+    assertThat(steps).as("building the indexes shows progress").isGreaterThan(500);
+
+    steps = 0;
+    assertThat(MemberSet.NONE.in(roster, Selector.parse("{pool=\"0\", site=\"8\"}")).members())
+        .isOne();
+    assertThat(steps).isOne();
+
+    steps = 0;
+    Roster changed = roster.withZone(501, 9, "z9", List.of(member("moved", 7, "0")));
+    assertThat(scope.in(changed, first).members()).isEqualTo(2);
+    assertThat(steps).isOne();
+  }
+
+  private static List<String> searchEverySource(Roster roster, Selector selector) {
+    return roster.zones().stream()
+        .flatMap(zone -> zone.members().stream())
+        .filter(
+            member ->
+                selector.matchers().stream()
+                    .allMatch(matcher -> matcher.accepts(member.label(matcher.label()))))
+        .map(Member::id)
+        .toList();
+  }
+
+  private static List<Member> randomMembers(int zone, SplittableRandom random) {
+    return IntStream.range(0, random.nextInt(4))
+        .mapToObj(
+            i ->
+                member(
+                    zone + "-" + i,
+                    random.nextInt(4),
+                    random.nextInt(4) == 0 ? "" : "" + random.nextInt(3)))
+        .toList();
+  }
+
+  private static Member member(String id, int site, String pool) {
+    SortedMap<String, String> labels = new TreeMap<>(Map.of("site", "" + site));
+    if (!pool.isEmpty()) {
+      labels.put("pool", pool);
+    }
+    return new Member(id, labels);
+  }
+}

@@ -1,0 +1,37 @@
+package io.leeway.network;
+
+import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.time.TokenBucket;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Counts what was malformed, forged or replayed, and logs too little of it for a flood to fill a
+ * disk.
+ */
+public final class MalformedInput {
+  private static final Logger LOG = LoggerFactory.getLogger(MalformedInput.class);
+  private static final int LINES_AT_ONCE = 5;
+  private static final double LINES_PER_SECOND = 0.1;
+
+  private final TokenBucket lines =
+      new TokenBucket(LINES_AT_ONCE, LINES_PER_SECOND, Clock.SYSTEM.monotonicUs());
+  private long count;
+
+  MalformedInput() {}
+
+  public synchronized long count() {
+    return count;
+  }
+
+  synchronized void note(Object sender, RuntimeException problem) {
+    count++;
+    if (lines.tryTake(Clock.SYSTEM.monotonicUs())) {
+      LOG.warn(
+          "Refused a message from {} ({} refused so far): {}. Check that it is meant to use this port, runs this version of Leeway, and has the current keys.",
+          sender,
+          count,
+          String.valueOf(problem.getMessage()).replaceAll("\\p{Cntrl}", "?"));
+    }
+  }
+}

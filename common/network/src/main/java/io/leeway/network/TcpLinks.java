@@ -1,0 +1,202 @@
+package io.leeway.network;
+
+import io.leeway.link.Frame;
+import io.leeway.link.Link;
+import io.leeway.protocol.text.Notation;
+import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.wire.MessageCodec;
+import io.leeway.security.Credentials;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One machine's links, over TCP. On the wire a frame is its length, in four big-endian bytes, and
+ * then its encoding by the codec.
+ */
+public final class TcpLinks implements Link.Dialer {
+  static final int LENGTH_BYTES = Integer.BYTES;
+
+  /** Every relay of a coordinator that has died dials the next at the same moment. */
+  private static final int ACCEPT_BACKLOG = 4_096;
+
+  /**
+   * Longer than any round trip that beats allow. The kernel would wait a second before it repeated
+   * a lost SYN, which is that much more silence after a cut has healed.
+   */
+  private static final int CONNECT_TIMEOUT_MS = 500;
+
+  private final MessageCodec<Frame> codec;
+  private final EventLoops loops;
+  private final MachineRunner runner;
+  private final TrafficCounter tally;
+  private final @Nullable LinkTls tls;
+  private final ChannelGroup channels;
+
+  // The rest belongs to the loop.
+  /** By zone. A certificate names one zone, so a relay cannot add entries. */
+  private final Map<String, RelayQuota> quotas = new HashMap<>();
+
+  private Link.@Nullable Listener listener;
+  private @Nullable Channel server;
+  private @Nullable Frame lastEncoded;
+  private byte[] lastEncoding = new byte[0];
+  private boolean closed;
+
+  /** With no credentials, the links have no TLS. */
+  public TcpLinks(
+      MessageCodec<Frame> codec,
+      EventLoops loops,
+      MachineRunner runner,
+      TrafficCounter tally,
+      @Nullable Credentials credentials) {
+    this.tls = credentials == null ? null : new LinkTls(credentials, loops.handshakes());
+    this.codec = codec;
+    this.loops = loops;
+    this.runner = runner;
+    this.tally = tally;
+    this.channels = new DefaultChannelGroup(runner.loop(), true);
+  }
+
+  /** Binds a port and returns its number. Nobody is let in until {@link #start}. */
+  public int listen(InetSocketAddress address) throws IOException {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(runner.loop())
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+            .option(ChannelOption.AUTO_READ, false)
+            .childHandler(initializer(() -> TcpLink.accepted(this)))
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw Addresses.cannotListen("relays and coordinators", address, bound.cause());
+    }
+    server = bound.channel();
+    channels.add(server);
+    return ((InetSocketAddress) bound.channel().localAddress()).getPort();
+  }
+
+  /** Names who hears from the links. Call it on the loop, in the task that makes the machine. */
+  public void start(Link.Listener started) {
+    listener = started;
+    if (server != null) {
+      server.config().setAutoRead(true);
+    }
+  }
+
+  @Override
+  public Link dial(String hostAndPort) {
+    TcpLink link = TcpLink.dialled(this, hostAndPort);
+    try {
+      InetSocketAddress target = Notation.address(hostAndPort);
+      if (NetUtil.createByteArrayFromIpAddressString(target.getHostString()) != null) {
+        resolve(link, target);
+      } else {
+        loops.resolver().execute(() -> resolve(link, target));
+      }
+    } catch (IllegalArgumentException | RejectedExecutionException e) {
+      link.breakOff(e.toString());
+    }
+    return link;
+  }
+
+  /** Closes every socket. Call it on the loop. */
+  public void close() {
+    closed = true;
+    channels.close();
+  }
+
+  MachineRunner runner() {
+    return runner;
+  }
+
+  TrafficCounter tally() {
+    return tally;
+  }
+
+  MessageCodec<Frame> codec() {
+    return codec;
+  }
+
+  EventLoops loops() {
+    return loops;
+  }
+
+  RelayQuota quotaOf(String zone) {
+    return quotas.computeIfAbsent(zone, first -> new RelayQuota(Clock.SYSTEM.monotonicUs()));
+  }
+
+  Link.Listener listener() {
+    return Objects.requireNonNull(listener);
+  }
+
+  /** A broadcast is one frame sent on several links in a row, so the last encoding is kept. */
+  byte[] encode(Frame frame) {
+    if (frame != lastEncoded) {
+      byte[] body = codec.encode(frame);
+      lastEncoded = frame;
+      lastEncoding =
+          ByteBuffer.allocate(LENGTH_BYTES + body.length).putInt(body.length).put(body).array();
+    }
+    return lastEncoding;
+  }
+
+  private void resolve(TcpLink link, InetSocketAddress target) {
+    InetSocketAddress address = new InetSocketAddress(target.getHostString(), target.getPort());
+    runner.execute(() -> connect(link, address));
+  }
+
+  private void connect(TcpLink link, InetSocketAddress address) {
+    if (address.isUnresolved()) {
+      link.breakOff("no such host");
+    } else if (!closed && !link.isBroken()) {
+      new Bootstrap()
+          .group(runner.loop())
+          .channel(NioSocketChannel.class)
+          .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+          .disableResolver()
+          .handler(initializer(() -> link))
+          .connect(address)
+          .addListener(
+              connected -> {
+                if (!connected.isSuccess()) {
+                  link.breakOff(String.valueOf(connected.cause().getMessage()));
+                }
+              });
+    }
+  }
+
+  /** The one place where a link's channel is set up, whichever end it is. */
+  private ChannelInitializer<SocketChannel> initializer(Supplier<TcpLink> link) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(SocketChannel channel) {
+        channels.add(channel);
+        channel.config().setTcpNoDelay(true).setKeepAlive(true);
+        if (tls != null) {
+          channel.pipeline().addLast(tls.handlerFor(channel));
+        }
+        channel.pipeline().addLast(new FrameSplitter(TcpLinks.this)).addLast(link.get());
+      }
+    };
+  }
+}

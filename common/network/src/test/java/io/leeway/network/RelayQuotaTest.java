@@ -1,0 +1,139 @@
+package io.leeway.network;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.leeway.link.Frame;
+import io.leeway.link.Link;
+import io.leeway.link.Redirect;
+import io.leeway.link.RelayHeartbeat;
+import io.leeway.link.RelayHello;
+import io.leeway.link.RosterRequests;
+import io.leeway.security.Credentials;
+import io.leeway.security.Role;
+import io.leeway.security.authority.Authority;
+import io.leeway.security.authority.KeyFolder;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Relays with valid certificates, which send a coordinator too much. */
+@Timeout(60)
+class RelayQuotaTest implements Link.Listener {
+  private final EventLoops loops = new EventLoops("test", 2);
+  private final BlockingQueue<String> endings = new LinkedBlockingQueue<>();
+  private KeyFolder keys;
+  private String address;
+
+  @BeforeEach
+  void startACoordinatorsPort(@TempDir Path dir) throws IOException {
+    keys = new KeyFolder(dir.resolve("keys"));
+    Authority authority = Authority.found(keys, List.of("127.0.0.1"));
+    authority.issueRelay("hostile", List.of());
+    authority.issueRelay("honest", List.of());
+    MachineRunner runner = loops.newRunner();
+    TcpLinks links =
+        new TcpLinks(
+            Frame.relayCodec(),
+            loops,
+            runner,
+            new Counts(),
+            Credentials.open(keys.coordinator(), Role.COORDINATOR));
+    address = "127.0.0.1:" + links.listen(new InetSocketAddress("127.0.0.1", 0));
+    runner.execute(() -> links.start(this));
+  }
+
+  @AfterEach
+  void stop() {
+    loops.close();
+  }
+
+  @Test
+  void aFrameThatIsTooLargeCostsTheLink() throws Exception {
+    assertOnlyTheHostileZoneIsCutOff(List.of(new Redirect("x".repeat(RelayQuota.MAX_FRAME_BYTES))));
+  }
+
+  @Test
+  void aSmallFrameOfMillionsOfElementsCostsTheLink() throws Exception {
+    List<String> empties = Collections.nCopies(RelayQuota.MAX_FRAME_ELEMENTS + 1, "");
+    assertOnlyTheHostileZoneIsCutOff(List.of(new RosterRequests(List.of(), empties)));
+  }
+
+  @Test
+  void aFloodOfFramesCostsTheLink() throws Exception {
+    assertOnlyTheHostileZoneIsCutOff(pulsesThenRedirect(100_000));
+  }
+
+  @Test
+  void aZoneCanOpenOnlySoManyLinksAtOnce() {
+    RelayQuota quota = new RelayQuota(0);
+    IntStream.range(0, 128).forEach(link -> quota.chargeLink(0));
+
+    assertThatThrownBy(() -> quota.chargeLink(0)).hasMessageContaining("connect too often");
+    quota.chargeLink(1_000_000);
+  }
+
+  private void assertOnlyTheHostileZoneIsCutOff(List<Frame> frames) throws Exception {
+    send("hostile", frames);
+    assertThat(endings.take()).isEqualTo("closed");
+    assertThat(loops.malformedInput().count()).isEqualTo(1);
+
+    send("honest", pulsesThenRedirect(1_000));
+    assertThat(endings.take()).isEqualTo("delivered");
+  }
+
+  private static List<Frame> pulsesThenRedirect(int pulses) {
+    List<Frame> frames = new ArrayList<>(Collections.nCopies(pulses, new RelayHeartbeat(0)));
+    frames.add(new Redirect("the last"));
+    return frames;
+  }
+
+  private void send(String zone, List<Frame> frames) throws IOException {
+    MachineRunner runner = loops.newRunner();
+    TcpLinks links =
+        new TcpLinks(
+            Frame.relayCodec(),
+            loops,
+            runner,
+            new Counts(),
+            Credentials.open(keys.relay(zone), Role.RELAY));
+    runner.execute(
+        () -> {
+          links.start(new Deaf());
+          Link link = links.dial(address);
+          link.send(new RelayHello(zone, "r", false, ""));
+          frames.forEach(link::send);
+        });
+  }
+
+  @Override
+  public void onFrame(Link link, Frame frame) {
+    if (frame instanceof Redirect || frame instanceof RosterRequests) {
+      endings.add("delivered");
+    }
+  }
+
+  @Override
+  public void onClosed(Link link) {
+    endings.add("closed");
+  }
+
+  private static final class Deaf implements Link.Listener {
+    @Override
+    public void onFrame(Link link, Frame frame) {}
+
+    @Override
+    public void onClosed(Link link) {}
+  }
+}

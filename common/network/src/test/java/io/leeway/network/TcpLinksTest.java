@@ -1,0 +1,202 @@
+package io.leeway.network;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.leeway.link.Frame;
+import io.leeway.link.Link;
+import io.leeway.link.PeerHello;
+import io.leeway.protocol.wire.MalformedMessageException;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(30)
+class TcpLinksTest {
+  private static final String CLOSED = "closed";
+  private static final Frame HELLO = new PeerHello("hello");
+  private static final Frame LARGE = new PeerHello("x".repeat(1 << 20));
+
+  private final BlockingQueue<Throwable> bugs = new LinkedBlockingQueue<>();
+  private final EventLoops loops = new EventLoops("test", 2, bugs::add);
+
+  @AfterEach
+  void stop() {
+    loops.close();
+    assertThat(bugs).isEmpty();
+  }
+
+  @Test
+  void deliversInOrderAllThatWasSentBeforeAClose() throws Exception {
+    End server = new End((link, frame) -> {});
+    End client = new End((link, frame) -> {});
+    client.dial(
+        "localhost:" + server.port,
+        link -> {
+          link.send(HELLO);
+          link.send(LARGE);
+          link.send(HELLO);
+          link.close();
+          link.send(new PeerHello("too late"));
+        });
+
+    server.expect(HELLO, LARGE, HELLO, CLOSED);
+    client.expect();
+    assertThat(server.counts.bytesReceived).hasValue(client.counts.bytesSent.get());
+  }
+
+  @Test
+  void aLastWordArrivesThoughItsSenderLeavesInputUnread() throws Exception {
+    End server =
+        new End(
+            (link, frame) -> {
+              link.send(LARGE);
+              link.close();
+            });
+    End client = new End((link, frame) -> {});
+    client.dial(
+        server.address(),
+        link -> {
+          link.send(HELLO);
+          link.send(LARGE);
+          link.send(LARGE);
+        });
+
+    client.expect(LARGE, CLOSED);
+    server.expect(HELLO);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"127.0.0.1:1", "no port", "127.0.0.1:99999"})
+  void tellsOfAFailedDialOnceAndNotFromInsideIt(String address) throws Exception {
+    End client = new End((link, frame) -> {});
+    client.dial(
+        address,
+        link -> {
+          link.send(HELLO);
+          client.heard.add("dial returned");
+        });
+
+    client.expect("dial returned", CLOSED);
+  }
+
+  @Test
+  void breaksALinkWhosePeerDoesNotRead() throws Exception {
+    End client = new End((link, frame) -> {});
+    try (ServerSocket deaf = new ServerSocket(0)) {
+      Link link = client.dial("127.0.0.1:" + deaf.getLocalPort(), dialled -> {});
+      try (Socket accepted = deaf.accept()) {
+        for (int i = 0; i < 3 * TcpLink.MAX_UNSENT_BYTES >> 20; i++) {
+          client.runner.execute(() -> link.send(LARGE));
+        }
+        client.expect(CLOSED);
+        assertThat(accepted.getInputStream().available()).as("left unread").isPositive();
+      }
+    }
+  }
+
+  @Test
+  void closesALinkWhoseFrameTheMachineRefuses() throws Exception {
+    End server =
+        new End(
+            (link, frame) -> {
+              throw new MalformedMessageException("out of turn");
+            });
+    End client = new End((link, frame) -> {});
+    client.dial(
+        server.address(),
+        link -> {
+          link.send(HELLO);
+          link.send(HELLO);
+        });
+
+    server.expect(HELLO, CLOSED);
+    client.expect(CLOSED);
+    assertThat(loops.malformedInput().count()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"GET / HTTP/1.1\r\n\r\n", "\0\0\0\2??"})
+  void hangsUpOnAStrangerWithoutTroublingTheMachine(String bytes) throws Exception {
+    End server = new End((link, frame) -> {});
+    try (Socket stranger = new Socket("127.0.0.1", server.port)) {
+      stranger.getOutputStream().write(bytes.getBytes(US_ASCII));
+      assertThat(stranger.getInputStream().read()).isEqualTo(-1);
+    }
+
+    server.expect();
+    assertThat(loops.malformedInput().count()).isEqualTo(1);
+  }
+
+  @Test
+  void namesAPortThatIsTaken() throws Exception {
+    End first = new End((link, frame) -> {});
+    TcpLinks second =
+        new TcpLinks(Frame.relayCodec(), loops, loops.newRunner(), new Counts(), null);
+
+    assertThatThrownBy(() -> second.listen(new InetSocketAddress("127.0.0.1", first.port)))
+        .isInstanceOf(BindException.class)
+        .hasMessageContaining(first.address());
+  }
+
+  /** A machine that records what it hears. */
+  private final class End implements Link.Listener {
+    final BlockingQueue<Object> heard = new LinkedBlockingQueue<>();
+    final Counts counts = new Counts();
+    final MachineRunner runner = loops.newRunner();
+    final TcpLinks links = new TcpLinks(Frame.relayCodec(), loops, runner, counts, null);
+    final BiConsumer<Link, Frame> reaction;
+    final int port;
+
+    End(BiConsumer<Link, Frame> reaction) throws IOException {
+      this.reaction = reaction;
+      port = links.listen(new InetSocketAddress("127.0.0.1", 0));
+      runner.execute(() -> links.start(this));
+    }
+
+    @Override
+    public void onFrame(Link link, Frame frame) {
+      heard.add(frame);
+      reaction.accept(link, frame);
+    }
+
+    @Override
+    public void onClosed(Link link) {
+      heard.add(CLOSED);
+    }
+
+    String address() {
+      return "127.0.0.1:" + port;
+    }
+
+    Link dial(String address, Consumer<Link> then) {
+      return runner.call(
+          () -> {
+            Link link = links.dial(address);
+            then.accept(link);
+            return link;
+          });
+    }
+
+    /** These, and nothing more. */
+    void expect(Object... events) throws InterruptedException {
+      for (Object event : events) {
+        assertThat(heard.take()).isEqualTo(event);
+      }
+      assertThat(heard.poll(100, MILLISECONDS)).isNull();
+    }
+  }
+}

@@ -1,0 +1,38 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+         xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.leeway</groupId>
+    <artifactId>leeway</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+
+  <artifactId>leeway-coordinator</artifactId>
+  <description>The coordinator, as a state machine with no I/O.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.leeway</groupId>
+      <artifactId>leeway-catalog-state</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.leeway</groupId>
+      <artifactId>leeway-link</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.leeway</groupId>
+      <artifactId>leeway-catalog-state</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

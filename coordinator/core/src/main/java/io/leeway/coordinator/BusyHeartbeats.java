@@ -1,0 +1,51 @@
+package io.leeway.coordinator;
+
+import io.leeway.coordinator.cluster.Health;
+import io.leeway.coordinator.cluster.Peers;
+import io.leeway.coordinator.zone.RelayManager;
+import io.leeway.model.roster.Progress;
+import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.time.WallClock;
+
+/**
+ * Sends heartbeats from the middle of long work, so that a coordinator that is only busy keeps its
+ * zones and its relays. To move them would make the others busier too.
+ *
+ * <p>Only a step of work that has been done can send one. So a coordinator that is paused or stuck
+ * falls silent at once, as it would not if another thread spoke for it.
+ */
+final class BusyHeartbeats implements Progress {
+  /** One that takes longer than this to come round to a poll is no use, however hard it works. */
+  private static final long LONGEST_TURN_US = 3_000_000;
+
+  private final Clock clock;
+  private final WallClock wallClock;
+  private final Peers peers;
+  private final Health health;
+  private final RelayManager relayManager;
+  private long silentAtUs = Long.MIN_VALUE;
+
+  BusyHeartbeats(
+      Clock clock, WallClock wallClock, Peers peers, Health health, RelayManager relayManager) {
+    this.clock = clock;
+    this.wallClock = wallClock;
+    this.peers = peers;
+    this.health = health;
+    this.relayManager = relayManager;
+  }
+
+  void onPoll(long nowUs) {
+    silentAtUs = nowUs + LONGEST_TURN_US;
+  }
+
+  @Override
+  public void onStep() {
+    long nowUs = clock.monotonicUs();
+    if (nowUs < silentAtUs && peers.areHeartbeatsLate(nowUs)) {
+      peers.sendHeartbeats(wallClock.read(), health.mayKeepZones(nowUs));
+    }
+    if (nowUs < silentAtUs && relayManager.areHeartbeatsLate(nowUs)) {
+      relayManager.reassureRelays(wallClock.read());
+    }
+  }
+}

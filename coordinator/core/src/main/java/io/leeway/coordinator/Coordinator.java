@@ -1,0 +1,384 @@
+package io.leeway.coordinator;
+
+import io.leeway.catalog.state.Catalog;
+import io.leeway.catalog.state.CatalogLog;
+import io.leeway.catalog.state.CatalogReplica;
+import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.Command.Announce;
+import io.leeway.catalog.state.Command.DeclareHeap;
+import io.leeway.catalog.state.Command.DeleteQuery;
+import io.leeway.catalog.state.Command.Evict;
+import io.leeway.catalog.state.Command.PutQuery;
+import io.leeway.catalog.state.Command.Refuse;
+import io.leeway.catalog.state.Command.RestoreQueries;
+import io.leeway.catalog.state.Command.Retire;
+import io.leeway.catalog.state.Placement;
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.admission.Admission;
+import io.leeway.coordinator.admission.Capacity;
+import io.leeway.coordinator.admission.QueryBudget;
+import io.leeway.coordinator.allocation.Allocator;
+import io.leeway.coordinator.allocation.Planner;
+import io.leeway.coordinator.answer.AnswerListener;
+import io.leeway.coordinator.cluster.Failover;
+import io.leeway.coordinator.cluster.Health;
+import io.leeway.coordinator.cluster.Peers;
+import io.leeway.coordinator.evidence.RelaySession;
+import io.leeway.coordinator.explain.StatisticsRequests;
+import io.leeway.coordinator.failure.FailureListener;
+import io.leeway.coordinator.frame.Partial;
+import io.leeway.coordinator.frame.PeerHeartbeat;
+import io.leeway.coordinator.frame.PeerSpikes;
+import io.leeway.coordinator.frame.Refresh;
+import io.leeway.coordinator.frame.StatisticsReply;
+import io.leeway.coordinator.frame.StatisticsRequest;
+import io.leeway.coordinator.round.LatestAnswers;
+import io.leeway.coordinator.round.OutlierRegistry;
+import io.leeway.coordinator.round.RoundContext;
+import io.leeway.coordinator.round.Rounds;
+import io.leeway.coordinator.round.SilentSources;
+import io.leeway.coordinator.round.SpikeNotifier;
+import io.leeway.coordinator.terms.LiveQuery;
+import io.leeway.coordinator.terms.TermRegistry;
+import io.leeway.coordinator.zone.RelayManager;
+import io.leeway.coordinator.zone.RosterUpdater;
+import io.leeway.link.Digest;
+import io.leeway.link.Frame;
+import io.leeway.link.Link;
+import io.leeway.link.PeerHello;
+import io.leeway.link.Spike;
+import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.time.StateMachine;
+import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.time.WallClock;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * Owns some zones, allocates their filters, and answers every query. It keeps nothing on disk: what
+ * must last is in the catalog, and the rest is told again by the relays.
+ *
+ * <p>Each beat has two halves. Until the verdict it turns evidence into answers ({@link Rounds}).
+ * After it come the things that could cost an answer at any other time: moving zones, replacing
+ * relays, and changing filters ({@link Planner}). Clients deal with its {@link CoordinatorApi}.
+ */
+public final class Coordinator implements StateMachine, Link.Listener {
+
+  private final CoordinatorConfig config;
+  private final Clock clock;
+  private final FailureListener failures;
+  private final WallClock wallClock;
+  private final CatalogReplica replica;
+  private final Peers peers;
+  private final Health health;
+  private final Failover failover;
+  private final RosterUpdater rosterUpdater;
+  private final RelayManager relayManager;
+  private final BusyHeartbeats busyHeartbeats;
+  private final QueryBudget budget;
+  private final TermRegistry registry;
+  private final LatestAnswers latestAnswers;
+  private final Rounds rounds;
+  private final OutlierRegistry outliers = new OutlierRegistry();
+  private final LeaseChangeTimer leaseChangeTimer;
+  private final SpikeNotifier spikeNotifier;
+  private final Planner planner;
+  private final StatisticsRequests inquiries;
+  private final CoordinatorApi coordinatorApi;
+  private long tidiedBeatUs = Long.MIN_VALUE;
+
+  public Coordinator(
+      CoordinatorConfig config,
+      Clock clock,
+      RandomGenerator random,
+      Link.Dialer dialer,
+      CatalogLog log,
+      AnswerListener answerListener,
+      FailureListener failures) {
+    Wiring wiring = new Wiring();
+    Announce announcement = new Announce(config.id(), config.address(), config.httpAddress());
+    this.config = config;
+    this.clock = clock;
+    this.failures = failures;
+    this.wallClock = new WallClock(clock, config.clockErrorUs());
+    this.replica = new CatalogReplica(log, clock, random, wiring);
+    this.peers = new Peers(config.id(), dialer);
+    this.health = new Health(replica, peers, config.clockErrorUs());
+    this.failover = new Failover(announcement, replica, peers, health);
+    this.rosterUpdater = new RosterUpdater(replica, clock.monotonicUs());
+    this.relayManager =
+        new RelayManager(
+            config.id(), config.spreadUs(), replica, peers, health, rosterUpdater, wiring);
+    this.busyHeartbeats = new BusyHeartbeats(clock, wallClock, peers, health, relayManager);
+    this.budget = new QueryBudget(capacity(), wiring::onProgress);
+    this.registry = new TermRegistry(budget);
+    this.latestAnswers = new LatestAnswers(answerListener);
+    this.rounds = new Rounds(wiring, registry, latestAnswers);
+    this.leaseChangeTimer = new LeaseChangeTimer(replica);
+    this.spikeNotifier = new SpikeNotifier(registry, answerListener);
+    this.planner = new Planner(config.allocator(), registry, failures);
+    this.inquiries = new StatisticsRequests(wiring, peers, random);
+    this.coordinatorApi =
+        new CoordinatorApi(
+            config.id(),
+            wallClock,
+            replica,
+            new Admission(replica, budget),
+            peers,
+            health,
+            relayManager,
+            registry,
+            latestAnswers,
+            rounds,
+            inquiries);
+  }
+
+  public CoordinatorApi coordinatorApi() {
+    return coordinatorApi;
+  }
+
+  public CatalogLog.Listener logListener() {
+    return replica;
+  }
+
+  @Override
+  public void onFrame(Link link, Frame frame) {
+    TimeFix now = wallClock.read();
+    String peer = peers.senderOn(link);
+    if (peer == null) {
+      if (frame instanceof PeerHello hello) {
+        peers.onHello(link, hello);
+      } else {
+        relayManager.onFrame(link, frame, now);
+      }
+    } else if (frame instanceof PeerHeartbeat heartbeat) {
+      // A clock on probation agrees with anyone, and would emerge from it with their blessing.
+      peers.onHeartbeat(peer, heartbeat, wallClock.atFaceValue());
+    } else if (frame instanceof Partial partial) {
+      rounds.onPartial(peer, partial, now);
+    } else if (frame instanceof Refresh refresh) {
+      rounds.onRefresh(refresh, now);
+    } else if (frame instanceof PeerSpikes peerSpikes) {
+      notice(peerSpikes.spikes());
+    } else if (frame instanceof StatisticsRequest inquiry) {
+      inquiries.onInquiry(peer, inquiry, rounds.rosterInFocus(now), now);
+    } else if (frame instanceof StatisticsReply census) {
+      inquiries.onCensus(peer, census);
+    }
+    busyHeartbeats.onStep();
+  }
+
+  @Override
+  public void onClosed(Link link) {
+    peers.onClosed(link);
+    relayManager.onClosed(link);
+  }
+
+  @Override
+  public long poll() {
+    TimeFix now = wallClock.read();
+    busyHeartbeats.onPoll(now.monotonicUs());
+    long nextUs = health.poll(now);
+    nextUs =
+        Math.min(
+            nextUs, peers.poll(now, health.mayKeepZones(now.monotonicUs()), rounds::ownPartials));
+    nextUs = Math.min(nextUs, rounds.poll(now));
+    maybeTidy(now);
+    failover.poll(now);
+    Roster roster = rounds.rosterInFocus(now);
+    nextUs = Math.min(nextUs, relayManager.poll(now, roster));
+    nextUs = Math.min(nextUs, planner.poll(now, timetable(), roster, relayManager.ownedZones()));
+    nextUs = Math.min(nextUs, leaseChangeTimer.poll(now));
+    nextUs = Math.min(nextUs, inquiries.poll(now.monotonicUs()));
+    return Math.min(nextUs, replica.poll(now.time().earliestUs()));
+  }
+
+  /** Once a beat, just after its verdict. */
+  private void maybeTidy(TimeFix now) {
+    long beatUs = timetable().beatAtOrBefore(now.time().earliestUs());
+    if (beatUs == tidiedBeatUs || !Failover.isQuiet(now, timetable())) {
+      return;
+    }
+    tidiedBeatUs = beatUs;
+    coordinatorApi.onQuiet();
+    maybeDeclareHeap();
+    if (health.isFit()) {
+      relayManager.afterDeadline(now.monotonicBefore(beatUs), now.monotonicUs());
+      SilentSources silentSources = rounds.silentSources();
+      List<Zone> owned =
+          silentSources.roster().zones().stream()
+              .filter(zone -> replica.catalog().placement().owns(config.id(), zone.number()))
+              .toList();
+      rosterUpdater.retireTheDead(owned, silentSources, now.monotonicUs());
+    }
+  }
+
+  private void maybeDeclareHeap() {
+    Placement placement = replica.catalog().placement();
+    if (placement.seat(config.id()) != null
+        && placement.heapBytes().getOrDefault(config.id(), 0L) != config.heapBytes()) {
+      replica.propose(new DeclareHeap(config.id(), config.heapBytes()));
+    }
+  }
+
+  private Capacity capacity() {
+    return Capacity.of(replica.catalog().placement(), config.heapBytes());
+  }
+
+  private List<Spike> notice(List<Spike> spikes) {
+    try {
+      return health.isFit()
+          ? spikeNotifier.onSpikes(spikes, replica.catalog().rosters(), clock.monotonicUs())
+          : List.of();
+    } catch (RuntimeException e) {
+      failures.onFailure("making notices", e);
+      return List.of();
+    }
+  }
+
+  private Timetable timetable() {
+    return replica.catalog().settings().timetable();
+  }
+
+  private void syncQuery(String id) {
+    StandingQuery query = replica.catalog().queries().get(id);
+    if (query != null) {
+      LiveQuery live = registry.put(query);
+      registry.findMembers(live);
+      rounds.onQueryChanged(live, clock.monotonicUs());
+    } else if (registry.remove(id)) {
+      latestAnswers.delete(id);
+    }
+  }
+
+  /** Carries each part's news to the others, so that none need know more than it uses. */
+  private final class Wiring
+      implements CatalogReplica.Observer, RelayManager.Listener, RoundContext {
+    @Override
+    public void onApplied(Command command) {
+      if (command instanceof PutQuery put) {
+        syncQuery(put.id());
+      } else if (command instanceof RestoreQueries backup) {
+        backup.queries().forEach(query -> syncQuery(query.id()));
+      } else if (command instanceof DeleteQuery delete) {
+        syncQuery(delete.id());
+      } else if (!(command instanceof Refuse)) {
+        budget.setCapacity(capacity());
+        peers.sync(replica.catalog().placement(), clock.monotonicUs());
+        relayManager.onCatalogChanged();
+      }
+      if (command instanceof Announce announce) {
+        failover.onAnnounced(announce.coordinator(), clock.monotonicUs());
+      } else if (command instanceof Evict) {
+        failover.onEviction(clock.monotonicUs());
+      } else if (command instanceof Retire retire) {
+        relayManager.onRetired(retire.sources());
+      }
+    }
+
+    @Override
+    public void onReplaced() {
+      budget.setCapacity(capacity());
+      registry.admit(replica.catalog().rosters().latest());
+      List.copyOf(registry.queryIds()).forEach(Coordinator.this::syncQuery);
+      replica.catalog().queries().keySet().forEach(Coordinator.this::syncQuery);
+      peers.sync(replica.catalog().placement(), clock.monotonicUs());
+      relayManager.onCatalogChanged();
+    }
+
+    @Override
+    public void onProgress() {
+      busyHeartbeats.onStep();
+    }
+
+    @Override
+    public void onSession(RelaySession relaySession) {
+      rounds.onSession(relaySession, wallClock.read());
+      planner.onSession();
+      onProgress();
+    }
+
+    @Override
+    public void onDigest(RelaySession relaySession, Digest digest) {
+      rounds.onDigest(relaySession, digest, wallClock.read());
+    }
+
+    @Override
+    public void onSpikes(List<Spike> spikes) {
+      List<Spike> noticed = notice(spikes);
+      if (!noticed.isEmpty()) {
+        peers.broadcast(new PeerSpikes(noticed));
+      }
+    }
+
+    @Override
+    public void onFailure(String work, RuntimeException failure) {
+      failures.onFailure(work, failure);
+    }
+
+    @Override
+    public boolean wasHeard(Zone zone) {
+      return rounds.silentSources().wasHeard(zone);
+    }
+
+    @Override
+    public String self() {
+      return config.id();
+    }
+
+    @Override
+    public Catalog catalog() {
+      return replica.catalog();
+    }
+
+    @Override
+    public void whenCurrent(Consumer<Boolean> done) {
+      replica.whenCurrent(done);
+    }
+
+    @Override
+    public OutlierRegistry outliers() {
+      return outliers;
+    }
+
+    @Override
+    public boolean trustsClock() {
+      return health.trustsClock();
+    }
+
+    @Override
+    public boolean isHandingOver() {
+      return failover.isHandingOver(clock.monotonicUs());
+    }
+
+    @Override
+    public Map<Integer, RelaySession> relaySessions() {
+      return relayManager.relaySessions();
+    }
+
+    @Override
+    public void sendToRelay(RelaySession relaySession, Frame frame) {
+      relayManager.send(relaySession, frame);
+    }
+
+    @Override
+    public void sendToPeers(Frame frame) {
+      peers.broadcast(frame);
+    }
+
+    @Override
+    public long spreadUs() {
+      return config.spreadUs();
+    }
+
+    @Override
+    public boolean poolsSums() {
+      return config.allocator() == Allocator.POOLED;
+    }
+  }
+}

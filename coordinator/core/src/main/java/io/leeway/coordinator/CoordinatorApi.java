@@ -1,0 +1,233 @@
+package io.leeway.coordinator;
+
+import io.leeway.catalog.state.Catalog;
+import io.leeway.catalog.state.CatalogReplica;
+import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.Command.Drain;
+import io.leeway.catalog.state.Command.PutQuery;
+import io.leeway.catalog.state.CoordinatorEntry;
+import io.leeway.catalog.state.Outcome;
+import io.leeway.catalog.state.Placement;
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.ClusterOverview.CoordinatorStatus;
+import io.leeway.coordinator.ClusterOverview.ZoneState;
+import io.leeway.coordinator.admission.Admission;
+import io.leeway.coordinator.admission.Quote;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.coordinator.cluster.Health;
+import io.leeway.coordinator.cluster.Peers;
+import io.leeway.coordinator.explain.QueryStatistics;
+import io.leeway.coordinator.explain.StatisticsRequests;
+import io.leeway.coordinator.frame.Refresh;
+import io.leeway.coordinator.round.LatestAnswers;
+import io.leeway.coordinator.round.Rounds;
+import io.leeway.coordinator.round.SilentSources;
+import io.leeway.coordinator.terms.LiveQuery;
+import io.leeway.coordinator.terms.TermRegistry;
+import io.leeway.coordinator.zone.RelayManager;
+import io.leeway.model.query.Query;
+import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.WallClock;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** All that clients and operators can ask of a coordinator. Use it on the coordinator's thread. */
+public final class CoordinatorApi {
+  private static final int MAX_DEFERRED = 100;
+
+  private final String id;
+  private final WallClock wallClock;
+  private final CatalogReplica replica;
+  private final Admission admission;
+  private final Peers peers;
+  private final Health health;
+  private final RelayManager relayManager;
+  private final TermRegistry registry;
+  private final LatestAnswers latestAnswers;
+  private final Rounds rounds;
+  private final StatisticsRequests inquiries;
+  private final RefreshBudget freshBudget;
+  private final Deque<Runnable> whenQuiet = new ArrayDeque<>();
+
+  CoordinatorApi(
+      String id,
+      WallClock wallClock,
+      CatalogReplica replica,
+      Admission admission,
+      Peers peers,
+      Health health,
+      RelayManager relayManager,
+      TermRegistry registry,
+      LatestAnswers latestAnswers,
+      Rounds rounds,
+      StatisticsRequests inquiries) {
+    this.id = id;
+    this.wallClock = wallClock;
+    this.replica = replica;
+    this.admission = admission;
+    this.peers = peers;
+    this.health = health;
+    this.relayManager = relayManager;
+    this.registry = registry;
+    this.latestAnswers = latestAnswers;
+    this.rounds = rounds;
+    this.inquiries = inquiries;
+    this.freshBudget = new RefreshBudget(wallClock.read().monotonicUs());
+  }
+
+  public String id() {
+    return id;
+  }
+
+  /**
+   * As far as it has been heard of. Read it after {@link #whenCurrent} to be sure of the latest.
+   */
+  public Catalog catalog() {
+    return replica.catalog();
+  }
+
+  /** Calls back with true once the catalog holds all that was committed before this call. */
+  public void whenCurrent(Consumer<Boolean> done) {
+    replica.whenCurrent(done);
+  }
+
+  /**
+   * Changes the catalog, and calls back once.
+   *
+   * @param key the same for each retry of one write, so that it takes effect only once
+   */
+  public void submit(String key, Command command, Consumer<Outcome> done) {
+    if (!health.trustsClock() || (command instanceof Drain && whenQuiet.size() >= MAX_DEFERRED)) {
+      String problem = Objects.requireNonNullElse(health.problem(), "it is busy");
+      done.accept(Outcome.failed(Outcome.Kind.UNCERTAIN, "try another coordinator: " + problem));
+    } else if (command instanceof Drain) {
+      whenQuiet.add(() -> replica.submit(key, command, done));
+    } else if (command instanceof PutQuery put) {
+      admission.submit(key, put, done);
+    } else {
+      replica.submit(key, command, done);
+    }
+  }
+
+  /** The latest that the time may be. */
+  public long nowUs() {
+    return wallClock.read().time().latestUs();
+  }
+
+  /** Why clients should turn to another coordinator, or null if they need not. */
+  public @Nullable String problem() {
+    CoordinatorEntry seat = catalog().placement().seat(id);
+    if (!health.isFit()) {
+      return health.problem();
+    } else if (seat == null || !seat.active()) {
+      return "it is waiting to join the other coordinators";
+    }
+    return seat.draining() ? "it is draining" : null;
+  }
+
+  public Answer latest(StandingQuery query) {
+    return latestAnswers.latest(query, nowUs());
+  }
+
+  /**
+   * Has a query answered for an instant just ahead, through the audience.
+   *
+   * @return that instant, or nothing if there is no such query or fresh answers have cost too much
+   */
+  public OptionalLong refresh(String queryId) {
+    TimeFix now = wallClock.read();
+    LiveQuery query = registry.query(queryId);
+    Roster roster = rounds.rosterInFocus(now);
+    if (query == null
+        || !health.isFit()
+        || !freshBudget.tryTake(query.membersIn(roster), roster, now.monotonicUs())) {
+      return OptionalLong.empty();
+    }
+    Refresh refresh = new Refresh(rounds.freshInstantUs(now), queryId);
+    peers.broadcast(refresh);
+    rounds.onRefresh(refresh, now);
+    return OptionalLong.of(refresh.instantUs());
+  }
+
+  /**
+   * Gathers what it takes to explain a query, and calls back once: with nothing if it is busy. The
+   * probes come out of the budget for fresh answers, and without them older readings are used.
+   */
+  public void canvass(Query query, Consumer<Optional<QueryStatistics>> done) {
+    TimeFix now = wallClock.read();
+    Roster roster = rounds.rosterInFocus(now);
+    inquiries.ask(
+        query,
+        roster,
+        members -> freshBudget.tryTake(members, roster, now.monotonicUs()),
+        now,
+        done);
+  }
+
+  /** The catalog must have no problem with the query's expression. */
+  public Quote quote(Query query, String owner) {
+    return admission.quote(query, owner);
+  }
+
+  public ClusterOverview overview() {
+    Placement placement = catalog().placement();
+    long nowUs = nowUs();
+    Map<Status, Integer> answers = new EnumMap<>(Status.class);
+    for (Status status : Status.values()) {
+      answers.put(status, 0);
+    }
+    for (StandingQuery query : catalog().queries().values()) {
+      answers.merge(latestAnswers.latest(query, nowUs).status(), 1, Integer::sum);
+    }
+    List<CoordinatorStatus> coordinatorStatuses =
+        placement.seats().stream()
+            .map(
+                seat ->
+                    new CoordinatorStatus(
+                        seat, peers.isInTouch(seat.id(), wallClock.read().monotonicUs())))
+            .toList();
+    SilentSources silentSources = rounds.silentSources();
+    List<ZoneState> zones = new ArrayList<>();
+    for (Zone zone : silentSources.roster().zones()) {
+      CoordinatorEntry owner = placement.ownerOf(zone.number());
+      zones.add(
+          new ZoneState(zone, owner == null ? null : owner.id(), silentSources.silentIn(zone)));
+    }
+    int growth = catalog().rosters().latest().sources() - silentSources.roster().sources();
+    return new ClusterOverview(
+        id,
+        problem(),
+        Math.max(0, growth),
+        answers,
+        admission.use(),
+        coordinatorStatuses,
+        zones,
+        rounds.outliers().breaches(silentSources.roster()));
+  }
+
+  /** Empty if there is no such query. */
+  public Optional<FilterSurvey> surveyFilters(String queryId) {
+    Roster roster = rounds.rosterInFocus(wallClock.read());
+    return Optional.ofNullable(registry.query(queryId))
+        .map(query -> FilterSurvey.of(id, query, roster, relayManager.relaySessions()));
+  }
+
+  /** Zones can move now without costing an answer, so the drains that were held back are made. */
+  void onQuiet() {
+    while (!whenQuiet.isEmpty()) {
+      whenQuiet.remove().run();
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package io.leeway.coordinator;
+
+import io.leeway.coordinator.allocation.Allocator;
+import io.leeway.protocol.datagram.Names;
+import io.leeway.protocol.time.Timetable;
+
+/**
+ * Who a coordinator is.
+ *
+ * @param address where relays and other coordinators reach it, as host:port
+ * @param httpAddress where clients reach it
+ * @param clockErrorUs how far its wall clock is trusted to be from true time
+ * @param spreadUs over how long after a beat the sources of its zones report
+ * @param heapBytes the most memory that its process may use
+ */
+public record CoordinatorConfig(
+    String id,
+    String address,
+    String httpAddress,
+    long clockErrorUs,
+    long spreadUs,
+    Allocator allocator,
+    long heapBytes) {
+  public CoordinatorConfig {
+    Names.checkText("coordinator id", id);
+    if (clockErrorUs < 0) {
+      throw new IllegalArgumentException("the clock error cannot be negative");
+    }
+    if (spreadUs < Timetable.SPREAD_US || spreadUs > Timetable.WIDEST_SPREAD_US) {
+      throw new IllegalArgumentException("the spread must be between 50 ms and 350 ms");
+    }
+  }
+}

@@ -1,0 +1,170 @@
+package io.leeway.coordinator.admission;
+
+import io.leeway.catalog.state.CatalogReplica;
+import io.leeway.catalog.state.Command.PutQuery;
+import io.leeway.catalog.state.Command.Refuse;
+import io.leeway.catalog.state.Outcome;
+import io.leeway.catalog.state.Outcome.Kind;
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.model.query.Query;
+import java.util.Locale;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks a put before it goes to the catalog, so that a refused query's text is never logged.
+ *
+ * <p>The catalog itself knows nothing of costs, so a put that was once accepted is accepted at
+ * every replay, whatever the version or the heap. Puts through different coordinators can race and
+ * overshoot a limit. {@link QueryBudget} then suspends the excess.
+ */
+public final class Admission {
+  /** Puts wait in memory, for as long as the catalog takes to answer. */
+  private static final int MAX_WAITING_CHARACTERS = 4 << 20;
+
+  private static final Outcome OVERLOADED =
+      Outcome.failed(Kind.UNCERTAIN, "too many puts are waiting; retry shortly");
+  private static final Outcome UNCONFIRMED =
+      Outcome.failed(Kind.UNCERTAIN, "the catalog did not answer in time; retry");
+
+  private final CatalogReplica replica;
+  private final QueryBudget budget;
+
+  /** The puts that have been admitted here, and have no outcome yet. */
+  private final Ledger pending = new Ledger();
+
+  private int waitingCharacters;
+
+  public Admission(CatalogReplica replica, QueryBudget budget) {
+    this.replica = replica;
+    this.budget = budget;
+  }
+
+  public MemoryUse use() {
+    return budget.use();
+  }
+
+  /** The catalog must have no problem with the query's expression. */
+  public Quote quote(Query query, String owner) {
+    long forOwner = budget.limitOf(owner) - budget.registeredBy(owner).bytes();
+    long inAll = budget.capacityBytes() - budget.servedInAll().bytes();
+    return new Quote(costOf(query).aloneBytes(), Math.max(0, Math.min(forOwner, inAll)));
+  }
+
+  /** As {@link CatalogReplica#submit}. */
+  public void submit(String key, PutQuery put, Consumer<Outcome> done) {
+    int characters = put.query().toString().length();
+    if (waitingCharacters + characters > MAX_WAITING_CHARACTERS) {
+      done.accept(OVERLOADED);
+      return;
+    }
+    waitingCharacters += characters;
+    Consumer<Outcome> finish =
+        outcome -> {
+          waitingCharacters -= characters;
+          done.accept(outcome);
+        };
+    if (trySubmit(key, put, finish) != null) {
+      // This copy of the catalog may not have heard of a metric or a deletion yet.
+      replica.whenCurrent(
+          current -> {
+            if (current) {
+              submitOrRefuse(key, put, finish);
+            } else {
+              finish.accept(UNCONFIRMED);
+            }
+          });
+    }
+  }
+
+  private void submitOrRefuse(String key, PutQuery put, Consumer<Outcome> done) {
+    String problem = trySubmit(key, put, done);
+    if (problem != null) {
+      Outcome refusal = Outcome.failed(Kind.INVALID, problem);
+      replica.submit(
+          key,
+          new Refuse(),
+          outcome -> done.accept(outcome.kind() == Kind.INVALID ? refusal : outcome));
+    }
+  }
+
+  /** Returns why it was not submitted, or null if it was. */
+  private @Nullable String trySubmit(String key, PutQuery put, Consumer<Outcome> done) {
+    StandingQuery old = replica.catalog().queries().get(put.id());
+    if (old != null && costsNoMore(put, old)) {
+      replica.submit(key, put, done);
+      return null;
+    }
+    String problem = replica.catalog().problemWith(put.query().expression());
+    if (problem != null) {
+      return problem;
+    }
+    Cost cost = costOf(put.query());
+    pending.add(put.owner(), cost);
+    problem = lackOfRoom(put, cost, old);
+    if (problem != null) {
+      pending.remove(put.owner(), cost);
+      return problem;
+    }
+    replica.submit(
+        key,
+        put,
+        outcome -> {
+          pending.remove(put.owner(), cost);
+          done.accept(outcome);
+        });
+    return null;
+  }
+
+  /** A bound or a threshold can be changed however full the cluster is. */
+  private static boolean costsNoMore(PutQuery put, StandingQuery old) {
+    return put.query().equals(old.query())
+        || (put.owner().equals(old.owner())
+            && put.query().expression().equals(old.query().expression())
+            && put.query().everyUs() >= old.query().everyUs());
+  }
+
+  /** The put must be among those pending. */
+  private @Nullable String lackOfRoom(PutQuery put, Cost cost, @Nullable StandingQuery old) {
+    String owner = put.owner();
+    Cost oldCost = budget.costOf(put.id());
+    Account owned = budget.registeredBy(owner);
+    Cost freedByOwner = old != null && old.owner().equals(owner) ? oldCost : null;
+    if (!fits(owned, freedByOwner, pending.of(owner), budget.limitOf(owner))) {
+      String whose = owner.isEmpty() ? "administrators" : "the token " + owner;
+      return noRoom(cost, whose, owned.bytes(), budget.limitOf(owner));
+    }
+    Account served = budget.servedInAll();
+    Cost freed = budget.serves(put.id()) ? oldCost : null;
+    if (!fits(served, freed, pending.total(), budget.capacityBytes())) {
+      return noRoom(cost, "the whole cluster", served.bytes(), budget.capacityBytes());
+    }
+    return null;
+  }
+
+  private static boolean fits(Account held, @Nullable Cost freed, Account coming, long limitBytes) {
+    if (freed == null) {
+      return held.fitsWith(coming, limitBytes);
+    }
+    held.remove(freed);
+    boolean fits = held.fitsWith(coming, limitBytes);
+    held.add(freed);
+    return fits;
+  }
+
+  private Cost costOf(Query query) {
+    return budget.costIn(replica.catalog().rosters().latest(), query);
+  }
+
+  private static String noRoom(Cost cost, String whose, long usedBytes, long limitBytes) {
+    return String.format(
+        Locale.ROOT,
+        "no room: this query needs %.3f MB at each coordinator, and the queries of %s use %.1f of"
+            + " %.1f MB; delete some, select fewer members or groups, or give every coordinator a"
+            + " larger heap",
+        cost.aloneBytes() / 1e6,
+        whose,
+        usedBytes / 1e6,
+        limitBytes / 1e6);
+  }
+}

@@ -1,0 +1,88 @@
+package io.leeway.coordinator.admission;
+
+import io.leeway.model.query.Aggregate;
+import io.leeway.model.query.Matcher;
+import io.leeway.model.query.Query;
+import io.leeway.model.query.Term;
+import io.leeway.model.roster.Cardinalities.Selection;
+import io.leeway.model.roster.Cardinalities.Size;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/**
+ * An estimate of the heap that a query takes at each coordinator. For how near it comes, see
+ * journal/query-admission.md.
+ *
+ * @param ownBytes for its text, terms and groups
+ * @param inputBytes for its members; queries that have an input in common pay for it once
+ */
+record Cost(long ownBytes, Map<Input, Long> inputBytes) {
+  private static final long PER_CHARACTER = 32;
+  private static final long PER_REGEX_INSTRUCTION = 64;
+
+  /** For one term of one group: its state, its partials and its line in the answers. */
+  private static final long PER_GROUP = 2_000;
+
+  private static final long PER_GROUP_LABEL = 200;
+
+  /** A query with {@code by} keeps the labels of each group in each zone. */
+  private static final long PER_GROUPED_SLICE = 250;
+
+  private static final long PER_SLICE = 60;
+  private static final long PER_MEMBER = 4;
+
+  /** Evidence, pools and plans, which only a zone's owner keeps. */
+  private static final long PER_OWNED_SLICE = 500;
+
+  private static final long PER_OWNED_MEMBER = 24;
+
+  /** The partials of a quantile or a ranking describe single members, up to a limit. */
+  private static final long PER_RANKED_MEMBER = 100;
+
+  private static final long RANKED_MEMBERS_PER_GROUP = 300;
+  private static final List<Aggregate> RANKING =
+      List.of(Aggregate.QUANTILE, Aggregate.TOPK, Aggregate.BOTTOMK);
+
+  /** One metric of some sources. */
+  record Input(String metric, Selection selection) {}
+
+  static Cost of(Query query, Function<Selection, Size> sizes, Capacity capacity) {
+    long own = PER_CHARACTER * query.toString().length();
+    Map<Input, Long> inputs = new HashMap<>();
+    for (Term term : query.expression().terms()) {
+      Selection selection = new Selection(term.selector(), query.expression().by());
+      Size size = sizes.apply(selection);
+      own += ofTerm(query, term, size);
+      long everywhere = PER_SLICE * size.slices() + PER_MEMBER * size.members();
+      long owned = PER_OWNED_SLICE * size.slices() + PER_OWNED_MEMBER * size.members();
+      inputs.put(new Input(term.metric(), selection), everywhere + owned / capacity.owners());
+    }
+    return new Cost(own, Map.copyOf(inputs));
+  }
+
+  /** If it shared nothing. */
+  long aloneBytes() {
+    long bytes = ownBytes;
+    for (long input : inputBytes.values()) {
+      bytes += input;
+    }
+    return bytes;
+  }
+
+  private static long ofTerm(Query query, Term term, Size size) {
+    int labels = query.expression().by().size();
+    long groups = (PER_GROUP + PER_GROUP_LABEL * labels) * size.groups();
+    if (RANKING.contains(query.aggregate())) {
+      groups +=
+          PER_RANKED_MEMBER * Math.min(size.members(), RANKED_MEMBERS_PER_GROUP * size.groups());
+    }
+    // With "every", about twice as many instants are worked on at once.
+    int copies = query.everyUs() == Query.EVERY_BEAT ? 1 : 2;
+    int instructions = term.selector().matchers().stream().mapToInt(Matcher::instructions).sum();
+    return copies * groups
+        + PER_GROUPED_SLICE * labels * size.slices()
+        + PER_REGEX_INSTRUCTION * instructions;
+  }
+}

@@ -1,0 +1,2 @@
+/** What queries cost in memory, which may be registered, and which are served if not all fit. */
+package io.leeway.coordinator.admission;

@@ -1,0 +1,71 @@
+package io.leeway.coordinator.allocation;
+
+import io.leeway.coordinator.terms.LiveTerm;
+import io.leeway.coordinator.terms.TermStatistics;
+import io.leeway.model.metric.Interval;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.reduction.BandedReduction;
+import io.leeway.model.reduction.ExclusionBand;
+import io.leeway.model.roster.MemberSet;
+import io.leeway.model.roster.MemberSet.Slice;
+import io.leeway.model.roster.Roster;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The filters for a result that only members near it can change. The rest may roam on their own
+ * side of its fence, and so stay silent however they move.
+ */
+final class ExclusionFilters {
+  private ExclusionFilters() {}
+
+  static void allocate(LiveTerm term, BandedReduction reduction, ZonePlanBuilders zones) {
+    Roster roster = zones.roster();
+    List<Slice> own = zones.slicesOf(term);
+    int index = term.metricIn(roster);
+    Metric metric = roster.metrics().get(index);
+    MemberSet scope = term.scope(roster);
+    Interval lately = lately(term.statistics());
+    if (lately == null || own.isEmpty()) {
+      return;
+    }
+    Interval level = new Interval(lately.middle(), lately.middle());
+    ExclusionBand fence =
+        reduction.fence(lately, term.allowance(level, metric, scope.members()), metric);
+    for (Slice slice : own) {
+      ZonePlanBuilder zone = zones.of(slice);
+      for (int i = 0; i < slice.positions().size(); i++) {
+        FilterConstraints limits = zone.limits(slice.positions().get(i), index);
+        if (limits != null) {
+          apply(fence, limits);
+        }
+      }
+    }
+  }
+
+  /** From the least to the greatest of the recent results' middles; null if there are none. */
+  private static @Nullable Interval lately(TermStatistics statistics) {
+    LongSummaryStatistics middles =
+        statistics.recent().mapToLong(Interval::middle).summaryStatistics();
+    return middles.getCount() == 0 ? null : new Interval(middles.getMin(), middles.getMax());
+  }
+
+  private static void apply(ExclusionBand fence, FilterConstraints limits) {
+    if (belongsBelow(fence, limits)) {
+      limits.side(1).stopAt(fence.bottom(), fence.tolerance());
+    } else {
+      limits.side(-1).stopAt(-fence.top(), fence.tolerance());
+    }
+    limits.closeReachAtMost(fence.close());
+  }
+
+  /** Within the fence either side will do, so a member keeps the one that needs no order. */
+  private static boolean belongsBelow(ExclusionBand fence, FilterConstraints limits) {
+    long position = limits.reading();
+    if (position <= fence.bottom() || position >= fence.top()) {
+      return position <= fence.bottom();
+    }
+    return limits.side(1).inForce() - fence.bottom() <= fence.top() + limits.side(-1).inForce();
+  }
+}

@@ -1,0 +1,138 @@
+package io.leeway.coordinator.allocation;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.coordinator.answer.TermResult;
+import io.leeway.coordinator.terms.LiveTerm;
+import io.leeway.coordinator.terms.TermStatistics;
+import io.leeway.link.SourceSet;
+import io.leeway.model.metric.Interval;
+import io.leeway.model.reduction.AllowedWidth;
+import io.leeway.model.roster.MemberSet;
+import io.leeway.model.roster.MemberSet.Slice;
+import io.leeway.model.roster.Positions;
+import io.leeway.model.roster.Roster;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the sums' bounds into budgets, has a policy share them, and writes down the result. */
+final class SumAllocation {
+  private final boolean pooled;
+  private final WidthPolicy policy;
+
+  SumAllocation(Allocator allocator) {
+    this.pooled = allocator == Allocator.POOLED;
+    this.policy =
+        switch (allocator) {
+          case POOLED, PRICED -> new PricedPolicy();
+          case UNIFORM -> new UniformPolicy();
+          case OLSTON -> new OlstonPolicy();
+        };
+  }
+
+  boolean isPooled() {
+    return pooled;
+  }
+
+  void allocate(List<LiveTerm> sums, ZonePlanBuilders zones, TaskQueue chores) {
+    List<WidthBudget> budgets = new ArrayList<>();
+    List<ZonePlanBuilder> drafts = zones.all();
+    chores.forEach(
+        sums,
+        Planner.TERMS_PER_CHORE,
+        term -> {
+          WidthBudget budget = term.groups().isEmpty() ? null : budget(term, zones);
+          if (budget != null) {
+            budgets.add(budget);
+          }
+        });
+    chores.then(
+        () ->
+            policy.share(
+                budgets, drafts.stream().flatMap(zone -> zone.units().stream()).toList(), chores));
+    chores.forEach(drafts, Planner.ZONES_PER_CHORE, this::grant);
+  }
+
+  private @Nullable WidthBudget budget(LiveTerm term, ZonePlanBuilders zones) {
+    Roster roster = zones.roster();
+    int metric = term.metricIn(roster);
+    MemberSet scope = term.scope(roster);
+    List<AllocationUnit> units = new ArrayList<>();
+    for (Slice slice : zones.slicesOf(term)) {
+      addUnits(zones.of(slice), new SourceSet(metric, slice.positions()), units);
+    }
+    if (units.isEmpty()) {
+      return null;
+    }
+    double ownMembers = units.stream().mapToInt(unit -> unit.group.sources().size()).sum();
+    double memberShare = ownMembers / scope.members();
+    long total = estimateTotal(term, units, memberShare);
+    AllowedWidth allowance =
+        term.allowance(new Interval(total, total), roster.metrics().get(metric), scope.members());
+    double width = allowance.ticks();
+    if (allowance.relative()) {
+      // A relative bound is a share of the interval's nearer end, not of its middle.
+      width /= 1 + width / 2 / Math.abs(total);
+    }
+    double share = claimShare(term.statistics(), units, memberShare);
+    WidthBudget budget =
+        new WidthBudget(term, units, Math.max(1, width / 2 * share * term.statistics().trust()));
+    for (AllocationUnit unit : units) {
+      unit.budgets.add(budget);
+      unit.relative &= allowance.relative();
+    }
+    return budget;
+  }
+
+  private void addUnits(ZonePlanBuilder zone, SourceSet group, List<AllocationUnit> units) {
+    if (pooled) {
+      addUnit(zone.unit(group), units);
+      return;
+    }
+    for (int i = 0; i < group.sources().size(); i++) {
+      addUnit(
+          zone.unit(new SourceSet(group.metric(), Positions.only(group.sources().get(i)))), units);
+    }
+  }
+
+  /** There is no unit for members of which nothing is known yet. */
+  private static void addUnit(@Nullable AllocationUnit unit, List<AllocationUnit> units) {
+    if (unit != null) {
+      units.add(unit);
+    }
+  }
+
+  /** By the last beat, or for a new query by the members that this coordinator has. */
+  private static long estimateTotal(LiveTerm term, List<AllocationUnit> units, double memberShare) {
+    TermResult latest = term.statistics().latest();
+    if (latest != null) {
+      return latest.summary().value().middle();
+    }
+    return (long) (units.stream().mapToDouble(unit -> unit.magnitude).sum() / memberShare);
+  }
+
+  /** Coordinators share a width as one would share it among all their units: by the cube root. */
+  private static double claimShare(
+      TermStatistics statistics, List<AllocationUnit> units, double memberShare) {
+    double demand = 0;
+    for (AllocationUnit unit : units) {
+      demand += Math.cbrt(unit.savings.noise() * unit.savings.noise());
+    }
+    statistics.demand(demand);
+    double others = statistics.othersDemand();
+    return Double.isNaN(others) ? memberShare : demand / (demand + others);
+  }
+
+  private void grant(ZonePlanBuilder zone) {
+    if (pooled) {
+      zone.sendPools();
+      return;
+    }
+    for (AllocationUnit unit : zone.units()) {
+      int metric = unit.group.metric();
+      requireNonNull(zone.limits(unit.group.sources().get(0), metric))
+          .reachAtMost(unit.reach(zone.relaySession().metrics().get(metric).tick()));
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package io.leeway.coordinator.allocation;
+
+import io.leeway.coordinator.failure.FailureListener;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * A plan cut into pieces of a few milliseconds, so that its coordinator can acknowledge writes,
+ * pass on spikes and send heartbeats in between. What a chore adds is done before the chores after
+ * it, so the code that adds them reads in the order in which it runs.
+ *
+ * <p>A chore that throws is left out. An incomplete plan costs reports and probes, and cannot make
+ * an answer wrong.
+ */
+final class TaskQueue {
+  private final Deque<Runnable> waiting = new ArrayDeque<>();
+  private final Deque<Runnable> added = new ArrayDeque<>();
+
+  private final FailureListener failures;
+
+  TaskQueue(FailureListener failures) {
+    this.failures = failures;
+  }
+
+  void then(Runnable chore) {
+    added.add(() -> attempt(chore));
+  }
+
+  <T> void forEach(List<T> items, int atOnce, Consumer<T> action) {
+    for (int from = 0; from < items.size(); from += atOnce) {
+      List<T> some = items.subList(from, Math.min(items.size(), from + atOnce));
+      added.add(() -> some.forEach(item -> attempt(() -> action.accept(item))));
+    }
+  }
+
+  boolean isEmpty() {
+    return waiting.isEmpty() && added.isEmpty();
+  }
+
+  void doNext() {
+    while (!added.isEmpty()) {
+      waiting.addFirst(added.removeLast());
+    }
+    waiting.remove().run();
+  }
+
+  private void attempt(Runnable chore) {
+    try {
+      chore.run();
+    } catch (RuntimeException e) {
+      failures.onFailure("planning filters", e);
+    }
+  }
+}

@@ -1,0 +1,165 @@
+package io.leeway.coordinator.allocation;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.coordinator.allocation.FilterConstraints.Need;
+import io.leeway.coordinator.evidence.RelaySession;
+import io.leeway.coordinator.zone.OwnedZone;
+import io.leeway.link.FilterRules.ForSource;
+import io.leeway.link.PoolPlan.Pool;
+import io.leeway.link.Sample;
+import io.leeway.link.SourceSet;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.metric.Ticks;
+import io.leeway.protocol.datagram.FilterRule;
+import io.leeway.protocol.time.TokenBucket;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One zone's part of a plan, while it is being drawn up. */
+final class ZonePlanBuilder {
+  /** Taken as a value's noise until its relay has seen it move. */
+  private static final double ASSUMED_NOISE_SHARE = 0.02;
+
+  private final OwnedZone ownedZone;
+  private final RelaySession relaySession;
+
+  /** By metric and source, the order in which a term visits them. */
+  private final @Nullable FilterConstraints[][] limits;
+
+  private final Map<SourceSet, AllocationUnit> units = new LinkedHashMap<>();
+
+  /** By source. Both are copied at the start, since digests go on arriving while a plan is made. */
+  private final @Nullable Sample[][] samples;
+
+  private final List<List<FilterRule>> rules = new ArrayList<>();
+
+  ZonePlanBuilder(OwnedZone ownedZone, RelaySession relaySession) {
+    this.ownedZone = ownedZone;
+    this.relaySession = relaySession;
+    this.limits = new FilterConstraints[relaySession.metrics().size()][relaySession.zone().size()];
+    this.samples = relaySession.lastSamples();
+    for (int source = 0; source < samples.length; source++) {
+      rules.add(ownedZone.rulesOf(source));
+    }
+  }
+
+  /** The last one passed on, or null if nothing is known of the value. */
+  private @Nullable Sample sample(int source, int metric) {
+    return samples[source] == null ? null : samples[source][metric];
+  }
+
+  RelaySession relaySession() {
+    return relaySession;
+  }
+
+  Collection<AllocationUnit> units() {
+    return units.values();
+  }
+
+  /** Null if nothing is known of the value. */
+  @Nullable FilterConstraints limits(int source, int metric) {
+    if (limits[metric][source] == null) {
+      Sample sample = sample(source, metric);
+      if (sample != null) {
+        limits[metric][source] =
+            new FilterConstraints(sample, rule(source, metric), relaySession.metrics().get(metric));
+      }
+    }
+    return limits[metric][source];
+  }
+
+  /** The rule in force, as far as is known. */
+  private FilterRule rule(int source, int metric) {
+    return metric < rules.get(source).size() ? rules.get(source).get(metric) : FilterRule.EXACT;
+  }
+
+  /** Sums with the same members here share one unit. Null if nothing is known of any member. */
+  @Nullable AllocationUnit unit(SourceSet group) {
+    return units.computeIfAbsent(group, this::measure);
+  }
+
+  /** Each unit is a pool. Like orders, they are dropped if the session has ended meanwhile. */
+  void sendPools() {
+    if (ownedZone.relaySession() == relaySession) {
+      ownedZone.send(
+          relaySession.record(
+              units().stream().map(unit -> new Pool(unit.group, unit.reach(1))).toList()));
+    }
+  }
+
+  /** Sends the orders that the budget allows, the urgent ones first. */
+  void sendOrders(TokenBucket orderBudget, long nowUs) {
+    List<Integer> useful = new ArrayList<>();
+    List<Integer> chosen = new ArrayList<>();
+    for (int source = 0; source < samples.length; source++) {
+      Need need = need(source);
+      if (need != Need.NONE) {
+        (need == Need.URGENT ? chosen : useful).add(source);
+      }
+    }
+    chosen.addAll(useful);
+    List<ForSource> orders = new ArrayList<>();
+    for (int i = 0; i < chosen.size() && orderBudget.tryTake(nowUs); i++) {
+      orders.add(new ForSource(chosen.get(i), wantedRules(chosen.get(i))));
+    }
+    if (ownedZone.relaySession() == relaySession) {
+      ownedZone.order(orders);
+    }
+  }
+
+  private Need need(int source) {
+    Need most = Need.NONE;
+    for (int metric = 0; metric < relaySession.metrics().size(); metric++) {
+      most = most.or(need(source, metric));
+    }
+    return most;
+  }
+
+  private Need need(int source, int metric) {
+    FilterConstraints wanted = limits(source, metric);
+    return wanted == null ? Need.NONE : wanted.need();
+  }
+
+  /** A rule that will do is left alone, since a changed filter costs a report. */
+  private List<FilterRule> wantedRules(int source) {
+    List<FilterRule> wanted = new ArrayList<>();
+    for (int metric = 0; metric < relaySession.metrics().size(); metric++) {
+      boolean keep = need(source, metric) == Need.NONE;
+      wanted.add(keep ? rule(source, metric) : requireNonNull(limits(source, metric)).rule());
+    }
+    return wanted;
+  }
+
+  private @Nullable AllocationUnit measure(SourceSet group) {
+    Metric metric = relaySession.metrics().get(group.metric());
+    double leastNoise = metric.resolution() / metric.tick() / 2;
+    double[] variances = new double[group.sources().size()];
+    int known = 0;
+    double total = 0;
+    for (int i = 0; i < variances.length; i++) {
+      int source = group.sources().get(i);
+      Sample sample = sample(source, group.metric());
+      if (sample != null) {
+        double centre = relaySession.centre(source, group.metric());
+        double noise =
+            Float.isFinite(sample.noise())
+                ? sample.noise()
+                : ASSUMED_NOISE_SHARE * Math.abs(centre);
+        noise = Math.min(Math.max(noise, leastNoise), (double) Ticks.LIMIT);
+        variances[known++] = noise * noise;
+        total += centre;
+      }
+    }
+    if (known == 0) {
+      return null;
+    }
+    MarginalSavings savings = new MarginalSavings(Arrays.copyOf(variances, known));
+    return new AllocationUnit(this, group, savings, Math.abs(total), metric.min() >= 0);
+  }
+}

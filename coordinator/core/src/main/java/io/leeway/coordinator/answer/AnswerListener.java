@@ -1,0 +1,19 @@
+package io.leeway.coordinator.answer;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Whoever passes a coordinator's news on to clients. Called on its thread, and must not block. */
+public interface AnswerListener {
+  /** No query's timestamp ever decreases from one of its answers to the next. */
+  void onAnswers(List<Answer> answers);
+
+  /** The ids that clients are waiting on, which are answered first. Some may be of no query. */
+  default Stream<String> watchedQueries() {
+    return Stream.empty();
+  }
+
+  void onNotice(Notice notice);
+
+  void onDeleted(String query);
+}

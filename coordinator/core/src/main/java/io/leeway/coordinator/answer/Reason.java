@@ -1,0 +1,39 @@
+package io.leeway.coordinator.answer;
+
+/** Why an answer is not bounded. Where several apply, the last in this order is given. */
+public enum Reason {
+  /** Every member reported, but not sharply enough: clocks are too uncertain, or a probe failed. */
+  TOO_WIDE,
+  /** A ratio's denominator is zero, or too near it to tell. */
+  DIVISION_BY_ZERO,
+
+  /** A member's value is infinite or too large for ticks, so the interval is open on that side. */
+  VALUE_TOO_LARGE,
+  /** A member is alive, but its value is unset, too old or NaN. */
+  VALUE_UNKNOWN,
+
+  /** A member did not report. */
+  SOURCE_SILENT,
+
+  /** Two agents claim one member's id. */
+  DUPLICATE_SOURCE,
+
+  /** Nothing was heard of a whole zone: its relays or its coordinator are out of reach. */
+  ZONE_SILENT,
+
+  /** The selector matches no source. */
+  NO_MEMBERS,
+  /** The roster has grown to make more groups than a query may have. */
+  TOO_MANY_GROUPS,
+
+  /** The queries no longer all fit in memory, and this is among the costliest. */
+  OVER_CAPACITY,
+
+  /** The coordinator could not confirm that it knows the latest queries and roster. */
+  CATALOG_UNCONFIRMED,
+
+  /** The query has had no answer yet, or its last one is too old to count as current. */
+  NO_CURRENT_ANSWER,
+  /** A coordinator failed while evaluating the query, and has logged why. */
+  INTERNAL_ERROR
+}

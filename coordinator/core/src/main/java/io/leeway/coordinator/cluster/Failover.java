@@ -1,0 +1,206 @@
+package io.leeway.coordinator.cluster;
+
+import io.leeway.catalog.state.Catalog;
+import io.leeway.catalog.state.CatalogReplica;
+import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.Command.Activate;
+import io.leeway.catalog.state.Command.Announce;
+import io.leeway.catalog.state.Command.Evict;
+import io.leeway.catalog.state.CoordinatorEntry;
+import io.leeway.catalog.state.Outcome;
+import io.leeway.catalog.state.Placement;
+import io.leeway.model.roster.Roster;
+import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.Timetable;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Decides when this coordinator joins, and when it evicts another. It can be eager, because a wrong
+ * decision costs only a reconfirmation: the catalog's log settles races, and answers never depend
+ * on who is thought to own a zone.
+ */
+public final class Failover {
+  /** One that is losing most of the others is probably the one cut off, and lets them act first. */
+  private static final long MINORITY_WAIT_US = 500_000;
+
+  /** How long the active coordinators have to show a sign of life when an outsider knocks. */
+  private static final long KNOCK_WAIT_US = 1_000_000;
+
+  private static final long KNOCK_AGAIN_US = 4_000_000;
+  private static final long PROPOSE_AGAIN_US = 300_000;
+
+  /** Zones that move within this long after a verdict have settled well before the next beat. */
+  private static final long QUIET_WINDOW_US = 400_000;
+
+  /** A new cluster's first queries come all together, and run code that is not yet compiled. */
+  private static final long FIRST_QUERIES_US = 4_000_000;
+
+  /** By then an evicted coordinator's relays have found their new owners, on any continent. */
+  private static final long HANDOVER_US = 1_000_000;
+
+  private final Announce announcement;
+  private final String self;
+  private final CatalogReplica replica;
+  private final Peers peers;
+  private final Health health;
+  private final Map<String, Long> suspectSinceUs = new HashMap<>();
+  private long quietUntilUs = Long.MIN_VALUE;
+  private long handoverUntilUs = Long.MIN_VALUE;
+  private boolean announced;
+  private long knockedAtUs = Long.MIN_VALUE / 2;
+  private long knockedAtRevision;
+  private long balancedBeatUs = Long.MIN_VALUE;
+
+  public Failover(Announce announcement, CatalogReplica replica, Peers peers, Health health) {
+    this.announcement = announcement;
+    this.self = announcement.coordinator();
+    this.replica = replica;
+    this.peers = peers;
+    this.health = health;
+  }
+
+  /** Whether zones can move now without costing an answer. */
+  public static boolean isQuiet(TimeFix now, Timetable timetable) {
+    long earliestUs = now.time().earliestUs();
+    long sinceDeadlineUs =
+        earliestUs - timetable.beatAtOrBefore(earliestUs) - Timetable.DEADLINE_US;
+    return 0 <= sinceDeadlineUs && sinceDeadlineUs < QUIET_WINDOW_US;
+  }
+
+  /** An outsider that cannot hear us must see in the log that we are alive, or it will usurp. */
+  public void onAnnounced(String other, long nowUs) {
+    Placement placement = replica.catalog().placement();
+    if (health.isFit()
+        && placement.isActive(self)
+        && !placement.isActive(other)
+        && !peers.isInTouch(other, nowUs)) {
+      replica.propose(announcement);
+    }
+  }
+
+  public void onEviction(long nowUs) {
+    handoverUntilUs = nowUs + HANDOVER_US;
+  }
+
+  public boolean isHandingOver(long nowUs) {
+    return nowUs < handoverUntilUs;
+  }
+
+  /** The peers' heartbeats keep this being called often enough. */
+  public void poll(TimeFix now) {
+    long nowUs = now.monotonicUs();
+    if (!health.isLoaded() || nowUs < quietUntilUs) {
+      return;
+    }
+    if (isNothingAtStake()) {
+      peers.expectStrainUntil(nowUs + FIRST_QUERIES_US);
+    }
+    CoordinatorEntry seat = replica.catalog().placement().seat(self);
+    if (seat == null || !announced) {
+      quietUntilUs = nowUs + PROPOSE_AGAIN_US;
+      replica.submit("", announcement, done -> announced |= done.kind() == Outcome.Kind.DONE);
+    } else if (!health.isFit()) {
+      suspectSinceUs.clear();
+    } else if (seat.active()) {
+      evictSuspects(nowUs);
+      maybeRebalance(now);
+    } else {
+      suspectSinceUs.clear();
+      tryToJoin(now, seat);
+    }
+  }
+
+  private void evictSuspects(long nowUs) {
+    List<CoordinatorEntry> others = otherActiveSeats();
+    long fading = others.stream().filter(seat -> peers.isFading(seat.id(), nowUs)).count();
+    long shortestWaitUs = 2 * fading > others.size() + 1 ? MINORITY_WAIT_US : 0;
+    suspectSinceUs.keySet().retainAll(others.stream().map(CoordinatorEntry::id).toList());
+    for (CoordinatorEntry seat : others) {
+      boolean isLost = peers.isLost(seat.id(), nowUs);
+      if (!isLost && peers.isFit(seat.id())) {
+        suspectSinceUs.remove(seat.id());
+        continue;
+      }
+      long waitUs = isLost && hasNoExcuse(seat, nowUs) ? shortestWaitUs : Health.UNFIT_GRACE_US;
+      if (nowUs - suspectSinceUs.computeIfAbsent(seat.id(), id -> nowUs) >= waitUs) {
+        propose(new Evict(self, seat.id(), seat.seenAt(), false), nowUs);
+      }
+    }
+  }
+
+  /** Otherwise a silent coordinator is borne with for as long as an unfit one. */
+  private boolean hasNoExcuse(CoordinatorEntry seat, long nowUs) {
+    return !isNothingAtStake() && !peers.mayOnlyBeBusy(seat.id(), nowUs);
+  }
+
+  /** One step a beat, taken by the first active coordinator alone. */
+  private void maybeRebalance(TimeFix now) {
+    Catalog catalog = replica.catalog();
+    long beatUs = catalog.settings().timetable().beatAtOrBefore(now.time().earliestUs());
+    if (beatUs == balancedBeatUs || !isQuiet(now)) {
+      return;
+    }
+    balancedBeatUs = beatUs;
+    Roster roster = catalog.rosters().latest();
+    boolean settled = catalog.rosters().at(beatUs) == roster;
+    boolean first = otherActiveSeats().stream().allMatch(seat -> seat.id().compareTo(self) > 0);
+    if (settled && first && catalog.placement().isLopsided(roster.zones(), beatUs)) {
+      propose(new Activate(self), now.monotonicUs());
+    }
+  }
+
+  private void tryToJoin(TimeFix now, CoordinatorEntry own) {
+    long nowUs = now.monotonicUs();
+    List<CoordinatorEntry> active = otherActiveSeats();
+    List<CoordinatorEntry> sound =
+        active.stream()
+            .filter(seat -> peers.isInTouch(seat.id(), nowUs) && peers.isFit(seat.id()))
+            .toList();
+    if (sound.size() == active.size()) {
+      if (active.isEmpty() || isQuiet(now) || isNothingAtStake()) {
+        balancedBeatUs =
+            replica.catalog().settings().timetable().beatAtOrBefore(now.time().earliestUs());
+        propose(new Activate(self), nowUs);
+      }
+    } else if (sound.isEmpty()) {
+      knockOrUsurp(active, own, nowUs);
+    }
+  }
+
+  private void knockOrUsurp(List<CoordinatorEntry> active, CoordinatorEntry own, long nowUs) {
+    if (nowUs - knockedAtUs > KNOCK_AGAIN_US) {
+      knockedAtUs = nowUs;
+      knockedAtRevision = replica.catalog().revision();
+      propose(announcement, nowUs);
+    } else if (nowUs - knockedAtUs > KNOCK_WAIT_US
+        && own.seenAt() > knockedAtRevision
+        && active.stream().allMatch(seat -> seat.seenAt() <= knockedAtRevision)) {
+      active.forEach(seat -> propose(new Evict(self, seat.id(), seat.seenAt(), true), nowUs));
+    }
+  }
+
+  /**
+   * With no query, no answer can be lost. That is how a new cluster starts: its coordinators should
+   * all join before the zones are dealt out, and be borne with while a whole fleet enrols.
+   */
+  private boolean isNothingAtStake() {
+    return replica.catalog().queries().isEmpty();
+  }
+
+  private boolean isQuiet(TimeFix now) {
+    return isQuiet(now, replica.catalog().settings().timetable());
+  }
+
+  private List<CoordinatorEntry> otherActiveSeats() {
+    return replica.catalog().placement().seats().stream()
+        .filter(seat -> seat.active() && !seat.id().equals(self))
+        .toList();
+  }
+
+  private void propose(Command command, long nowUs) {
+    quietUntilUs = nowUs + PROPOSE_AGAIN_US;
+    replica.propose(command);
+  }
+}

@@ -1,0 +1,138 @@
+package io.leeway.coordinator.cluster;
+
+import io.leeway.catalog.state.CatalogReplica;
+import io.leeway.coordinator.cluster.Peer.Comparison;
+import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.Timetable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whether a coordinator is in a state to be believed: its clock is sound and its catalog current.
+ */
+public final class Health {
+  /**
+   * After a step, the time is known only to lie between two accounts. More than this is useless.
+   */
+  private static final long TOLERABLE_STEP_US = 50_000;
+
+  /** A coordinator that has just started waits this long for another clock to compare with. */
+  private static final long COMPARISON_WAIT_US = 1_500_000;
+
+  /**
+   * How long fit coordinators bear with an unfit one: enough for it to follow them out of a catalog
+   * election. Unfitness shows at a verdict, so the eviction falls just after the next one.
+   */
+  static final long UNFIT_GRACE_US = 2_000_000;
+
+  /** For a heartbeat to tell the others, and for their eviction to be committed. */
+  private static final long EVICTION_US = 300_000;
+
+  /** One that hears nobody has been evicted by now, if anybody is left to do it. */
+  private static final long CUT_OFF_GRACE_US = 1_000_000;
+
+  /** A flood of writes is over by then, or the zones are better off with one that keeps up. */
+  private static final long LONGEST_CATCH_UP_US = 30_000_000;
+
+  private final CatalogReplica replica;
+  private final Peers peers;
+  private final long clockErrorUs;
+  private boolean loaded;
+  private boolean catalogCurrent;
+  private boolean clockSound;
+  private boolean checking;
+  private long loadedAtUs;
+  private long checkedAtUs;
+  private long checkedBeatUs = Long.MIN_VALUE;
+  private long fitAtUs;
+  private long notOutdoneAtUs;
+
+  public Health(CatalogReplica replica, Peers peers, long clockErrorUs) {
+    this.replica = replica;
+    this.peers = peers;
+    this.clockErrorUs = clockErrorUs;
+  }
+
+  /** Whether the catalog has been read to its end at least once. */
+  public boolean isLoaded() {
+    return loaded;
+  }
+
+  public boolean trustsClock() {
+    return clockSound;
+  }
+
+  public boolean isFit() {
+    return clockSound && catalogCurrent;
+  }
+
+  /**
+   * What it tells its peers. One that is only behind with a flood of writes cannot answer, but it
+   * still vouches for its zones, and to move them would put the others behind too.
+   */
+  public boolean mayKeepZones(long nowUs) {
+    return isFit()
+        || (clockSound && replica.isCatchingUp(nowUs) && nowUs - fitAtUs < LONGEST_CATCH_UP_US);
+  }
+
+  /** Why it is not fit, or null. */
+  public @Nullable String problem() {
+    if (!catalogCurrent) {
+      return "it cannot reach a quorum of the catalog";
+    }
+    return clockSound ? null : "its clock has been stepped, or is not confirmed by the others";
+  }
+
+  /**
+   * An unfit coordinator cannot learn that it was evicted, so it must let its relays go itself. Not
+   * too soon: until then they would only be sent back, and it can still vouch for their zones.
+   */
+  public boolean shouldShedRelays(long nowUs) {
+    if (!loaded || isFit()) {
+      return false;
+    }
+    return peers.areAllOutOfTouch(nowUs)
+        ? nowUs - fitAtUs > CUT_OFF_GRACE_US
+        : nowUs - notOutdoneAtUs > UNFIT_GRACE_US + EVICTION_US;
+  }
+
+  /** Judges afresh, and returns when to be called again. */
+  public long poll(TimeFix now) {
+    long nowUs = now.monotonicUs();
+    if (!loaded) {
+      loadedAtUs = nowUs;
+    }
+    if (!loaded || isFit()) {
+      fitAtUs = nowUs;
+    }
+    if (!loaded || mayKeepZones(nowUs) || !peers.isAnyFit(nowUs)) {
+      notOutdoneAtUs = nowUs;
+    }
+    clockSound = loaded && isClockSound(now);
+    long beatUs = replica.catalog().settings().timetable().beatAtOrBefore(now.time().earliestUs());
+    if (!checking && (beatUs != checkedBeatUs || !catalogCurrent)) {
+      checking = true;
+      checkedAtUs = nowUs;
+      checkedBeatUs = beatUs;
+      replica.whenCurrent(this::onChecked);
+    }
+    long overdueAtUs = checkedAtUs + Timetable.DEADLINE_US;
+    catalogCurrent &= !(checking && nowUs >= overdueAtUs);
+    return checking && catalogCurrent ? overdueAtUs : Long.MAX_VALUE;
+  }
+
+  private void onChecked(boolean current) {
+    checking = false;
+    catalogCurrent = current;
+    loaded |= current;
+  }
+
+  private boolean isClockSound(TimeFix now) {
+    int agreeing = peers.count(Comparison.AGREES);
+    int disagreeing = peers.count(Comparison.DISAGREES);
+    boolean compared =
+        agreeing > 0 || peers.isAlone() || now.monotonicUs() - loadedAtUs > COMPARISON_WAIT_US;
+    return compared
+        && disagreeing <= agreeing
+        && now.time().widthUs() <= 2 * clockErrorUs + TOLERABLE_STEP_US;
+  }
+}

@@ -1,0 +1,213 @@
+package io.leeway.coordinator.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.catalog.state.CoordinatorEntry;
+import io.leeway.catalog.state.Placement;
+import io.leeway.coordinator.cluster.Peer.Comparison;
+import io.leeway.coordinator.frame.PeerHeartbeat;
+import io.leeway.link.Frame;
+import io.leeway.link.Link;
+import io.leeway.link.PeerHello;
+import io.leeway.protocol.time.TimeFix;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A coordinator's links to all the others in the catalog. */
+public final class Peers {
+  private static final long HEARTBEAT_US = 200_000;
+
+  /** A poll that is only this late is left to send the heartbeats itself. */
+  private static final long LATE_US = 50_000;
+
+  /** How long it counts as strained after it has been a whole heartbeat late. */
+  private static final long STRAIN_LASTS_US = 2_000_000;
+
+  private final String self;
+  private final Link.Dialer dialer;
+  private final SortedMap<String, Peer> peers = new TreeMap<>();
+  private final Map<Link, String> senders = new IdentityHashMap<>();
+  private long heartbeatAtUs = Long.MIN_VALUE;
+  private long strainedUntilUs = Long.MIN_VALUE;
+  private long sentAtUs = Long.MIN_VALUE / 2;
+  private long polledAtUs = Long.MIN_VALUE / 2;
+
+  /** The poll before the latest. All that had arrived by then has been handed over since. */
+  private long readUntilUs = Long.MIN_VALUE / 2;
+
+  public Peers(String self, Link.Dialer dialer) {
+    this.self = self;
+    this.dialer = dialer;
+  }
+
+  /** Follows the catalog's seats. */
+  public void sync(Placement placement, long nowUs) {
+    for (String id : List.copyOf(peers.keySet())) {
+      CoordinatorEntry seat = placement.seat(id);
+      if (seat == null || !seat.address().equals(peer(id).address())) {
+        peer(id).close();
+        peers.remove(id);
+        senders.values().removeIf(id::equals);
+      }
+    }
+    for (CoordinatorEntry seat : placement.seats()) {
+      if (!seat.id().equals(self)) {
+        peers.computeIfAbsent(seat.id(), id -> new Peer(seat.address(), nowUs));
+      }
+    }
+  }
+
+  /** One that is not in the catalog yet is turned away, and will call again. */
+  public void onHello(Link link, PeerHello hello) {
+    Peer peer = peers.get(hello.coordinator());
+    if (peer == null) {
+      link.close();
+    } else {
+      senders.remove(peer.accept(link));
+      senders.put(link, hello.coordinator());
+    }
+  }
+
+  /** Null if the link is not from a peer. */
+  public @Nullable String senderOn(Link link) {
+    return senders.get(link);
+  }
+
+  public void onHeartbeat(String sender, PeerHeartbeat heartbeat, TimeFix now) {
+    Peer peer = peer(sender);
+    boolean wasInTouch = isInTouch(sender, now.monotonicUs());
+    peer.onHeartbeat(heartbeat, now);
+    if (!wasInTouch && isInTouch(sender, now.monotonicUs())) {
+      heartbeatAtUs = Math.min(heartbeatAtUs, now.monotonicUs());
+    }
+  }
+
+  public void onClosed(Link link) {
+    senders.remove(link);
+    peers.values().forEach(peer -> peer.onClosed(link));
+  }
+
+  public void broadcast(Frame frame) {
+    peers.values().forEach(peer -> peer.send(frame));
+  }
+
+  /** Does nothing if there is no longer such a coordinator. */
+  public void send(String id, Frame frame) {
+    if (peers.containsKey(id)) {
+      peer(id).send(frame);
+    }
+  }
+
+  public boolean isInTouch(String id, long nowUs) {
+    return id.equals(self) || (peers.containsKey(id) && peer(id).isInTouch(listenedUntil(nowUs)));
+  }
+
+  boolean isLost(String id, long nowUs) {
+    return peers.containsKey(id) && peer(id).isLost(listenedUntil(nowUs));
+  }
+
+  /**
+   * Whether its silence may be no more than the rush that is making this coordinator late too, as
+   * when thousands of queries are put at once. To move its zones would add to everyone's work.
+   */
+  boolean mayOnlyBeBusy(String id, long nowUs) {
+    return nowUs < strainedUntilUs && peers.containsKey(id) && peer(id).isConnected();
+  }
+
+  /** Every coordinator may be in a rush until then, whether or not this one is made late by it. */
+  void expectStrainUntil(long untilUs) {
+    strainedUntilUs = Math.max(strainedUntilUs, untilUs);
+  }
+
+  boolean isFading(String id, long nowUs) {
+    return peers.containsKey(id) && peer(id).isFading(listenedUntil(nowUs));
+  }
+
+  boolean isFit(String id) {
+    return peers.containsKey(id) && peer(id).isFit();
+  }
+
+  boolean isAnyFit(long nowUs) {
+    return peers.values().stream()
+        .anyMatch(peer -> peer.isInTouch(listenedUntil(nowUs)) && peer.isFit());
+  }
+
+  boolean areAllOutOfTouch(long nowUs) {
+    return !isAlone()
+        && peers.values().stream().noneMatch(peer -> peer.isInTouch(listenedUntil(nowUs)));
+  }
+
+  boolean isAlone() {
+    return peers.isEmpty();
+  }
+
+  /**
+   * A comparison stands until the next, so a wrong clock is not cleared by losing its witnesses.
+   */
+  int count(Comparison comparison) {
+    int count = 0;
+    for (Peer peer : peers.values()) {
+      count += peer.comparison() == comparison ? 1 : 0;
+    }
+    return count;
+  }
+
+  /**
+   * Dials and sends heartbeats, and returns when to be called again.
+   *
+   * @param greeting the frames that a coordinator on a new link needs first
+   */
+  public long poll(TimeFix now, boolean fit, Supplier<List<? extends Frame>> greeting) {
+    long nowUs = now.monotonicUs();
+    readUntilUs = polledAtUs;
+    polledAtUs = nowUs;
+    boolean heartbeatDue = nowUs >= heartbeatAtUs;
+    if (heartbeatAtUs != Long.MIN_VALUE && nowUs - heartbeatAtUs >= HEARTBEAT_US) {
+      expectStrainUntil(nowUs + STRAIN_LASTS_US);
+    }
+    if (heartbeatDue) {
+      heartbeatAtUs = nowUs + HEARTBEAT_US;
+      sentAtUs = nowUs;
+    }
+    long nextUs = heartbeatAtUs;
+    for (Peer peer : peers.values()) {
+      boolean dialled = peer.maybeDial(dialer, self, nowUs, listenedUntil(nowUs));
+      if (dialled) {
+        greeting.get().forEach(peer::send);
+      }
+      if (dialled || heartbeatDue) {
+        peer.sendHeartbeat(now, listenedUntil(nowUs), fit);
+      }
+      nextUs = Math.min(nextUs, peer.silentAtUs(listenedUntil(nowUs)));
+    }
+    return nextUs;
+  }
+
+  /** Whether long work is keeping the next poll from sending heartbeats. */
+  public boolean areHeartbeatsLate(long nowUs) {
+    return nowUs - sentAtUs > HEARTBEAT_US + LATE_US;
+  }
+
+  /** May be called in the middle of any work. */
+  public void sendHeartbeats(TimeFix now, boolean fit) {
+    sentAtUs = now.monotonicUs();
+    peers.values().forEach(peer -> peer.sendHeartbeat(now, listenedUntil(sentAtUs), fit));
+  }
+
+  /**
+   * The time up to which silence counts. That is now, unless this coordinator has been held up:
+   * then the others' heartbeats may be waiting unread.
+   */
+  private long listenedUntil(long nowUs) {
+    return Math.min(nowUs, readUntilUs + HEARTBEAT_US);
+  }
+
+  private Peer peer(String id) {
+    return requireNonNull(peers.get(id));
+  }
+}

@@ -1,0 +1,49 @@
+package io.leeway.coordinator.evidence;
+
+import static io.leeway.protocol.wire.WireReader.require;
+
+import io.leeway.link.Digest;
+import io.leeway.link.Sample;
+import io.leeway.model.metric.Interval;
+import io.leeway.model.metric.Ticks;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses a digest that no honest relay could have made. After it, every position is in the zone,
+ * no sum of values can overflow, and the work that the digest causes is in proportion to the zone.
+ */
+final class DigestValidator {
+  private DigestValidator() {}
+
+  static void check(Digest digest, int sources, int metrics) {
+    require(
+        digest.present().length() <= sources && digest.twins().length() <= sources,
+        "an unknown source");
+    require(digest.scaleFactors().size() <= metrics, "more tides than metrics");
+    require(digest.updates().size() <= sources, "more updates than sources");
+    for (Digest.Update update : digest.updates()) {
+      require(digest.present().get(update.position()), "an update of an absent source");
+      require(update.samples().size() == metrics, "an update of other metrics");
+      update.samples().forEach(DigestValidator::check);
+    }
+    for (Digest.Sum sum : digest.sums()) {
+      require(sum.group().fits(sources, metrics), "a sum of unknown sources");
+      require(
+          Ticks.ALL.times(sum.group().sources().size()).contains(sum.value()),
+          "a sum is too large");
+    }
+  }
+
+  /** The centre and the noise only guide allocation, and are limited where they are used. */
+  private static void check(@Nullable Sample sample) {
+    if (sample != null) {
+      checkAround(sample.reading(), sample.filter());
+      checkAround(sample.reading(), sample.extremes());
+    }
+  }
+
+  private static void checkAround(Interval reading, Interval outer) {
+    require(Ticks.ALL.contains(outer), "a value is too large");
+    require(outer.contains(reading), "a reading is outside its filter or its extremes");
+  }
+}

@@ -1,0 +1,121 @@
+package io.leeway.coordinator.explain;
+
+import io.leeway.model.metric.Range;
+import io.leeway.model.query.Aggregate;
+import io.leeway.model.query.Bound;
+import io.leeway.model.query.Expression;
+import io.leeway.model.query.RatioWidths;
+import io.leeway.model.reduction.Count;
+import io.leeway.model.reduction.Reduction;
+import io.leeway.model.reduction.TopK;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * How often each member would be passed on to a coordinator, taking its value for a random walk.
+ * journal/explain.md compares this with what happens.
+ */
+final class CostModel {
+  /** Of the allowed width: about the reach of a close filter, for any kind that has them. */
+  private static final double CLOSE = 0.43;
+
+  private final boolean pooled;
+  private final int answersPerBeat;
+
+  CostModel(boolean pooled, int answersPerBeat) {
+    this.pooled = pooled;
+    this.answersPerBeat = answersPerBeat;
+  }
+
+  Map<MeasuredMember, Double> reportsPerBeat(Collection<MeasuredGroup> crowds, Bound bound) {
+    Map<MeasuredMember, Double> rates = new LinkedHashMap<>();
+    for (MeasuredGroup crowd : crowds) {
+      Range value = crowd.value();
+      if (value == null) {
+        continue;
+      }
+      Expression expression = crowd.query().expression();
+      Reduction reduction = expression.terms().get(0).reduction();
+      List<MeasuredMember> members = crowd.members(0);
+      double width = bound.allowedWidth(value);
+      if (expression.isRatio()) {
+        RatioWidths widths = RatioWidths.of(bound, sizeOf(members), sizeOf(crowd.members(1)));
+        priceSum(members, widths.numerator(), rates);
+        priceSum(crowd.members(1), widths.denominator(), rates);
+      } else if (reduction == Reduction.SUM) {
+        priceSum(
+            members, width * (expression.aggregate() == Aggregate.AVG ? members.size() : 1), rates);
+      } else {
+        members.forEach(member -> rates.put(member, priceAlone(member, reduction, value, width)));
+      }
+    }
+    return rates;
+  }
+
+  /** One report carries all of a member's metrics, so it counts for its costliest. */
+  double total(Map<MeasuredMember, Double> rates) {
+    Map<String, Double> byMember = new HashMap<>();
+    rates.forEach((member, rate) -> byMember.merge(member.id(), rate, Math::max));
+    return byMember.values().stream().mapToDouble(Double::doubleValue).sum();
+  }
+
+  /**
+   * Units share the width by the cube roots of their variances. In a pool, a member is passed on
+   * when it and the quieter ones together have used up the slack. That alone overstates a large
+   * pool, where a few members with much drift built up can mend it for the rest; dividing by the
+   * root of its size is a rule of thumb that fits what was measured.
+   */
+  private void priceSum(
+      List<MeasuredMember> members, double width, Map<MeasuredMember, Double> rates) {
+    Map<Object, List<MeasuredMember>> units = new LinkedHashMap<>();
+    members.stream()
+        .sorted(Comparator.comparingDouble(MeasuredMember::noise))
+        .forEach(
+            member ->
+                units
+                    .computeIfAbsent(pooled ? member.zone() : member.id(), key -> new ArrayList<>())
+                    .add(member));
+    double demand = units.values().stream().mapToDouble(CostModel::demandOf).sum();
+    for (List<MeasuredMember> unit : units.values()) {
+      double slack = width / 2 * demandOf(unit) / demand;
+      double variance = 0;
+      for (MeasuredMember member : unit) {
+        variance += member.noise() * member.noise();
+        double rate = escapes(slack, Math.sqrt(variance)) / Math.sqrt(unit.size());
+        rates.merge(member, rate, Math::max);
+      }
+    }
+  }
+
+  /** Near the result a member has a close filter. Elsewhere it can escape on one side only. */
+  private double priceAlone(
+      MeasuredMember member, Reduction reduction, Range result, double width) {
+    if (reduction instanceof Count count) {
+      return escapes(Math.abs(member.value() - count.threshold().level()), member.noise()) / 2;
+    }
+    double beyond = member.value() - (result.lo() + result.hi()) / 2;
+    boolean leads = reduction instanceof TopK top && top.direction() * beyond >= 0;
+    return leads || Math.abs(beyond) <= width
+        ? escapes(CLOSE * width, member.noise())
+        : escapes(Math.abs(beyond), member.noise()) / 2;
+  }
+
+  /** With x deviations of room, a walk takes about 1 + 0.8 x + x² steps to leave it. */
+  private double escapes(double room, double noisePerBeat) {
+    double x = room / noisePerBeat * Math.sqrt(answersPerBeat);
+    return noisePerBeat == 0 ? 0 : answersPerBeat / (1 + 0.8 * x + x * x);
+  }
+
+  private static double demandOf(List<MeasuredMember> unit) {
+    return Math.cbrt(unit.stream().mapToDouble(member -> member.noise() * member.noise()).sum());
+  }
+
+  private static double sizeOf(List<MeasuredMember> members) {
+    return Math.abs(members.stream().mapToDouble(MeasuredMember::value).sum());
+  }
+}

@@ -1,0 +1,97 @@
+package io.leeway.coordinator.explain;
+
+import io.leeway.coordinator.answer.MissingMembers;
+import io.leeway.coordinator.answer.TermResult;
+import io.leeway.coordinator.answer.TermSummary;
+import io.leeway.model.metric.Interval;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.metric.Range;
+import io.leeway.model.query.Query;
+import io.leeway.model.reduction.Readings;
+import io.leeway.model.reduction.Reduction;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The measured members of one group, and the answer that their readings would give. */
+final class MeasuredGroup {
+  private final Query query;
+  private final List<List<MeasuredMember>> byTerm = new ArrayList<>();
+
+  MeasuredGroup(Query query) {
+    this.query = query;
+    query.expression().terms().forEach(term -> byTerm.add(new ArrayList<>()));
+  }
+
+  void add(int term, MeasuredMember member) {
+    byTerm.get(term).add(member);
+  }
+
+  Query query() {
+    return query;
+  }
+
+  List<MeasuredMember> members(int term) {
+    return byTerm.get(term);
+  }
+
+  /** Null if it has none, as a ratio may not. */
+  @Nullable Range value() {
+    if (byTerm.stream().anyMatch(List::isEmpty)) {
+      return null;
+    }
+    return query.expression().isRatio()
+        ? find(0).estimateOver(find(1), query.bound()).range()
+        : find(0).estimate(query).range();
+  }
+
+  /** Readings are as sharp as evidence gets, so whatever width they leave is the clocks'. */
+  double clockShare() {
+    Range value = value();
+    if (value == null || value.width() == 0) {
+      return 0;
+    }
+    double allowed = query.bound().allowedWidth(value);
+    return allowed == 0 ? 1 + value.width() : value.width() / allowed;
+  }
+
+  private TermResult find(int term) {
+    List<MeasuredMember> members = members(term);
+    Metric metric = members.get(0).metric();
+    Reduction reduction = query.expression().terms().get(term).reduction();
+    List<Readings> readings = List.of(new AsRead(members));
+    // A quantile is sharp only near its focus, which the first pass finds.
+    Interval focus = reduction.reduce(readings, metric, Interval.ZERO).value();
+    TermSummary summary =
+        new TermSummary(
+            members.size(), reduction.reduce(readings, metric, focus), MissingMembers.NONE);
+    return new TermResult(0, 0, metric, members.size(), summary);
+  }
+
+  private record AsRead(List<MeasuredMember> members) implements Readings {
+    @Override
+    public int size() {
+      return members.size();
+    }
+
+    @Override
+    public String id(int member) {
+      return members.get(member).id();
+    }
+
+    @Override
+    public Interval value(int member) {
+      return members.get(member).reading();
+    }
+
+    @Override
+    public Interval extremes(int member) {
+      return value(member);
+    }
+
+    @Override
+    public Interval sum() {
+      return members.stream().map(MeasuredMember::reading).reduce(Interval.ZERO, Interval::plus);
+    }
+  }
+}

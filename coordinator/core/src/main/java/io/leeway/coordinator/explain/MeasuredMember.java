@@ -1,0 +1,16 @@
+package io.leeway.coordinator.explain;
+
+import io.leeway.model.metric.Interval;
+import io.leeway.model.metric.Metric;
+
+/**
+ * One metric of one member.
+ *
+ * @param reading in ticks, and as wide as the doubt about the time made it
+ * @param noise its typical move from beat to beat, in the metric's unit
+ */
+record MeasuredMember(String id, int zone, Metric metric, Interval reading, double noise) {
+  double value() {
+    return reading.middle() * metric.tick();
+  }
+}

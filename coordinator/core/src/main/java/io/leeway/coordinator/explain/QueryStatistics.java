@@ -1,0 +1,149 @@
+package io.leeway.coordinator.explain;
+
+import io.leeway.coordinator.explain.Explanation.Cost;
+import io.leeway.coordinator.explain.Explanation.Costly;
+import io.leeway.coordinator.frame.StatisticsReply;
+import io.leeway.coordinator.frame.StatisticsReply.Row;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.query.Aggregate;
+import io.leeway.model.query.Bound;
+import io.leeway.model.query.Query;
+import io.leeway.model.query.Term;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.MemberSet;
+import io.leeway.model.roster.MemberSet.Slice;
+import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.wire.WireReader;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Every coordinator's census for one query. Once it is handed over, any one thread may use it. */
+public final class QueryStatistics {
+  private static final List<Integer> LOOSER_BY = List.of(2, 5, 10);
+  private static final int COSTLIEST = 10;
+
+  private final Query query;
+  private final Roster roster;
+  private final int answersPerBeat;
+  private final double beatsPerS;
+  private final CostModel model;
+  private final int members;
+  private final List<Row> rows = new ArrayList<>();
+
+  QueryStatistics(Query query, Roster roster, Timetable timetable, boolean pooled) {
+    this.query = query;
+    this.roster = roster;
+    this.answersPerBeat = timetable.partsNoLongerThan(query.everyUs());
+    this.beatsPerS = 1e6 / timetable.beatUs();
+    this.model = new CostModel(pooled, answersPerBeat);
+    this.members = countMembers();
+  }
+
+  int members() {
+    return members;
+  }
+
+  /** Positions mean nothing in another roster. */
+  void add(StatisticsReply census) {
+    if (census.rosterVersion() == roster.version()) {
+      for (Row row : census.rows()) {
+        Zone zone = roster.zone(row.zone());
+        boolean known =
+            row.term() < terms().size()
+                && roster.metricIndex(terms().get(row.term()).metric()) >= 0;
+        WireReader.require(
+            known && zone != null && row.position() < zone.size(), "an unknown member");
+      }
+      rows.addAll(census.rows());
+    }
+  }
+
+  /** Slow for a large fleet, so not for the coordinator's thread. */
+  public Explanation explain() {
+    Collection<MeasuredGroup> crowds = crowds();
+    Map<MeasuredMember, Double> rates = model.reportsPerBeat(crowds, query.bound());
+    int measured = (int) rows.stream().map(this::memberOf).map(Member::id).distinct().count();
+    double scale = beatsPerS * members / Math.max(1, measured);
+    List<Cost> costs = new ArrayList<>();
+    costs.add(new Cost(query.bound().toString(), scale * model.total(rates)));
+    // A count's filters end at its threshold, whatever its bound.
+    for (int factor : query.aggregate() == Aggregate.COUNT ? List.<Integer>of() : LOOSER_BY) {
+      Bound looser = query.bound().times(factor);
+      costs.add(
+          new Cost(looser.toString(), scale * model.total(model.reportsPerBeat(crowds, looser))));
+    }
+    return new Explanation(
+        query.toString(),
+        members,
+        measured,
+        query.expression().isGrouped() ? crowds.size() : null,
+        members * answersPerBeat * beatsPerS,
+        members * (answersPerBeat - 1) * beatsPerS,
+        costs,
+        costliest(rates),
+        crowds.stream().mapToDouble(MeasuredGroup::clockShare).max().orElse(0));
+  }
+
+  private List<Costly> costliest(Map<MeasuredMember, Double> rates) {
+    Set<String> seen = new HashSet<>();
+    return rates.entrySet().stream()
+        .filter(entry -> entry.getValue() > 0)
+        .sorted(Map.Entry.<MeasuredMember, Double>comparingByValue().reversed())
+        .filter(entry -> seen.add(entry.getKey().id()))
+        .limit(COSTLIEST)
+        .map(
+            entry -> {
+              MeasuredMember member = entry.getKey();
+              return new Costly(
+                  member.id(), entry.getValue() * beatsPerS, member.value(), member.noise());
+            })
+        .toList();
+  }
+
+  /** One for each group. */
+  private Collection<MeasuredGroup> crowds() {
+    Map<List<String>, MeasuredGroup> byLabels = new LinkedHashMap<>();
+    for (Row row : rows) {
+      Member member = memberOf(row);
+      Metric metric = roster.metrics().get(roster.metricIndex(terms().get(row.term()).metric()));
+      List<String> labels = query.expression().by().stream().map(member::label).toList();
+      byLabels
+          .computeIfAbsent(labels, absent -> new MeasuredGroup(query))
+          .add(
+              row.term(),
+              new MeasuredMember(
+                  member.id(), row.zone(), metric, row.reading(), row.noise() * metric.tick()));
+    }
+    return byLabels.values();
+  }
+
+  /** One that is in both sums of a ratio counts once. */
+  private int countMembers() {
+    Map<Integer, BitSet> byZone = new HashMap<>();
+    for (Term term : terms()) {
+      for (Slice slice : MemberSet.NONE.in(roster, term.selector()).slices()) {
+        slice
+            .positions()
+            .addTo(byZone.computeIfAbsent(slice.zone().number(), zone -> new BitSet()));
+      }
+    }
+    return byZone.values().stream().mapToInt(BitSet::cardinality).sum();
+  }
+
+  private Member memberOf(Row row) {
+    return roster.zones().get(row.zone()).members().get(row.position());
+  }
+
+  private List<Term> terms() {
+    return query.expression().terms();
+  }
+}

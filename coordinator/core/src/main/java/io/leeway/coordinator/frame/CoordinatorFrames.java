@@ -1,0 +1,18 @@
+package io.leeway.coordinator.frame;
+
+import io.leeway.link.Frame;
+import io.leeway.protocol.wire.MessageCodec;
+
+/** All that a coordinator sends and receives. Relays and other coordinators share one port. */
+public final class CoordinatorFrames {
+  public static final MessageCodec<Frame> WIRE =
+      Frame.relayCodec()
+          .with(21, PeerHeartbeat.class, PeerHeartbeat::read)
+          .with(22, Partial.class, Partial::read)
+          .with(23, Refresh.class, Refresh::read)
+          .with(24, PeerSpikes.class, PeerSpikes::read)
+          .with(25, StatisticsRequest.class, StatisticsRequest::read)
+          .with(26, StatisticsReply.class, StatisticsReply::read);
+
+  private CoordinatorFrames() {}
+}

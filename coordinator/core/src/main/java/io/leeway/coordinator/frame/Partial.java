@@ -1,0 +1,61 @@
+package io.leeway.coordinator.frame;
+
+import io.leeway.coordinator.answer.TermSummary;
+import io.leeway.link.Frame;
+import io.leeway.link.Outliers;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * One coordinator's part of the answers for an instant.
+ *
+ * @param first it replaces whatever the sender said of this instant before; otherwise it amends it
+ * @param zones all the zones whose evidence the sender has used, so that none is counted twice
+ * @param entries the terms whose summaries are new or have changed
+ */
+public record Partial(
+    long instantUs, long rosterVersion, boolean first, List<Covered> zones, List<Entry> entries)
+    implements Frame {
+
+  /** A zone, the positions of its silent sources, and its outliers for each metric that has any. */
+  public record Covered(int zone, BitSet silent, List<Outliers> outliers) {
+    void write(WireWriter out) {
+      out.unsigned(zone).bits(silent).list(outliers, Outliers::write);
+    }
+
+    static Covered read(WireReader in) {
+      return new Covered(in.index(), in.bits(), in.list(Outliers::read));
+    }
+  }
+
+  /**
+   * The sender's part of one term.
+   *
+   * @param term its {@link io.leeway.model.query.Term#key}
+   * @param demand the sender's claim on the term's width, to be weighed against the others'
+   */
+  public record Entry(long term, TermSummary summary, float demand) {
+    void write(WireWriter out) {
+      summary.write(out.fixed64(term));
+      out.float32(demand);
+    }
+
+    static Entry read(WireReader in) {
+      return new Entry(in.fixed64(), TermSummary.read(in), in.float32());
+    }
+  }
+
+  @Override
+  public void write(WireWriter out) {
+    out.signed(instantUs).unsigned(rosterVersion).flag(first);
+    out.list(zones, Covered::write);
+    out.list(entries, Entry::write);
+  }
+
+  static Partial read(WireReader in) {
+    return new Partial(
+        in.signed(), in.unsigned(), in.flag(), in.list(Covered::read), in.list(Entry::read));
+  }
+}

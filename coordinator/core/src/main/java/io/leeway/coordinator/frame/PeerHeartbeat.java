@@ -1,0 +1,24 @@
+package io.leeway.coordinator.frame;
+
+import io.leeway.link.Frame;
+import io.leeway.protocol.time.Echo;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A coordinator shows another that it is running, and what it takes the time to be.
+ *
+ * @param echo answers the receiver's last heartbeat, if that was recent: "I hear you too"
+ * @param fit it trusts its clock and is in touch with the catalog, or catching up with it
+ */
+public record PeerHeartbeat(long sentAtUs, @Nullable Echo echo, boolean fit) implements Frame {
+  @Override
+  public void write(WireWriter out) {
+    out.signed(sentAtUs).optional(echo, Echo::write).flag(fit);
+  }
+
+  static PeerHeartbeat read(WireReader in) {
+    return new PeerHeartbeat(in.signed(), in.optional(Echo::read), in.flag());
+  }
+}

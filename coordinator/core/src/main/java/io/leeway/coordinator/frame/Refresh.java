@@ -1,0 +1,17 @@
+package io.leeway.coordinator.frame;
+
+import io.leeway.link.Frame;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+
+/** A client wants this query answered for an instant between beats. */
+public record Refresh(long instantUs, String query) implements Frame {
+  @Override
+  public void write(WireWriter out) {
+    out.signed(instantUs).text(query);
+  }
+
+  static Refresh read(WireReader in) {
+    return new Refresh(in.signed(), in.text());
+  }
+}

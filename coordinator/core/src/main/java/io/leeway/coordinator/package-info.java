@@ -1,0 +1,2 @@
+/** The coordinator, which is the other packages wired together behind one state machine. */
+package io.leeway.coordinator;

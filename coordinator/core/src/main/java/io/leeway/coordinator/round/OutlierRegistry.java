@@ -1,0 +1,164 @@
+package io.leeway.coordinator.round;
+
+import io.leeway.coordinator.evidence.ZoneEvidence;
+import io.leeway.coordinator.frame.Partial;
+import io.leeway.link.Outliers;
+import io.leeway.model.metric.Interval;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.metric.Ticks;
+import io.leeway.model.roster.MemberSet;
+import io.leeway.model.roster.MemberSet.Slice;
+import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.wire.WireReader;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Remembers which sources were last heard outside a metric's declared range. If one of them goes
+ * missing, the range is not assumed of it on that side. Every coordinator learns this from the
+ * partials, so it outlasts a change of relay or of a zone's owner.
+ */
+public final class OutlierRegistry {
+  private static final Logger LOG = LoggerFactory.getLogger(OutlierRegistry.class);
+
+  /** The sources that were last heard outside one metric's range. */
+  public record Breach(String metric, List<String> sources) {}
+
+  private record Entry(Zone zone, long instantUs, Map<Metric, Outliers> byMetric) {}
+
+  /** By zone number. Only zones with outliers have an entry. */
+  private final Map<Integer, Entry> entries = new HashMap<>();
+
+  private final Set<Metric> logged = new HashSet<>();
+
+  /** For each metric that has outliers. */
+  public List<Breach> breaches(Roster roster) {
+    List<Breach> breaches = new ArrayList<>();
+    for (Metric metric : roster.metrics()) {
+      List<String> sources = new ArrayList<>();
+      for (Zone zone : roster.zones()) {
+        Outliers outliers = remembered(zone, metric);
+        if (outliers != null) {
+          outliers.all().stream().forEach(source -> sources.add(zone.members().get(source).id()));
+        }
+      }
+      if (!sources.isEmpty()) {
+        breaches.add(new Breach(metric.name(), sources));
+      }
+    }
+    return breaches;
+  }
+
+  /**
+   * The outliers that the evidence shows, and the earlier ones of which it says nothing.
+   *
+   * @param zone the version to give positions in, which need not be that of the session
+   */
+  List<Outliers> describe(ZoneEvidence evidence, Zone zone) {
+    Zone inSession = evidence.relaySession().zone();
+    List<Metric> metrics = evidence.relaySession().metrics();
+    List<Outliers> described = new ArrayList<>();
+    for (int metric = 0; metric < metrics.size(); metric++) {
+      Outliers earlier = remembered(inSession, metrics.get(metric));
+      Outliers outliers = moved(evidence.outliers(metric, earlier), inSession, zone);
+      if (!outliers.isEmpty()) {
+        described.add(outliers);
+      }
+    }
+    return described;
+  }
+
+  /** Takes in a partial that was made under this roster. */
+  void learn(Partial partial, Roster roster) {
+    for (Partial.Covered covered : partial.zones()) {
+      Zone zone = roster.zone(covered.zone());
+      Entry entry = entries.get(covered.zone());
+      if (zone != null && (entry == null || entry.instantUs() <= partial.instantUs())) {
+        replace(zone, partial.instantUs(), covered.outliers(), roster.metrics());
+      }
+    }
+  }
+
+  /** Where a scope's missing members are taken to be: in the range, but for what is known here. */
+  Interval assumedOfMissing(MemberSet scope, Metric metric, long instantUs) {
+    long lo = metric.anyValue().lo();
+    long hi = metric.anyValue().hi();
+    for (Entry entry : entries.values()) {
+      Slice slice = scope.slice(entry.zone().number());
+      Outliers outliers = slice == null ? null : remembered(slice.zone(), metric);
+      if (slice != null && outliers != null) {
+        BitSet missing = entry.instantUs() == instantUs ? outliers.unheard() : outliers.all();
+        for (int source : missing.stream().filter(slice.positions()::contains).toArray()) {
+          lo = outliers.below().get(source) ? -Ticks.LIMIT : lo;
+          hi = outliers.above().get(source) ? Ticks.LIMIT : hi;
+        }
+      }
+    }
+    return new Interval(lo, hi);
+  }
+
+  private void replace(Zone zone, long instantUs, List<Outliers> latest, List<Metric> metrics) {
+    if (latest.isEmpty()) {
+      entries.remove(zone.number());
+      return;
+    }
+    Map<Metric, Outliers> byMetric = new HashMap<>();
+    for (Outliers outliers : latest) {
+      BitSet all = outliers.all();
+      WireReader.require(
+          outliers.metric() < metrics.size()
+              && !all.isEmpty()
+              && Math.max(all.length(), outliers.unheard().length()) <= zone.size(),
+          "an unknown outlier");
+      Metric metric = metrics.get(outliers.metric());
+      byMetric.put(metric, outliers);
+      if (logged.add(metric)) {
+        logged.retainAll(metrics);
+        LOG.warn(
+            "{} of source {} is outside its declared range, {} to {}. It counts as it is, but"
+                + " silent sources are assumed to be inside: declare a wider range",
+            metric.name(),
+            zone.members().get(all.nextSetBit(0)).id(),
+            metric.min(),
+            metric.max());
+      }
+    }
+    entries.put(zone.number(), new Entry(zone, instantUs, byMetric));
+  }
+
+  /** By the positions of this version of the zone. Declaring a metric anew forgets its outliers. */
+  private @Nullable Outliers remembered(Zone zone, Metric metric) {
+    Entry entry = entries.get(zone.number());
+    Outliers outliers = entry == null ? null : entry.byMetric().get(metric);
+    return entry == null || outliers == null ? null : moved(outliers, entry.zone(), zone);
+  }
+
+  private static Outliers moved(Outliers outliers, Zone from, Zone to) {
+    if (from.version() == to.version()) {
+      return outliers;
+    }
+    return new Outliers(
+        outliers.metric(),
+        moved(outliers.above(), from, to),
+        moved(outliers.below(), from, to),
+        moved(outliers.unheard(), from, to));
+  }
+
+  private static BitSet moved(BitSet positions, Zone from, Zone to) {
+    BitSet moved = new BitSet();
+    positions.stream()
+        .map(position -> to.positionOf(from.members().get(position).id()))
+        .filter(position -> position >= 0)
+        .forEach(moved::set);
+    return moved;
+  }
+}

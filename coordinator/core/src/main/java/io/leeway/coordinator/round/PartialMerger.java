@@ -1,0 +1,160 @@
+package io.leeway.coordinator.round;
+
+import io.leeway.coordinator.answer.MissingMembers;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.TermSummary;
+import io.leeway.coordinator.frame.Partial;
+import io.leeway.coordinator.frame.Partial.Covered;
+import io.leeway.coordinator.frame.Partial.Entry;
+import io.leeway.coordinator.terms.LiveTerm;
+import io.leeway.model.roster.MemberSet;
+import io.leeway.model.roster.Roster;
+import io.leeway.protocol.wire.WireReader;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every coordinator's partial for one instant, merged so that each zone counts exactly once. Two
+ * that both believe they own a zone are harmless: one of their partials is set aside.
+ */
+final class PartialMerger {
+  private static final class PeerPartial {
+    final long rosterVersion;
+    final Long2ObjectMap<Entry> entries;
+    final BitSet zones = new BitSet();
+    List<Covered> covered = List.of();
+
+    PeerPartial(Partial first) {
+      this.rosterVersion = first.rosterVersion();
+      this.entries = new Long2ObjectOpenHashMap<>(first.entries().size());
+    }
+  }
+
+  private final SortedMap<String, PeerPartial> partials = new TreeMap<>();
+  private final BitSet countedZones = new BitSet();
+  private SortedMap<String, PeerPartial> counted = new TreeMap<>();
+
+  /** The same, as an array: with 16 coordinators, that saves a seventh of the time to answer. */
+  private PeerPartial[] countedPartials = {};
+
+  /** Call {@link #choose} afterwards. An amendment to something never received is useless. */
+  void add(String sender, Partial partial) {
+    if (partial.first()) {
+      partials.put(sender, new PeerPartial(partial));
+    }
+    PeerPartial peerPartial = partials.get(sender);
+    if (peerPartial != null) {
+      peerPartial.covered = partial.zones();
+      peerPartial.zones.clear();
+      for (Covered covered : partial.zones()) {
+        WireReader.require(covered.zone() < Roster.MAX_ZONES, "an unknown zone");
+        peerPartial.zones.set(covered.zone());
+      }
+      partial.entries().forEach(entry -> peerPartial.entries.put(entry.term(), entry));
+    }
+  }
+
+  /**
+   * Picks sheets that are for this roster and share no zone, preferring the zones' present owners.
+   *
+   * @return whether a sheet that counted before no longer does, or one that was set aside now does
+   */
+  boolean choose(long rosterVersion, BiPredicate<String, Integer> owns, @Nullable String newcomer) {
+    SortedMap<String, PeerPartial> chosen = new TreeMap<>();
+    countedZones.clear();
+    for (boolean owners : new boolean[] {true, false}) {
+      partials.forEach(
+          (sender, peerPartial) -> {
+            if (peerPartial.rosterVersion == rosterVersion
+                && !peerPartial.zones.intersects(countedZones)
+                && owners == peerPartial.zones.stream().allMatch(zone -> owns.test(sender, zone))) {
+              chosen.put(sender, peerPartial);
+              countedZones.or(peerPartial.zones);
+            }
+          });
+    }
+    SortedMap<String, PeerPartial> expected = new TreeMap<>(counted);
+    if (newcomer != null && chosen.containsKey(newcomer)) {
+      expected.putIfAbsent(newcomer, chosen.get(newcomer));
+    }
+    counted = chosen;
+    countedPartials = chosen.values().toArray(PeerPartial[]::new);
+    return !chosen.equals(expected);
+  }
+
+  boolean counts(String coordinator) {
+    return counted.containsKey(coordinator);
+  }
+
+  boolean covers(int zone) {
+    return countedZones.get(zone);
+  }
+
+  /**
+   * How many of a term's members have reported or are known to be missing. Cheaper than merging.
+   */
+  int accountsFor(LiveTerm term) {
+    int members = 0;
+    for (PeerPartial peerPartial : countedPartials) {
+      Entry entry = peerPartial.entries.get(term.key());
+      members +=
+          entry == null
+              ? 0
+              : entry.summary().reporting() + entry.summary().missingMembers().count();
+    }
+    return members;
+  }
+
+  TermSummary merge(LiveTerm term) {
+    TermSummary merged = TermSummary.NOTHING;
+    for (PeerPartial peerPartial : countedPartials) {
+      Entry entry = peerPartial.entries.get(term.key());
+      if (entry != null) {
+        merged = merged.with(entry.summary(), term.reduction());
+      }
+    }
+    return merged;
+  }
+
+  /**
+   * The members that are in zones for which nobody has spoken. It must be cheap, since zones go
+   * missing just when coordinators have too much to do.
+   */
+  MissingMembers uncovered(MemberSet scope) {
+    int count = scope.membersOutside(countedZones);
+    return count == 0
+        ? MissingMembers.NONE
+        : new MissingMembers(
+            count, Reason.ZONE_SILENT, scope.namesOutside(countedZones, MissingMembers.MAX_NAMES));
+  }
+
+  /** NaN if another coordinator has members but has made no claim yet. */
+  double demandOfOthers(String self, LiveTerm term) {
+    double demand = 0;
+    PeerPartial own = counted.get(self);
+    for (PeerPartial peerPartial : countedPartials) {
+      Entry entry = peerPartial == own ? null : peerPartial.entries.get(term.key());
+      if (entry != null && entry.summary().reporting() > 0) {
+        demand += entry.demand() > 0 ? entry.demand() : Double.NaN;
+      }
+    }
+    return demand;
+  }
+
+  /** For each zone that somebody has spoken for. */
+  Map<Integer, BitSet> silentByZone() {
+    Map<Integer, BitSet> silent = new HashMap<>();
+    for (PeerPartial peerPartial : countedPartials) {
+      peerPartial.covered.forEach(covered -> silent.put(covered.zone(), covered.silent()));
+    }
+    return silent;
+  }
+}

@@ -1,0 +1,175 @@
+package io.leeway.coordinator.round;
+
+import io.leeway.catalog.state.RosterHistory;
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.evidence.RelaySession;
+import io.leeway.coordinator.frame.Partial;
+import io.leeway.coordinator.frame.Refresh;
+import io.leeway.coordinator.terms.LiveQuery;
+import io.leeway.coordinator.terms.TermRegistry;
+import io.leeway.link.Digest;
+import io.leeway.model.roster.Roster;
+import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.Timetable;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The instants that a coordinator is working on: each beat, and those that queries ask for. */
+public final class Rounds {
+  private static final int LIMIT = 128;
+
+  /** How far ahead of this coordinator's clock another's may plausibly be. */
+  private static final long LEAD_US = 1_000_000;
+
+  /** An instant between beats is of no use for long. */
+  private static final long EXTRA_LIFE_US = 1_000_000;
+
+  /** Requests for fresh answers share an instant if they come within this of each other. */
+  private static final long FRESH_GRID_US = 50_000;
+
+  private final RoundContext context;
+  private final TermRegistry registry;
+  private final LatestAnswers latestAnswers;
+  private final NavigableMap<Long, Round> rounds = new TreeMap<>();
+  private long scheduledUntilUs = Long.MIN_VALUE;
+
+  public Rounds(RoundContext context, TermRegistry registry, LatestAnswers latestAnswers) {
+    this.context = context;
+    this.registry = registry;
+    this.latestAnswers = latestAnswers;
+  }
+
+  /** The instant for which a fresh answer asked for now would be. */
+  public long freshInstantUs(TimeFix now) {
+    return (Math.floorDiv(now.time().latestUs(), FRESH_GRID_US) + 1) * FRESH_GRID_US;
+  }
+
+  public void onRefresh(Refresh refresh, TimeFix now) {
+    Round round = open(refresh.instantUs(), now);
+    if (round != null) {
+      round.want(refresh.query(), now.monotonicUs());
+    }
+  }
+
+  public void onSession(RelaySession relaySession, TimeFix now) {
+    long beatUs = timetable().beatAtOrBefore(now.time().earliestUs());
+    rounds
+        .tailMap(beatUs)
+        .values()
+        .forEach(round -> round.onSession(relaySession, now.monotonicUs()));
+  }
+
+  /** Between beats a relay speaks only when polled, so it cannot fill the limit on instants. */
+  public void onDigest(RelaySession relaySession, Digest digest, TimeFix now) {
+    long instantUs = digest.instantUs();
+    Round round = timetable().isBeat(instantUs) ? open(instantUs, now) : rounds.get(instantUs);
+    if (round != null) {
+      round.onDigest(relaySession, digest, now.monotonicUs());
+    }
+  }
+
+  public void onPartial(String sender, Partial partial, TimeFix now) {
+    Round round = open(partial.instantUs(), now);
+    if (round != null) {
+      round.onPartial(sender, partial);
+    }
+  }
+
+  public void onQueryChanged(LiveQuery query, long nowUs) {
+    rounds.values().forEach(round -> round.onQueryChanged(query, nowUs));
+  }
+
+  /** For a coordinator on a new link, to which amendments alone would mean nothing. */
+  public List<Partial> ownPartials() {
+    return rounds.values().stream().map(Round::ownPartial).filter(Objects::nonNull).toList();
+  }
+
+  /** The roster that relays should have: the present beat's until its verdict, then the next's. */
+  public Roster rosterInFocus(TimeFix now) {
+    long beatUs = timetable().beatAtOrBefore(now.time().earliestUs());
+    Round round = rounds.get(beatUs);
+    if (round != null && !round.hasHadDeadline()) {
+      return round.roster();
+    }
+    RosterHistory rosters = context.catalog().rosters();
+    return Objects.requireNonNullElse(rosters.at(timetable().beatAfter(beatUs)), rosters.latest());
+  }
+
+  /** Who was silent at the last beat that has had its verdict; everyone, if none has. */
+  public SilentSources silentSources() {
+    for (Round round : rounds.descendingMap().values()) {
+      if (round.hasHadDeadline()) {
+        return new SilentSources(round.roster(), round.silentByZone());
+      }
+    }
+    return new SilentSources(context.catalog().rosters().latest(), Map.of());
+  }
+
+  public OutlierRegistry outliers() {
+    return context.outliers();
+  }
+
+  public long poll(TimeFix now) {
+    long earliestUs = now.time().earliestUs();
+    long beatUs = timetable().beatAtOrBefore(earliestUs);
+    // The one before too, if it was slept through or held back: its answers may still be current.
+    open(beatUs - timetable().beatUs(), now);
+    open(beatUs, now);
+    long nextUs = now.monotonicAfter(scheduleFrequent(now));
+    rounds.values().removeIf(round -> !isAlive(round.instantUs(), now));
+    for (Round round : rounds.values()) {
+      nextUs = Math.min(nextUs, round.advance(now));
+    }
+    latestAnswers.flush();
+    return nextUs;
+  }
+
+  /** Opens the instant that has just passed, if a query is due at it, and returns the next. */
+  private long scheduleFrequent(TimeFix now) {
+    long earliestUs = now.time().earliestUs();
+    if (earliestUs < scheduledUntilUs && scheduledUntilUs <= timetable().beatAfter(earliestUs)) {
+      return scheduledUntilUs;
+    }
+    long dueUs = scheduledUntilUs;
+    scheduledUntilUs = timetable().beatAfter(earliestUs);
+    for (StandingQuery query : registry.frequent()) {
+      int parts = timetable().partsNoLongerThan(query.query().everyUs());
+      if (isAlive(dueUs, now) && timetable().subBeatAfter(dueUs - 1, parts) == dueUs) {
+        onRefresh(new Refresh(dueUs, query.id()), now);
+      }
+      scheduledUntilUs = Math.min(scheduledUntilUs, timetable().subBeatAfter(earliestUs, parts));
+    }
+    return scheduledUntilUs;
+  }
+
+  private @Nullable Round open(long instantUs, TimeFix now) {
+    Round round = rounds.get(instantUs);
+    // One opened on a peer's word, before a change of the lease was known here, lacks a verdict.
+    boolean misjudged = round != null && !round.isBeat() && timetable().isBeat(instantUs);
+    if ((round == null || misjudged) && isAlive(instantUs, now)) {
+      Roster roster = context.catalog().rosters().at(instantUs);
+      if (roster != null && (rounds.size() < LIMIT || timetable().isBeat(instantUs))) {
+        round = new Round(instantUs, roster, context, registry, latestAnswers);
+        rounds.put(instantUs, round);
+        if (round.isBeat()) {
+          registry.keepOnly(rounds.values().stream().map(Round::roster).toList());
+        }
+      }
+    }
+    return round;
+  }
+
+  private boolean isAlive(long instantUs, TimeFix now) {
+    long earliestUs = now.time().earliestUs();
+    long lifeUs = timetable().isBeat(instantUs) ? timetable().shelfLifeUs() : EXTRA_LIFE_US;
+    return instantUs > earliestUs - lifeUs && instantUs < earliestUs + LEAD_US;
+  }
+
+  private Timetable timetable() {
+    return context.catalog().settings().timetable();
+  }
+}

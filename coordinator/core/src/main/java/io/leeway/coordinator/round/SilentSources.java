@@ -1,0 +1,22 @@
+package io.leeway.coordinator.round;
+
+import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
+import java.util.BitSet;
+import java.util.Map;
+
+/** Who reported at one beat. */
+public record SilentSources(Roster roster, Map<Integer, BitSet> silentByZone) {
+  /** Whether any coordinator had a digest of the zone. */
+  public boolean wasHeard(Zone zone) {
+    return silentByZone.containsKey(zone.number());
+  }
+
+  /** The positions of the zone's sources that did not report: all, if the zone was not heard. */
+  public BitSet silentIn(Zone zone) {
+    BitSet everyone = new BitSet();
+    everyone.set(0, zone.size());
+    everyone.and(silentByZone.getOrDefault(zone.number(), everyone));
+    return everyone;
+  }
+}

@@ -1,0 +1,77 @@
+package io.leeway.coordinator.terms;
+
+import io.leeway.coordinator.answer.AlertHistory;
+import io.leeway.coordinator.answer.TermResult;
+import io.leeway.model.metric.Interval;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.metric.Range;
+import io.leeway.model.metric.Sides;
+import io.leeway.model.query.Aggregate;
+import io.leeway.model.query.Query;
+import io.leeway.model.query.RatioWidths;
+import io.leeway.model.reduction.AllowedWidth;
+import java.util.List;
+import java.util.SortedMap;
+
+/** One value that a query keeps: a group of its members, or without {@code by} all of them. */
+public final class LiveGroup {
+  private final LiveQuery query;
+  private final SortedMap<String, String> labels;
+  private final List<LiveTerm> terms;
+  private final AlertHistory alertHistory = new AlertHistory();
+
+  LiveGroup(LiveQuery query, SortedMap<String, String> labels, List<LiveTerm> terms) {
+    this.query = query;
+    this.labels = labels;
+    this.terms = terms;
+  }
+
+  public LiveQuery query() {
+    return query;
+  }
+
+  public SortedMap<String, String> labels() {
+    return labels;
+  }
+
+  /** In the order of the expression's. */
+  public List<LiveTerm> terms() {
+    return terms;
+  }
+
+  public AlertHistory alertHistory() {
+    return alertHistory;
+  }
+
+  /** What the query's bound allows one of its terms, if that has a value in this interval. */
+  AllowedWidth allowance(LiveTerm term, Interval value, Metric metric, int members) {
+    Query asked = query.standing().query();
+    if (asked.expression().isRatio()) {
+      return partOfRatio(term, metric.range(value).smallestMagnitude(), metric);
+    }
+    int divisor = asked.aggregate() == Aggregate.AVG ? Math.max(1, members) : 1;
+    Range range = asked.aggregate().rangeOf(value, Sides.NONE, metric, divisor);
+    double ticks = asked.bound().allowedWidth(range) * divisor / metric.tick();
+    return new AllowedWidth(ticks, asked.bound().isRelativeAt(range));
+  }
+
+  /** The other sum is taken to be what it last was. */
+  private AllowedWidth partOfRatio(LiveTerm term, double size, Metric metric) {
+    boolean isDenominator = term == terms.get(1);
+    RatioWidths widths =
+        RatioWidths.of(
+            query.standing().query().bound(),
+            isDenominator ? latestSize(terms.get(0)) : size,
+            isDenominator ? size : latestSize(terms.get(1)));
+    double width = isDenominator ? widths.denominator() : widths.numerator();
+    return new AllowedWidth(width / metric.tick(), widths.relative());
+  }
+
+  /** NaN if the term has had no value yet. */
+  private static double latestSize(LiveTerm term) {
+    TermResult latest = term.statistics().latest();
+    return latest == null
+        ? Double.NaN
+        : latest.metric().range(latest.summary().value()).smallestMagnitude();
+  }
+}

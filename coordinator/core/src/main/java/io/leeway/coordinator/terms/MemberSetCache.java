@@ -1,0 +1,45 @@
+package io.leeway.coordinator.terms;
+
+import io.leeway.model.query.Selector;
+import io.leeway.model.roster.MemberSet;
+import io.leeway.model.roster.Roster;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** A selector's members in the few rosters that are in use at once. Shared by its terms. */
+final class MemberSetCache {
+  /** The last beat's roster, this beat's and the next's. */
+  private static final int ROSTERS_KEPT = 3;
+
+  private final Selector selector;
+  private final Deque<MemberSet> newestFirst = new ArrayDeque<>();
+  private int users;
+
+  MemberSetCache(Selector selector) {
+    this.selector = selector;
+  }
+
+  MemberSet in(Roster roster) {
+    for (MemberSet scope : newestFirst) {
+      if (scope.roster() == roster) {
+        return scope;
+      }
+    }
+    MemberSet scope =
+        (newestFirst.isEmpty() ? MemberSet.NONE : newestFirst.getFirst()).in(roster, selector);
+    newestFirst.addFirst(scope);
+    if (newestFirst.size() > ROSTERS_KEPT) {
+      newestFirst.removeLast();
+    }
+    return scope;
+  }
+
+  void retain() {
+    users++;
+  }
+
+  /** Returns whether it is now unused. */
+  boolean release() {
+    return --users == 0;
+  }
+}

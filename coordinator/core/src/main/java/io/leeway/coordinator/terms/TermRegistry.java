@@ -1,0 +1,200 @@
+package io.leeway.coordinator.terms;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.admission.QueryBudget;
+import io.leeway.model.query.Query;
+import io.leeway.model.query.Selector;
+import io.leeway.model.query.Term;
+import io.leeway.model.roster.Roster;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The standing queries, broken into terms so that identical expressions share their work. */
+public final class TermRegistry {
+  /** Those of the few beats that are worked on at once, and one that came to light late. */
+  private static final int ROSTERS_KEPT = 4;
+
+  private final Map<Term, LiveTerm> terms = new LinkedHashMap<>();
+  private final Long2ObjectMap<LiveTerm> byKey = new Long2ObjectOpenHashMap<>();
+  private final Map<String, LiveQuery> queries = new LinkedHashMap<>();
+  private final List<@Nullable LiveQuery> byNumber = new ArrayList<>();
+  private final BitSet numbers = new BitSet();
+  private final Map<Selector, MemberSetCache> memberships = new HashMap<>();
+  private final SortedMap<String, StandingQuery> frequent = new TreeMap<>();
+
+  /** By version, with the least recently admitted first. */
+  private final Map<Long, Roster> rosters = new LinkedHashMap<>(ROSTERS_KEPT, 1, true);
+
+  private final QueryBudget budget;
+  private long version;
+
+  public TermRegistry(QueryBudget budget) {
+    this.budget = budget;
+  }
+
+  /** The oldest first. */
+  public Collection<LiveTerm> terms() {
+    return terms.values();
+  }
+
+  public @Nullable LiveTerm withKey(long key) {
+    return byKey.get(key);
+  }
+
+  /** Those of all the queries. Not to be changed. */
+  public BitSet numbers() {
+    return numbers;
+  }
+
+  public @Nullable LiveQuery withNumber(int number) {
+    return byNumber.get(number);
+  }
+
+  public @Nullable LiveQuery query(String id) {
+    return queries.get(id);
+  }
+
+  public Set<String> queryIds() {
+    return queries.keySet();
+  }
+
+  /** The queries that ask for answers at a pace of their own. */
+  public Collection<StandingQuery> frequent() {
+    return frequent.values();
+  }
+
+  /** Rises with every change. */
+  public long version() {
+    return version;
+  }
+
+  /** Makes sure that there is a term for each group that has members in this roster. */
+  public void admit(Roster roster) {
+    if (rosters.put(roster.version(), roster) == null) {
+      if (rosters.size() > ROSTERS_KEPT) {
+        rosters.remove(rosters.keySet().iterator().next());
+      }
+      review();
+      queries.values().forEach(query -> query.regroup(rosters.values()));
+    }
+  }
+
+  /**
+   * Once a beat: forgets the rosters that are older than all of these, which must not be none, and
+   * suspends or resumes queries as the budget now has it.
+   */
+  public void keepOnly(Collection<Roster> inUse) {
+    long oldest = inUse.stream().mapToLong(Roster::version).min().orElseThrow();
+    if (rosters.keySet().removeIf(admitted -> admitted < oldest)) {
+      queries.values().forEach(query -> query.regroup(rosters.values()));
+    }
+    review();
+  }
+
+  /** Now, or thousands of new queries would all have their members looked up at one beat. */
+  public void findMembers(LiveQuery query) {
+    rosters.values().stream()
+        .max(Comparator.comparingLong(Roster::version))
+        .ifPresent(newest -> query.terms().forEach(term -> term.scope(newest)));
+  }
+
+  public LiveQuery put(StandingQuery standing) {
+    budget.put(standing);
+    LiveQuery query = queries.get(standing.id());
+    if (query != null && query.standing().query().asksTheSameAs(standing.query())) {
+      query.revise(standing);
+      followBudget(query);
+    } else {
+      LiveQuery old = query;
+      query = new LiveQuery(standing, old == null ? takeNumber() : old.number(), this);
+      followBudget(query);
+      queries.put(standing.id(), query);
+      byNumber.set(query.number(), query);
+      // Only now, so that a term that both need keeps its experience.
+      if (old != null) {
+        old.suspend();
+      }
+    }
+    return query;
+  }
+
+  /** Returns whether there was such a query. */
+  public boolean remove(String id) {
+    LiveQuery query = queries.remove(id);
+    if (query == null) {
+      return false;
+    }
+    budget.remove(id);
+    query.suspend();
+    byNumber.set(query.number(), null);
+    numbers.clear(query.number());
+    frequent.remove(id);
+    version++;
+    return true;
+  }
+
+  LiveTerm open(Term term) {
+    return terms.computeIfAbsent(term, this::create);
+  }
+
+  void release(LiveTerm term, LiveGroup user) {
+    term.leave(user);
+    if (term.groups().isEmpty()) {
+      terms.remove(term.term());
+      byKey.remove(term.key());
+      if (term.membership().release()) {
+        memberships.remove(term.term().selector());
+      }
+      version++;
+    }
+  }
+
+  private void review() {
+    budget.review(rosters.values()).forEach(id -> followBudget(requireNonNull(queries.get(id))));
+  }
+
+  private void followBudget(LiveQuery query) {
+    StandingQuery standing = query.standing();
+    if (!budget.serves(standing.id())) {
+      query.suspend();
+    } else if (query.isSuspended()) {
+      query.resume(rosters.values());
+    }
+    frequent.remove(standing.id());
+    if (!query.isSuspended() && standing.query().everyUs() != Query.EVERY_BEAT) {
+      frequent.put(standing.id(), standing);
+    }
+    version++;
+  }
+
+  private int takeNumber() {
+    int number = numbers.nextClearBit(0);
+    numbers.set(number);
+    if (number == byNumber.size()) {
+      byNumber.add(null);
+    }
+    return number;
+  }
+
+  private LiveTerm create(Term term) {
+    MemberSetCache membership = memberships.computeIfAbsent(term.selector(), MemberSetCache::new);
+    membership.retain();
+    LiveTerm live = new LiveTerm(term, ++version, membership);
+    byKey.put(live.key(), live);
+    return live;
+  }
+}

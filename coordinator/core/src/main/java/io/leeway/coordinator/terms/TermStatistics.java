@@ -1,0 +1,111 @@
+package io.leeway.coordinator.terms;
+
+import io.leeway.coordinator.answer.TermResult;
+import io.leeway.model.metric.Interval;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What recent beats showed of a term. It guides allocation and notices, and never an answer. */
+public final class TermStatistics {
+  private static final int BEATS_KEPT = 6;
+
+  private static final double LEAST_TRUST = 0.3;
+  private static final double MOST_TRUST = 0.99;
+  private static final double TRUST_LOST = 0.96;
+  private static final double TRUST_REGAINED = 1.01;
+
+  /** More ticks than any metric has, and too few to overflow. */
+  private static final double FURTHEST_FOCUS = 0x1p42;
+
+  /**
+   * A ring of the recent results' ends. Whole findings would live long enough to be costly to
+   * collect.
+   */
+  private final long[] ends = new long[2 * BEATS_KEPT];
+
+  private long beats;
+  private @Nullable TermResult latest;
+  private long measuredUs = Long.MIN_VALUE;
+  private double trust = MOST_TRUST;
+  private Interval focus = Interval.ZERO;
+  private double ownDemand;
+  private double othersDemand = Double.NaN;
+
+  /** The results of the last few beats at which some member reported, in no order. */
+  public Stream<Interval> recent() {
+    return IntStream.range(0, (int) Math.min(beats, BEATS_KEPT))
+        .mapToObj(slot -> new Interval(ends[2 * slot], ends[2 * slot + 1]));
+  }
+
+  public @Nullable TermResult latest() {
+    return latest;
+  }
+
+  /** A later finding for the same instant replaces the earlier. */
+  public void remember(TermResult termResult) {
+    if (termResult.summary().reporting() == 0
+        || (latest != null && latest.instantUs() > termResult.instantUs())) {
+      return;
+    }
+    if (latest == null || !latest.metric().equals(termResult.metric())) {
+      beats = 1;
+    } else if (latest.instantUs() != termResult.instantUs()) {
+      beats++;
+    }
+    latest = termResult;
+    int slot = (int) ((beats - 1) % BEATS_KEPT);
+    ends[2 * slot] = termResult.summary().value().lo();
+    ends[2 * slot + 1] = termResult.summary().value().hi();
+  }
+
+  /** Where the next result is expected. */
+  public Interval focus() {
+    return focus;
+  }
+
+  /** Expects it within the allowed width of this one. */
+  public void expectNear(Interval value, double allowedTicks) {
+    long reach = (long) Math.min(allowedTicks, FURTHEST_FOCUS);
+    focus = new Interval(value.middle() - reach, value.middle() + reach);
+  }
+
+  /**
+   * The share of the allowed width that can be given out without needing probes. It learns what no
+   * model here covers: width lost to clock error, orders not yet obeyed, totals that fall.
+   */
+  public double trust() {
+    return trust;
+  }
+
+  /**
+   * Whether a beat's evidence was sharp enough. Only the first word counts, which is before any
+   * probe.
+   */
+  public void onWidth(long beatUs, boolean fitted) {
+    if (beatUs > measuredUs) {
+      measuredUs = beatUs;
+      trust =
+          Math.max(
+              LEAST_TRUST, Math.min(MOST_TRUST, trust * (fitted ? TRUST_REGAINED : TRUST_LOST)));
+    }
+  }
+
+  /** This coordinator's claim on the width; zero until it has made a plan. */
+  public double ownDemand() {
+    return ownDemand;
+  }
+
+  public void demand(double demand) {
+    ownDemand = demand;
+  }
+
+  /** NaN if some other coordinator with members has not made a claim. */
+  public double othersDemand() {
+    return othersDemand;
+  }
+
+  public void onOthersDemand(double demand) {
+    othersDemand = demand;
+  }
+}

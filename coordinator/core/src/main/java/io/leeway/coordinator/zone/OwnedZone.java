@@ -1,0 +1,260 @@
+package io.leeway.coordinator.zone;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.coordinator.evidence.RelaySession;
+import io.leeway.link.AgentAddresses;
+import io.leeway.link.AgentAddresses.Listing;
+import io.leeway.link.Assignment;
+import io.leeway.link.Assignment.Enrolled;
+import io.leeway.link.Digest;
+import io.leeway.link.FilterRules;
+import io.leeway.link.FilterRules.ForSource;
+import io.leeway.link.Frame;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.datagram.FilterRule;
+import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.time.TokenBucket;
+import io.leeway.protocol.wire.WireReader;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One zone that this coordinator owns: its relays, and the session with the active one. */
+public final class OwnedZone {
+  /** After a failover the relay that agents already report to is worth a short wait. */
+  private static final long INCUMBENT_WAIT_US = 300_000;
+
+  /** Each spike can make a notice for many clients, and is passed to every other coordinator. */
+  private static final int SPIKES_AT_ONCE = 2_000;
+
+  private static final int SPIKES_PER_SECOND = 200;
+
+  private final int number;
+  private final TokenBucket spikeBudget;
+  private final long spreadUs;
+  private final LongSupplier sessionNumbers;
+  private final List<RelayConnection> relays = new ArrayList<>();
+  private final Set<RelayConnection> assigned = new HashSet<>();
+  private final Map<String, Listing> directory = new TreeMap<>();
+
+  /** By source id, so that they outlast sessions and changes of the roster. */
+  private final Map<String, List<FilterRule>> rules = new HashMap<>();
+
+  private @Nullable RelayConnection active;
+  private @Nullable RelaySession relaySession;
+  private Timetable timetable = Timetable.DEFAULT;
+
+  private long activatedAtUs;
+  private long sessionBeganAtUs;
+  private long sourcesHeardAtUs = Long.MIN_VALUE;
+  private boolean everActive;
+
+  /** A link can outlive a post, so session numbers come from outside and are never used twice. */
+  OwnedZone(int number, long spreadUs, LongSupplier sessionNumbers, long nowUs) {
+    this.number = number;
+    this.spikeBudget = new TokenBucket(SPIKES_AT_ONCE, SPIKES_PER_SECOND, nowUs);
+    this.spreadUs = spreadUs;
+    this.sessionNumbers = sessionNumbers;
+  }
+
+  /** Null while no relay is active. */
+  public @Nullable RelaySession relaySession() {
+    return relaySession;
+  }
+
+  /** The rules last ordered for a source of the session, by metric; empty if none were. */
+  public List<FilterRule> rulesOf(int source) {
+    return rules.getOrDefault(idOf(source), List.of());
+  }
+
+  public void order(List<ForSource> orders) {
+    if (relaySession != null && !orders.isEmpty()) {
+      orders.forEach(order -> rules.put(idOf(order.position()), order.rules()));
+      send(new FilterRules(relaySession.session(), orders));
+    }
+  }
+
+  public void send(Frame frame) {
+    if (active != null) {
+      active.link().send(frame);
+    }
+  }
+
+  int number() {
+    return number;
+  }
+
+  List<RelayConnection> relays() {
+    return relays;
+  }
+
+  void add(RelayConnection relay) {
+    relays.add(relay);
+    if (!directory.isEmpty()) {
+      relay.link().send(new AgentAddresses(List.copyOf(directory.values())));
+    }
+  }
+
+  void remove(RelayConnection relay) {
+    relays.remove(relay);
+    assigned.remove(relay);
+    if (relay == active) {
+      active = null;
+      relaySession = null;
+    }
+  }
+
+  /** The session that a relay's frame belongs to, or null if it is from one that has ended. */
+  @Nullable RelaySession sessionOf(RelayConnection relay, long session) {
+    return relay == active && relaySession != null && relaySession.session() == session
+        ? relaySession
+        : null;
+  }
+
+  void onDigest(Digest digest, long nowUs) {
+    if (!digest.present().isEmpty()) {
+      sourcesHeardAtUs = nowUs;
+    }
+  }
+
+  /** A spike that is dropped still rides on its source's next report. */
+  boolean mayPassOnSpike(long nowUs) {
+    return spikeBudget.tryTake(nowUs);
+  }
+
+  /** What an earlier coordinator ordered. */
+  void onRules(RelaySession session, FilterRules inherited) {
+    for (ForSource one : inherited.sources()) {
+      WireReader.require(one.position() < session.zone().size(), "an unknown source");
+      rules.putIfAbsent(
+          idOf(one.position()), one.rules().stream().limit(session.metrics().size()).toList());
+    }
+  }
+
+  void onDirectory(RelayConnection from, AgentAddresses news) {
+    for (Listing listing : news.listings()) {
+      boolean room = directory.size() < 2 * Zone.MAX_SOURCES;
+      if (directory.containsKey(listing.source()) ? from == active : room) {
+        directory.put(listing.source(), listing);
+      }
+    }
+    relays.stream().filter(relay -> relay != from).forEach(relay -> relay.link().send(news));
+  }
+
+  /** An active relay that heard no source at a beat is stalled or cut off: another gets a turn. */
+  void replaceIfUseless(long beatAtUs, long nowUs) {
+    if (relaySession == null
+        || relaySession.zone().size() == 0
+        || sessionBeganAtUs >= beatAtUs
+        || sourcesHeardAtUs >= beatAtUs
+        || isSettlingIn(beatAtUs)) {
+      return;
+    }
+    for (RelayConnection relay : relays) {
+      if (relay != active && relay.heardAtUs() >= beatAtUs) {
+        relays.remove(active);
+        relays.add(active);
+        activate(relay, nowUs);
+        return;
+      }
+    }
+  }
+
+  /**
+   * Makes sure that a relay is active and that each has the roster.
+   *
+   * @return whether a new session has begun
+   */
+  boolean assign(Zone zone, List<Metric> metrics, Timetable newTimetable, long nowUs) {
+    if (active == null) {
+      relays.stream()
+          .filter(relay -> isEligible(relay, nowUs))
+          .max(Comparator.comparing(relay -> relay.hello().wasActive()))
+          .ifPresent(relay -> activate(relay, nowUs));
+    }
+    if (active == null) {
+      return false;
+    }
+    boolean begins =
+        relaySession == null
+            || relaySession.zone().version() != zone.version()
+            || !relaySession.metrics().equals(metrics)
+            || !timetable.equals(newTimetable);
+    if (begins) {
+      relaySession = new RelaySession(sessionNumbers.getAsLong(), zone, metrics);
+      timetable = newTimetable;
+      sessionBeganAtUs = nowUs;
+      // A session outlasts the retirement of its sources, and may have brought their rules back.
+      rules.keySet().removeIf(id -> zone.positionOf(id) < 0);
+      assigned.clear();
+    }
+    for (RelayConnection relay : relays) {
+      if (assigned.add(relay)) {
+        relay.link().send(assignment(zone, metrics, relay == active));
+      }
+    }
+    if (begins) {
+      restateRules(zone);
+    }
+    return begins;
+  }
+
+  void forget(List<String> sources) {
+    sources.forEach(directory::remove);
+    sources.forEach(rules::remove);
+  }
+
+  private boolean isEligible(RelayConnection relay, long nowUs) {
+    return everActive
+        || relay.hello().wasActive()
+        || nowUs - relay.arrivedAtUs() > INCUMBENT_WAIT_US;
+  }
+
+  /**
+   * A relay that has just taken over cannot tell a late slot from a lapsed lease, and so may count
+   * nobody at its first beat. Its replacement would fare no better.
+   */
+  private boolean isSettlingIn(long beatAtUs) {
+    return activatedAtUs >= beatAtUs - timetable.beatUs()
+        && requireNonNull(active).heardAtUs() >= beatAtUs;
+  }
+
+  private void activate(RelayConnection relay, long nowUs) {
+    activatedAtUs = nowUs;
+    active = relay;
+    everActive = true;
+    relaySession = null;
+  }
+
+  private Assignment assignment(Zone zone, List<Metric> metrics, boolean isActive) {
+    List<Enrolled> sources =
+        zone.members().stream()
+            .map(member -> new Enrolled(member.id(), member.fingerprint()))
+            .toList();
+    return new Assignment(
+        requireNonNull(relaySession).session(), isActive, timetable, spreadUs, metrics, sources);
+  }
+
+  /** The relay may be new to them. It passes on only those that an agent does not have. */
+  private void restateRules(Zone zone) {
+    order(
+        IntStream.range(0, zone.size())
+            .mapToObj(source -> new ForSource(source, rulesOf(source)))
+            .filter(one -> !one.rules().isEmpty())
+            .toList());
+  }
+
+  private String idOf(int source) {
+    return requireNonNull(relaySession).zone().members().get(source).id();
+  }
+}

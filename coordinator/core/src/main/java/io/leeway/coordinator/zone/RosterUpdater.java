@@ -1,0 +1,147 @@
+package io.leeway.coordinator.zone;
+
+import io.leeway.catalog.state.CatalogReplica;
+import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.Command.Enrol;
+import io.leeway.catalog.state.Command.Retire;
+import io.leeway.catalog.state.RosterHistory;
+import io.leeway.coordinator.round.SilentSources;
+import io.leeway.link.RosterRequests;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.time.TokenBucket;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Proposes changes to the roster: for agents that apply, and for sources that are long dead. */
+public final class RosterUpdater {
+  private static final Logger LOG = LoggerFactory.getLogger(RosterUpdater.class);
+
+  /** So that a command fits a log entry however long the labels are. */
+  private static final int MEMBERS_PER_COMMAND = 300;
+
+  /**
+   * What one zone's applications may put in the log, so that they cannot crowd out other writes.
+   * The largest zone fits the burst three times, and a relay applies again for whatever is dropped.
+   */
+  private static final int COMMANDS_IN_A_BURST = 200;
+
+  private static final int COMMANDS_PER_SECOND = 20;
+
+  /**
+   * The same in bytes. The burst holds the largest zone with the longest labels that agents can
+   * send.
+   */
+  private static final int BYTES_IN_A_BURST = 32 << 20;
+
+  private static final int BYTES_PER_SECOND = 64 << 10;
+
+  private record Allowance(TokenBucket commands, TokenBucket bytes) {
+    Allowance(long nowUs) {
+      this(
+          new TokenBucket(COMMANDS_IN_A_BURST, COMMANDS_PER_SECOND, nowUs),
+          new TokenBucket(BYTES_IN_A_BURST, BYTES_PER_SECOND, nowUs));
+    }
+
+    boolean tryTake(Command command, long nowUs) {
+      return commands.tryTake(nowUs) && bytes.tryTake(Command.WIRE.encode(command).length, nowUs);
+    }
+  }
+
+  private final CatalogReplica replica;
+  private final Set<String> opening = new HashSet<>();
+  private final Map<String, Allowance> allowances = new HashMap<>();
+  private final TokenBucket warnings;
+  private Map<String, Long> silentSinceUs = Map.of();
+
+  public RosterUpdater(CatalogReplica replica, long nowUs) {
+    this.replica = replica;
+    this.warnings = new TokenBucket(10, 0.1, nowUs);
+  }
+
+  /** Silence counts only while the zone's relay is there to witness it. */
+  public void retireTheDead(List<Zone> owned, SilentSources silentSources, long nowUs) {
+    long limitUs = replica.catalog().settings().retireAfterUs();
+    Map<String, Long> stillSilent = new HashMap<>();
+    List<String> dead = new ArrayList<>();
+    for (Zone zone : limitUs == 0 ? List.<Zone>of() : owned) {
+      if (silentSources.wasHeard(zone)) {
+        for (int source : silentSources.silentIn(zone).stream().toArray()) {
+          String id = zone.members().get(source).id();
+          long sinceUs = silentSinceUs.getOrDefault(id, nowUs);
+          stillSilent.put(id, sinceUs);
+          if (nowUs - sinceUs >= limitUs && rosters().zoneOf(id) != null) {
+            dead.add(id);
+          }
+        }
+      }
+    }
+    silentSinceUs = stillSilent;
+    inBatches(dead, Retire::new).forEach(replica::propose);
+  }
+
+  void open(String zone) {
+    if (opening.add(zone)) {
+      replica.submit("", new Enrol(zone, List.of()), outcome -> opening.remove(zone));
+    }
+  }
+
+  void onApplications(String zone, RosterRequests applications, long nowUs) {
+    List<Member> joining =
+        applications.joining().stream()
+            .filter(member -> needsEnrolling(member, zone, nowUs))
+            .toList();
+    List<String> leaving = applications.leaving().stream().filter(id -> isIn(id, zone)).toList();
+    List<Command> commands = inBatches(joining, members -> new Enrol(zone, members));
+    commands.addAll(inBatches(leaving, Retire::new));
+    Allowance allowance = allowances.computeIfAbsent(zone, first -> new Allowance(nowUs));
+    for (Command command : commands) {
+      if (allowance.tryTake(command, nowUs)) {
+        replica.propose(command);
+      }
+    }
+  }
+
+  private boolean needsEnrolling(Member member, String zone, long nowUs) {
+    Zone home = rosters().zoneOf(member.id());
+    if (home == null) {
+      return true;
+    } else if (home.name().equals(zone)) {
+      return !home.members().get(home.positionOf(member.id())).equals(member);
+    }
+    if (warnings.tryTake(nowUs)) {
+      LOG.warn(
+          "an agent in zone {} claims the id {}, which is enrolled in zone {}. It is not counted:"
+              + " give it an id of its own or, if the server has moved, retire the old source",
+          zone,
+          member.id(),
+          home.name());
+    }
+    return false;
+  }
+
+  private boolean isIn(String source, String zone) {
+    Zone home = rosters().zoneOf(source);
+    return home != null && home.name().equals(zone);
+  }
+
+  private static <T> List<Command> inBatches(List<T> items, Function<List<T>, Command> command) {
+    List<Command> commands = new ArrayList<>();
+    for (int from = 0; from < items.size(); from += MEMBERS_PER_COMMAND) {
+      int to = Math.min(items.size(), from + MEMBERS_PER_COMMAND);
+      commands.add(command.apply(List.copyOf(items.subList(from, to))));
+    }
+    return commands;
+  }
+
+  private RosterHistory rosters() {
+    return replica.catalog().rosters();
+  }
+}

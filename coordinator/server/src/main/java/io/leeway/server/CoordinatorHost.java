@@ -1,0 +1,159 @@
+package io.leeway.server;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import io.leeway.catalog.zookeeper.ZooKeeperLog;
+import io.leeway.coordinator.Coordinator;
+import io.leeway.coordinator.CoordinatorConfig;
+import io.leeway.coordinator.failure.FailureLog;
+import io.leeway.coordinator.frame.CoordinatorFrames;
+import io.leeway.network.Addresses;
+import io.leeway.network.EventLoops;
+import io.leeway.network.MachineRunner;
+import io.leeway.network.TcpLinks;
+import io.leeway.network.TrafficMeter;
+import io.leeway.protocol.text.Notation;
+import io.leeway.protocol.time.Clock;
+import io.leeway.relay.RelayConfig;
+import io.leeway.relay.host.RelayHost;
+import io.leeway.security.Credentials;
+import io.leeway.server.CoordinatorOptions.BuiltInRelay;
+import io.leeway.server.http.HttpApi;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** A running coordinator: its thread, its links, its view of the catalog, and its HTTP API. */
+public final class CoordinatorHost implements AutoCloseable {
+  /** What undoes each step of starting, the latest first. */
+  private final Deque<Runnable> closers = new ArrayDeque<>();
+
+  private final HttpApi api;
+  private final String httpScheme;
+  private final CoordinatorConfig config;
+  private final @Nullable RelayHost relay;
+
+  private CoordinatorHost(CoordinatorOptions options, TrafficMeter meter) throws IOException {
+    httpScheme = options.credentials() == null ? "http" : "https";
+    try {
+      // The built-in relay gets the second loop, so that neither waits for the other.
+      EventLoops loops = new EventLoops("coordinator", options.relay() == null ? 1 : 2);
+      closers.push(loops::close);
+      api = new HttpApi(new TrafficMetrics(meter, loops.malformedInput()));
+      closers.push(api::close);
+      config = startCoordinator(options, loops, meter);
+      relay = options.relay() == null ? null : startRelay(options.relay(), config, loops, meter);
+    } catch (IOException | RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  /** Starts a coordinator, and returns without waiting for the catalog. */
+  public static CoordinatorHost start(CoordinatorOptions options, TrafficMeter meter)
+      throws IOException {
+    return new CoordinatorHost(options, meter);
+  }
+
+  /** Where relays and other coordinators reach it, as {@code host:port}. */
+  public String address() {
+    return config.address();
+  }
+
+  /** Where clients reach it. */
+  public URI httpAddress() {
+    return URI.create(httpScheme + "://" + config.httpAddress());
+  }
+
+  /** Where agents reach its built-in relay, which it must have. */
+  public InetSocketAddress relayAddress() {
+    return Objects.requireNonNull(relay, "this coordinator has no built-in relay").address();
+  }
+
+  List<String> endpoints() {
+    return api.endpoints();
+  }
+
+  /** Stops without a word to anyone, as a crash would. */
+  @Override
+  public synchronized void close() {
+    while (!closers.isEmpty()) {
+      closers.pop().run();
+    }
+  }
+
+  private CoordinatorConfig startCoordinator(
+      CoordinatorOptions options, EventLoops loops, TrafficMeter meter) throws IOException {
+    MachineRunner runner = loops.newRunner();
+    Credentials forCatalog = options.externalZooKeeper() ? null : options.credentials();
+    ZooKeeperLog log = new ZooKeeperLog(options.catalog(), forCatalog, runner);
+    closers.push(log::close);
+    TcpLinks links =
+        new TcpLinks(
+            CoordinatorFrames.WIRE, loops, runner, meter.atCoordinator(), options.credentials());
+    closers.push(() -> runner.stop(links::close));
+
+    CoordinatorConfig identity =
+        identify(
+            options,
+            links.listen(options.listen()),
+            api.listen(options.http(), options.credentials()));
+    SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
+    Coordinator coordinator =
+        runner.call(
+            () -> {
+              Coordinator made =
+                  new Coordinator(
+                      identity,
+                      Clock.SYSTEM,
+                      random,
+                      links,
+                      log,
+                      api.answerListener(),
+                      new FailureLog());
+              log.start(made.logListener());
+              links.start(made);
+              runner.start(made);
+              return made;
+            });
+    api.serve(coordinator.coordinatorApi(), runner, meter);
+    return identity;
+  }
+
+  private RelayHost startRelay(
+      BuiltInRelay options, CoordinatorConfig own, EventLoops loops, TrafficMeter meter)
+      throws IOException {
+    RelayConfig relayConfig =
+        new RelayConfig(
+            options.zone(), own.id(), List.of(own.address()), OptionalLong.of(own.clockErrorUs()));
+    RelayHost started =
+        RelayHost.startBuiltIn(relayConfig, options.listen(), options.credentials(), loops, meter);
+    closers.push(started::close);
+    return started;
+  }
+
+  private static CoordinatorConfig identify(CoordinatorOptions options, int port, int httpPort) {
+    InetSocketAddress advertised =
+        options.advertise() == null
+            ? InetSocketAddress.createUnresolved(options.listen().getHostString(), port)
+            : Notation.address(options.advertise());
+    InetSocketAddress httpHost =
+        options.http().getAddress().isAnyLocalAddress() ? advertised : options.http();
+    return new CoordinatorConfig(
+        options.id(),
+        Addresses.format(advertised),
+        Addresses.format(InetSocketAddress.createUnresolved(httpHost.getHostString(), httpPort)),
+        MICROSECONDS.convert(options.clockError()),
+        MICROSECONDS.convert(options.spread()),
+        options.allocator(),
+        Runtime.getRuntime().maxMemory());
+  }
+}

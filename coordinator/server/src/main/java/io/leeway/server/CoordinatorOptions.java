@@ -1,0 +1,50 @@
+package io.leeway.server;
+
+import io.leeway.coordinator.allocation.Allocator;
+import io.leeway.security.Credentials;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to run a coordinator. Port 0 in an address takes any free one.
+ *
+ * @param listen where relays and other coordinators connect
+ * @param advertise the {@code host:port} that they are told, or null if it is the same
+ * @param http where clients connect
+ * @param catalog the catalog's members, as {@code host:port,host:port,...}
+ * @param externalZooKeeper they are the operator's own, and know nothing of the credentials
+ * @param clockError how far this host's clock is trusted to be from true time
+ * @param spread over how long after a beat the sources report
+ * @param relay null for none
+ * @param credentials null to run without security
+ */
+public record CoordinatorOptions(
+    String id,
+    InetSocketAddress listen,
+    @Nullable String advertise,
+    InetSocketAddress http,
+    String catalog,
+    boolean externalZooKeeper,
+    Duration clockError,
+    Duration spread,
+    Allocator allocator,
+    @Nullable BuiltInRelay relay,
+    @Nullable Credentials credentials) {
+
+  /** A relay inside the coordinator's process, for an installation too small to need others. */
+  public record BuiltInRelay(
+      String zone, InetSocketAddress listen, @Nullable Credentials credentials) {}
+
+  public CoordinatorOptions {
+    if (relay != null && (relay.credentials() == null) != (credentials == null)) {
+      throw new IllegalArgumentException(
+          "give both --credentials and --relay-credentials, or neither");
+    }
+    if (advertise == null && listen.getAddress().isAnyLocalAddress()) {
+      throw new IllegalArgumentException(
+          "others cannot connect to %s: say where they should with --advertise HOST:PORT"
+              .formatted(listen.getHostString()));
+    }
+  }
+}

@@ -1,0 +1,205 @@
+package io.leeway.server.http;
+
+import io.leeway.coordinator.CoordinatorApi;
+import io.leeway.coordinator.answer.AnswerListener;
+import io.leeway.network.Addresses;
+import io.leeway.network.TrafficMeter;
+import io.leeway.protocol.time.Clock;
+import io.leeway.security.Credentials;
+import io.leeway.server.http.Routes.Reply;
+import io.leeway.server.series.History;
+import io.micrometer.core.instrument.binder.MeterBinder;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.vertx.core.Context;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServer;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.net.KeyCertOptions;
+import io.vertx.core.net.OpenSSLEngineOptions;
+import io.vertx.core.net.SocketAddress;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The HTTP server of one coordinator. */
+public final class HttpApi implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpApi.class);
+  private static final int WORKERS = 2;
+  private static final int ACCEPT_BACKLOG = 4_096;
+  private static final int MAX_REQUEST_LINE_BYTES = 64 << 10;
+  private static final int IDLE_TIMEOUT_S = 120;
+
+  /** What is in this buffer can go stale but cannot be dropped, so it is not left to grow. */
+  private static final int SEND_BUFFER_BYTES = 256 << 10;
+
+  /** Enough for five minutes of 5,000 queries. A small heap gives a tenth of itself instead. */
+  private static final long HISTORY_BYTES =
+      Math.min(40 << 20, Runtime.getRuntime().maxMemory() / 10);
+
+  /** For bodies and replies in transit, likewise. */
+  private static final long HELD_BYTES = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 10);
+
+  private final Vertx vertx =
+      Vertx.vertx(
+          new VertxOptions()
+              .setEventLoopPoolSize(1)
+              .setWorkerPoolSize(WORKERS)
+              .setUseDaemonThread(true)
+              .setFileSystemOptions(
+                  new FileSystemOptions()
+                      .setClassPathResolvingEnabled(false)
+                      .setFileCachingEnabled(false)));
+  private final Context context = vertx.getOrCreateContext();
+  private final Executor loop = task -> context.runOnContext(ignored -> task.run());
+  private final ApiClock clock = new ApiClock(Clock.SYSTEM);
+  private final WatchStreams streams = new WatchStreams();
+  private final FreshReads freshReads = new FreshReads(vertx);
+  private final History history = new History(HISTORY_BYTES);
+  private final ExecutorService historian =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("history", true));
+  private final Connections connections = new Connections(HELD_BYTES);
+  private final Meters meters;
+  private final AnswerFeed feed;
+  private volatile @Nullable Routes routes;
+  private @Nullable Authorizer gate;
+
+  /**
+   * Starts the API's threads.
+   *
+   * @param moreMetrics what else to show at {@code /metrics}
+   */
+  public HttpApi(MeterBinder moreMetrics) {
+    meters = new Meters(clock, moreMetrics);
+    // On the loop, writing one batch into the history would hold up sending the next.
+    AnswerFeed toHistory = new AnswerFeed(historian, List.of(history), () -> {});
+    feed = new AnswerFeed(loop, List.of(streams, freshReads, toHistory, meters), streams::closeAll);
+  }
+
+  /** Binds a port and returns its number. Requests are turned away until {@link #serve}. */
+  public int listen(InetSocketAddress address, @Nullable Credentials credentials)
+      throws IOException {
+    HttpServerOptions options =
+        new HttpServerOptions()
+            .setAcceptBacklog(ACCEPT_BACKLOG)
+            .setSendBufferSize(SEND_BUFFER_BYTES)
+            .setIdleTimeout(IDLE_TIMEOUT_S)
+            .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
+            .setHandle100ContinueAutomatically(true)
+            .setHttp2ClearTextEnabled(false);
+    if (credentials != null) {
+      requireTls(options, credentials);
+      Authorizer guarded = new Authorizer(credentials.watchTokens());
+      context.runOnContext(
+          ignored -> vertx.setPeriodic(Authorizer.SWEEP_MS, timer -> guarded.sweep()));
+      gate = guarded;
+    }
+    HttpServer server =
+        vertx
+            .createHttpServer(options)
+            .requestHandler(this::handle)
+            .connectionHandler(
+                connection -> connections.admit(connection.exceptionHandler(HttpApi::noteFailure)))
+            .exceptionHandler(HttpApi::noteFailure);
+    try {
+      server
+          .listen(SocketAddress.inetSocketAddress(address))
+          .toCompletionStage()
+          .toCompletableFuture()
+          .join();
+      return server.actualPort();
+    } catch (CompletionException e) {
+      throw Addresses.cannotListen("clients", address, e.getCause() == null ? e : e.getCause());
+    }
+  }
+
+  /** Whom the coordinator tells its news. */
+  public AnswerListener answerListener() {
+    return feed;
+  }
+
+  /**
+   * Begins to serve.
+   *
+   * @param coordinatorThread runs a task as an event of the coordinator's
+   */
+  public void serve(
+      CoordinatorApi coordinatorApi, Executor coordinatorThread, TrafficMeter traffic) {
+    CoordinatorGateway gateway =
+        new CoordinatorGateway(coordinatorApi, coordinatorThread, vertx, loop, clock);
+    Routes table = new Routes(vertx, gate, connections, new FairQueue(WORKERS, loop), clock);
+    new WatchEndpoints(gateway, streams, new FairQueue(1, loop), clock).addTo(table);
+    QueryWarnings warnings = new QueryWarnings(gateway, table);
+    new CatalogEndpoints(gateway, warnings).addTo(table);
+    new ExplainEndpoints(gateway, warnings, new FairQueue(1, loop)).addTo(table);
+    new AnswerEndpoints(gateway, freshReads, history, clock).addTo(table);
+    new BackupEndpoints(gateway, new FairQueue(1, loop)).addTo(table);
+    new ClusterEndpoints(gateway, clock).addTo(table);
+    new ConsoleEndpoints(gateway, traffic).addTo(table);
+    ConsoleFiles.addTo(table);
+    new ScrapeEndpoints(gateway, meters, streams, clock).addTo(table);
+    new PrometheusEndpoints(history, clock).addTo(table);
+    Reply description = description();
+    table.add(HttpMethod.GET, "/v1/openapi.yaml", call -> Future.succeededFuture(description));
+    routes = table;
+    Heartbeats heartbeats = new Heartbeats(gateway, streams, clock);
+    vertx.setPeriodic(Heartbeats.INTERVAL_MS, timer -> heartbeats.beat());
+  }
+
+  /** Each endpoint that is being served, as its method and path. */
+  public List<String> endpoints() {
+    return Objects.requireNonNull(routes).endpoints();
+  }
+
+  @Override
+  public void close() {
+    vertx.close().await();
+    historian.shutdownNow();
+  }
+
+  private void handle(HttpServerRequest request) {
+    Routes table = routes;
+    if (table == null) {
+      request.response().setStatusCode(ApiException.Code.UNAVAILABLE.httpStatus()).end();
+    } else {
+      table.handle(request);
+    }
+  }
+
+  private static void requireTls(HttpServerOptions options, Credentials credentials) {
+    options
+        .setSsl(true)
+        .setEnabledSecureTransportProtocols(Set.of(Credentials.PROTOCOL))
+        .setKeyCertOptions(KeyCertOptions.wrap(credentials.keyManager()));
+    if (OpenSSLEngineOptions.isAvailable()) {
+      options.setSslEngineOptions(new OpenSSLEngineOptions());
+    }
+  }
+
+  private static Reply description() {
+    try (InputStream yaml = HttpApi.class.getResourceAsStream("openapi.yaml")) {
+      return new Reply(200, "application/yaml", yaml.readAllBytes());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void noteFailure(Throwable failure) {
+    LOG.debug("A client's connection failed: {}", failure.toString());
+  }
+}

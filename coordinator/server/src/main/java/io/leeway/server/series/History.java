@@ -1,0 +1,160 @@
+package io.leeway.server.series;
+
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.AnswerListener;
+import io.leeway.coordinator.answer.Notice;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/**
+ * The most recent answers, in a fixed number of bytes. Any thread may call.
+ *
+ * <p>All tracks share one ring, in order of arrival, and each point links back to the one before it
+ * on its track. So nothing is divided up or moved when queries come and go: the more there are, the
+ * less far back they all reach.
+ */
+public final class History implements AnswerListener {
+  /** What the index knows of a track. It leaves the index when its newest point is dropped. */
+  static final class Track {
+    final Map<String, String> labels;
+    long newest;
+    long newestUs;
+    boolean deleted;
+
+    Track(Map<String, String> labels) {
+      this.labels = labels;
+    }
+  }
+
+  /** A label in the index takes as much memory as this many points. */
+  private static final int POINTS_PER_LABEL = 4;
+
+  private final int capacity;
+  private final List<Page> pages = new ArrayList<>();
+  private final Map<Map<String, String>, Track> tracks = new HashMap<>();
+
+  /** Points are numbered as they come, and the ring holds the last of them. */
+  private long count;
+
+  /** The number of the oldest point that is held. */
+  private long oldest;
+
+  /** The labels of all the tracks in the index. */
+  private long labelCount;
+
+  /** Takes the memory as it is needed. The index of tracks may take as much again. */
+  public History(long maxBytes) {
+    long pageCount = Math.max(1, maxBytes / (Page.POINTS * Page.BYTES_PER_POINT));
+    capacity = Math.toIntExact(pageCount * Page.POINTS);
+  }
+
+  @Override
+  public synchronized void onAnswers(List<Answer> answers) {
+    for (Answer answer : answers) {
+      Series.samplesOf(answer).forEach(sample -> add(sample.track(), sample.point()));
+    }
+  }
+
+  @Override
+  public void onNotice(Notice notice) {}
+
+  @Override
+  public synchronized void onDeleted(String query) {
+    Track track = tracks.get(Series.trackOf(query));
+    if (track != null) {
+      track.deleted = true;
+    }
+  }
+
+  /** The last points of a track between two instants, both included, oldest first. */
+  public List<Point> between(Map<String, String> track, long fromUs, long untilUs, int limit) {
+    List<Point> points = new ArrayList<>();
+    walkBack(
+        track,
+        point -> {
+          boolean wanted = point.timestampUs() >= fromUs && points.size() < limit;
+          if (wanted && point.timestampUs() <= untilUs) {
+            points.add(point);
+          }
+          return wanted;
+        });
+    Collections.reverse(points);
+    return points;
+  }
+
+  synchronized List<Map<String, String>> tracks() {
+    return List.copyOf(tracks.keySet());
+  }
+
+  synchronized boolean isDeleted(Map<String, String> labels) {
+    Track track = tracks.get(Series.wholeOf(labels));
+    return track == null || track.deleted;
+  }
+
+  /** Shows a track's points, newest first, for as long as the visitor returns true. */
+  synchronized void walkBack(Map<String, String> labels, Predicate<Point> visitor) {
+    Track track = tracks.get(labels);
+    if (track == null) {
+      return;
+    }
+    long number = track.newest;
+    while (number >= oldest && visitor.test(page(number).get(slot(number)))) {
+      int distance = page(number).distancesBack[slot(number)];
+      if (distance == 0) {
+        return;
+      }
+      number -= distance;
+    }
+  }
+
+  private void add(Map<String, String> labels, Point point) {
+    Track track = tracks.get(labels);
+    // An answer for the same instant is a better one, and takes the earlier one's place.
+    if (track == null || track.newestUs != point.timestampUs()) {
+      track = extend(labels);
+    }
+    track.newestUs = point.timestampUs();
+    track.deleted = false;
+    page(track.newest).set(slot(track.newest), point);
+  }
+
+  /** Gives the next place in the ring to a track. */
+  private Track extend(Map<String, String> labels) {
+    while (count - oldest >= capacity || labelCount > capacity / POINTS_PER_LABEL) {
+      dropOldest();
+    }
+    long number = count++;
+    if (number < capacity && slot(number) == 0) {
+      pages.add(new Page());
+    }
+    Page page = page(number);
+    boolean known = tracks.containsKey(labels);
+    Track track = tracks.computeIfAbsent(labels, Track::new);
+    labelCount += known ? 0 : labels.size();
+    page.tracks[slot(number)] = track;
+    page.distancesBack[slot(number)] = known ? (int) (number - track.newest) : 0;
+    track.newest = number;
+    return track;
+  }
+
+  private void dropOldest() {
+    Track track = page(oldest).removeTrack(slot(oldest));
+    if (track.newest == oldest) {
+      tracks.remove(track.labels);
+      labelCount -= track.labels.size();
+    }
+    oldest++;
+  }
+
+  private Page page(long number) {
+    return pages.get((int) (number % capacity) / Page.POINTS);
+  }
+
+  private static int slot(long number) {
+    return (int) (number % Page.POINTS);
+  }
+}

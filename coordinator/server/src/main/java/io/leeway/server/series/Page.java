@@ -1,0 +1,57 @@
+package io.leeway.server.series;
+
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Status;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A run of the history's points, in arrays so that millions of them are no work to collect. */
+final class Page {
+  static final int POINTS = 4_096;
+  static final int BYTES_PER_POINT = 4 * Long.BYTES + 3 * Integer.BYTES + 2 * Byte.BYTES;
+
+  private static final Status[] STATUSES = Status.values();
+  private static final Reason[] REASONS = Reason.values();
+  private static final byte NO_REASON = -1;
+
+  /** Each point's track. */
+  final History.@Nullable Track[] tracks = new History.Track[POINTS];
+
+  /** How far back in the history the track's point before is, or 0 if it has none. */
+  final int[] distancesBack = new int[POINTS];
+
+  private final long[] timestampsUs = new long[POINTS];
+  private final int[] shelfLivesUs = new int[POINTS];
+  private final long[] revisions = new long[POINTS];
+  private final double[] los = new double[POINTS];
+  private final double[] his = new double[POINTS];
+  private final byte[] statuses = new byte[POINTS];
+  private final byte[] reasons = new byte[POINTS];
+
+  void set(int slot, Point point) {
+    timestampsUs[slot] = point.timestampUs();
+    shelfLivesUs[slot] = (int) Math.min(point.expiresUs() - point.timestampUs(), Integer.MAX_VALUE);
+    revisions[slot] = point.revision();
+    los[slot] = point.lo() == null ? Double.NaN : point.lo();
+    his[slot] = point.hi() == null ? Double.NaN : point.hi();
+    statuses[slot] = (byte) point.status().ordinal();
+    reasons[slot] = point.reason() == null ? NO_REASON : (byte) point.reason().ordinal();
+  }
+
+  History.Track removeTrack(int slot) {
+    History.Track track = Objects.requireNonNull(tracks[slot]);
+    tracks[slot] = null;
+    return track;
+  }
+
+  Point get(int slot) {
+    return new Point(
+        timestampsUs[slot],
+        timestampsUs[slot] + shelfLivesUs[slot],
+        revisions[slot],
+        STATUSES[statuses[slot]],
+        Double.isNaN(los[slot]) ? null : los[slot],
+        Double.isNaN(his[slot]) ? null : his[slot],
+        reasons[slot] == NO_REASON ? null : REASONS[reasons[slot]]);
+  }
+}

@@ -1,0 +1,134 @@
+package io.leeway.server.series;
+
+import io.leeway.model.query.Matcher;
+import io.leeway.model.query.Selector;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+
+/**
+ * A PromQL selector, and its value over the history. Functions and operators are left out on
+ * purpose: they know nothing of intervals or status, and would make a figure with no guarantee.
+ */
+public final class Selection {
+  private static final Pattern FORM =
+      Pattern.compile("([a-zA-Z_:][\\w:]*)?\\s*(\\{.*})?", Pattern.DOTALL);
+  private static final int MAX_VALUES = 250_000;
+
+  /** As in Prometheus, a series ends this long after it was last heard of. */
+  private static final long LOOKBACK_US = 300_000_000;
+
+  /** One series that is selected. */
+  public record Match(Series series, Map<String, String> track) {
+    public SortedMap<String, String> labels() {
+      SortedMap<String, String> labels = new TreeMap<>(track);
+      labels.put(Series.NAME_LABEL, series.metricName());
+      return labels;
+    }
+
+    private boolean passes(Matcher matcher) {
+      boolean byName = matcher.label().equals(Series.NAME_LABEL);
+      return matcher.accepts(
+          byName ? series.metricName() : track.getOrDefault(matcher.label(), ""));
+    }
+  }
+
+  public record Value(long instantUs, double value) {}
+
+  /** A series, and at least one of its values in order of time. */
+  public record Result(Match match, List<Value> values) {}
+
+  private final List<Matcher> matchers;
+
+  private Selection(List<Matcher> matchers) {
+    this.matchers = matchers;
+  }
+
+  public static Selection parse(String text) {
+    java.util.regex.Matcher form = FORM.matcher(text.strip());
+    if (text.isBlank() || !form.matches()) {
+      throw new IllegalArgumentException(
+          "only selectors are understood, such as leeway_query_hi{query=\"egress\"}; for the rest"
+              + " of PromQL, have a Prometheus scrape /metrics/queries");
+    }
+    List<Matcher> matchers = new ArrayList<>();
+    if (form.group(1) != null) {
+      matchers.add(new Matcher(Series.NAME_LABEL, Matcher.Operator.EQUALS, form.group(1)));
+    }
+    if (form.group(2) != null) {
+      matchers.addAll(Selector.parse(form.group(2)).matchers());
+    }
+    return new Selection(matchers);
+  }
+
+  public List<Match> matches(History history) {
+    List<Match> matches = new ArrayList<>();
+    for (Map<String, String> track : history.tracks()) {
+      for (Series series : Series.values()) {
+        Match match = new Match(series, track);
+        if (matchers.stream().allMatch(match::passes)) {
+          matches.add(match);
+        }
+      }
+    }
+    return matches;
+  }
+
+  public List<Result> evaluate(History history, Steps steps) {
+    List<Result> results = new ArrayList<>();
+    int total = 0;
+    for (Match match : matches(history)) {
+      Sampler sampler = new Sampler(match.series(), steps, history.isDeleted(match.track()));
+      history.walkBack(match.track(), sampler);
+      total += sampler.values.size();
+      if (total > MAX_VALUES) {
+        throw new IllegalArgumentException(
+            "that is over " + MAX_VALUES + " values; select fewer queries, or give a longer step");
+      }
+      if (!sampler.values.isEmpty()) {
+        Collections.reverse(sampler.values);
+        results.add(new Result(match, sampler.values));
+      }
+    }
+    results.sort(Comparator.comparing(result -> result.match().track().toString()));
+    return results;
+  }
+
+  /** Goes back through the steps as it is shown older and older points. */
+  private static final class Sampler implements Predicate<Point> {
+    final List<Value> values = new ArrayList<>();
+    private final Series series;
+    private final Steps steps;
+    private final boolean deleted;
+    private long instantUs;
+
+    Sampler(Series series, Steps steps, boolean deleted) {
+      this.series = series;
+      this.steps = steps;
+      this.deleted = deleted;
+      this.instantUs = steps.lastUs();
+    }
+
+    /**
+     * A query that has gone quiet shows as unavailable for a while, and a deleted one just ends.
+     */
+    @Override
+    public boolean test(Point point) {
+      long endsUs = point.expiresUs() + (deleted ? 0 : LOOKBACK_US);
+      while (instantUs >= Math.max(steps.startUs(), point.timestampUs())) {
+        Double value = instantUs < endsUs ? series.valueAt(instantUs, point) : null;
+        if (value != null) {
+          values.add(new Value(instantUs, value));
+        }
+        instantUs -= steps.stepUs();
+      }
+      return instantUs >= steps.startUs();
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package io.leeway.server.series;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Result;
+import io.leeway.model.metric.Range;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one mapping from answers to series. An answer gives a point to each of its tracks, a track
+ * being a set of labels; and each track has one series of each kind.
+ */
+public enum Series {
+  LO("The true value is at least this. Absent while the answer is unavailable."),
+  HI("The true value is at most this. Absent while the answer is unavailable."),
+  STATUS("2 if the answer is bounded, 1 if it is widened, 0 if it is unavailable or has expired."),
+  TIMESTAMP_SECONDS("The instant that lo and hi speak of, in Unix time.");
+
+  static final String NAME_LABEL = "__name__";
+  private static final String QUERY_LABEL = "query";
+  private static final String NO_VALUE = "(none)";
+
+  /** A point, and the labels of its track. */
+  record Sample(Map<String, String> track, Point point) {}
+
+  private final String metricName = "leeway_query_" + name().toLowerCase(Locale.ROOT);
+  private final String help;
+
+  Series(String help) {
+    this.help = help;
+  }
+
+  public String metricName() {
+    return metricName;
+  }
+
+  public String help() {
+    return help;
+  }
+
+  /** The track of a query as a whole. */
+  static Map<String, String> trackOf(String query) {
+    return Map.of(QUERY_LABEL, query);
+  }
+
+  /** The track of one of a query's groups, or with no labels that of the whole query. */
+  public static Map<String, String> trackOf(String query, Map<String, String> labels) {
+    Map<String, String> track = new TreeMap<>(trackOf(query));
+    // Names that need no change come first, so that they keep them.
+    labels.forEach(
+        (name, value) -> {
+          if (isExportable(name)) {
+            track.put(name, exportedValue(value));
+          }
+        });
+    for (Map.Entry<String, String> label : new TreeMap<>(labels).entrySet()) {
+      if (!isExportable(label.getKey())) {
+        track.put(freeName(label.getKey(), track.keySet()), exportedValue(label.getValue()));
+      }
+    }
+    return track;
+  }
+
+  /** The track of the query that a group's track belongs to. */
+  static Map<String, String> wholeOf(Map<String, String> track) {
+    return trackOf(requireNonNull(track.get(QUERY_LABEL)));
+  }
+
+  static List<Sample> samplesOf(Answer answer) {
+    List<Sample> samples = new ArrayList<>();
+    samples.add(new Sample(trackOf(answer.query()), pointOf(answer, answer.estimate())));
+    for (Answer.Group group : answer.groups()) {
+      Map<String, String> track = trackOf(answer.query(), group.labels());
+      samples.add(new Sample(track, pointOf(answer, group.estimate())));
+    }
+    return samples;
+  }
+
+  /** Prometheus drops a whole scrape for a colon in a label's name, and reserves a leading __. */
+  private static boolean isExportable(String name) {
+    return !name.contains(":") && !name.startsWith("__") && !name.equals(QUERY_LABEL);
+  }
+
+  /** Adds a prefix until the name is free, as Prometheus does when labels clash. */
+  private static String freeName(String name, Set<String> taken) {
+    String free = name.replace(':', '_');
+    while (!isExportable(free) || taken.contains(free)) {
+      free = "exported_" + free;
+    }
+    return free;
+  }
+
+  /** An empty label is no label to Prometheus. Values that differ here must differ there too. */
+  private static String exportedValue(String value) {
+    if (value.isEmpty()) {
+      return NO_VALUE;
+    }
+    return value.startsWith(NO_VALUE) ? value + "_" : value;
+  }
+
+  private static Point pointOf(Answer answer, Result estimate) {
+    Range range = estimate.range();
+    return new Point(
+        answer.timestampUs(),
+        answer.expiresUs(),
+        answer.revision(),
+        estimate.status(),
+        range == null ? null : range.lo(),
+        range == null ? null : range.hi(),
+        estimate.reason());
+  }
+
+  /** This series' value at an instant, from the latest point until then. Null if it has none. */
+  @Nullable Double valueAt(long instantUs, Point latest) {
+    Point point = latest.asOf(instantUs);
+    return switch (this) {
+      case LO -> point.lo();
+      case HI -> point.hi();
+      case TIMESTAMP_SECONDS -> point.lo() == null ? null : point.timestampUs() / 1e6;
+      case STATUS ->
+          switch (point.status()) {
+            case BOUNDED -> 2.0;
+            case WIDENED -> 1.0;
+            case UNAVAILABLE -> 0.0;
+          };
+    };
+  }
+}

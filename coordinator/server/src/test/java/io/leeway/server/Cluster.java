@@ -1,0 +1,128 @@
+package io.leeway.server;
+
+import io.leeway.agent.Agent;
+import io.leeway.agent.SourceConfig;
+import io.leeway.catalog.zookeeper.CatalogMember;
+import io.leeway.catalog.zookeeper.MemberConfig;
+import io.leeway.client.LeewayClient;
+import io.leeway.client.Metric;
+import io.leeway.coordinator.allocation.Allocator;
+import io.leeway.network.EventLoops;
+import io.leeway.network.TrafficMeter;
+import io.leeway.relay.RelayConfig;
+import io.leeway.relay.host.RelayHost;
+import io.leeway.server.CoordinatorOptions.BuiltInRelay;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A real catalog of one member, and whatever a test adds to it, all in this process. */
+final class Cluster implements AutoCloseable {
+  static final InetSocketAddress ANY_PORT = new InetSocketAddress("127.0.0.1", 0);
+  static final Metric LOAD = new Metric("load", "", 0, 1_000, 0.5);
+  private static final Duration PATIENCE = Duration.ofSeconds(40);
+
+  final TrafficMeter meter = TrafficMeter.inMemory();
+  final CatalogMember catalog;
+  private final Deque<AutoCloseable> parts = new ArrayDeque<>();
+  private final MemberConfig catalogConfig;
+
+  Cluster(Path dir) throws IOException {
+    catalogConfig = new MemberConfig(1, List.of(freePorts(MemberConfig.PORTS)), dir, true);
+    catalog = own(CatalogMember.start(catalogConfig));
+  }
+
+  CoordinatorHost coordinator(String id, @Nullable BuiltInRelay relay) throws IOException {
+    return own(CoordinatorHost.start(options(id, ANY_PORT, relay), meter));
+  }
+
+  CoordinatorOptions options(String id, InetSocketAddress http, @Nullable BuiltInRelay relay) {
+    return new CoordinatorOptions(
+        id,
+        ANY_PORT,
+        null,
+        http,
+        catalogConfig.connectString(),
+        false,
+        Duration.ofMillis(1),
+        Duration.ofMillis(50),
+        Allocator.POOLED,
+        relay,
+        null);
+  }
+
+  RelayHost relay(String zone, CoordinatorHost first) throws IOException {
+    RelayConfig config = new RelayConfig(zone, "r", List.of(first.address()), OptionalLong.empty());
+    return own(RelayHost.start(config, ANY_PORT, null, own(new EventLoops("relay", 1)), meter));
+  }
+
+  Agent agent(String id, InetSocketAddress relay, double load) throws IOException {
+    SourceConfig.Builder config = SourceConfig.builder(id).label("site", "ams").relay(relay);
+    Agent agent = own(Agent.start(config.gauges(LOAD.name()).maxAge(Duration.ofHours(1)).build()));
+    agent.gauge(LOAD.name()).set(load);
+    return agent;
+  }
+
+  LeewayClient client(CoordinatorHost... hosts) {
+    return own(
+        LeewayClient.builder(Arrays.stream(hosts).map(CoordinatorHost::httpAddress).toList())
+            .timeout(PATIENCE)
+            .build());
+  }
+
+  /** Looks until it sees what is wanted, and returns that. */
+  static <T> T await(Callable<T> look, Predicate<T> wanted) throws Exception {
+    long deadlineNs = System.nanoTime() + PATIENCE.toNanos();
+    for (T seen = look.call(); ; seen = look.call()) {
+      if (wanted.test(seen)) {
+        return seen;
+      }
+      if (System.nanoTime() > deadlineNs) {
+        throw new AssertionError("gave up waiting; last seen: " + seen);
+      }
+      Thread.sleep(50);
+    }
+  }
+
+  /** The first of some consecutive ports, below those that go to outgoing connections. */
+  static InetSocketAddress freePorts(int count) {
+    while (true) {
+      int first = ThreadLocalRandom.current().nextInt(10_000, 30_000);
+      if (IntStream.range(first, first + count).allMatch(Cluster::isFree)) {
+        return new InetSocketAddress("127.0.0.1", first);
+      }
+    }
+  }
+
+  @Override
+  public void close() throws Exception {
+    while (!parts.isEmpty()) {
+      parts.pop().close();
+    }
+  }
+
+  private <T extends AutoCloseable> T own(T part) {
+    parts.push(part);
+    return part;
+  }
+
+  private static boolean isFree(int port) {
+    try (ServerSocket socket = new ServerSocket(port)) {
+      return socket.isBound();
+    } catch (IOException e) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package io.leeway.server;
+
+import static io.leeway.server.Cluster.ANY_PORT;
+import static org.apache.zookeeper.CreateMode.PERSISTENT;
+import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.client.LeewayClient;
+import io.leeway.client.Query;
+import io.leeway.coordinator.allocation.Allocator;
+import io.leeway.network.TrafficMeter;
+import io.leeway.security.Credentials;
+import io.leeway.security.Role;
+import io.leeway.security.authority.Authority;
+import io.leeway.security.authority.KeyFolder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.server.ServerCnxnFactory;
+import org.apache.zookeeper.server.ZooKeeperServer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Against a stock ZooKeeper, which has none of the bundled catalog's settings or certificates. */
+@Timeout(120)
+class ExternalZooKeeperTest {
+  private static final int TICK_MS = 2_000;
+
+  @TempDir Path dir;
+
+  @Test
+  void aSecuredClusterKeepsItsCatalogUnderItsChroot() throws Exception {
+    KeyFolder keys = new KeyFolder(dir.resolve("keys"));
+    Authority.found(keys, List.of("127.0.0.1"));
+    ServerCnxnFactory stock = ServerCnxnFactory.createFactory(ANY_PORT, 60);
+    stock.startup(new ZooKeeperServer(dir.toFile(), dir.toFile(), TICK_MS));
+    String address = "127.0.0.1:" + stock.getLocalPort();
+    try (ZooKeeper operator = new ZooKeeper(address, 30_000, event -> {})) {
+      operator.create("/monitoring", new byte[0], OPEN_ACL_UNSAFE, PERSISTENT);
+      String catalog = address + "/monitoring";
+
+      Query put = inOneLife(catalog, keys, ExternalZooKeeperTest::register);
+
+      assertThat(inOneLife(catalog, keys, LeewayClient::listQueries)).containsExactly(put);
+      assertThat(operator.getChildren("/", false)).containsOnly("zookeeper", "monitoring");
+      assertThat(operator.getChildren("/monitoring", false)).containsExactly("leeway");
+    } finally {
+      stock.shutdown();
+    }
+  }
+
+  private static Query register(LeewayClient client) {
+    client.putMetric(Cluster.LOAD);
+    return client.putQuery("q", "sum(load) within 1");
+  }
+
+  private static <T> T inOneLife(String catalog, KeyFolder keys, Function<LeewayClient, T> use)
+      throws IOException {
+    CoordinatorOptions options =
+        new CoordinatorOptions(
+            "c1",
+            ANY_PORT,
+            null,
+            ANY_PORT,
+            catalog,
+            true,
+            Duration.ofMillis(1),
+            Duration.ofMillis(50),
+            Allocator.POOLED,
+            null,
+            Credentials.open(keys.coordinator(), Role.COORDINATOR));
+    try (CoordinatorHost host = CoordinatorHost.start(options, TrafficMeter.inMemory());
+        LeewayClient client =
+            LeewayClient.builder(List.of(host.httpAddress()))
+                .authority(keys.authorityCertificate())
+                .token(Files.readString(keys.adminToken()))
+                .timeout(Duration.ofSeconds(40))
+                .build()) {
+      return use.apply(client);
+    }
+  }
+}

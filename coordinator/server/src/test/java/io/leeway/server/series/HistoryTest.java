@@ -1,0 +1,189 @@
+package io.leeway.server.series;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Result;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.model.metric.Range;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HistoryTest {
+  private static final long SECOND = 1_000_000;
+
+  private final History history = new History(2 * Page.POINTS * Page.BYTES_PER_POINT);
+
+  @Test
+  void holdsExactlyTheLatestPointsOfAllQueriesTogether() {
+    SplittableRandom random = new SplittableRandom(1);
+    Deque<Answer> latest = new ArrayDeque<>();
+    for (int i = 0; i < 7 * Page.POINTS; i++) {
+      // Some queries are busy, and some so rare that they drop out and come back.
+      Answer answer = answer("q" + random.nextInt(1 + random.nextInt(2_000)), i, Status.BOUNDED);
+      history.onAnswers(List.of(answer));
+      latest.add(answer);
+      if (latest.size() > 2 * Page.POINTS) {
+        latest.remove();
+      }
+    }
+
+    List<String> queries = latest.stream().map(Answer::query).distinct().toList();
+    assertThat(history.tracks()).hasSameSizeAs(queries);
+    for (String query : queries) {
+      assertThat(points(query))
+          .isEqualTo(
+              latest.stream()
+                  .filter(answer -> answer.query().equals(query))
+                  .map(answer -> Series.samplesOf(answer).get(0).point())
+                  .toList());
+    }
+  }
+
+  @Test
+  void anUpgradeReplacesTheAnswerForItsInstant() {
+    history.onAnswers(List.of(answer("q", 1, Status.WIDENED), answer("q", 1, Status.BOUNDED)));
+    history.onAnswers(List.of(answer("q", 2, Status.WIDENED)));
+
+    assertThat(points("q")).map(Point::status).containsExactly(Status.BOUNDED, Status.WIDENED);
+  }
+
+  @Test
+  void aLimitKeepsTheLatestWithinTheRange() {
+    for (int second = 1; second <= 5; second++) {
+      history.onAnswers(List.of(answer("q", second, Status.BOUNDED)));
+    }
+
+    assertThat(history.between(Series.trackOf("q"), SECOND, 4 * SECOND, 2))
+        .map(Point::lo)
+        .containsExactly(3.0, 4.0);
+  }
+
+  @Test
+  void anExpiredAnswerShowsAsUnavailableWithNoBounds() {
+    history.onAnswers(List.of(answer("q", 2, Status.BOUNDED), answer("q", 7, Status.WIDENED)));
+
+    assertThat(values("leeway_query_status"))
+        .containsExactly("2=2", "3=2", "4=2", "5=0", "6=0", "7=1", "8=1", "9=1", "10=0");
+    assertThat(values("{__name__=~'.*_lo', query='q'}"))
+        .containsExactly("2=2", "3=2", "4=2", "7=7", "8=7", "9=7");
+    assertThat(values("leeway_query_lo{query!='q'}")).isEmpty();
+  }
+
+  @Test
+  void theSeriesOfADeletedQueryEnd() {
+    history.onAnswers(List.of(answer("q", 2, Status.BOUNDED)));
+    history.onDeleted("q");
+
+    assertThat(values("leeway_query_status")).containsExactly("2=2", "3=2", "4=2");
+  }
+
+  @Test
+  void aScrapeShowsNoBoundsOnceTheyHaveExpired() {
+    List<Answer> answers = List.of(answer("q", 2, Status.BOUNDED));
+
+    assertThat(Exposition.of(answers, 5 * SECOND - 1)).contains("leeway_query_hi{query=\"q\"} 3.0");
+    assertThat(Exposition.of(answers, 5 * SECOND).lines().filter(line -> !line.startsWith("#")))
+        .containsExactly("leeway_query_status{query=\"q\"} 0.0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "rate(a[1m])", "a{x='1'} - a{x='2'}", "a{x=1}", "a offset 1m"})
+  void refusesWhatIsNotASelector(String text) {
+    assertThatThrownBy(() -> Selection.parse(text)).isInstanceOf(IllegalArgumentException.class);
+  }
+
+  @Test
+  void aGroupHasATrackOfItsOwnWhichEndsWithItsQuery() {
+
+    Result estimate = answer("q", 1, Status.BOUNDED).estimate();
+    Answer.Group group =
+        new Answer.Group(new TreeMap<>(Map.of("site", "ams", "query", "")), estimate);
+    Map<String, String> track = Map.of("query", "q", "site", "ams", "exported_query", "(none)");
+
+    history.onAnswers(List.of(new Answer("q", 1, SECOND, 4 * SECOND, estimate, List.of(group))));
+
+    assertThat(history.between(track, 0, SECOND, 9)).extracting(Point::hi).containsExactly(2.0);
+    assertThat(history.isDeleted(track)).isFalse();
+    history.onDeleted("q");
+    assertThat(history.isDeleted(track)).isTrue();
+  }
+
+  @Test
+  void everNewQueriesDoNotGrowTheIndexWithTheRing() {
+    for (int i = 0; i < 2 * Page.POINTS; i++) {
+      history.onAnswers(List.of(answer("q" + i, i, Status.BOUNDED)));
+    }
+
+    assertThat(history.tracks()).hasSizeLessThan(Page.POINTS);
+    assertThat(points("q" + (2 * Page.POINTS - 1))).hasSize(1);
+  }
+
+  @Test
+  void labelsAreExportedUnderLegalNamesThatDoNotCollide() {
+    Map<String, String> labels =
+        Map.of("a:b", "1", "a_b", "2", "query", "3", "exported_query", "4", ":_x", "5");
+
+    assertThat(Series.trackOf("q", labels))
+        .isEqualTo(
+            Map.of(
+                "query",
+                "q",
+                "exported_a_b",
+                "1",
+                "a_b",
+                "2",
+                "exported_exported_query",
+                "3",
+                "exported_query",
+                "4",
+                "exported___x",
+                "5"));
+    assertThat(Series.trackOf("q", Map.of("a", "")))
+        .isNotEqualTo(Series.trackOf("q", Map.of("a", "(none)")));
+  }
+
+  private List<Point> points(String query) {
+    return history.between(Series.trackOf(query), 0, Long.MAX_VALUE, Integer.MAX_VALUE);
+  }
+
+  /** As second=value, for each second up to the tenth. */
+  private List<String> values(String selector) {
+    return Selection.parse(selector)
+        .evaluate(history, new Steps(0, 10 * SECOND + 1, SECOND))
+        .stream()
+        .flatMap(result -> result.values().stream())
+        .map(value -> value.instantUs() / SECOND + "=" + (long) value.value())
+        .toList();
+  }
+
+  private static Answer answer(String query, long second, Status status) {
+    return new Answer(
+        query,
+        1,
+        second * SECOND,
+        (second + 3) * SECOND,
+        new Result(
+            status,
+            new Range(second, second + 1),
+            1,
+            1,
+            0,
+            status == Status.BOUNDED ? null : Reason.TOO_WIDE,
+            List.of(),
+            null,
+            null,
+            List.of(),
+            null),
+        List.of());
+  }
+}

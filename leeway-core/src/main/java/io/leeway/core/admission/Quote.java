@@ -1,9 +1,0 @@
-package io.leeway.core.admission;
-
-/**
- * The memory that one more query would take at each coordinator.
- *
- * @param costBytes if it shared nothing with other queries
- * @param roomBytes what is left for the token that asks
- */
-public record Quote(long costBytes, long roomBytes) {}

@@ -1,2 +1,0 @@
-/** What queries cost in memory, which may be registered, and which are served if not all fit. */
-package io.leeway.core.admission;

@@ -1,2 +1,0 @@
-/** What clients are told, and the one place where an answer is called bounded. */
-package io.leeway.core.answer;

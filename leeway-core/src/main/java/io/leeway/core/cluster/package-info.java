@@ -1,2 +1,0 @@
-/** How coordinators watch each other, compare clocks, and take over from one that has failed. */
-package io.leeway.core.cluster;

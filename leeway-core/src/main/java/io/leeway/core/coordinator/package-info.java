@@ -1,2 +1,0 @@
-/** The coordinator, which is the other packages wired together behind one state machine. */
-package io.leeway.core.coordinator;

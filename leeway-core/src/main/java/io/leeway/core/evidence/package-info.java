@@ -1,2 +1,0 @@
-/** What relays have vouched for, and what follows from it. Nothing here knows what was intended. */
-package io.leeway.core.evidence;

@@ -1,2 +1,0 @@
-/** The query language: PromQL's spelling, plus a bound. */
-package io.leeway.core.query;

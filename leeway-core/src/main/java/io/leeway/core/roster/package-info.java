@@ -1,2 +1,0 @@
-/** Who counts: immutable versions of the fleet, and which of its sources a selector picks. */
-package io.leeway.core.roster;

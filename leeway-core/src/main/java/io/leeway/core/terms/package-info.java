@@ -1,4 +1,0 @@
-/**
- * The distinct work that the standing queries need, and what past beats taught about each piece.
- */
-package io.leeway.core.terms;

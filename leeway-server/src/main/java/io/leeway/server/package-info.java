@@ -1,5 +1,0 @@
-/**
- * Runs the core's state machines for real: {@link io.leeway.server.RelayHost} and {@link
- * io.leeway.server.CoordinatorHost} give them a thread, a clock and sockets.
- */
-package io.leeway.server;

@@ -1,0 +1,43 @@
+package io.leeway.relay;
+
+import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.Timetable;
+
+/**
+ * A source's lease. One that runs out must be shown to clients, even if a late report could fill
+ * the gap. So the source is not vouched for again until the beat is over. The next beat comes after
+ * every answer from before the silence has expired, so no client can go from one to the other
+ * without a break. {@link io.leeway.catalog.state.LeaseChange} keeps that true if the beats move.
+ */
+final class Lease {
+  private static final long NEVER = Long.MIN_VALUE / 2;
+
+  private long renewedAtUs = NEVER;
+  private long missedBeatUs = NEVER;
+
+  /** Renews it with a report for an instant, and returns whether that report may count. */
+  boolean renew(long instantUs, TimeFix now, Timetable timetable) {
+    long beatUs = timetable.beatAtOrBefore(instantUs);
+    noteIfMissed(beatUs, now, timetable);
+    // A late report for an earlier beat renews the lease too, and must not hide a lapse from this.
+    noteIfMissed(timetable.beatAtOrBefore(now.time().earliestUs()), now, timetable);
+    renewedAtUs = now.monotonicUs();
+    return beatUs > missedBeatUs;
+  }
+
+  /** The relay's host may have slept since then, so the renewal may be older than it seems. */
+  void forgetRenewalBefore(long soundSinceUs) {
+    if (renewedAtUs <= soundSinceUs) {
+      renewedAtUs = NEVER;
+    }
+  }
+
+  private void noteIfMissed(long beatUs, TimeFix now, Timetable timetable) {
+    // Answers from before the previous beat have expired, which has shown any silence before it. A
+    // relay that is unsure when that beat was must take it to be as long ago as it may be.
+    long silentSinceUs = Math.max(renewedAtUs, now.monotonicBefore(beatUs) - timetable.beatUs());
+    if (now.monotonicUs() - silentSinceUs > timetable.leaseUs()) {
+      missedBeatUs = Math.max(missedBeatUs, beatUs);
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package io.leeway.relay;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.link.Centres;
+import io.leeway.link.Digest.ScaleFactor;
+import io.leeway.model.metric.Interval;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the part of a zone's movement that its sources share, as when demand rises for a whole
+ * site. Such moves never cancel in a pool, but one number describes them all.
+ */
+final class ScaleFactors {
+  private static final int FEWEST_SOURCES = 8;
+
+  /** A tide smaller than about its own standard error is as likely to be noise. */
+  private static final double SIGNIFICANT = 1.5;
+
+  private ScaleFactors() {}
+
+  /** The median factor by which readings have left their centres, if it is clearly not 1. */
+  static @Nullable ScaleFactor find(int metric, InstantSamples page, Centres centres) {
+    double[] ratios =
+        page.present().stream()
+            .filter(source -> page.sample(source, metric) != null && centres.of(source, metric) > 0)
+            .mapToDouble(source -> ratio(source, metric, page, centres))
+            .toArray();
+    if (ratios.length < FEWEST_SOURCES) {
+      return null;
+    }
+    double median = median(ratios);
+    double spread = median(Arrays.stream(ratios).map(ratio -> Math.abs(ratio - median)).toArray());
+    float factor = (float) median;
+    boolean clear = Math.abs(factor - 1) > SIGNIFICANT * spread / Math.sqrt(ratios.length);
+    return clear && factor > 0 ? new ScaleFactor(metric, factor) : null;
+  }
+
+  private static double ratio(int source, int metric, InstantSamples page, Centres centres) {
+    Interval reading = requireNonNull(page.sample(source, metric)).reading();
+    return reading.middle() / (double) centres.of(source, metric);
+  }
+
+  private static double median(double[] values) {
+    double[] sorted = values.clone();
+    Arrays.sort(sorted);
+    return sorted[sorted.length / 2];
+  }
+}

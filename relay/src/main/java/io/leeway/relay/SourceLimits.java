@@ -1,0 +1,32 @@
+package io.leeway.relay;
+
+import io.leeway.protocol.time.TokenBucket;
+
+/** The share of its zone's budgets that one source can use, so that its neighbours keep theirs. */
+final class SourceLimits {
+  /** More than one instant can take, and well under the smallest zone's budget of 50 a beat. */
+  private static final int ASKS_AT_ONCE = 30;
+
+  private static final int ASKS_PER_SECOND = 10;
+
+  /** An agent raises one alarm a second at most, but the network may deliver several together. */
+  private static final int ALARMS_AT_ONCE = 5;
+
+  private static final int ALARMS_PER_SECOND = 1;
+
+  private final TokenBucket asks;
+  private final TokenBucket alarms;
+
+  SourceLimits(long nowUs) {
+    this.asks = new TokenBucket(ASKS_AT_ONCE, ASKS_PER_SECOND, nowUs);
+    this.alarms = new TokenBucket(ALARMS_AT_ONCE, ALARMS_PER_SECOND, nowUs);
+  }
+
+  boolean mayAskAgain(long nowUs) {
+    return asks.tryTake(nowUs);
+  }
+
+  boolean mayPassOnAlarm(long nowUs) {
+    return alarms.tryTake(nowUs);
+  }
+}

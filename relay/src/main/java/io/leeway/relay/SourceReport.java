@@ -1,0 +1,80 @@
+package io.leeway.relay;
+
+import io.leeway.link.Sample;
+import io.leeway.model.metric.Interval;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.metric.Ticks;
+import io.leeway.protocol.datagram.Reading;
+import io.leeway.relay.SourceState.Incarnation;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What one source said of one instant. */
+record SourceReport(Incarnation run, List<Reading> readings) {
+  /** In ticks, rounded outwards, with null for each metric whose value is unknown. */
+  @Nullable Sample[] samples(List<Metric> metrics) {
+    @Nullable Sample[] samples = new Sample[metrics.size()];
+    for (int index = 0; index < samples.length; index++) {
+      Metric metric = metrics.get(index);
+      int gauge = run.gauges().indexOf(metric.name());
+      if (gauge >= 0) {
+        samples[index] = sample(metric, readings.get(gauge), run.trends().get(gauge));
+      }
+    }
+    return samples;
+  }
+
+  void informTrends() {
+    for (int gauge = 0; gauge < readings.size(); gauge++) {
+      Reading reading = readings.get(gauge);
+      if (Double.isFinite(reading.lo() + reading.hi())) {
+        run.trends().get(gauge).observe((reading.lo() + reading.hi()) / 2);
+      }
+    }
+  }
+
+  private static @Nullable Sample sample(Metric metric, Reading reading, Trend trend) {
+    if (!reading.isKnown()) {
+      return null;
+    }
+    Interval value = metric.ticks(reading.lo(), reading.hi());
+    Interval filter = value;
+    if (reading.hasFilter()) {
+      filter =
+          metric.ticks(reading.filterLo(), reading.filterHi()).intersection(limits(metric, value));
+    }
+    // Extremes are claims that a value was reached, so they alone are rounded inwards.
+    long trough = value.lo();
+    if (reading.trough() < reading.lo()) {
+      trough = Math.min(trough, metric.ticks(reading.trough(), reading.trough()).hi());
+    }
+    long peak = value.hi();
+    if (reading.peak() > reading.hi()) {
+      peak = Math.max(peak, metric.ticks(reading.peak(), reading.peak()).lo());
+    }
+    float noise = (float) (trend.noise() / metric.tick());
+    long forecast = Math.round(trend.forecast(reading.lo() / 2 + reading.hi() / 2) / metric.tick());
+    long centre = Math.max(-Ticks.LIMIT, Math.min(Ticks.LIMIT, forecast));
+    return new Sample(value, filter, centre, noise, new Interval(trough, peak));
+  }
+
+  /**
+   * What a filter is cut down to. It leaves the declared range, or saturates, only on a side where
+   * the value does. So a value that crosses either limit changes its filter, and is passed on.
+   */
+  private static Interval limits(Metric metric, Interval value) {
+    Interval range = metric.anyValue();
+    return new Interval(
+        -limit(-value.lo(), -range.lo(), range.width()),
+        limit(value.hi(), range.hi(), range.width()));
+  }
+
+  /** Beyond the range it moves in doubling steps, so that a value can roam there too. */
+  private static long limit(long value, long endOfRange, long firstStep) {
+    if (value <= endOfRange) {
+      return endOfRange;
+    }
+    long step = 2 * Long.highestOneBit(Math.max(value - endOfRange, firstStep));
+    return Math.max(value, Math.min(endOfRange + step, Ticks.LIMIT - 1));
+  }
+}

@@ -1,0 +1,214 @@
+package io.leeway.relay;
+
+import io.leeway.link.Assignment;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.roster.Member;
+import io.leeway.protocol.datagram.FilterRule;
+import io.leeway.protocol.datagram.Hello;
+import io.leeway.protocol.datagram.Order;
+import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.time.Echo;
+import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.Timetable;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What a relay knows of one source id: where its agent is, its lease, and its orders. */
+final class SourceState {
+  private static final long NEVER = Long.MIN_VALUE / 2;
+
+  /** One run of an agent. */
+  record Incarnation(
+      long id, Member member, long fingerprint, List<String> gauges, List<Trend> trends) {
+    static Incarnation of(Hello hello) {
+      Member member = new Member(hello.source(), hello.labels());
+      List<Trend> trends = Stream.generate(Trend::new).limit(hello.gauges().size()).toList();
+      List<String> gauges = hello.gauges().stream().map(String::intern).toList();
+      return new Incarnation(hello.incarnation(), member, member.fingerprint(), gauges, trends);
+    }
+  }
+
+  private final String id;
+  private final Lease lease = new Lease();
+  private final SourceLimits limits;
+  private @Nullable InetSocketAddress address;
+  private @Nullable Incarnation current;
+  private @Nullable Incarnation displaced;
+  private long twinnedUntilUs = NEVER;
+  private long agentClockUs;
+  private long heardAtUs;
+
+  private long awaitedUntilUs = NEVER;
+
+  private boolean canEcho;
+  private boolean leaving;
+  private boolean applying;
+  private int position = -1;
+  private List<FilterRule> rules = List.of();
+
+  /** Every report is checked against it, and the rules themselves are seldom in the cache. */
+  private int rulesHash = rules.hashCode();
+
+  SourceState(String id, long nowUs) {
+    this.id = id;
+    this.limits = new SourceLimits(nowUs);
+    this.heardAtUs = nowUs;
+  }
+
+  String id() {
+    return id;
+  }
+
+  /** In the zone's roster, or negative if it is not enrolled. */
+  int position() {
+    return position;
+  }
+
+  void place(int newPosition) {
+    position = newPosition;
+    applying &= position < 0;
+  }
+
+  @Nullable InetSocketAddress address() {
+    return address;
+  }
+
+  /** Returns whether that is news. */
+  boolean locate(InetSocketAddress newAddress) {
+    boolean moved = !newAddress.equals(address);
+    address = newAddress;
+    return moved;
+  }
+
+  @Nullable Incarnation incarnation() {
+    return current;
+  }
+
+  /**
+   * Whether a message is from a run that has said hello. A restart displaces the old run for good,
+   * so if that one speaks again, two agents have this id, and neither is believed for a while.
+   */
+  boolean recognise(long incarnation, long nowUs, Timetable timetable) {
+    if (displaced != null && displaced.id() == incarnation) {
+      displace(displaced);
+      twinnedUntilUs = nowUs + 2 * timetable.leaseUs();
+    }
+    return current != null && current.id() == incarnation;
+  }
+
+  void displace(Incarnation newcomer) {
+    displaced = current;
+    current = newcomer;
+    leaving = false;
+    canEcho = false;
+  }
+
+  boolean isTwinned(long nowUs) {
+    return nowUs < twinnedUntilUs;
+  }
+
+  void onHeard(long sentAtUs, long nowUs) {
+    agentClockUs = sentAtUs;
+    heardAtUs = nowUs;
+    canEcho = true;
+    applying = position < 0;
+  }
+
+  /**
+   * Whether it has been heard since it was last on the roster. What it said while on it is no
+   * application: it may have died since, and been retired for that.
+   */
+  boolean isApplying() {
+    return applying;
+  }
+
+  long heardAtUs() {
+    return heardAtUs;
+  }
+
+  /** Renews the lease, and returns whether the report may count. */
+  boolean renew(Report report, TimeFix now, Timetable timetable) {
+    noteLeaving(report.leaving());
+    await(now.monotonicUs(), timetable);
+    return lease.renew(report.instantUs(), now, timetable);
+  }
+
+  SourceLimits limits() {
+    return limits;
+  }
+
+  Lease lease() {
+    return lease;
+  }
+
+  /** There is reason to think that it is alive, so digests wait for it for one lease. */
+  void await(long nowUs, Timetable timetable) {
+    awaitedUntilUs = nowUs + timetable.leaseUs();
+  }
+
+  boolean isAwaited(long nowUs) {
+    return nowUs < awaitedUntilUs;
+  }
+
+  /** A run never takes it back, so a message that says otherwise is one that was overtaken. */
+  void noteLeaving(boolean saysSo) {
+    leaving |= saysSo;
+  }
+
+  boolean isLeaving() {
+    return leaving;
+  }
+
+  /** By metric; empty if none were ever ordered. */
+  List<FilterRule> rules() {
+    return rules;
+  }
+
+  void follow(List<FilterRule> newRules) {
+    rules = newRules;
+    rulesHash = newRules.hashCode();
+  }
+
+  /** The same at any relay, so that a takeover sends no order that an agent already has. */
+  long orderId(Assignment terms) {
+    return Integer.toUnsignedLong(
+        Objects.hash(rulesHash, terms.timetable().leaseUs(), terms.spreadUs(), position >= 0));
+  }
+
+  /**
+   * Null until the current run has been heard, since an echo of another's clock would mislead it.
+   */
+  @Nullable Order order(ReportSchedule slots, Assignment assignment, TimeFix now) {
+    Incarnation run = current;
+    if (run == null || !canEcho) {
+      return null;
+    }
+    List<FilterRule> byGauge = new ArrayList<>();
+    if (!rules.isEmpty()) {
+      run.gauges().forEach(gauge -> byGauge.add(ruleFor(gauge, assignment.metrics())));
+    }
+    Echo echo = new Echo(agentClockUs, now.monotonicUs() - heardAtUs, now.time());
+    return new Order(
+        id,
+        run.id(),
+        echo,
+        assignment.timetable(),
+        slots.offsetUs(id),
+        position >= 0,
+        orderId(assignment),
+        byGauge);
+  }
+
+  private FilterRule ruleFor(String gauge, List<Metric> metrics) {
+    for (int metric = 0; metric < Math.min(metrics.size(), rules.size()); metric++) {
+      if (metrics.get(metric).name().equals(gauge)) {
+        return rules.get(metric);
+      }
+    }
+    return FilterRule.EXACT;
+  }
+}

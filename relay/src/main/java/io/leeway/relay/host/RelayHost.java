@@ -1,0 +1,112 @@
+package io.leeway.relay.host;
+
+import io.leeway.link.Frame;
+import io.leeway.network.EventLoops;
+import io.leeway.network.MachineRunner;
+import io.leeway.network.TcpLinks;
+import io.leeway.network.TrafficCounter;
+import io.leeway.network.TrafficMeter;
+import io.leeway.network.UdpPort;
+import io.leeway.protocol.seal.KeyRing;
+import io.leeway.protocol.text.Notation;
+import io.leeway.protocol.time.Clock;
+import io.leeway.relay.Relay;
+import io.leeway.relay.RelayConfig;
+import io.leeway.security.Credentials;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A running relay, with a UDP port and a link of its own, on loops that others may share. */
+public final class RelayHost implements AutoCloseable {
+  private final MachineRunner runner;
+  private final UdpPort port;
+  private final TcpLinks links;
+
+  private RelayHost(MachineRunner runner, UdpPort port, TcpLinks links) {
+    this.runner = runner;
+    this.port = port;
+    this.links = links;
+  }
+
+  /**
+   * Starts a relay, and returns without waiting for a coordinator.
+   *
+   * @param listen where agents send; port 0 takes any free one
+   * @param credentials those of its zone, or null to run without security
+   */
+  public static RelayHost start(
+      RelayConfig config,
+      InetSocketAddress listen,
+      @Nullable Credentials credentials,
+      EventLoops loops,
+      TrafficMeter meter)
+      throws IOException {
+    return start(config, listen, credentials, loops, meter.atRelay(), meter.atRelay());
+  }
+
+  /** Starts a coordinator's own relay. What agents send to it has reached a coordinator. */
+  public static RelayHost startBuiltIn(
+      RelayConfig config,
+      InetSocketAddress listen,
+      @Nullable Credentials credentials,
+      EventLoops loops,
+      TrafficMeter meter)
+      throws IOException {
+    return start(config, listen, credentials, loops, meter.atCoordinator(), meter.atRelay());
+  }
+
+  private static RelayHost start(
+      RelayConfig config,
+      InetSocketAddress listen,
+      @Nullable Credentials credentials,
+      EventLoops loops,
+      TrafficCounter datagrams,
+      TrafficCounter frames)
+      throws IOException {
+    config.coordinators().forEach(Notation::address);
+    if (credentials != null && !credentials.identity().zone().equals(config.zone())) {
+      throw new IllegalArgumentException(
+          "%s is for %s, not of zone %s"
+              .formatted(credentials.folder(), credentials.identity(), config.zone()));
+    }
+    Supplier<KeyRing> zoneKeys = credentials == null ? null : credentials.watchZoneKeys();
+    MachineRunner runner = loops.newRunner();
+    RelayHost host =
+        new RelayHost(
+            runner,
+            new UdpPort(listen, zoneKeys, loops, runner, datagrams),
+            new TcpLinks(Frame.relayCodec(), loops, runner, frames, credentials));
+    return runner.call(() -> host.run(config));
+  }
+
+  public InetSocketAddress address() {
+    return port.address();
+  }
+
+  /** Stops without a word to anyone, as a crash would. */
+  @Override
+  public void close() {
+    runner.stop(
+        () -> {
+          port.close();
+          links.close();
+        });
+  }
+
+  private RelayHost run(RelayConfig config) {
+    SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
+    Relay relay = new Relay(config, Clock.SYSTEM, random, port, links);
+    links.start(relay);
+    port.start(relay::onDatagram);
+    runner.start(
+        () -> {
+          port.drain();
+          return relay.poll();
+        });
+    return this;
+  }
+}

@@ -1,0 +1,2 @@
+/** Runs a relay on real sockets. */
+package io.leeway.relay.host;

@@ -1,0 +1,79 @@
+package io.leeway.relay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.link.Assignment;
+import io.leeway.link.Assignment.Enrolled;
+import io.leeway.protocol.datagram.Hello;
+import io.leeway.protocol.time.Timetable;
+import io.leeway.relay.SourceState.Incarnation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** When a relay asks again for the reports of a beat, which is at time zero. */
+class LateReportsTest {
+  private static final int SOURCES = 100;
+  private static final long MS = 1_000;
+
+  private final SourceTable sourceTable = new SourceTable();
+  private final ReportCollector call = new ReportCollector(0, 0);
+  private final List<SourceState> asked = new ArrayList<>();
+
+  @Test
+  void aFewThatAreOverdueAreAskedForAtOnce() {
+    open(0);
+    hear(0, SOURCES - 3, 40 * MS);
+
+    advance(70 * MS);
+    assertThat(asked).hasSize(3);
+  }
+
+  @Test
+  void aCrowdIsGivenLongerButNotForEver() {
+    open(0);
+    hear(0, SOURCES / 2, 40 * MS);
+
+    advance(110 * MS);
+    assertThat(asked).isEmpty();
+    advance(125 * MS);
+    assertThat(asked).hasSize(SOURCES / 2);
+  }
+
+  @Test
+  void aCrowdThatWasLateLastTimeIsGivenAsMuchMore() {
+    open(100 * MS);
+
+    advance(200 * MS);
+    hear(0, SOURCES, 200 * MS);
+    advance(400 * MS);
+
+    assertThat(asked).isEmpty();
+    assertThat(call.lagUs()).isEqualTo(200 * MS - Timetable.SPREAD_US);
+  }
+
+  private void open(long lagUs) {
+    List<Enrolled> sources =
+        IntStream.range(0, SOURCES).mapToObj(source -> new Enrolled("s" + source, 0)).toList();
+    Assignment terms =
+        new Assignment(1, true, Timetable.DEFAULT, Timetable.SPREAD_US, List.of(), sources);
+    sourceTable.assign(sources, 0);
+    sourceTable.roster().forEach(state -> state.await(0, Timetable.DEFAULT));
+    ReportSchedule slots = ReportSchedule.of("z", SOURCES, Timetable.SPREAD_US);
+    call.expectAll(
+        new Session(terms, sourceTable.roster(), slots, new DigestBuilder(terms)), lagUs, 0);
+  }
+
+  private void hear(int from, int until, long nowUs) {
+    for (SourceState state : sourceTable.roster().subList(from, until)) {
+      Hello hello = new Hello(state.id(), 1, 0, false, new TreeMap<>(), List.of());
+      call.hear(state, new SourceReport(Incarnation.of(hello), List.of()), nowUs);
+    }
+  }
+
+  private void advance(long nowUs) {
+    call.advance(nowUs, (state, instantUs, free) -> asked.add(state), digest -> {});
+  }
+}

@@ -1,0 +1,31 @@
+package io.leeway.relay;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.link.Assignment.Enrolled;
+import io.leeway.protocol.datagram.Hello;
+import io.leeway.relay.SourceState.Incarnation;
+import java.util.List;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class TenantsTest {
+  private final SourceTable sourceTable = new SourceTable();
+
+  /** With no coordinator, a relay's paperwork waits, and the roster can change meanwhile. */
+  @Test
+  void aRetiredSourceAppliesAgainOnlyIfItIsHeardAfterwards() {
+    Incarnation run = Incarnation.of(new Hello("s", 1, 0, false, new TreeMap<>(), List.of()));
+    sourceTable.assign(List.of(new Enrolled("s", run.fingerprint())), 0);
+    SourceState state = requireNonNull(sourceTable.find("s"));
+    state.displace(run);
+    state.onHeard(0, 10);
+
+    sourceTable.assign(List.of(), 20);
+    assertThat(sourceTable.applications(List.of(), 0, 20).joining()).isEmpty();
+
+    state.onHeard(0, 30);
+    assertThat(sourceTable.applications(List.of(), 20, 30).joining()).containsExactly(run.member());
+  }
+}

@@ -1,0 +1,217 @@
+"""The processes, each on a host of its own, with security on."""
+
+import ctypes
+import os
+import shutil
+import signal
+import subprocess
+import threading
+import time
+import zlib
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+from . import workload
+from .network import Network
+
+MEMBERS = ["m1", "m2", "m3"]
+COORDINATORS = ["c1", "c2", "c3", "c4"]
+RELAYS = {zone: [f"{zone}a", f"{zone}b"] for zone in workload.ZONES}
+ALL_RELAYS = [relay for pair in RELAYS.values() for relay in pair]
+# With --far these are in a region of their own. The rest, and the clients, are in the east.
+WEST = ["m3", "c3", "c4", "z3", "z4", *RELAYS["z3"], *RELAYS["z4"]]
+HTTP_PORT, LINK_PORT, RELAY_PORT, CATALOG_PORT = 7400, 7410, 7420, 7430
+_JVM = ["java", "-Xmx400m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData"]
+_PTRACE_SEIZE, _PTRACE_INTERRUPT, _PTRACE_DETACH, _WAIT_FOR_THREADS = 0x4206, 0x4207, 17, 1 << 30
+
+
+def wait_until(condition, what, limit_s=60):
+    deadline_s = time.monotonic() + limit_s
+    while not condition():
+        if time.monotonic() > deadline_s:
+            raise TimeoutError(f"waited {limit_s} s for {what}")
+        time.sleep(0.1)
+
+
+def _ptrace(request, thread):
+    if ctypes.CDLL(None, use_errno=True).ptrace(request, thread, None, None) != 0:
+        raise OSError(ctypes.get_errno(), "cannot stop one thread: the audit needs ptrace")
+
+
+def _is_coordinators(thread):
+    with suppress(OSError):  # It has just ended.
+        return (thread / "comm").read_text().startswith("coordinator-1-")
+
+
+class Cluster:
+    """A zone's servers run on the host that has the zone's name."""
+
+    def __init__(self, repository, folder, seed, far):
+        self.folder, self.keys, self._seed = folder, folder / "keys", seed
+        self.hosts = MEMBERS + COORDINATORS + ALL_RELAYS + workload.ZONES
+        self.far = far
+        self.network = Network(self.hosts, WEST if far else [])
+        self.labels = workload.servers() | workload.servers(spare=True)
+        self._processes = {}
+        self._log_start = {}
+        self._telling = threading.Lock()
+        self._java = [*_JVM, "-cp", self._install(repository)]
+        self._make_keys()
+
+    def start(self, host):
+        with open(self._log(host), "a") as log:
+            self._log_start[host] = log.tell()
+            self._processes[host] = subprocess.Popen(
+                [*self.network.on(host), *self._java, *map(str, self._command(host))],
+                stdin=subprocess.PIPE,
+                stdout=log,
+                stderr=log,
+                text=True,
+                bufsize=1,
+                # If the shell that began the run ends while one process of a group is paused, the
+                # kernel hangs up on all of that group.
+                start_new_session=True,
+            )
+
+    def kill(self, host):
+        process = self._running(host)
+        process.kill()
+        process.wait()
+
+    def pause(self, host):
+        self._running(host).send_signal(signal.SIGSTOP)
+
+    def resume(self, host):
+        self._running(host).send_signal(signal.SIGCONT)
+
+    @contextmanager
+    def stuck(self, coordinator):
+        """Stops the thread of its state machine, and leaves its API running."""
+        threads = Path(f"/proc/{self._running(coordinator).pid}/task").iterdir()
+        (thread,) = (int(t.name) for t in threads if _is_coordinators(t))
+        _ptrace(_PTRACE_SEIZE, thread)
+        _ptrace(_PTRACE_INTERRUPT, thread)
+        os.waitpid(thread, _WAIT_FOR_THREADS)
+        yield
+        _ptrace(_PTRACE_DETACH, thread)
+
+    def tell(self, order, server, *words):
+        """Gives an order about a server to its Fleet."""
+        labels = self.labels[server]
+        line = [order, server, *(f"{name}={value}" for name, value in labels.items()), *words]
+        with self._telling:
+            self._processes[labels["site"]].stdin.write(" ".join(line) + "\n")
+
+    def stop(self):
+        for zone in workload.ZONES:
+            self._processes[zone].communicate("quit\n", timeout=30)
+        for host in MEMBERS + COORDINATORS + ALL_RELAYS:
+            self.kill(host)
+
+    def disk(self, member):
+        return self.folder / "disks" / member
+
+    @contextmanager
+    def small_disk(self, member):
+        """Moves a stopped member's folder to a disk of its own, and afterwards back again."""
+        disk, aside = self.disk(member), self.disk(f"{member}-aside")
+        disk.rename(aside)
+        disk.mkdir()
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64m", "none", disk], check=True)
+        subprocess.run(["cp", "-a", "--sparse=always", f"{aside}/.", disk], check=True)
+        shutil.rmtree(aside)
+        yield
+        (disk / "filler").unlink()
+        subprocess.run(["cp", "-a", disk, aside], check=True)
+        subprocess.run(["umount", disk], check=True)
+        aside.replace(disk)
+
+    def fill_disk(self, member):
+        with open(self.disk(member) / "filler", "wb", buffering=0) as filler, suppress(OSError):
+            while True:
+                filler.write(bytes(1 << 16))
+
+    def await_exit(self, host, limit_s):
+        """Returns its exit status and its log. One that outstays the limit is killed, with None."""
+        try:
+            status = self._processes[host].wait(limit_s)
+        except subprocess.TimeoutExpired:
+            status = None
+            self.kill(host)
+        return status, self._log_since_start(host)
+
+    def await_catalog(self):
+        """Until a member says this its disk counts as bad, and only one may be bad at a time."""
+        wait_until(lambda: all("up to date, and" in self._said(m) for m in MEMBERS), "the catalog")
+
+    def catalog_leader(self):
+        roles = {m: self._said(m).rpartition("up to date, and ")[2] for m in MEMBERS}
+        return next((m for m in MEMBERS if roles[m].startswith("leading")), MEMBERS[0])
+
+    def _running(self, host):
+        process = self._processes[host]
+        if process.poll() is not None:
+            raise RuntimeError(f"{host} ended with {process.returncode}: see {self._log(host)}")
+        return process
+
+    def _said(self, host):
+        self._running(host)
+        return self._log_since_start(host)
+
+    def _log_since_start(self, host):
+        return self._log(host).read_bytes()[self._log_start[host] :].decode(errors="replace")
+
+    def _log(self, host):
+        return self.folder / "logs" / f"{host}.log"
+
+    def _command(self, host):
+        if host in workload.ZONES:
+            relays = [self.network.address[relay] for relay in RELAYS[host]]
+            seed = zlib.crc32(f"{self._seed} {host}".encode())
+            log = self.folder / "record" / f"{host}.values"
+            return ["Fleet", seed, log, self.keys / "sources" / host, *relays, RELAY_PORT]
+        if host in MEMBERS:
+            # --bootstrap is left in on every start, as a careless service file would have it.
+            part = "catalog"
+            words = ["catalog", "--id", MEMBERS.index(host) + 1, "--bootstrap"]
+            words += ["--members", self._at(MEMBERS, CATALOG_PORT), "--data", self.disk(host)]
+        elif host in COORDINATORS:
+            part = "coordinator"
+            words = ["coordinator", "--id", host, "--catalog", self._at(MEMBERS, CATALOG_PORT)]
+            words += ["--listen", self._at([host], LINK_PORT)]
+            words += ["--http", self._at([host], HTTP_PORT)]
+        else:
+            zone = host[:-1]
+            part = f"relays/{zone}"
+            words = ["relay", "--zone", zone, "--listen", self._at([host], RELAY_PORT)]
+            words += ["--id", host, "--coordinators", self._at(COORDINATORS, LINK_PORT)]
+            # As docs/operating.md advises for a long link. It is true: all hosts share one clock.
+            words += ["--clock-error", "1ms"] if self.far else []
+        return ["io.leeway.cli.Leeway", *words, "--credentials", self.keys / part]
+
+    def _at(self, hosts, port):
+        return ",".join(f"{self.network.address[host]}:{port}" for host in hosts)
+
+    def _install(self, repository):
+        """Takes a copy of the build, so that another build cannot change it in mid-run."""
+        target, lib = repository / "cli" / "target", self.folder / "lib"
+        shutil.copytree(target / "lib", lib)
+        shutil.copy(target / "leeway-cli.jar", lib)
+        fleet = repository / "audit" / "stage" / "Fleet.java"
+        subprocess.run(["javac", "-proc:none", "-cp", f"{lib}/*", "-d", lib, fleet], check=True)
+        return f"{lib}:{lib}/*"
+
+    def _make_keys(self):
+        def leeway(*words):
+            command = [*self._java, "io.leeway.cli.Leeway", *words]
+            return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+        keys = ["keys", "--dir", self.keys]
+        leeway("init", self.keys, "--zones", ",".join(workload.ZONES))
+        leeway(*keys, "hosts", *(self.network.address[host] for host in MEMBERS + COORDINATORS))
+        for zone in workload.ZONES:
+            leeway(*keys, "source", zone, *(s for s in self.labels if s.startswith(zone)))
+        self.tokens = {
+            role: leeway(*keys, "token", f"audit-{role}", role).strip()
+            for role in ("read", "write", "admin")
+        }

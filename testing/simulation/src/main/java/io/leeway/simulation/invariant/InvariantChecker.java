@@ -1,0 +1,107 @@
+package io.leeway.simulation.invariant;
+
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.AnswerListener;
+import io.leeway.coordinator.answer.Notice;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Result;
+import io.leeway.model.query.Query;
+import io.leeway.simulation.truth.CatalogHistory;
+import io.leeway.simulation.truth.MemberValues;
+import io.leeway.simulation.truth.TrueValue;
+import io.leeway.simulation.truth.Truth;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+
+/** Listens to one life of one coordinator, and holds all that it says to every promise. */
+public final class InvariantChecker implements AnswerListener {
+  private final Truth truth;
+  private final List<Invariant> invariants;
+  private final TrueNotices notices;
+  private final TrueGroups groups;
+
+  /** By query, the groups of its last answer. */
+  private final Map<String, List<SortedMap<String, String>>> shown = new HashMap<>();
+
+  public InvariantChecker(Truth truth) {
+    this.truth = truth;
+    this.notices = new TrueNotices(truth);
+    this.groups = new TrueGroups(truth);
+    this.invariants =
+        List.of(
+            new Order(truth),
+            new CurrentRevision(),
+            new Membership(),
+            new Containment(),
+            new Width(),
+            new Lease(truth),
+            new TruePeaks(truth),
+            new TrueRanking(),
+            new TrueAlerts(truth));
+  }
+
+  @Override
+  public void onAnswers(List<Answer> answers) {
+    for (Answer answer : answers) {
+      CatalogHistory.Revision revision =
+          truth
+              .catalogHistory()
+              .revisionOf(answer)
+              .orElseThrow(
+                  () -> new Violation(new CurrentRevision(), "no such revision: " + answer));
+      Query query = revision.standing().query();
+      if (query.expression().isGrouped()) {
+        groups.check(answer, query);
+      }
+      if (answer.groups().isEmpty()) {
+        check(answer, revision, Map.of());
+      }
+      checkGroups(answer, revision);
+    }
+  }
+
+  @Override
+  public void onNotice(Notice notice) {
+    notices.check(notice);
+  }
+
+  @Override
+  public void onDeleted(String query) {
+    if (truth.catalogHistory().revisionsOf(query).stream()
+        .allMatch(r -> r.untilUs() > truth.nowUs())) {
+      throw new Violation(new CurrentRevision(), query + " is said to be deleted, but never was");
+    }
+  }
+
+  /** A group that was shown and no longer is has become unavailable. */
+  private void checkGroups(Answer answer, CatalogHistory.Revision revision) {
+    Map<SortedMap<String, String>, Result> estimates = new LinkedHashMap<>();
+    Result gone = Answer.unavailable(revision.standing(), 0, 0, Reason.NO_MEMBERS).estimate();
+    shown.getOrDefault(answer.query(), List.of()).forEach(labels -> estimates.put(labels, gone));
+    answer.groups().forEach(group -> estimates.put(group.labels(), group.estimate()));
+    shown.put(answer.query(), answer.groups().stream().map(Answer.Group::labels).toList());
+    estimates.forEach(
+        (labels, estimate) ->
+            check(
+                new Answer(
+                    answer.query(),
+                    answer.revision(),
+                    answer.timestampUs(),
+                    answer.expiresUs(),
+                    estimate,
+                    List.of()),
+                revision,
+                labels));
+  }
+
+  private void check(Answer answer, CatalogHistory.Revision revision, Map<String, String> labels) {
+    Query query = TrueValue.ofGroup(revision.standing().query(), labels);
+    List<MemberValues> moments =
+        answer.range() == null ? List.of() : truth.moments(query, answer.timestampUs());
+    Claim claim = new Claim(answer, revision, labels, moments);
+    invariants.forEach(invariant -> invariant.check(claim));
+  }
+}

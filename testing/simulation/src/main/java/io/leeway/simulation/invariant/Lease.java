@@ -1,0 +1,91 @@
+package io.leeway.simulation.invariant;
+
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.simulation.truth.MemberValues;
+import io.leeway.simulation.truth.ReceptionLog;
+import io.leeway.simulation.truth.TrueValue;
+import io.leeway.simulation.truth.Truth;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Silence is never vouched for, and is shown within a second of the lease's end: a bounded answer
+ * needs word from each member, expires in time, and does not paper over a lease that ran out.
+ */
+final class Lease implements Invariant {
+  private static final long FLAG_WITHIN_US = 1_000_000;
+
+  /** A silence must outlast the lease by a little before it has to be shown. */
+  private static final long LEEWAY_US = 100_000;
+
+  /** A stretch in which a client would have shown a query as bounded without a break. */
+  private record Streak(long revision, long fromUs, long expiresUs) {}
+
+  private record Shown(String query, Map<String, String> group) {}
+
+  private final Truth truth;
+  private final Map<Shown, Streak> streaks = new HashMap<>();
+
+  Lease(Truth truth) {
+    this.truth = truth;
+  }
+
+  @Override
+  public void check(Claim claim) {
+    Answer answer = claim.answer();
+    Shown shown = new Shown(answer.query(), claim.labels());
+    if (!claim.isBounded()) {
+      streaks.remove(shown);
+      return;
+    }
+    long timestampUs = answer.timestampUs();
+    require(
+        claim.matching().anyMatch(moment -> allHeardSince(moment, timestampUs)),
+        "it vouches for a source that has not been heard since its timestamp",
+        claim);
+    require(
+        answer.expiresUs() <= timestampUs + leaseUs(timestampUs) + FLAG_WITHIN_US,
+        "it expires too late",
+        claim);
+    require(truth.nowUs() <= answer.expiresUs(), "it was given out after it expired", claim);
+    checkNoLapseIsHidden(claim, extendStreak(shown, answer));
+  }
+
+  private Streak extendStreak(Shown shown, Answer answer) {
+    Streak old = streaks.get(shown);
+    boolean unbroken =
+        old != null && old.revision() == answer.revision() && truth.nowUs() <= old.expiresUs();
+    long fromUs = old != null && unbroken ? old.fromUs() : truth.nowUs();
+    Streak streak = new Streak(answer.revision(), fromUs, answer.expiresUs());
+    streaks.put(shown, streak);
+    return streak;
+  }
+
+  /** Earlier answers of the streak have seen to the silences of more than two leases ago. */
+  private void checkNoLapseIsHidden(Claim claim, Streak streak) {
+    long leaseUs = leaseUs(streak.fromUs());
+    long dueUs = truth.nowUs() - leaseUs - FLAG_WITHIN_US;
+    long fromUs = Math.max(streak.fromUs(), dueUs - 2 * leaseUs);
+    for (String member : claim.matching().findFirst().orElseThrow().members()) {
+      for (ReceptionLog.Silence silence : truth.hearing().silences(member, fromUs, dueUs)) {
+        if (silence.lengthUs() > leaseUs + LEEWAY_US
+            && isMemberThroughout(member, claim, silence)) {
+          throw new Violation(this, "nothing showed " + member + "'s " + silence + claim);
+        }
+      }
+    }
+  }
+
+  private boolean isMemberThroughout(String member, Claim claim, ReceptionLog.Silence silence) {
+    return truth.catalogHistory().rostersBetween(silence.fromUs(), silence.untilUs()).stream()
+        .allMatch(roster -> TrueValue.members(claim.query(), roster).contains(member));
+  }
+
+  private boolean allHeardSince(MemberValues moment, long instantUs) {
+    return moment.members().stream().allMatch(id -> truth.hearing().heardSince(id, instantUs));
+  }
+
+  private long leaseUs(long sinceUs) {
+    return truth.catalogHistory().slowestTimetableSince(sinceUs).leaseUs();
+  }
+}

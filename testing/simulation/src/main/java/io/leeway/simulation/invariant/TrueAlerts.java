@@ -1,0 +1,71 @@
+package io.leeway.simulation.invariant;
+
+import io.leeway.coordinator.answer.AlertState;
+import io.leeway.model.query.Alert;
+import io.leeway.model.query.Query;
+import io.leeway.protocol.time.Timetable;
+import io.leeway.simulation.truth.TrueValue;
+import io.leeway.simulation.truth.Truth;
+import java.math.BigDecimal;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+
+/**
+ * An alert is firing only if its condition held at every instant of its window, and clear only if
+ * it failed at one. With no members it is neither. That is judged by what was so, and not by what
+ * any coordinator saw.
+ */
+final class TrueAlerts implements Invariant {
+  private final Truth truth;
+
+  TrueAlerts(Truth truth) {
+    this.truth = truth;
+  }
+
+  @Override
+  public void check(Claim claim) {
+    Alert alert = claim.query().alert();
+    AlertState state = claim.answer().estimate().alert();
+    require((alert == null) == (state == null), "only an alert has a state, and each has", claim);
+    if (alert == null || state == AlertState.UNKNOWN) {
+      return;
+    }
+    require(claim.answer().range() != null, "it is unavailable, yet decided", claim);
+    long timestampUs = claim.answer().timestampUs();
+    Query whole = claim.revision().standing().query();
+    require(
+        truth.catalogHistory().rostersAt(timestampUs).stream()
+            .anyMatch(roster -> TrueValue.hasMembers(whole, roster)),
+        "it has no members, yet is decided",
+        claim);
+    boolean firing = state == AlertState.FIRING;
+    LongPredicate bearsOut = instantUs -> isCertain(claim, alert, instantUs, firing);
+    require(
+        truth.catalogHistory().timetablesSince(timestampUs).stream()
+            .map(timetable -> window(alert, timestampUs, timetable))
+            .anyMatch(window -> firing ? window.allMatch(bearsOut) : window.anyMatch(bearsOut)),
+        "it is wrongly " + state,
+        claim);
+  }
+
+  /** Who was missing at an earlier instant is not known here, so anyone may have been. */
+  private boolean isCertain(Claim claim, Alert alert, long instantUs, boolean holds) {
+    Predicate<BigDecimal> agrees = value -> TrueValue.passes(value, alert.threshold()) == holds;
+    boolean aloneDecides = alert.forUs() == 0;
+    return truth.moments(claim.query(), instantUs).stream()
+        .flatMap(
+            moment ->
+                aloneDecides ? claim.assuming(moment) : moment.assumingRangeOf(source -> true))
+        .anyMatch(moment -> moment.isCertainly(agrees));
+  }
+
+  /** The instant, and then beat after beat until the whole duration has been covered. */
+  private static LongStream window(Alert alert, long timestampUs, Timetable timetable) {
+    LongStream.Builder instants = LongStream.builder().add(timestampUs);
+    for (long atUs = timestampUs; timestampUs - atUs < alert.forUs(); instants.add(atUs)) {
+      atUs = timetable.beatAtOrBefore(atUs - 1);
+    }
+    return instants.build();
+  }
+}

@@ -1,0 +1,64 @@
+package io.leeway.simulation.invariant;
+
+import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Result;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.model.query.Query;
+import io.leeway.simulation.truth.TrueValue;
+import io.leeway.simulation.truth.Truth;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** An answer has exactly the roster's groups, and claims no more as a whole than they do. */
+final class TrueGroups {
+  private final Truth truth;
+
+  TrueGroups(Truth truth) {
+    this.truth = truth;
+  }
+
+  /** For a query with "by". */
+  void check(Answer answer, Query query) {
+    List<Map<String, String>> labels =
+        answer.groups().stream().<Map<String, String>>map(Answer.Group::labels).toList();
+    if (labels.isEmpty()) {
+      require(answer.status() == Status.UNAVAILABLE, "it has no groups, yet is available", answer);
+      if (answer.reason() != Reason.NO_MEMBERS) {
+        return;
+      }
+    }
+    require(
+        truth.catalogHistory().rostersAt(answer.timestampUs()).stream()
+            .map(roster -> TrueValue.groups(query, roster))
+            .anyMatch(
+                groups -> groups.size() == labels.size() && groups.equals(Set.copyOf(labels))),
+        "its groups are not the roster's",
+        answer);
+    List<Result> groups = answer.groups().stream().map(Answer.Group::estimate).toList();
+    require(
+        answer.status() != Status.BOUNDED
+            || groups.stream().allMatch(group -> group.status() == Status.BOUNDED),
+        "it is bounded, and a group is not",
+        answer);
+    AlertState alert = answer.estimate().alert();
+    require(
+        (alert == AlertState.FIRING)
+            == groups.stream().anyMatch(group -> group.alert() == AlertState.FIRING),
+        "it is firing and no group is, or the reverse",
+        answer);
+    require(
+        alert != AlertState.CLEAR
+            || groups.stream().allMatch(group -> group.alert() == AlertState.CLEAR),
+        "it is clear, and a group is not",
+        answer);
+  }
+
+  private void require(boolean kept, String complaint, Answer answer) {
+    if (!kept) {
+      throw new Violation(this, complaint + "\n  answer: " + answer);
+    }
+  }
+}

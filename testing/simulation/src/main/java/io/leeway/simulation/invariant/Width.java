@@ -1,0 +1,35 @@
+package io.leeway.simulation.invariant;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.model.metric.Range;
+import io.leeway.model.query.Bound;
+
+/**
+ * A bounded answer is no wider than its revision asks, and any other says why it is not bounded.
+ */
+final class Width implements Invariant {
+  @Override
+  public void check(Claim claim) {
+    Answer answer = claim.answer();
+    require(claim.isBounded() == (answer.reason() == null), "reason and status disagree", claim);
+    require(
+        (answer.status() == Status.UNAVAILABLE) == (answer.range() == null),
+        "range and status disagree",
+        claim);
+    if (claim.isBounded()) {
+      checkWidth(requireNonNull(answer.range()), claim);
+      answer.estimate().ranking().forEach(ranked -> checkWidth(ranked.range(), claim));
+    }
+  }
+
+  private void checkWidth(Range range, Claim claim) {
+    Bound bound = claim.query().bound();
+    boolean spansZero = range.lo() <= 0 && range.hi() >= 0;
+    double magnitude = spansZero ? 0 : Math.min(Math.abs(range.lo()), Math.abs(range.hi()));
+    double allowed = 2 * Math.max(bound.absolute(), bound.relative() * magnitude);
+    require(range.hi() - range.lo() <= allowed, "it is wider than " + allowed, claim);
+  }
+}

@@ -1,0 +1,172 @@
+package io.leeway.simulation.replay;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.CoordinatorApi;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.AnswerListener;
+import io.leeway.coordinator.answer.Notice;
+import io.leeway.model.metric.Range;
+import io.leeway.simulation.world.CoordinatorHost;
+import io.leeway.simulation.world.World;
+import io.leeway.workload.Workload;
+import io.leeway.workload.record.AnswerRow;
+import io.leeway.workload.record.NoticeRow;
+import io.leeway.workload.record.RecordFolder;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * The workload's clients. Like the real one, each leaves a coordinator that is not healthy, drops
+ * an answer older than its last, and withdraws one that has expired.
+ */
+final class Clients {
+  private static final long HEARTBEAT_US = 250_000;
+
+  /** How long a client waits for a coordinator that has gone quiet without closing its stream. */
+  private static final long PATIENCE_US = 800_000;
+
+  private final World world;
+  private final Map<String, Integer> clientByQuery;
+  private final Map<String, Answer> shown = new HashMap<>();
+  private final List<AnswerRow> answers = new ArrayList<>();
+  private final List<NoticeRow> notices = new ArrayList<>();
+  private final int[] turns = IntStream.range(0, Workload.CLIENTS).toArray();
+  private final long[] heardAtUs = new long[Workload.CLIENTS];
+
+  Clients(World world, Workload workload) {
+    this.world = world;
+    this.clientByQuery = workload.clientByQuery();
+  }
+
+  void start() {
+    Arrays.fill(heardAtUs, nowUs());
+    world
+        .timeline()
+        .every(HEARTBEAT_US, () -> IntStream.range(0, turns.length).forEach(this::checkOn));
+  }
+
+  AnswerListener answerListenerOf(CoordinatorHost host) {
+    return new AnswerListener() {
+      @Override
+      public void onAnswers(List<Answer> news) {
+        news.stream()
+            .filter(answer -> isWatchedAt(host, answer.query()))
+            .forEach(Clients.this::receive);
+      }
+
+      @Override
+      public void onNotice(Notice notice) {
+        if (isWatchedAt(host, notice.query())) {
+          receive(notice);
+        }
+      }
+
+      @Override
+      public void onDeleted(String query) {
+        if (isWatchedAt(host, query)) {
+          shown.remove(query);
+        }
+      }
+    };
+  }
+
+  void write(RecordFolder record) throws IOException {
+    record.answers().write(answers);
+    record.notices().write(notices);
+  }
+
+  private void checkOn(int client) {
+    CoordinatorHost host = coordinatorOf(client);
+    boolean quiet = host.isAlive() && !host.isRunning();
+    if (host.isHealthy()) {
+      heardAtUs[client] = nowUs();
+    } else if (!quiet || nowUs() - heardAtUs[client] >= PATIENCE_US) {
+      turns[client]++;
+      heardAtUs[client] = nowUs();
+      if (coordinatorOf(client).isHealthy()) {
+        resume(client, coordinatorOf(client).coordinatorApi());
+      }
+    }
+  }
+
+  private void resume(int client, CoordinatorApi coordinatorApi) {
+    for (StandingQuery query : coordinatorApi.catalog().queries().values()) {
+      if (clientOf(query.id()) == client) {
+        receive(coordinatorApi.latest(query));
+      }
+    }
+  }
+
+  private void receive(Answer answer) {
+    Answer last = shown.get(answer.query());
+    if (last != null && answer.timestampUs() < last.timestampUs()) {
+      return;
+    }
+    shown.put(answer.query(), answer);
+    Range range = answer.range();
+    answers.add(
+        new AnswerRow(
+            clientOf(answer.query()),
+            answer.query(),
+            answer.revision(),
+            nowUs(),
+            AnswerRow.Status.valueOf(answer.status().name()),
+            answer.timestampUs(),
+            range == null ? null : range.lo(),
+            range == null ? null : range.hi()));
+    if (range != null) {
+      world.timeline().at(answer.expiresUs(), () -> expire(answer));
+    }
+  }
+
+  private void expire(Answer answer) {
+    String query = answer.query();
+    if (answer.equals(shown.get(query))) {
+      answers.add(
+          new AnswerRow(
+              clientOf(query),
+              query,
+              null,
+              nowUs(),
+              AnswerRow.Status.UNAVAILABLE,
+              null,
+              null,
+              null));
+    }
+  }
+
+  private void receive(Notice notice) {
+    notices.add(
+        new NoticeRow(
+            clientOf(notice.query()),
+            notice.query(),
+            nowUs(),
+            notice.when().earliestUs(),
+            notice.when().latestUs(),
+            notice.atLeast() ? notice.value() : null,
+            notice.atLeast() ? null : notice.value()));
+  }
+
+  private boolean isWatchedAt(CoordinatorHost host, String query) {
+    return coordinatorOf(clientOf(query)) == host;
+  }
+
+  private int clientOf(String query) {
+    return requireNonNull(clientByQuery.get(query));
+  }
+
+  private CoordinatorHost coordinatorOf(int client) {
+    return world.coordinators().get(turns[client] % world.coordinators().size());
+  }
+
+  private long nowUs() {
+    return world.timeline().nowUs();
+  }
+}

@@ -1,0 +1,169 @@
+package io.leeway.simulation.replay;
+
+import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.Settings;
+import io.leeway.coordinator.allocation.Allocator;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.roster.Roster;
+import io.leeway.protocol.time.Timetable;
+import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.Timeline;
+import io.leeway.simulation.world.World;
+import io.leeway.simulation.world.Writes;
+import io.leeway.workload.Outline;
+import io.leeway.workload.Workload;
+import io.leeway.workload.files.Folders;
+import io.leeway.workload.judge.Judge;
+import io.leeway.workload.judge.Verdict;
+import io.leeway.workload.record.Applied;
+import io.leeway.workload.record.CatalogRow;
+import io.leeway.workload.record.RecordFolder;
+import io.leeway.workload.record.Run;
+import io.leeway.workload.record.TrafficRow;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+
+/** One run of a workload on a simulated cluster. */
+public final class Replay {
+  private static final long SECOND_US = 1_000_000;
+  private static final int MAX_ENROLMENT_SECONDS = 60;
+
+  /**
+   * How the cluster is set up.
+   *
+   * @param clockErrorUs what every host declares; their clocks are in fact right
+   * @param roundTripUs between a relay and a coordinator, on top of a local network's
+   */
+  public record Setup(
+      Allocator allocator, long clockErrorUs, Timetable timetable, long roundTripUs) {}
+
+  /**
+   * What a run showed. The breakdowns cover the verdict's window, in percent of streaming.
+   *
+   * @param messagesPercent all messages, by kind
+   * @param reportsPercent the reports into coordinators, by kind
+   */
+  public record Result(
+      Verdict verdict, Map<String, Double> messagesPercent, Map<String, Double> reportsPercent) {}
+
+  private final World world = new World(1);
+  private final Timeline timeline = world.timeline();
+  private final Writes writes = new Writes(world);
+  private final Traffic traffic = new Traffic();
+  private final Workload workload;
+  private final Outline outline;
+  private final Clients clients;
+  private final Deployment deployment;
+
+  private Replay(Workload workload, Setup setup) {
+    this.workload = workload;
+    this.outline = workload.outline();
+    this.clients = new Clients(world, workload);
+    this.deployment = new Deployment(world, workload, setup, clients);
+    world.network().lengthenUplinks(setup.roundTripUs());
+    world.network().tap(traffic);
+  }
+
+  /** Runs the workload and judges it, keeping no record. */
+  public static Result run(Workload workload, Setup setup) throws IOException {
+    Path scratch = Files.createTempDirectory("leeway-replay");
+    try {
+      return run(workload, setup, RecordFolder.create(scratch));
+    } finally {
+      Folders.delete(scratch);
+    }
+  }
+
+  /** Runs the workload, fills the record's folder, and judges it. */
+  public static Result run(Workload workload, Setup setup, RecordFolder record) throws IOException {
+    Replay replay = new Replay(workload, setup);
+    replay.enrolFleet(setup.timetable());
+    replay.play(record);
+    Outline outline = workload.outline();
+    double streamed = (double) workload.fleet().size() * (outline.steps() - outline.warmupSteps());
+    return new Result(
+        Judge.judge(workload, record),
+        replay.traffic.messagesPercent(streamed),
+        replay.traffic.reportsPercent(streamed));
+  }
+
+  private void enrolFleet(Timetable timetable) {
+    world.coordinators().forEach(Host::start);
+    writes.submit(new Command.Configure(new Settings(timetable, 0)), outcome -> {});
+    for (var declared : outline.metrics()) {
+      Metric metric =
+          new Metric(declared.name(), "", declared.min(), declared.max(), declared.resolution());
+      writes.submit(new Command.DeclareMetric(metric), outcome -> {});
+    }
+    timeline.runUntil(timeline.nowUs() + 2 * SECOND_US);
+    world.relays().forEach(Host::start);
+    timeline.runUntil(timeline.nowUs() + SECOND_US);
+    Arrays.stream(deployment.sourcesByPhase()).forEach(i -> deployment.source(i).start());
+    for (int second = 0; enrolled() < workload.fleet().size(); second++) {
+      if (second == MAX_ENROLMENT_SECONDS) {
+        throw new IllegalStateException("only " + enrolled() + " sources enrolled in a minute");
+      }
+      timeline.runUntil(timeline.nowUs() + SECOND_US);
+    }
+    // Starts part of the way through a beat, as a real run would.
+    timeline.runUntil(timeline.nowUs() + timetable.leaseUs() + 12_345);
+  }
+
+  private int enrolled() {
+    Roster roster = deployment.catalog().rosters().at(timeline.nowUs());
+    return roster == null ? 0 : roster.sources();
+  }
+
+  private void play(RecordFolder record) throws IOException {
+    long startUs = timeline.nowUs();
+    long endUs = startUs + outline.durationUs();
+    Operations operations = new Operations(timeline, writes, workload);
+    Faults faults = new Faults(world, workload, deployment);
+    List<TrafficRow> totals = new ArrayList<>(List.of(traffic.totals(startUs)));
+    operations.schedule(startUs, outline.stepUs());
+    faults.schedule(startUs);
+    clients.start();
+    timeline.every(SECOND_US, () -> totals.add(traffic.totals(timeline.nowUs())));
+    timeline.at(startUs + outline.warmupUs(), traffic::restartBreakdown);
+
+    feedValues(startUs, record.createApplied(outline.steps(), workload.fleet().size()));
+    timeline.runUntil(endUs);
+    if (outline.durationUs() % SECOND_US != 0) {
+      totals.add(traffic.totals(endUs));
+    }
+
+    record.writeRun(new Run(startUs, endUs, 0));
+    clients.write(record);
+    record.operations().write(operations.rows());
+    record.faults().write(faults.rows());
+    record.traffic().write(totals);
+    record
+        .catalog()
+        .write(
+            deployment.catalog().queries().values().stream()
+                .map(query -> new CatalogRow(query.id(), query.revision()))
+                .toList());
+  }
+
+  /**
+   * Values outnumber all events several times over, so they drive the timeline and are not on it.
+   */
+  private void feedValues(long startUs, Applied applied) {
+    int metrics = outline.metrics().size();
+    for (int step = 0; step < outline.steps(); step++) {
+      for (int source : deployment.sourcesByPhase()) {
+        timeline.runUntil(startUs + workload.dueUs(step, source));
+        long atUs = timeline.nowUs() - startUs;
+        applied.set(step, source, atUs, atUs);
+        for (int metric = 0; metric < metrics; metric++) {
+          deployment.source(source).set(metric, workload.values().get(step, source, metric));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package io.leeway.simulation.trial;
+
+import io.leeway.agent.SourceConfig;
+import io.leeway.model.metric.Metric;
+import io.leeway.simulation.world.RelayHost;
+import io.leeway.simulation.world.SourceHost;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** A random fleet: its metrics, its zones with their relays, and servers that come and go. */
+final class Fleet {
+  static final List<String> POOLS = List.of("a", "b", "c");
+
+  private static final List<Metric> METRICS =
+      List.of(
+          new Metric("egress", "Mbit/s", 10, 10_000, 0.1),
+          new Metric("errors", "%", 0, 100, 0.01),
+          new Metric("balance", "", -1_000, 1_000, 0.25),
+          new Metric("bytes", "B", 1e9, 1e12, 1_000));
+
+  private final TrialContext stage;
+  private final SeededRandom chance;
+  private final List<Metric> metrics;
+  private final List<String> zones = new ArrayList<>();
+  private final List<Server> servers = new ArrayList<>();
+  private int hosts;
+
+  Fleet(TrialContext stage, SeededRandom chance) {
+    this.stage = stage;
+    this.chance = chance;
+    this.metrics = chance.some(METRICS, 0.45);
+    int largestZone = chance.pick(List.of(2, 4, 4, 8, 14));
+    for (int left = chance.count(1, 5); left > 0; left--) {
+      String zone = openZone();
+      IntStream.range(0, chance.count(1, largestZone)).forEach(unused -> recruit(zone));
+    }
+  }
+
+  List<Metric> metrics() {
+    return metrics;
+  }
+
+  List<String> zones() {
+    return zones;
+  }
+
+  /** Twins aside, every server that there has ever been. */
+  List<Server> servers() {
+    return servers;
+  }
+
+  String openZone() {
+    String zone = "z" + (zones.size() + 1);
+    zones.add(zone);
+    for (int left = chance.of(0.85) ? 2 : 1; left > 0; left--) {
+      RelayHost relay = stage.world().addRelay(zone, Clocks.optionalErrorUs(chance));
+      Clocks.detune(relay, chance);
+      stage.timeline().after(chance.between(0, 1_000_000), relay::start);
+    }
+    return zone;
+  }
+
+  void recruit(String zone) {
+    Server server = newServer("s" + (servers.size() + 1), zone);
+    servers.add(server);
+    stage.timeline().after(chance.between(0, 1_000_000), server::revive);
+  }
+
+  /** Another server that has this one's id by mistake, and values of its own. */
+  Server twinOf(Server server) {
+    Server twin = newServer(server.id(), chance.of(0.7) ? server.zone() : chance.pick(zones));
+    twin.revive();
+    return twin;
+  }
+
+  /** Moves a server to a new address, and most likely to another pool. */
+  void reinstall(Server server) {
+    server.moveTo(newHost(server.id(), server.zone(), server.host().config().gauges()));
+  }
+
+  private Server newServer(String id, String zone) {
+    List<Metric> own = new ArrayList<>(metrics);
+    Collections.rotate(own, chance.count(0, own.size()));
+    SourceHost host = newHost(id, zone, own.stream().map(Metric::name).toList());
+    return new Server(stage, chance.split(), zone, own, host);
+  }
+
+  private SourceHost newHost(String id, String zone, List<String> gauges) {
+    SourceConfig.Builder config =
+        SourceConfig.builder(id).label("site", zone).historySlots(chance.pick(List.of(16, 128)));
+    if (chance.of(0.9)) {
+      config.label("pool", chance.pick(POOLS));
+    }
+    gauges.forEach(config::gauges);
+    stage.world().relaysOf(zone).forEach(relay -> config.relay(relay.address()));
+    Clocks.optionalErrorUs(chance).ifPresent(us -> config.clockError(Duration.ofNanos(us * 1_000)));
+    SourceHost host = stage.world().addSource(id + "@" + ++hosts, config.build());
+    Clocks.detune(host, chance);
+    stage.trace().note("adds", host, host.config());
+    return host;
+  }
+}

@@ -1,0 +1,151 @@
+package io.leeway.simulation.trial;
+
+import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.CoordinatorEntry;
+import io.leeway.catalog.state.Settings;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.time.Timetable;
+import io.leeway.simulation.invariant.RosterRetention;
+import io.leeway.simulation.world.Writes;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Whoever runs the cluster: grows and shrinks the fleet, drains, and changes the settings. */
+final class Operator {
+  private static final long TIDY_EVERY_US = 1_000_000;
+  private static final List<Long> LEASES_US = List.of(2_000_000L, 2_500_000L, 3_800_000L);
+
+  private final TrialContext stage;
+  private final SeededRandom chance;
+  private final Writes writes;
+  private final Fleet fleet;
+  private final Cluster cluster;
+  private final RosterRetention tenure;
+  private int unfinished;
+
+  Operator(TrialContext stage, SeededRandom chance, Writes writes, Fleet fleet, Cluster cluster) {
+    this.stage = stage;
+    this.chance = chance;
+    this.writes = writes;
+    this.fleet = fleet;
+    this.cluster = cluster;
+    this.tenure = new RosterRetention(stage.truth().catalogHistory());
+  }
+
+  /** Declares the metrics, calls back, and then gets on with a seeded choice of its chores. */
+  void start(Runnable whenDeclared) {
+    declare(fleet.metrics(), whenDeclared);
+    List<Runnable> chores =
+        chance.some(
+            List.of(
+                () -> fleet.recruit(chance.pick(fleet.zones())),
+                () -> fleet.recruit(fleet.openZone()),
+                () -> withServer(fleet::reinstall),
+                () -> withServer(server -> retire(server.id())),
+                () -> withServer(this::scrap),
+                () -> withServer(this::shutDown),
+                cluster::grow,
+                this::drain,
+                this::forget,
+                this::redeclare,
+                this::configure),
+            0.3);
+    stage.nowAndThen(
+        chance, chance.spreadUs(1_500_000, 30_000_000), () -> chance.pick(chores).run());
+    stage.timeline().every(TIDY_EVERY_US, this::tidyUp);
+  }
+
+  boolean isIdle() {
+    return unfinished == 0;
+  }
+
+  private void declare(List<Metric> metrics, Runnable done) {
+    if (metrics.isEmpty()) {
+      done.run();
+    } else {
+      submit(
+          new Command.DeclareMetric(metrics.get(0)),
+          () -> declare(metrics.subList(1, metrics.size()), done));
+    }
+  }
+
+  private void withServer(Consumer<Server> chore) {
+    Server server = chance.pick(fleet.servers());
+    if (server.isStaying() && server.host().isRunning()) {
+      chore.accept(server);
+    }
+  }
+
+  private void retire(String source) {
+    tenure.onDismissal(source);
+    submit(new Command.Retire(List.of(source)), () -> {});
+  }
+
+  /** It dies, and is missing from every answer until the calm. */
+  private void scrap(Server server) {
+    stage.trace().note("scraps", server.host());
+    server.go();
+  }
+
+  private void shutDown(Server server) {
+    stage.trace().note("shuts down", server.host());
+    tenure.onDismissal(server.id());
+    server.leave(
+        Math.min(chance.between(1_000_000, 8_000_000), stage.calmFromUs() - stage.nowUs()));
+  }
+
+  private void drain() {
+    submit(new Command.Drain(anyCoordinator(), chance.of(0.7)), () -> {});
+  }
+
+  /** Refused unless it has been evicted, and then a mistake, since it will be back. */
+  private void forget() {
+    submit(new Command.Forget(anyCoordinator()), () -> {});
+  }
+
+  private String anyCoordinator() {
+    return chance.pick(stage.world().coordinators()).config().id();
+  }
+
+  /** A new range or resolution changes the size of a tick, and so the meaning of every number. */
+  private void redeclare() {
+    Metric old = chance.pick(fleet.metrics());
+    double max = old.max() * chance.count(1, 2);
+    double resolution = old.resolution() / chance.count(1, 3);
+    Metric metric = new Metric(old.name(), old.unit(), old.min(), max, resolution);
+    submit(new Command.DeclareMetric(metric), () -> {});
+  }
+
+  private void configure() {
+    Timetable timetable = new Timetable(chance.pick(LEASES_US));
+    long retireAfterUs = chance.of(0.3) ? 2 * timetable.leaseUs() : 0;
+    submit(new Command.Configure(new Settings(timetable, retireAfterUs)), () -> {});
+  }
+
+  /** In the calm, does what only a person can: ends drains, and retires the dead and the twins. */
+  private void tidyUp() {
+    if (!stage.isCalm() || !isIdle()) {
+      return;
+    }
+    for (Server server : fleet.servers()) {
+      Zone zone = stage.catalog().rosters().zoneOf(server.id());
+      if (zone != null && !(server.isStaying() && zone.name().equals(server.zone()))) {
+        retire(server.id());
+      }
+    }
+    stage.catalog().placement().seats().stream()
+        .filter(CoordinatorEntry::draining)
+        .forEach(seat -> submit(new Command.Drain(seat.id(), false), () -> {}));
+  }
+
+  private void submit(Command command, Runnable done) {
+    unfinished++;
+    writes.submit(
+        command,
+        outcome -> {
+          unfinished--;
+          done.run();
+        });
+  }
+}

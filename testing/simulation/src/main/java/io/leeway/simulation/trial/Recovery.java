@@ -1,0 +1,137 @@
+package io.leeway.simulation.trial;
+
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.CoordinatorApi;
+import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Result;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.model.query.Alert;
+import io.leeway.model.query.Query;
+import io.leeway.model.query.Term;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.time.Timetable;
+import io.leeway.simulation.invariant.Violation;
+import io.leeway.simulation.truth.TrueValue;
+import io.leeway.simulation.world.CoordinatorHost;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/**
+ * Once faults have stopped, every coordinator comes to be healthy, the roster to be the fleet, and
+ * every query to be bounded, beat after beat.
+ */
+final class Recovery {
+  /** For messages still in flight, timeouts, and two changes of the roster one after the other. */
+  private static final int BEATS_TO_RECOVER = 10;
+
+  private static final int BEATS_TO_PROVE_IT = 3;
+
+  /** Past the verdict, and the slowest clock's idea of it. */
+  private static final long LOOK_AFTER_US = Timetable.DEADLINE_US + 150_000;
+
+  private final TrialContext stage;
+  private final Fleet fleet;
+  private final BooleanSupplier writesFinished;
+
+  Recovery(TrialContext stage, Fleet fleet, BooleanSupplier writesFinished) {
+    this.stage = stage;
+    this.fleet = fleet;
+    this.writesFinished = writesFinished;
+  }
+
+  /** Runs the world until it has recovered, allowing it so much longer than usual. */
+  void await(long graceUs) {
+    int goodBeats = 0;
+    while (goodBeats < BEATS_TO_PROVE_IT) {
+      long beatUs = stage.timetable().beatAfter(stage.nowUs());
+      stage.timeline().runUntil(beatUs + LOOK_AFTER_US);
+      Optional<String> complaint = complaints(beatUs).findFirst();
+      goodBeats = complaint.isEmpty() ? goodBeats + 1 : 0;
+      long deadlineUs =
+          stage.calmFromUs() + graceUs + BEATS_TO_RECOVER * stage.timetable().beatUs();
+      if (complaint.isPresent() && beatUs > deadlineUs) {
+        throw new Violation(
+            this, "faults stopped at " + stage.calmFromUs() + ", yet " + complaint.get());
+      }
+    }
+  }
+
+  private Stream<String> complaints(long beatUs) {
+    if (!writesFinished.getAsBoolean()) {
+      return Stream.of("a write is unacknowledged");
+    }
+    return Stream.concat(
+        fleet.servers().stream().flatMap(this::complaints),
+        stage.world().coordinators().stream().flatMap(host -> complaints(host, beatUs)));
+  }
+
+  private Stream<String> complaints(Server server) {
+    Zone zone = stage.catalog().rosters().zoneOf(server.id());
+    Member enrolled = zone == null ? null : zone.members().get(zone.positionOf(server.id()));
+    Member wanted =
+        server.isStaying() ? new Member(server.id(), server.host().config().labels()) : null;
+    return Objects.equals(enrolled, wanted)
+        ? Stream.empty()
+        : Stream.of("the roster has " + enrolled + " in place of " + wanted);
+  }
+
+  private Stream<String> complaints(CoordinatorHost host, long beatUs) {
+    CoordinatorApi coordinatorApi = host.coordinatorApi();
+    if (!host.isHealthy()) {
+      return Stream.of(host + " is not healthy: " + coordinatorApi.problem());
+    }
+    return stage.catalog().queries().values().stream()
+        .filter(query -> !isGood(coordinatorApi.latest(query), query, beatUs))
+        .map(query -> host + " answers " + query.query() + " with " + coordinatorApi.latest(query));
+  }
+
+  private boolean isGood(Answer answer, StandingQuery query, long beatUs) {
+    if (answer.timestampUs() < beatUs || answer.revision() != query.revision()) {
+      return false;
+    }
+    if (answer.status() == Status.BOUNDED
+        && !TrueValue.hasMembers(query.query(), stage.catalog().rosters().latest())) {
+      // An alert over no members is never decided.
+      return true;
+    }
+    return answer.groups().isEmpty()
+        ? isGood(answer.estimate(), query.query(), answer.timestampUs())
+        : answer.groups().stream()
+            .allMatch(
+                group ->
+                    isGood(
+                        group.estimate(),
+                        TrueValue.ofGroup(query.query(), group.labels()),
+                        answer.timestampUs()));
+  }
+
+  /** An alert that need not wait must be decided too. A ratio's members are its denominator's. */
+  private boolean isGood(Result estimate, Query query, long instantUs) {
+    if (estimate.status() == Status.BOUNDED) {
+      Alert alert = query.alert();
+      return alert == null
+          || alert.forUs() > 0
+          || estimate.alert() != AlertState.UNKNOWN
+          || isOnThreshold(query, alert, instantUs);
+    }
+    List<Term> terms = query.expression().terms();
+    Roster roster = stage.catalog().rosters().latest();
+    return estimate.reason() == Reason.NO_MEMBERS
+        && TrueValue.members(terms.get(terms.size() - 1), roster).findAny().isEmpty();
+  }
+
+  /** Intervals are rounded outwards, so none can tell which side such a value is on. */
+  private boolean isOnThreshold(Query query, Alert alert, long instantUs) {
+    BigDecimal level = new BigDecimal(alert.threshold().level());
+    return stage.truth().moments(query, instantUs).stream()
+        .allMatch(moment -> moment.isCertainly(value -> value.compareTo(level) == 0));
+  }
+}

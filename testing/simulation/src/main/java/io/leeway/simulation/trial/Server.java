@@ -1,0 +1,161 @@
+package io.leeway.simulation.trial;
+
+import io.leeway.model.metric.Metric;
+import io.leeway.model.metric.Ticks;
+import io.leeway.simulation.truth.Values;
+import io.leeway.simulation.world.SourceHost;
+import java.util.List;
+
+/** One member of the fleet: it makes values up, hands them to its agent, and records the truth. */
+final class Server {
+  /** In the calm, values change only this far from a beat, as a real collector's would. */
+  private static final long CLEARANCE_US = 500_000;
+
+  private final TrialContext stage;
+  private final SeededRandom chance;
+  private final String zone;
+  private final List<Metric> metrics;
+  private final List<Signal> signals;
+  private final Values.Series series;
+  private final long periodUs;
+  private SourceHost host;
+  private double surge = 1;
+  private int blackouts;
+  private int sleeps;
+  private boolean leaving;
+  private boolean gone;
+
+  /** The metrics are in the order of the host's gauges. */
+  Server(
+      TrialContext stage, SeededRandom chance, String zone, List<Metric> metrics, SourceHost host) {
+    this.stage = stage;
+    this.chance = chance;
+    this.zone = zone;
+    this.metrics = metrics;
+    this.signals = metrics.stream().map(metric -> new Signal(metric, chance)).toList();
+    this.series = stage.truth().values().open(host.config().id(), stage.nowUs());
+    this.periodUs = chance.between(100_000, 700_000);
+    this.host = host;
+    sample();
+    keepSampling();
+    sampleNearBeats();
+  }
+
+  String id() {
+    return host.config().id();
+  }
+
+  String zone() {
+    return zone;
+  }
+
+  SourceHost host() {
+    return host;
+  }
+
+  /** Whether it means to be on the roster. */
+  boolean isStaying() {
+    return !leaving && !gone;
+  }
+
+  /** Carries on with a new address, and perhaps new labels. */
+  void moveTo(SourceHost successor) {
+    host.kill();
+    host = successor;
+    host.start();
+    sample();
+  }
+
+  /** Asks to be retired, and goes when it has been, or when its patience ends. */
+  void leave(long patienceUs) {
+    leaving = true;
+    host.source().leave();
+    goWhenRetired(stage.nowUs() + patienceUs);
+  }
+
+  void go() {
+    if (!gone) {
+      gone = true;
+      host.kill();
+      series.end(stage.nowUs());
+    }
+  }
+
+  /** Restarts its agent, if it is still part of the fleet. */
+  void revive() {
+    if (!gone) {
+      host.start();
+    }
+  }
+
+  /** Each of these returns what ends it. */
+  Runnable surge(double factor) {
+    surge = factor;
+    sample();
+    return () -> surge = 1;
+  }
+
+  /**
+   * Its input fails: values are cleared, or are far out of range, too large for ticks, or infinite.
+   */
+  Runnable blackOut() {
+    blackouts++;
+    sample();
+    return () -> blackouts--;
+  }
+
+  /** Its whole host stands still, so nothing is measured. */
+  Runnable sleep() {
+    sleeps++;
+    return () -> sleeps--;
+  }
+
+  private void goWhenRetired(long deadlineUs) {
+    if (!host.source().isEnrolled() || stage.nowUs() >= deadlineUs) {
+      go();
+    } else {
+      stage.timeline().after(periodUs, () -> goWhenRetired(deadlineUs));
+    }
+  }
+
+  private void keepSampling() {
+    stage
+        .timeline()
+        .every(
+            periodUs,
+            () -> {
+              long beatUs = stage.timetable().beatAtOrBefore(stage.nowUs() + CLEARANCE_US);
+              if (!stage.isCalm() || stage.nowUs() > beatUs + CLEARANCE_US) {
+                sample();
+              }
+            });
+  }
+
+  /** Changes that fall within the doubt about a beat are what exposes a wrong idea of the time. */
+  private void sampleNearBeats() {
+    if (!stage.isCalm() && chance.of(0.9)) {
+      stage.timeline().at(stage.nearBeatUs(chance), this::sample);
+      stage.timeline().after(stage.timetable().beatUs(), this::sampleNearBeats);
+    }
+  }
+
+  private void sample() {
+    if (gone || sleeps > 0) {
+      return;
+    }
+    for (int gauge = 0; gauge < metrics.size(); gauge++) {
+      Metric metric = metrics.get(gauge);
+      double value = blackouts > 0 ? nonsense(metric) : signals.get(gauge).next(surge);
+      series.add(metric.name(), stage.nowUs(), value);
+      host.set(gauge, value);
+    }
+  }
+
+  private double nonsense(Metric metric) {
+    double far = 10 * (Math.abs(metric.min()) + Math.abs(metric.max()));
+    double huge = Ticks.LIMIT * metric.tick();
+    double size =
+        chance.pick(List.of(far, far, huge - metric.tick(), huge, 1e300, Double.POSITIVE_INFINITY));
+    return chance.of(0.4) ? Double.NaN : chance.pick(List.of(size, -size));
+  }
+}

@@ -1,0 +1,50 @@
+package io.leeway.simulation.trial;
+
+import io.leeway.catalog.state.Catalog;
+import io.leeway.protocol.time.Timetable;
+import io.leeway.simulation.truth.Truth;
+import io.leeway.simulation.world.Timeline;
+import io.leeway.simulation.world.World;
+
+/** What all the parts of a trial share. */
+record TrialContext(World world, Truth truth, Trace trace, long calmFromUs) {
+  Timeline timeline() {
+    return world.timeline();
+  }
+
+  long nowUs() {
+    return world.timeline().nowUs();
+  }
+
+  /** Whether faults and changes have stopped. */
+  boolean isCalm() {
+    return nowUs() >= calmFromUs;
+  }
+
+  Catalog catalog() {
+    return truth.catalogHistory().catalog();
+  }
+
+  Timetable timetable() {
+    return catalog().settings().timetable();
+  }
+
+  /** Repeats an action at random times, until the calm. */
+  void nowAndThen(SeededRandom chance, long meanGapUs, Runnable action) {
+    timeline()
+        .after(
+            chance.between(0, 2 * meanGapUs),
+            () -> {
+              if (!isCalm()) {
+                action.run();
+                nowAndThen(chance, meanGapUs, action);
+              }
+            });
+  }
+
+  /** A time within the next beat or two that is close to a beat, where the races are. */
+  long nearBeatUs(SeededRandom chance) {
+    long beatUs = timetable().beatAfter(nowUs() + Timetable.DEADLINE_US);
+    return beatUs + chance.sign() * chance.spreadUs(10, Timetable.DEADLINE_US);
+  }
+}

@@ -1,0 +1,151 @@
+package io.leeway.simulation.trial;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.Outcome;
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.AnswerListener;
+import io.leeway.coordinator.explain.QueryStatistics;
+import io.leeway.model.query.Query;
+import io.leeway.simulation.invariant.Durability;
+import io.leeway.simulation.world.CoordinatorHost;
+import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.Writes;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster's clients: they put, change, delete and list queries, and read their answers. */
+final class Users {
+  private static final int MAX_QUERIES = 12;
+
+  private final TrialContext stage;
+  private final SeededRandom chance;
+  private final Writes writes;
+  private final RandomQuery randomQuery;
+  private final Map<Host, AnswerListener> witnesses;
+  private final Durability durability = new Durability();
+  private final Map<String, RandomQuery.Question> questions = new HashMap<>();
+  private final Set<String> beingWritten = new HashSet<>();
+
+  Users(
+      TrialContext stage,
+      SeededRandom chance,
+      Writes writes,
+      Fleet fleet,
+      Map<Host, AnswerListener> witnesses) {
+    this.stage = stage;
+    this.chance = chance;
+    this.writes = writes;
+    this.randomQuery = new RandomQuery(fleet, chance);
+    this.witnesses = witnesses;
+  }
+
+  /** Call once the metrics are declared. */
+  void start() {
+    IntStream.rangeClosed(1, chance.count(2, MAX_QUERIES - 3)).forEach(n -> change("q" + n));
+    stage.nowAndThen(
+        chance,
+        chance.spreadUs(300_000, 10_000_000),
+        () -> change("q" + chance.count(1, MAX_QUERIES)));
+    stage.nowAndThen(chance, chance.spreadUs(300_000, 20_000_000), this::readFresh);
+    stage.nowAndThen(chance, 500_000, this::readLatest);
+    stage.nowAndThen(chance, 1_000_000, () -> list(anyCoordinator()));
+    stage.nowAndThen(chance, 10_000_000, this::explain);
+  }
+
+  boolean isIdle() {
+    return beingWritten.isEmpty();
+  }
+
+  /** Lists the queries as the API does, and holds the list to what has been acknowledged. */
+  void list(CoordinatorHost host) {
+    Consumer<Map<String, StandingQuery>> check = durability.onListing();
+    host.request(
+        coordinatorApi ->
+            coordinatorApi.whenCurrent(
+                current -> {
+                  if (current) {
+                    check.accept(coordinatorApi.catalog().queries());
+                  }
+                }));
+  }
+
+  private void change(String id) {
+    if (!beingWritten.add(id)) {
+      return;
+    }
+    if (!questions.containsKey(id) || chance.of(0.2)) {
+      questions.put(id, chance.of(0.2) ? anotherAsks() : randomQuery.question());
+    } else if (chance.of(0.25)) {
+      write(id, null);
+      return;
+    }
+    write(id, randomQuery.bound(requireNonNull(questions.get(id))));
+  }
+
+  /** Queries with the same expression share their work, which is worth provoking. */
+  private RandomQuery.Question anotherAsks() {
+    return questions.isEmpty()
+        ? randomQuery.question()
+        : chance.pick(List.copyOf(questions.values()));
+  }
+
+  private void write(String id, @Nullable Query query) {
+    Consumer<Outcome> acknowledge = durability.onWrite(id, query);
+    writes.submit(
+        query == null ? new Command.DeleteQuery(id) : new Command.PutQuery(id, query),
+        outcome -> {
+          acknowledge.accept(outcome);
+          beingWritten.remove(id);
+          if (!stage.isCalm()) {
+            list(anyCoordinator());
+          }
+        });
+  }
+
+  private void readFresh() {
+    String id = "q" + chance.count(1, MAX_QUERIES);
+    CoordinatorHost host = anyCoordinator();
+    stage.trace().note("asks", host, "to refresh", id);
+    host.request(coordinatorApi -> coordinatorApi.refresh(id));
+  }
+
+  /** An explanation promises nothing, but its probes must not disturb the answers. */
+  private void explain() {
+    Query query = randomQuery.bound(anotherAsks());
+    CoordinatorHost host = anyCoordinator();
+    stage.trace().note("asks", host, "to explain", query);
+    host.request(
+        coordinatorApi ->
+            coordinatorApi.canvass(
+                query,
+                canvass ->
+                    stage.trace().note(host, "explains", canvass.map(QueryStatistics::explain))));
+  }
+
+  /** A stream starts with the latest answers, so they are held to its order as well. */
+  private void readLatest() {
+    CoordinatorHost host = anyCoordinator();
+    host.request(
+        coordinatorApi -> {
+          List<Answer> latest =
+              coordinatorApi.catalog().queries().values().stream()
+                  .map(coordinatorApi::latest)
+                  .toList();
+          stage.trace().note("reads the latest answers at", host);
+          requireNonNull(witnesses.get(host)).onAnswers(latest);
+        });
+  }
+
+  private CoordinatorHost anyCoordinator() {
+    return chance.pick(stage.world().coordinators());
+  }
+}

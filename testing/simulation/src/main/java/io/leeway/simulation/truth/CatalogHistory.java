@@ -1,0 +1,140 @@
+package io.leeway.simulation.truth;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.catalog.state.Catalog;
+import io.leeway.catalog.state.CatalogReplica;
+import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.model.roster.Roster;
+import io.leeway.protocol.time.Timetable;
+import io.leeway.simulation.world.Timeline;
+import io.leeway.simulation.world.World;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** The catalog's whole history, from a replica that hears of each entry as it is committed. */
+public final class CatalogHistory implements CatalogReplica.Observer {
+  /** A revision of a query, and when it went out of force. */
+  public record Revision(StandingQuery standing, long untilUs) {}
+
+  private record Enrolment(Roster roster, long committedUs, long startUs) {}
+
+  private final Timeline timeline;
+  private final CatalogReplica replica;
+  private final List<Enrolment> enrolments = new ArrayList<>();
+  private final Map<String, List<Revision>> revisions = new HashMap<>();
+  private final NavigableMap<Long, Timetable> timetables = new TreeMap<>();
+  private final List<Consumer<Command>> followers = new ArrayList<>();
+
+  CatalogHistory(World world) {
+    this.timeline = world.timeline();
+    this.replica = world.log().witness(this);
+    enrolments.add(new Enrolment(Roster.EMPTY, Long.MIN_VALUE, Long.MIN_VALUE));
+    timetables.put(Long.MIN_VALUE, Timetable.DEFAULT);
+  }
+
+  /** With everything that has been committed. */
+  public Catalog catalog() {
+    return replica.catalog();
+  }
+
+  /** Tells of each command once it has been applied. */
+  public void follow(Consumer<Command> follower) {
+    followers.add(follower);
+  }
+
+  /**
+   * The roster that counted at an instant, by all that had been committed then. A change whose
+   * commit was delayed past its own beat alters the past, and then each version is listed.
+   */
+  public List<Roster> rostersAt(long instantUs) {
+    List<Roster> rosters = new ArrayList<>();
+    for (Enrolment enrolment : enrolments) {
+      if (enrolment.startUs() <= instantUs) {
+        if (enrolment.committedUs() <= instantUs) {
+          rosters.clear();
+        }
+        rosters.add(enrolment.roster());
+      }
+    }
+    return rosters;
+  }
+
+  /** Every roster that counted at some instant from one to another. */
+  public List<Roster> rostersBetween(long fromUs, long untilUs) {
+    List<Roster> rosters = rostersAt(fromUs);
+    enrolments.stream()
+        .filter(enrolment -> fromUs < enrolment.startUs() && enrolment.startUs() <= untilUs)
+        .forEach(enrolment -> rosters.add(enrolment.roster()));
+    return rosters;
+  }
+
+  /** Oldest first. */
+  public List<Revision> revisionsOf(String query) {
+    return revisions.getOrDefault(query, List.of());
+  }
+
+  public Optional<Revision> revisionOf(Answer answer) {
+    return revisionsOf(answer.query()).stream()
+        .filter(revision -> revision.standing().revision() == answer.revision())
+        .findAny();
+  }
+
+  /** Each timetable that has been in force since an instant. */
+  public Collection<Timetable> timetablesSince(long instantUs) {
+    return timetables.tailMap(requireNonNull(timetables.floorKey(instantUs))).values();
+  }
+
+  /** Of those, the one with the longest lease. */
+  public Timetable slowestTimetableSince(long instantUs) {
+    return Collections.max(
+        timetablesSince(instantUs), Comparator.comparingLong(Timetable::leaseUs));
+  }
+
+  @Override
+  public void onApplied(Command command) {
+    if (command instanceof Command.PutQuery put) {
+      noteQuery(put.id());
+    } else if (command instanceof Command.DeleteQuery delete) {
+      noteQuery(delete.id());
+    } else if (command instanceof Command.Configure) {
+      timetables.put(timeline.nowUs(), catalog().settings().timetable());
+    }
+    Roster latest = catalog().rosters().latest();
+    if (latest.version() != enrolments.get(enrolments.size() - 1).roster().version()) {
+      enrolments.add(new Enrolment(latest, timeline.nowUs(), catalog().rosters().latestStartUs()));
+    }
+    followers.forEach(follower -> follower.accept(command));
+  }
+
+  @Override
+  public void onReplaced() {
+    throw new IllegalStateException("a witness is given every entry");
+  }
+
+  private void noteQuery(String id) {
+    StandingQuery standing = catalog().queries().get(id);
+    List<Revision> history = revisions.computeIfAbsent(id, query -> new ArrayList<>());
+    Revision last = history.isEmpty() ? null : history.get(history.size() - 1);
+    if (last != null && last.untilUs() == Long.MAX_VALUE) {
+      if (last.standing().equals(standing)) {
+        return;
+      }
+      history.set(history.size() - 1, new Revision(last.standing(), timeline.nowUs()));
+    }
+    if (standing != null) {
+      history.add(new Revision(standing, Long.MAX_VALUE));
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package io.leeway.simulation.truth;
+
+import io.leeway.model.metric.Threshold;
+import io.leeway.model.query.Query;
+import io.leeway.model.query.Term;
+import io.leeway.model.reduction.Count;
+import io.leeway.model.reduction.Quantile;
+import io.leeway.model.reduction.Reduction;
+import io.leeway.model.reduction.TopK;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Roster;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** What a query means, worked out by brute force and with none of the system's arithmetic. */
+public final class TrueValue {
+  /** Holds any quotient that a double can equal, and tells every other one from a double. */
+  private static final MathContext QUOTIENTS = new MathContext(200);
+
+  private TrueValue() {}
+
+  /** The ids of the sources in a roster that the query ranges over. */
+  public static List<String> members(Query query, Roster roster) {
+    return query.expression().terms().stream()
+        .flatMap(term -> members(term, roster))
+        .map(Member::id)
+        .distinct()
+        .toList();
+  }
+
+  public static Stream<Member> members(Term term, Roster roster) {
+    return roster.zones().stream()
+        .flatMap(zone -> zone.members().stream())
+        .filter(member -> passes(member, term));
+  }
+
+  /** The labels of each group that has a member. */
+  public static Set<Map<String, String>> groups(Query query, Roster roster) {
+    List<String> by = query.expression().by();
+    return query.expression().terms().stream()
+        .flatMap(term -> members(term, roster))
+        .map(member -> by.stream().collect(Collectors.toMap(name -> name, member::label)))
+        .collect(Collectors.toSet());
+  }
+
+  /** What a query asks of one of its groups. */
+  public static Query ofGroup(Query query, Map<String, String> labels) {
+    return new Query(
+        query.expression().ofGroup(labels), query.alert(), query.bound(), query.everyUs());
+  }
+
+  /**
+   * The query's value when its members have these values, or empty if it then has none. For a ratio
+   * it is one of the sums, and for a ranking the value in its last place.
+   */
+  public static Optional<BigDecimal> of(Query query, Collection<Double> values) {
+    Reduction reduction = query.expression().terms().get(0).reduction();
+    return switch (query.aggregate()) {
+      case SUM -> Optional.of(sum(values));
+      case AVG -> quotient(sum(values), new BigDecimal(values.size()));
+      case MIN -> values.stream().min(Double::compare).map(BigDecimal::new);
+      case MAX -> values.stream().max(Double::compare).map(BigDecimal::new);
+      case QUANTILE -> quantile(((Quantile) reduction).q(), values);
+      case COUNT -> Optional.of(count(((Count) reduction).threshold(), values));
+      case TOPK -> lastPlace(((TopK) reduction).k(), Comparator.reverseOrder(), values);
+      case BOTTOMK -> lastPlace(((TopK) reduction).k(), Comparator.naturalOrder(), values);
+    };
+  }
+
+  public static boolean passes(BigDecimal value, Threshold threshold) {
+    int order = value.compareTo(new BigDecimal(threshold.level()));
+    return switch (threshold.operator()) {
+      case ABOVE -> order > 0;
+      case AT_LEAST -> order >= 0;
+      case BELOW -> order < 0;
+      case AT_MOST -> order <= 0;
+    };
+  }
+
+  static Optional<BigDecimal> quotient(BigDecimal dividend, BigDecimal divisor) {
+    return divisor.signum() == 0
+        ? Optional.empty()
+        : Optional.of(dividend.divide(divisor, QUOTIENTS));
+  }
+
+  /** Whether the query, or the numerator of a ratio, selects any source in any group. */
+  public static boolean hasMembers(Query query, Roster roster) {
+    return members(query.expression().terms().get(0), roster).findAny().isPresent();
+  }
+
+  private static BigDecimal count(Threshold threshold, Collection<Double> values) {
+    return new BigDecimal(
+        values.stream().filter(value -> passes(new BigDecimal(value), threshold)).count());
+  }
+
+  private static Optional<BigDecimal> lastPlace(
+      int k, Comparator<Double> order, Collection<Double> values) {
+    return values.stream().sorted(order).limit(k).max(order).map(BigDecimal::new);
+  }
+
+  /** The smallest value that at least that share of the values do not exceed. */
+  private static Optional<BigDecimal> quantile(BigDecimal share, Collection<Double> values) {
+    BigDecimal needed = share.multiply(new BigDecimal(values.size()));
+    List<Double> sorted = values.stream().sorted().toList();
+    return IntStream.range(0, sorted.size())
+        .filter(index -> new BigDecimal(index + 1).compareTo(needed) >= 0)
+        .mapToObj(index -> new BigDecimal(sorted.get(index)))
+        .findFirst();
+  }
+
+  private static boolean passes(Member member, Term term) {
+    return term.selector().matchers().stream()
+        .allMatch(matcher -> matcher.accepts(member.label(matcher.label())));
+  }
+
+  private static BigDecimal sum(Collection<Double> values) {
+    return values.stream().map(BigDecimal::new).reduce(BigDecimal.ZERO, BigDecimal::add);
+  }
+}

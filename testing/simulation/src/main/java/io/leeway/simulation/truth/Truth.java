@@ -1,0 +1,74 @@
+package io.leeway.simulation.truth;
+
+import io.leeway.model.metric.Metric;
+import io.leeway.model.query.Query;
+import io.leeway.model.query.Term;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Roster;
+import io.leeway.protocol.time.TimeInterval;
+import io.leeway.simulation.world.Timeline;
+import io.leeway.simulation.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/** Everything that answers are checked against. */
+public record Truth(
+    Timeline timeline, Values values, CatalogHistory catalogHistory, ReceptionLog hearing) {
+  /** Starts recording. Call it before anything happens in the world. */
+  public static Truth of(World world) {
+    ReceptionLog hearing = new ReceptionLog(world.timeline());
+    world.network().tap(hearing);
+    return new Truth(world.timeline(), new Values(), new CatalogHistory(world), hearing);
+  }
+
+  public long nowUs() {
+    return timeline.nowUs();
+  }
+
+  /**
+   * How things stood at an instant. There is one account of that, unless twins give an id two
+   * values or the roster was changed after the event; an answer must then be true to one of them.
+   */
+  public List<MemberValues> moments(Query query, long instantUs) {
+    List<MemberValues> moments = new ArrayList<>();
+    for (Roster roster : catalogHistory.rostersAt(instantUs)) {
+      List<Term> terms = query.expression().terms();
+      List<MemberValues> first = moments(query, terms.get(0), roster, instantUs);
+      if (query.expression().isRatio()) {
+        for (MemberValues denominator : moments(query, terms.get(1), roster, instantUs)) {
+          first.forEach(numerator -> moments.add(numerator.over(denominator)));
+        }
+      } else {
+        moments.addAll(first);
+      }
+    }
+    return moments;
+  }
+
+  /** Whether a source held a value that passes the test. */
+  public boolean reached(String source, Metric metric, TimeInterval when, Predicate<Double> test) {
+    return values.held(source, metric.name(), when.earliestUs(), when.latestUs()).stream()
+        .anyMatch(value -> !value.isNaN() && test.test(value));
+  }
+
+  private List<MemberValues> moments(Query query, Term term, Roster roster, long instantUs) {
+    int index = roster.metricIndex(term.metric());
+    if (index < 0) {
+      return List.of();
+    }
+    Metric metric = roster.metrics().get(index);
+    List<MemberValues> moments = List.of(new MemberValues(query, metric, new TreeMap<>(), null));
+    for (String member : TrueValue.members(term, roster).map(Member::id).toList()) {
+      List<Double> held = values.held(member, metric.name(), instantUs, instantUs);
+      List<MemberValues> forks = new ArrayList<>(moments);
+      for (Double twin : held.subList(1, held.size())) {
+        moments.forEach(moment -> forks.add(moment.with(member, twin)));
+      }
+      moments.forEach(moment -> moment.values().put(member, held.get(0)));
+      moments = forks;
+    }
+    return moments;
+  }
+}

@@ -1,0 +1,74 @@
+package io.leeway.simulation.world;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.coordinator.Coordinator;
+import io.leeway.coordinator.CoordinatorApi;
+import io.leeway.coordinator.CoordinatorConfig;
+import io.leeway.coordinator.answer.AnswerListener;
+import io.leeway.coordinator.failure.FailureListener;
+import io.leeway.protocol.time.StateMachine;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a coordinator. It keeps nothing on disk, so every restart is one with an empty disk. */
+public final class CoordinatorHost extends Host {
+  private final CoordinatorConfig config;
+  private final Function<CoordinatorHost, AnswerListener> answerListenerOfEachLife;
+  private @Nullable Coordinator coordinator;
+
+  CoordinatorHost(
+      World world,
+      CoordinatorConfig config,
+      Function<CoordinatorHost, AnswerListener> answerListenerOfEachLife) {
+    super(world, config.id());
+    this.config = config;
+    this.answerListenerOfEachLife = answerListenerOfEachLife;
+    world.network().listen(config.address(), this);
+  }
+
+  public CoordinatorConfig config() {
+    return config;
+  }
+
+  @Override
+  public OptionalLong declaredClockErrorUs() {
+    return OptionalLong.of(config.clockErrorUs());
+  }
+
+  /** The coordinator in its latest life, to look at. Use {@link #request} to have it act. */
+  public CoordinatorApi coordinatorApi() {
+    return coordinator().coordinatorApi();
+  }
+
+  /** Whether a client would stay with it. */
+  public boolean isHealthy() {
+    return isRunning() && coordinatorApi().problem() == null;
+  }
+
+  /** Does what the HTTP API would: at once, or when a paused process wakes, or never. */
+  public void request(Consumer<CoordinatorApi> request) {
+    program().handle(() -> request.accept(coordinatorApi()));
+  }
+
+  @Override
+  StateMachine boot(SimulatedProcess life, RandomGenerator random) {
+    coordinator =
+        new Coordinator(
+            config,
+            clock(),
+            random,
+            world.network().dialer(life, this::coordinator),
+            world.log().connect(life, () -> coordinator().logListener()),
+            answerListenerOfEachLife.apply(this),
+            FailureListener.RETHROW);
+    return coordinator;
+  }
+
+  Coordinator coordinator() {
+    return requireNonNull(coordinator);
+  }
+}

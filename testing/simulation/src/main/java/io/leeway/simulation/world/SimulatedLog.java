@@ -1,0 +1,160 @@
+package io.leeway.simulation.world;
+
+import io.leeway.catalog.state.CatalogLog;
+import io.leeway.catalog.state.CatalogReplica;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.function.Supplier;
+
+/**
+ * The catalog's log, as unhelpful as {@link CatalogLog} allows: it can be late, deaf or slow to
+ * tell, append an entry twice, and replace its past with a snapshot. It never loses a committed
+ * entry; that ZooKeeper does not is tested with real processes.
+ */
+public final class SimulatedLog {
+  private static final Conditions HEALTHY = Conditions.delayed(500, 2_000);
+
+  /** The ways between a coordinator and the log. */
+  public enum Way {
+    WRITING,
+    READING
+  }
+
+  private record Impairment(BiPredicate<Host, Way> route, Conditions conditions) {}
+
+  private final World world;
+  private final List<byte[]> entries = new ArrayList<>();
+  private final List<Session> sessions = new ArrayList<>();
+  private final List<CatalogLog.Listener> witnesses = new ArrayList<>();
+  private final List<Impairment> impairments = new ArrayList<>();
+  private int snapshotIndex;
+  private byte[] snapshot = {};
+
+  SimulatedLog(World world) {
+    this.world = world;
+  }
+
+  /** A replica that hears of each entry at the very moment that it is committed. Only read it. */
+  public CatalogReplica witness(CatalogReplica.Observer observer) {
+    HostClock clock = new HostClock(world.timeline(), 0);
+    CatalogReplica replica = new CatalogReplica(new Unwritable(), clock, world.random(), observer);
+    witnesses.add(replica);
+    return replica;
+  }
+
+  /**
+   * Writes are treated as datagrams are, so they may be lost, repeated or overtaken. Reading is in
+   * order, and only ever late. Returns what lifts the conditions.
+   */
+  public Runnable impair(BiPredicate<Host, Way> route, Conditions conditions) {
+    Impairment impairment = new Impairment(route, conditions);
+    impairments.add(impairment);
+    return () -> impairments.remove(impairment);
+  }
+
+  /** Drops every entry so far, in favour of a snapshot of their result. */
+  public void compact(byte[] state) {
+    snapshotIndex = entries.size();
+    snapshot = state;
+  }
+
+  CatalogLog connect(SimulatedProcess program, Supplier<CatalogLog.Listener> listener) {
+    sessions.removeIf(session -> !session.program.isAlive());
+    Session session = new Session(program, listener);
+    sessions.add(session);
+    session.announce();
+    return session;
+  }
+
+  private void commit(byte[] entry) {
+    entries.add(entry);
+    witnesses.forEach(witness -> witness.onEntry(entries.size(), entry));
+    sessions.forEach(Session::announce);
+  }
+
+  private static final class Unwritable implements CatalogLog {
+    @Override
+    public void append(byte[] entry) {}
+
+    @Override
+    public void confirm(long token) {}
+
+    @Override
+    public void compact(long index, byte[] snapshot) {}
+  }
+
+  private final class Session implements CatalogLog {
+    private final SimulatedProcess program;
+    private final Supplier<Listener> listener;
+    private final Pipe news = new Pipe(world, () -> conditions(Way.READING));
+    private int delivered;
+    private long confirmedToken;
+
+    Session(SimulatedProcess program, Supplier<Listener> listener) {
+      this.program = program;
+      this.listener = listener;
+    }
+
+    @Override
+    public void append(byte[] entry) {
+      write(() -> commit(entry));
+    }
+
+    @Override
+    public void confirm(long token) {
+      write(
+          () -> {
+            announce();
+            news.send(() -> program.handle(() -> deliverToken(token)));
+          });
+    }
+
+    @Override
+    public void compact(long index, byte[] state) {
+      if (index > snapshotIndex) {
+        snapshotIndex = Math.toIntExact(index);
+        snapshot = state;
+      }
+    }
+
+    void announce() {
+      int committed = entries.size();
+      news.send(() -> program.handle(() -> deliverUpTo(committed)));
+    }
+
+    private void write(Runnable arrival) {
+      Conditions conditions = conditions(Way.WRITING);
+      if (!conditions.loses(world.random())) {
+        for (int copies = conditions.copies(world.random()); copies > 0; copies--) {
+          world.timeline().after(conditions.drawDelayUs(world.random()), arrival);
+        }
+      }
+    }
+
+    private void deliverUpTo(int index) {
+      if (delivered < Math.min(index, snapshotIndex)) {
+        delivered = snapshotIndex;
+        listener.get().onSnapshot(delivered, snapshot);
+      }
+      while (delivered < index) {
+        delivered++;
+        listener.get().onEntry(delivered, entries.get(delivered - 1));
+      }
+    }
+
+    private void deliverToken(long token) {
+      if (token > confirmedToken) {
+        confirmedToken = token;
+        listener.get().onCurrent(token);
+      }
+    }
+
+    private Conditions conditions(Way way) {
+      return impairments.stream()
+          .filter(impairment -> impairment.route().test(program.host(), way))
+          .map(Impairment::conditions)
+          .reduce(HEALTHY, Conditions::plus);
+    }
+  }
+}

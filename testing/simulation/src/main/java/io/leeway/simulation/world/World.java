@@ -1,0 +1,104 @@
+package io.leeway.simulation.world;
+
+import io.leeway.agent.SourceConfig;
+import io.leeway.coordinator.CoordinatorConfig;
+import io.leeway.coordinator.allocation.Allocator;
+import io.leeway.coordinator.answer.AnswerListener;
+import io.leeway.protocol.time.Timetable;
+import io.leeway.relay.RelayConfig;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+
+/** Everything that one simulation consists of. A host that is added waits to be started. */
+public final class World {
+  /** An arbitrary time of the right size: early in 2027, and a whole number of default beats. */
+  public static final long START_US = 1_800_000_000_000_000L;
+
+  private static final int COORDINATOR_PORT = 7410;
+  private static final long COORDINATOR_HEAP_BYTES = 8L << 30;
+  private static final int HTTP_PORT = 7480;
+
+  private final Timeline timeline = new Timeline(START_US);
+  private final SplittableRandom random;
+  private final Network network;
+  private final SimulatedLog log = new SimulatedLog(this);
+  private final List<CoordinatorHost> coordinators = new ArrayList<>();
+  private final List<RelayHost> relays = new ArrayList<>();
+
+  public World(long seed) {
+    this.random = new SplittableRandom(seed);
+    this.network = new Network(timeline, random);
+  }
+
+  public Timeline timeline() {
+    return timeline;
+  }
+
+  public Network network() {
+    return network;
+  }
+
+  public SimulatedLog log() {
+    return log;
+  }
+
+  public List<CoordinatorHost> coordinators() {
+    return Collections.unmodifiableList(coordinators);
+  }
+
+  public List<RelayHost> relays() {
+    return Collections.unmodifiableList(relays);
+  }
+
+  public List<RelayHost> relaysOf(String zone) {
+    return relays.stream().filter(relay -> relay.zone().equals(zone)).toList();
+  }
+
+  public CoordinatorHost addCoordinator(
+      long clockErrorUs,
+      Allocator allocator,
+      Function<CoordinatorHost, AnswerListener> answerListener) {
+    return addCoordinator(clockErrorUs, Timetable.SPREAD_US, allocator, answerListener);
+  }
+
+  public CoordinatorHost addCoordinator(
+      long clockErrorUs,
+      long spreadUs,
+      Allocator allocator,
+      Function<CoordinatorHost, AnswerListener> answerListener) {
+    String id = "c" + (coordinators.size() + 1);
+    CoordinatorConfig config =
+        new CoordinatorConfig(
+            id,
+            id + ":" + COORDINATOR_PORT,
+            id + ":" + HTTP_PORT,
+            clockErrorUs,
+            spreadUs,
+            allocator,
+            COORDINATOR_HEAP_BYTES);
+    CoordinatorHost host = new CoordinatorHost(this, config, answerListener);
+    coordinators.add(host);
+    return host;
+  }
+
+  /** The relay is told of the coordinators that have been added so far. */
+  public RelayHost addRelay(String zone, OptionalLong clockErrorUs) {
+    String id = zone + "-relay" + (relaysOf(zone).size() + 1);
+    List<String> addresses = coordinators.stream().map(host -> host.config().address()).toList();
+    RelayHost host = new RelayHost(this, new RelayConfig(zone, id, addresses, clockErrorUs));
+    relays.add(host);
+    return host;
+  }
+
+  public SourceHost addSource(String name, SourceConfig config) {
+    return new SourceHost(this, name, config);
+  }
+
+  SplittableRandom random() {
+    return random;
+  }
+}

@@ -1,0 +1,77 @@
+package io.leeway.simulation.scenario;
+
+import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
+import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.catalog.state.Command;
+import io.leeway.coordinator.explain.Explanation;
+import io.leeway.coordinator.explain.Explanation.Cost;
+import io.leeway.model.query.Query;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The scene's eight sources hold 100 to 110, and are spread over three coordinators. */
+class ExplainTest {
+  private final ScenarioCluster scene = new ScenarioCluster();
+
+  @Test
+  void aTightBoundCostsMostReportsAndALooserOneFewer() {
+    Explanation explained = explain("sum(load) within 0.1%");
+
+    List<Double> costs = explained.costs().stream().map(Cost::reportsPerS).toList();
+    assertThat(explained.measured()).isEqualTo(8);
+    assertThat(costs.get(0))
+        .isBetween(0.5 * explained.unfilteredReportsPerS(), explained.unfilteredReportsPerS());
+    assertThat(costs).isSortedAccordingTo(Comparator.reverseOrder()).doesNotHaveDuplicates();
+    assertThat(explained.clockShare()).isLessThan(0.01);
+  }
+
+  /** With no queries nothing is passed on, so only a probe can bring the news. */
+  @ParameterizedTest
+  @ValueSource(longs = {20_000, 400_000, 1_000_000})
+  void itUsesTheLatestReadingsWheneverInTheBeatItIsAsked(long pastBeatUs) {
+    Stream.of("all", "a", "b", "c", "d").forEach(id -> scene.submit(new Command.DeleteQuery(id)));
+    scene.run(4 * BEAT_US);
+    holdOverTwoBeats("d2", 900);
+    scene.run(pastBeatUs);
+
+    assertThat(explain("topk(1, load) within 1").costliest().get(0).value())
+        .isBetween(899.9, 900.1);
+  }
+
+  @Test
+  void aValueThatChangesOnTheBeatSpendsWidthOnClockError() {
+    holdOverTwoBeats("a1", 100);
+    scene.set("a1", 200);
+    scene.run(SECOND_US / 5);
+
+    assertThat(explain("sum(load) within 10").clockShare()).isBetween(4.9, 5.1);
+  }
+
+  /** Overrides the scene's own values just before each beat, and ends on the second. */
+  private void holdOverTwoBeats(String source, double value) {
+    for (int beat = 0; beat < 2; beat++) {
+      scene.runPastBeat(-SECOND_US / 10);
+      scene.set(source, value);
+      scene.runPastBeat(0);
+    }
+  }
+
+  private Explanation explain(String query) {
+    List<Explanation> explained = new ArrayList<>();
+    scene
+        .ownerOf("a")
+        .request(
+            coordinatorApi ->
+                coordinatorApi.canvass(
+                    Query.parse(query), canvass -> explained.add(canvass.orElseThrow().explain())));
+    scene.run(SECOND_US);
+    return explained.get(0);
+  }
+}

@@ -1,0 +1,190 @@
+package io.leeway.simulation.scenario;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.agent.SourceConfig;
+import io.leeway.catalog.state.Catalog;
+import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.Outcome;
+import io.leeway.coordinator.CoordinatorApi;
+import io.leeway.coordinator.allocation.Allocator;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.AnswerListener;
+import io.leeway.coordinator.answer.Notice;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.query.Query;
+import io.leeway.protocol.time.Timetable;
+import io.leeway.simulation.invariant.InvariantChecker;
+import io.leeway.simulation.truth.Truth;
+import io.leeway.simulation.truth.Values;
+import io.leeway.simulation.world.CoordinatorHost;
+import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.SourceHost;
+import io.leeway.simulation.world.World;
+import io.leeway.simulation.world.Writes;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/**
+ * A fixed cluster for scripted stories: three coordinators, and sites a to d with two sources each.
+ * Each site has a query of its own name, and "all" covers the fleet. Every invariant is checked.
+ */
+final class ScenarioCluster {
+  static final long SECOND_US = 1_000_000;
+  static final long BEAT_US = Timetable.DEFAULT.beatUs();
+
+  private static final Metric LOAD = new Metric("load", "", 0, 1_000, 0.1);
+  private static final List<String> SITES = List.of("a", "b", "c", "d");
+  private static final long CLOCK_ERROR_US = 1_000;
+
+  /** An answer, and who gave it when. */
+  record Told(Host by, long atUs, Answer answer) {}
+
+  final World world = new World(1);
+  private final Truth truth = Truth.of(world);
+  private final Writes writes = new Writes(world);
+  private final Map<String, SourceHost> sources = new HashMap<>();
+  private final Map<String, Values.Series> series = new HashMap<>();
+  private final Map<Host, AnswerListener> audiences = new HashMap<>();
+  private final List<Told> told = new ArrayList<>();
+
+  /** Returns once everything is bounded, a second after a beat. */
+  ScenarioCluster() {
+    IntStream.range(0, 3).forEach(unused -> addCoordinator());
+    submit(new Command.DeclareMetric(LOAD));
+    SITES.forEach(this::addSite);
+    run(3 * BEAT_US);
+    put("all", "sum(load) within 1%");
+    SITES.forEach(site -> put(site, "max(load{site=\"" + site + "\"}) within 1"));
+    run(5 * BEAT_US + SECOND_US);
+  }
+
+  CoordinatorHost addCoordinator() {
+    CoordinatorHost host = world.addCoordinator(CLOCK_ERROR_US, Allocator.POOLED, this::listenTo);
+    host.start();
+    return host;
+  }
+
+  SourceHost source(String id) {
+    return requireNonNull(sources.get(id));
+  }
+
+  Catalog catalog() {
+    return truth.catalogHistory().catalog();
+  }
+
+  CoordinatorHost ownerOf(String site) {
+    int zone = requireNonNull(catalog().rosters().zoneNamed(site)).number();
+    return world.coordinators().stream()
+        .filter(host -> catalog().placement().owns(host.config().id(), zone))
+        .findAny()
+        .orElseThrow();
+  }
+
+  long nowUs() {
+    return world.timeline().nowUs();
+  }
+
+  void submit(Command command) {
+    writes.submit(command, outcome -> assertThat(outcome.kind()).isEqualTo(Outcome.Kind.DONE));
+  }
+
+  /** Lets time pass, and returns the answers given meanwhile. */
+  List<Told> run(long forUs) {
+    told.clear();
+    world.timeline().runUntil(nowUs() + forUs);
+    return List.copyOf(told);
+  }
+
+  /** Lets time pass until it is so long after the next beat. */
+  List<Told> runPastBeat(long byUs) {
+    return run(Timetable.DEFAULT.beatAfter(nowUs()) + byUs - nowUs());
+  }
+
+  void set(String source, double value) {
+    requireNonNull(series.get(source)).add(LOAD.name(), nowUs(), value);
+    source(source).set(0, value);
+  }
+
+  /** Reads a query's latest answer, and checks it like any other. */
+  Answer read(CoordinatorHost host, String query) {
+    CoordinatorApi coordinatorApi = host.coordinatorApi();
+    Answer answer =
+        coordinatorApi.latest(requireNonNull(coordinatorApi.catalog().queries().get(query)));
+    requireNonNull(audiences.get(host)).onAnswers(List.of(answer));
+    return answer;
+  }
+
+  void put(String id, String query) {
+    submit(new Command.PutQuery(id, Query.parse(query)));
+  }
+
+  private void addSite(String site) {
+    world.addRelay(site, OptionalLong.empty()).start();
+    world.addRelay(site, OptionalLong.empty()).start();
+    addSource(site + 1, site);
+    addSource(site + 2, site);
+  }
+
+  /** A second agent with the id of another. */
+  void addTwin(String id) {
+
+    SourceHost twin = world.addSource(id, source(id).config());
+    twin.start();
+    twin.set(0, 100);
+    truth.values().open(id, nowUs()).add(LOAD.name(), nowUs(), 100);
+  }
+
+  /** Starts an agent with a steady value, and a label that tells this run of it from others. */
+  SourceHost startRun(String id, String site, int run) {
+    SourceConfig.Builder config =
+        SourceConfig.builder(id).label("site", site).label("run", "r" + run).gauges(LOAD.name());
+    world.relaysOf(site).forEach(relay -> config.relay(relay.address()));
+    SourceHost host = world.addSource(id, config.build());
+    host.start();
+    host.set(0, 100);
+    truth.values().open(id, nowUs()).add(LOAD.name(), nowUs(), 100);
+    return host;
+  }
+
+  private void addSource(String id, String site) {
+    SourceConfig.Builder config = SourceConfig.builder(id).label("site", site).gauges(LOAD.name());
+    world.relaysOf(site).forEach(relay -> config.relay(relay.address()));
+    SourceHost host = world.addSource(id, config.build());
+    series.put(id, truth.values().open(id, nowUs()));
+    SplittableRandom random = new SplittableRandom(id.hashCode());
+    Runnable sample = () -> set(id, random.nextDouble(100, 110));
+    // Half-way between beats, so that doubt about the time costs no width.
+    world.timeline().after(BEAT_US / 2, () -> world.timeline().every(BEAT_US, sample));
+    sources.put(id, host);
+    host.start();
+  }
+
+  private AnswerListener listenTo(Host host) {
+    InvariantChecker witness = new InvariantChecker(truth);
+    audiences.put(host, witness);
+    return new AnswerListener() {
+      @Override
+      public void onAnswers(List<Answer> answers) {
+        witness.onAnswers(answers);
+        answers.forEach(answer -> told.add(new Told(host, nowUs(), answer)));
+      }
+
+      @Override
+      public void onNotice(Notice notice) {
+        witness.onNotice(notice);
+      }
+
+      @Override
+      public void onDeleted(String query) {
+        witness.onDeleted(query);
+      }
+    };
+  }
+}

@@ -1,0 +1,187 @@
+package io.leeway.simulation.script;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.agent.SourceConfig;
+import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.Outcome;
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.allocation.Allocator;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.AnswerListener;
+import io.leeway.coordinator.answer.Notice;
+import io.leeway.model.metric.Metric;
+import io.leeway.protocol.time.Timetable;
+import io.leeway.simulation.invariant.InvariantChecker;
+import io.leeway.simulation.truth.Truth;
+import io.leeway.simulation.truth.Values;
+import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.SourceHost;
+import io.leeway.simulation.world.World;
+import io.leeway.simulation.world.Writes;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.TreeSet;
+
+/**
+ * Three coordinators, and the sites and sources that a script adds. Between commands it is halfway
+ * from one beat's verdict to the next beat. Every invariant is checked throughout.
+ */
+final class Installation {
+  private static final long CLOCK_ERROR_US = 1_000;
+  private static final long REST_US = 1_000_000;
+  private static final long MOMENT_US = 20_000;
+
+  /** For a new source or metric to be enrolled, heard and given its filters. */
+  private static final int BEATS_TO_JOIN = 5;
+
+  private record Server(SourceHost host, Values.Series series, Map<String, Double> values) {}
+
+  private final World world = new World(1);
+  private final Truth truth = Truth.of(world);
+  private final Writes writes = new Writes(world);
+  private final List<String> metrics = new ArrayList<>();
+  private final Map<String, Server> servers = new HashMap<>();
+  private final Map<String, Runnable> cuts = new HashMap<>();
+  private final Set<String> notices = new TreeSet<>();
+
+  Installation() {
+    for (int i = 0; i < 3; i++) {
+      world.addCoordinator(CLOCK_ERROR_US, Allocator.POOLED, this::listenTo).start();
+    }
+    runBeats(2);
+  }
+
+  void declare(Metric metric) {
+    metrics.add(metric.name());
+    submit(new Command.DeclareMetric(metric));
+  }
+
+  /** Each pair gives a label or, if it names a metric, a first value. Each site is a zone. */
+  void enrol(String id, Map<String, String> pairs) {
+    String site = requireNonNull(pairs.get("site"), "a source needs a site");
+    if (world.relaysOf(site).isEmpty()) {
+      world.addRelay(site, OptionalLong.empty()).start();
+    }
+    SourceConfig.Builder config =
+        SourceConfig.builder(id).relay(world.relaysOf(site).get(0).address());
+    metrics.forEach(config::gauges);
+    pairs.keySet().stream()
+        .filter(name -> !metrics.contains(name))
+        .forEach(name -> config.label(name, requireNonNull(pairs.get(name))));
+    SourceHost host = world.addSource(id, config.build());
+    servers.put(id, new Server(host, truth.values().open(id, nowUs()), new HashMap<>()));
+    host.start();
+    metrics.stream()
+        .filter(pairs::containsKey)
+        .forEach(name -> set(id, name, Double.parseDouble(pairs.get(name))));
+    runBeats(BEATS_TO_JOIN);
+  }
+
+  void set(String id, String metric, double value) {
+    Server server = server(id);
+    server.values().put(metric, value);
+    server.series().add(metric, nowUs(), value);
+    server.host().set(metrics.indexOf(metric), value);
+  }
+
+  /** The value comes and goes between two beats. */
+  void spike(String id, String metric, double value) {
+    double usual = requireNonNull(server(id).values().get(metric));
+    set(id, metric, value);
+    world.timeline().runUntil(nowUs() + MOMENT_US);
+    set(id, metric, usual);
+  }
+
+  void cut(String id) {
+    Host host = server(id).host();
+    cuts.put(id, world.network().impair((from, to) -> from == host || to == host, Conditions.CUT));
+  }
+
+  void mend(String id) {
+    requireNonNull(cuts.remove(id)).run();
+  }
+
+  /** The servers are switched off too, or they would enrol again. */
+  void retire(List<String> ids) {
+    ids.forEach(id -> server(id).host().kill());
+    submit(new Command.Retire(ids));
+  }
+
+  /** All at once, so that none remembers anything. */
+  void restartCoordinators() {
+    world.coordinators().forEach(Host::kill);
+    world.coordinators().forEach(Host::start);
+  }
+
+  Outcome submit(Command command) {
+    List<Outcome> outcomes = new ArrayList<>();
+    writes.submit(command, outcomes::add);
+    while (outcomes.isEmpty()) {
+      world.timeline().runUntil(nowUs() + 1_000);
+    }
+    return outcomes.get(0);
+  }
+
+  void runBeats(int beats) {
+    for (int i = 0; i < beats; i++) {
+      world.timeline().runUntil(Timetable.DEFAULT.beatAfter(nowUs()) + REST_US);
+    }
+  }
+
+  /** Each coordinator's, which must be for the last beat. */
+  List<Answer> answers(String id) {
+    StandingQuery query =
+        requireNonNull(truth.catalogHistory().catalog().queries().get(id), "no such query");
+    List<Answer> answers =
+        world.coordinators().stream().map(host -> host.coordinatorApi().latest(query)).toList();
+    assertThat(answers)
+        .allMatch(answer -> answer.timestampUs() == Timetable.DEFAULT.beatAtOrBefore(nowUs()));
+    return answers;
+  }
+
+  /** Those since the last call, each as "QUERY [LABEL=VALUE ...] SOURCE [firing]". */
+  List<String> takeNotices() {
+    List<String> taken = List.copyOf(notices);
+    notices.clear();
+    return taken;
+  }
+
+  private AnswerListener listenTo(Host host) {
+    InvariantChecker witness = new InvariantChecker(truth);
+    return new AnswerListener() {
+      @Override
+      public void onAnswers(List<Answer> answers) {
+        witness.onAnswers(answers);
+      }
+
+      @Override
+      public void onNotice(Notice notice) {
+        witness.onNotice(notice);
+        StringJoiner words = new StringJoiner(" ").add(notice.query());
+        notice.labels().forEach((name, value) -> words.add(name + "=" + value));
+        notices.add(words.add(notice.source()) + (notice.firing() ? " firing" : ""));
+      }
+
+      @Override
+      public void onDeleted(String query) {
+        witness.onDeleted(query);
+      }
+    };
+  }
+
+  private Server server(String id) {
+    return requireNonNull(servers.get(id), "no such source");
+  }
+
+  private long nowUs() {
+    return world.timeline().nowUs();
+  }
+}

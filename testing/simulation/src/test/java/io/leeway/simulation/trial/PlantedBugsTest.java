@@ -1,0 +1,238 @@
+package io.leeway.simulation.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.simulation.trial.Mutant.Patch;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A simulation that passes proves something only if it would have failed. Each of these must. */
+@Tag("planted-bugs")
+class PlantedBugsTest {
+  /** Far more than any needs, so that a change which reshuffles the seeds does not matter. */
+  private static final int MAX_SEEDS = 300;
+
+  /** A pool's early shrink fails only about one seed in a hundred. */
+  private static final int MAX_SEEDS_FOR_A_POOL = 1_000;
+
+  enum Bug {
+    /** A source that was passed on once is taken to be in its filter until it says otherwise. */
+    SILENCE_IS_TAKEN_AS_INSIDE_THE_FILTER(
+        "Containment|Lease|Membership",
+        new Patch(
+            "coordinator.evidence.ZoneEvidence",
+            "BitSet vouched = digest.present();",
+            """
+            BitSet vouched = (BitSet) digest.present().clone();
+            for (int source = 0; source < relaySession.zone().size(); source++) {
+              boolean known = !relaySession.metrics().isEmpty() && relaySession.last(source, 0) != null;
+              if (digest.complete() && known) vouched.set(source);
+            }
+            """)),
+
+    /** A filter is taken to be as narrow as was ordered, though the order may never arrive. */
+    A_SHRINK_COUNTS_BEFORE_IT_IS_CONFIRMED(
+        "Containment",
+        new Patch(
+            "coordinator.zone.OwnedZone",
+            "send(new FilterRules(relaySession.session(), orders));",
+            """
+            send(new FilterRules(relaySession.session(), orders));
+            for (ForSource order : orders) {
+              var hoped = new ArrayList<io.leeway.link.Sample>();
+              for (int m = 0; m < relaySession.metrics().size(); m++) {
+                var was = relaySession.last(order.position(), m);
+                if (was == null || m >= order.rules().size()) break;
+                var metric = relaySession.metrics().get(m);
+                var value = metric.range(was.reading());
+                var rule = order.rules().get(m);
+                double reach = rule.reach().at(value.lo());
+                var ordered = metric.ticks(
+                    Math.min(value.lo(), Math.max(value.lo() - reach, rule.floor())),
+                    Math.max(value.hi(), Math.min(value.hi() + reach, rule.ceiling())));
+                var filter = ordered.width() < was.filter().width() ? ordered : was.filter();
+                hoped.add(new io.leeway.link.Sample(
+                    was.reading(), filter, was.centre(), was.noise(), was.extremes()));
+              }
+              if (hoped.size() == relaySession.metrics().size()) {
+                try {
+                  var held = RelaySession.class.getDeclaredField("held");
+                  held.setAccessible(true);
+                  ((Object[]) held.get(relaySession))[order.position()] =
+                      hoped.toArray(new io.leeway.link.Sample[0]);
+                } catch (ReflectiveOperationException e) {
+                  throw new AssertionError(e);
+                }
+              }
+            }
+            """)),
+
+    /** The latest plan's slack is used, though the relay may still be keeping a wider one. */
+    A_POOL_SHRINKS_BEFORE_IT_IS_CONFIRMED(
+        "Containment",
+        new Patch(
+            "coordinator.evidence.RelaySession",
+            "return plans.getOrDefault(id, PoolPlan.NONE);",
+            """
+            PoolPlan confirmed = plans.getOrDefault(id, PoolPlan.NONE);
+            List<PoolPlan.Pool> ordered = plans.lastEntry().getValue().pools();
+            return new PoolPlan(id, confirmed.pools().stream()
+                .map(old -> ordered.stream().filter(pool -> pool.group().equals(old.group()))
+                    .findAny().orElse(old))
+                .toList());
+            """)),
+
+    /**
+     * A source that this coordinator has not heard of in its own session is not counted as a
+     * member.
+     */
+    A_SILENT_SOURCE_IS_FORGOTTEN_AT_FAILOVER(
+        "Membership",
+        new Patch(
+            "coordinator.round.QueryEvaluator",
+            "return new TermResult(instantUs, expiresUs, metric, scope.members(), summary, assumed);",
+            """
+            int members = scope.members();
+            for (var slice : scope.slices()) {
+              var relaySession = context.relaySessions().get(slice.zone().number());
+              if (relaySession != null && deadline.isGiven() && relaySession.matches(roster)) {
+                for (int i = 0; i < slice.positions().size(); i++) {
+                  if (relaySession.last(slice.positions().get(i), 0) == null) members--;
+                }
+              }
+            }
+            if (members != summary.reporting()) members = scope.members();
+            return new TermResult(instantUs, expiresUs, metric, members, summary, assumed);
+            """)),
+
+    /** The partials of two coordinators that both have a zone are both added in. */
+    A_SITE_IS_COUNTED_TWICE(
+        "Containment|Membership|Lease",
+        new Patch(
+            "coordinator.round.PartialMerger",
+            "&& !peerPartial.zones.intersects(countedZones)",
+            "")),
+
+    /**
+     * An agent reports the value at its best guess of the instant, and not the hull of its doubt.
+     */
+    CLOCK_ERROR_IS_IGNORED(
+        "Containment",
+        new Patch(
+            "agent.Source",
+            "tracker.read(fromUs, untilUs,",
+            "tracker.read((fromUs + untilUs) / 2, (fromUs + untilUs) / 2,")),
+
+    /** The catalog is not confirmed after the instant, so a bound may have changed unnoticed. */
+    AN_ANSWER_IS_LABELLED_BY_A_STALE_REVISION(
+        "CurrentRevision",
+        new Patch(
+            "coordinator.round.Round",
+            "context.whenCurrent(this::onConfirmed);",
+            "onConfirmed(true);")),
+
+    A_DELETE_IS_ACKNOWLEDGED_BEFORE_IT_IS_DURABLE(
+        "Durability",
+        new Patch(
+            "catalog.state.CatalogReplica",
+            "Request request = new Request(key, command);",
+            """
+            Request request = new Request(key, command);
+            if (command instanceof Command.DeleteQuery) done.accept(Outcome.done(0));
+            """)),
+
+    A_LATE_ANSWER_OVERTAKES_A_NEWER_ONE(
+        "Order",
+        new Patch(
+            "coordinator.round.LatestAnswers",
+            "return answer.timestampUs() > last.timestampUs();",
+            "return true;")),
+
+    A_LATE_REPORT_HIDES_A_LAPSED_LEASE(
+        "Lease", new Patch("relay.Lease", "return beatUs > missedBeatUs;", "return true;")),
+
+    A_BOUND_IS_TAKEN_AS_TWICE_AS_LOOSE(
+        "Width",
+        new Patch(
+            "coordinator.answer.TermResult",
+            "range.width() <= allowedWidth",
+            "range.width() <= 2 * allowedWidth")),
+
+    AN_ALERT_TAKES_A_BEAT_THAT_IT_MISSED_TO_HAVE_HELD(
+        "TrueAlerts",
+        new Patch(
+            "coordinator.answer.AlertHistory",
+            "return held ? atInstant : AlertState.UNKNOWN;",
+            "return atInstant;")),
+
+    A_RANK_IGNORES_THE_MISSING(
+        "TrueRanking",
+        new Patch(
+            "coordinator.answer.TermResult",
+            "summary.reporting(), missing())",
+            "summary.reporting(), 0)")),
+
+    A_GROUP_THAT_IS_ALL_SILENT_IS_LEFT_OUT(
+        "TrueGroups",
+        new Patch(
+            "coordinator.round.AnswerBuilder",
+            "estimates.add(new Answer.Group(group.labels(), estimate));",
+            """
+            if (estimates.isEmpty() || estimate.range() != null) {
+              estimates.add(new Answer.Group(group.labels(), estimate));
+            }
+            """)),
+
+    A_VALUE_OUTSIDE_ITS_RANGE_IS_TAKEN_TO_BE_INSIDE(
+        "Containment|TrueAlerts|TrueRanking",
+        new Patch(
+            "relay.SourceReport",
+            "Interval value = metric.ticks(reading.lo(), reading.hi());",
+            """
+            if (reading.lo() > metric.max()) {
+              float none = Float.NaN;
+              reading = new Reading(metric.max(), metric.max(), none, none, none, none);
+            }
+            Interval value = metric.ticks(reading.lo(), reading.hi());
+            """)),
+
+    A_SUM_WITH_A_SATURATED_VALUE_IS_CLOSED(
+        "Containment", new Patch("model.reduction.Sum", "open = open.or(zone.openSides());", "")),
+
+    A_NOTICE_IS_DATED_BY_ITS_ARRIVAL(
+        "TrueNotices",
+        new Patch("relay.Relay", "alarm.value(), alarm.when()", "alarm.value(), now.time()"));
+
+    /** The invariants that may be the first to notice, as a regular expression. */
+    final String caughtBy;
+
+    final Patch patch;
+
+    Bug(String caughtBy, Patch patch) {
+      this.caughtBy = caughtBy;
+      this.patch = patch;
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void isCaught(Bug bug, @TempDir Path scratch) throws Exception {
+    int maxSeeds =
+        bug == Bug.A_POOL_SHRINKS_BEFORE_IT_IS_CONFIRMED ? MAX_SEEDS_FOR_A_POOL : MAX_SEEDS;
+    try (Mutant mutant = new Mutant(bug.patch, scratch)) {
+      for (long seed = 1; seed <= maxSeeds; seed++) {
+        if (mutant.brokenBy(seed).filter(name -> name.matches(bug.caughtBy)).isPresent()) {
+          assertThat(Trial.run(seed, null).failures())
+              .as("seed %d without the bug", seed)
+              .isEmpty();
+          System.out.printf("%s is caught by seed %d%n", bug, seed);
+          return;
+        }
+      }
+    }
+    throw new AssertionError(bug + " survived " + maxSeeds + " seeds");
+  }
+}
