@@ -23,6 +23,7 @@ class ArchitectureTest {
     "io.leeway.model..",
     "io.leeway.link..",
     "io.leeway.relay",
+    "io.leeway.relay.evidence",
     "io.leeway.catalog.state..",
     "io.leeway.coordinator.."
   };

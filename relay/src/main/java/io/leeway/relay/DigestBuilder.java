@@ -1,17 +1,18 @@
 package io.leeway.relay;
 
 import io.leeway.link.Assignment;
-import io.leeway.link.Centres;
-import io.leeway.link.Digest;
-import io.leeway.link.Digest.ScaleFactor;
-import io.leeway.link.Digest.Sum;
-import io.leeway.link.Digest.Update;
-import io.leeway.link.PoolPlan;
 import io.leeway.link.Probe;
-import io.leeway.link.Sample;
-import io.leeway.link.SourceSet;
+import io.leeway.link.evidence.Centres;
+import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.Digest.ScaleFactor;
+import io.leeway.link.evidence.Digest.Sum;
+import io.leeway.link.evidence.Digest.Update;
+import io.leeway.link.evidence.PoolPlan;
+import io.leeway.link.evidence.Sample;
+import io.leeway.link.evidence.SourceSet;
 import io.leeway.model.metric.Interval;
 import io.leeway.protocol.wire.WireReader;
+import io.leeway.relay.evidence.InstantSamples;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

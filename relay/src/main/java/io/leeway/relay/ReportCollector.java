@@ -2,9 +2,10 @@ package io.leeway.relay;
 
 import static java.util.Objects.requireNonNull;
 
-import io.leeway.link.Digest;
 import io.leeway.link.Probe;
+import io.leeway.link.evidence.Digest;
 import io.leeway.protocol.time.Timetable;
+import io.leeway.relay.evidence.InstantSamples;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.leeway.relay;
 
-import io.leeway.link.Digest;
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
+import io.leeway.link.evidence.Digest;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.ReportRequest;

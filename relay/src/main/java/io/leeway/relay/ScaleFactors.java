@@ -2,9 +2,10 @@ package io.leeway.relay;
 
 import static java.util.Objects.requireNonNull;
 
-import io.leeway.link.Centres;
-import io.leeway.link.Digest.ScaleFactor;
+import io.leeway.link.evidence.Centres;
+import io.leeway.link.evidence.Digest.ScaleFactor;
 import io.leeway.model.metric.Interval;
+import io.leeway.relay.evidence.InstantSamples;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

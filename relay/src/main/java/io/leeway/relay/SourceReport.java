@@ -1,6 +1,6 @@
 package io.leeway.relay;
 
-import io.leeway.link.Sample;
+import io.leeway.link.evidence.Sample;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.metric.Ticks;

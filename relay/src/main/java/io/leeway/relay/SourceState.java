@@ -10,6 +10,7 @@ import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
+import io.leeway.relay.evidence.Lease;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;

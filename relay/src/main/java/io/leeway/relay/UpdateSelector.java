@@ -2,12 +2,13 @@ package io.leeway.relay;
 
 import static java.util.Objects.requireNonNull;
 
-import io.leeway.link.Centres;
-import io.leeway.link.PoolPlan;
-import io.leeway.link.PoolPlan.Pool;
-import io.leeway.link.Sample;
+import io.leeway.link.evidence.Centres;
+import io.leeway.link.evidence.PoolPlan;
+import io.leeway.link.evidence.PoolPlan.Pool;
+import io.leeway.link.evidence.Sample;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.roster.Positions;
+import io.leeway.relay.evidence.InstantSamples;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;

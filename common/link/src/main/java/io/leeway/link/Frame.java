@@ -1,5 +1,7 @@
 package io.leeway.link;
 
+import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.PoolPlan;
 import io.leeway.protocol.wire.MessageCodec;
 
 /** A message on a link. */

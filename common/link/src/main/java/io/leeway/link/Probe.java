@@ -1,5 +1,6 @@
 package io.leeway.link;
 
+import io.leeway.link.evidence.SourceSet;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.BitSet;

@@ -3,7 +3,7 @@ package io.leeway.coordinator;
 import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.coordinator.admission.MemoryUse;
 import io.leeway.coordinator.answer.Status;
-import io.leeway.coordinator.round.OutlierRegistry.Breach;
+import io.leeway.coordinator.evidence.OutlierRegistry.Breach;
 import io.leeway.model.roster.Zone;
 import java.util.BitSet;
 import java.util.List;

@@ -8,7 +8,7 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermSummary;
-import io.leeway.coordinator.frame.Partial;
+import io.leeway.coordinator.evidence.Partial;
 import io.leeway.link.AgentAddresses;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.query.Query;

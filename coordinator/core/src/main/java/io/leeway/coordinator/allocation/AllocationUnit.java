@@ -1,6 +1,6 @@
 package io.leeway.coordinator.allocation;
 
-import io.leeway.link.SourceSet;
+import io.leeway.link.evidence.SourceSet;
 import io.leeway.protocol.datagram.HalfWidth;
 import java.util.ArrayList;
 import java.util.List;

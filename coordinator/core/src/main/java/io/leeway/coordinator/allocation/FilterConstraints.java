@@ -1,6 +1,6 @@
 package io.leeway.coordinator.allocation;
 
-import io.leeway.link.Sample;
+import io.leeway.link.evidence.Sample;
 import io.leeway.model.metric.Metric;
 import io.leeway.protocol.datagram.FilterRule;
 import io.leeway.protocol.datagram.HalfWidth;

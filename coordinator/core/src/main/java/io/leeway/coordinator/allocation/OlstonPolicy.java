@@ -3,7 +3,7 @@ package io.leeway.coordinator.allocation;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.evidence.RelaySession;
-import io.leeway.link.SourceSet;
+import io.leeway.link.evidence.SourceSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermStatistics;
-import io.leeway.link.SourceSet;
+import io.leeway.link.evidence.SourceSet;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.reduction.AllowedWidth;
 import io.leeway.model.roster.MemberSet;

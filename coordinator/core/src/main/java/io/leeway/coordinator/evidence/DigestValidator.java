@@ -2,8 +2,8 @@ package io.leeway.coordinator.evidence;
 
 import static io.leeway.protocol.wire.WireReader.require;
 
-import io.leeway.link.Digest;
-import io.leeway.link.Sample;
+import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.Sample;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Ticks;
 import org.jspecify.annotations.Nullable;

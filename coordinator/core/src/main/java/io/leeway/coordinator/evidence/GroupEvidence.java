@@ -1,7 +1,7 @@
 package io.leeway.coordinator.evidence;
 
 import io.leeway.coordinator.answer.MissingMembers;
-import io.leeway.link.SourceSet;
+import io.leeway.link.evidence.SourceSet;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Sides;
 import io.leeway.model.reduction.Extreme;

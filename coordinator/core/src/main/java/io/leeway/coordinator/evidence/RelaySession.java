@@ -1,10 +1,10 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.link.Centres;
-import io.leeway.link.Digest;
-import io.leeway.link.Digest.Update;
-import io.leeway.link.PoolPlan;
-import io.leeway.link.Sample;
+import io.leeway.link.evidence.Centres;
+import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.Digest.Update;
+import io.leeway.link.evidence.PoolPlan;
+import io.leeway.link.evidence.Sample;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.MemberSet.Slice;

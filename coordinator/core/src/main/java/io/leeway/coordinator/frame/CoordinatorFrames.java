@@ -1,5 +1,6 @@
 package io.leeway.coordinator.frame;
 
+import io.leeway.coordinator.evidence.Partial;
 import io.leeway.link.Frame;
 import io.leeway.protocol.wire.MessageCodec;
 

@@ -5,7 +5,7 @@ import io.leeway.coordinator.evidence.ZoneEvidence;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.link.Frame;
 import io.leeway.link.Probe;
-import io.leeway.link.SourceSet;
+import io.leeway.link.evidence.SourceSet;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.reduction.SelectiveReduction;

@@ -6,6 +6,7 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
+import io.leeway.coordinator.evidence.PartialMerger;
 import io.leeway.coordinator.terms.LiveGroup;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;

@@ -1,12 +1,13 @@
 package io.leeway.coordinator.round;
 
+import io.leeway.coordinator.evidence.Partial;
+import io.leeway.coordinator.evidence.PartialMerger;
 import io.leeway.coordinator.evidence.RelaySession;
-import io.leeway.coordinator.frame.Partial;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
-import io.leeway.link.Digest;
 import io.leeway.link.Poll;
+import io.leeway.link.evidence.Digest;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.time.TimeFix;

@@ -1,6 +1,7 @@
 package io.leeway.coordinator.round;
 
 import io.leeway.catalog.state.Catalog;
+import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.link.Frame;

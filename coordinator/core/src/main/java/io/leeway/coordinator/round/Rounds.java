@@ -2,12 +2,13 @@ package io.leeway.coordinator.round;
 
 import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.evidence.OutlierRegistry;
+import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.RelaySession;
-import io.leeway.coordinator.frame.Partial;
 import io.leeway.coordinator.frame.Refresh;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.TermRegistry;
-import io.leeway.link.Digest;
+import io.leeway.link.evidence.Digest;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;

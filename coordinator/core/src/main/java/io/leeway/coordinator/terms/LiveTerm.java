@@ -1,66 +1,30 @@
 package io.leeway.coordinator.terms;
 
+import io.leeway.coordinator.evidence.MemberSetCache;
+import io.leeway.coordinator.evidence.ResolvedTerm;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Term;
 import io.leeway.model.reduction.AllowedWidth;
-import io.leeway.model.reduction.Reduction;
-import io.leeway.model.roster.MemberSet;
-import io.leeway.model.roster.Roster;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A term that at least one standing query needs. */
-public final class LiveTerm {
-  private final Term term;
-  private final long key;
+public final class LiveTerm extends ResolvedTerm {
   private final long serial;
-  private final MemberSetCache membership;
-  private final Reduction reduction;
   private final List<LiveGroup> groups = new ArrayList<>(1);
   private final TermStatistics statistics = new TermStatistics();
 
-  // Of the roster last asked about. A beat asks many times, and each look-up would miss the cache.
-  private @Nullable Roster roster;
-  private MemberSet scope = MemberSet.NONE;
-  private int metric;
-
   LiveTerm(Term term, long serial, MemberSetCache membership) {
+    super(term, membership);
     this.serial = serial;
-    this.reduction = term.reduction();
-    this.term = term;
-    this.key = term.key();
-    this.membership = membership;
   }
 
-  public Term term() {
-    return term;
-  }
-
-  public long key() {
-    return key;
-  }
-
-  /** Greater for a term that came into the book later. */
+  /** Greater for a term that was registered later. */
   public long serial() {
     return serial;
-  }
-
-  public Reduction reduction() {
-    return reduction;
-  }
-
-  public MemberSet scope(Roster in) {
-    turnTo(in);
-    return scope;
-  }
-
-  /** The index of its metric; negative if the roster has none of that name. */
-  public int metricIn(Roster in) {
-    turnTo(in);
-    return metric;
   }
 
   /** The values that it goes into. Empty once the last of them has gone. */
@@ -93,21 +57,9 @@ public final class LiveTerm {
     groups.remove(group);
   }
 
-  MemberSetCache membership() {
-    return membership;
-  }
-
-  private void turnTo(Roster other) {
-    if (other != roster) {
-      roster = other;
-      scope = membership.in(other);
-      metric = other.metricIndex(term.metric());
-    }
-  }
-
   @Override
   public int hashCode() {
-    return Long.hashCode(key);
+    return Long.hashCode(key());
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.admission.QueryBudget;
+import io.leeway.coordinator.evidence.MemberSetCache;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Selector;
 import io.leeway.model.query.Term;

@@ -2,10 +2,10 @@ package io.leeway.coordinator.evidence;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leeway.link.Digest;
-import io.leeway.link.PoolPlan;
-import io.leeway.link.Sample;
-import io.leeway.link.SourceSet;
+import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.PoolPlan;
+import io.leeway.link.evidence.Sample;
+import io.leeway.link.evidence.SourceSet;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;

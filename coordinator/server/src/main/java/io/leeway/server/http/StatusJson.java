@@ -7,7 +7,7 @@ import io.leeway.coordinator.ClusterOverview.ZoneState;
 import io.leeway.coordinator.admission.MemoryUse;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Status;
-import io.leeway.coordinator.round.OutlierRegistry.Breach;
+import io.leeway.coordinator.evidence.OutlierRegistry.Breach;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package io.leeway.simulation.replay;
 
-import io.leeway.link.Digest;
 import io.leeway.link.Frame;
+import io.leeway.link.evidence.Digest;
 import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;

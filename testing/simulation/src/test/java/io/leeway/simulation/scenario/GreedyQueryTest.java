@@ -4,7 +4,7 @@ import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.coordinator.answer.Status;
-import io.leeway.link.Digest;
+import io.leeway.link.evidence.Digest;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
 import io.leeway.coordinator.answer.Status;
-import io.leeway.link.Digest;
 import io.leeway.link.Spikes;
+import io.leeway.link.evidence.Digest;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.Alarm;
 import io.leeway.protocol.datagram.Datagram;

@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.coordinator.answer.Status;
-import io.leeway.coordinator.frame.Partial;
+import io.leeway.coordinator.evidence.Partial;
 import io.leeway.link.AgentAddresses;
-import io.leeway.link.Digest;
 import io.leeway.link.FilterRules;
 import io.leeway.link.Frame;
 import io.leeway.link.RosterRequests;
+import io.leeway.link.evidence.Digest;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.FilterRule;

@@ -42,7 +42,7 @@ class PlantedBugsTest {
             """
             send(new FilterRules(relaySession.session(), orders));
             for (ForSource order : orders) {
-              var hoped = new ArrayList<io.leeway.link.Sample>();
+              var hoped = new ArrayList<io.leeway.link.evidence.Sample>();
               for (int m = 0; m < relaySession.metrics().size(); m++) {
                 var was = relaySession.last(order.position(), m);
                 if (was == null || m >= order.rules().size()) break;
@@ -54,7 +54,7 @@ class PlantedBugsTest {
                     Math.min(value.lo(), Math.max(value.lo() - reach, rule.floor())),
                     Math.max(value.hi(), Math.min(value.hi() + reach, rule.ceiling())));
                 var filter = ordered.width() < was.filter().width() ? ordered : was.filter();
-                hoped.add(new io.leeway.link.Sample(
+                hoped.add(new io.leeway.link.evidence.Sample(
                     was.reading(), filter, was.centre(), was.noise(), was.extremes()));
               }
               if (hoped.size() == relaySession.metrics().size()) {
@@ -62,7 +62,7 @@ class PlantedBugsTest {
                   var held = RelaySession.class.getDeclaredField("held");
                   held.setAccessible(true);
                   ((Object[]) held.get(relaySession))[order.position()] =
-                      hoped.toArray(new io.leeway.link.Sample[0]);
+                      hoped.toArray(new io.leeway.link.evidence.Sample[0]);
                 } catch (ReflectiveOperationException e) {
                   throw new AssertionError(e);
                 }
@@ -112,7 +112,7 @@ class PlantedBugsTest {
     A_SITE_IS_COUNTED_TWICE(
         "Containment|Membership|Lease",
         new Patch(
-            "coordinator.round.PartialMerger",
+            "coordinator.evidence.PartialMerger",
             "&& !peerPartial.zones.intersects(countedZones)",
             "")),
 
@@ -152,7 +152,8 @@ class PlantedBugsTest {
             "return true;")),
 
     A_LATE_REPORT_HIDES_A_LAPSED_LEASE(
-        "Lease", new Patch("relay.Lease", "return beatUs > missedBeatUs;", "return true;")),
+        "Lease",
+        new Patch("relay.evidence.Lease", "return beatUs > missedBeatUs;", "return true;")),
 
     A_BOUND_IS_TAKEN_AS_TWICE_AS_LOOSE(
         "Width",

@@ -1,8 +1,8 @@
-package io.leeway.coordinator.frame;
+package io.leeway.coordinator.evidence;
 
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.link.Frame;
-import io.leeway.link.Outliers;
+import io.leeway.link.evidence.Outliers;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.BitSet;
@@ -54,7 +54,7 @@ public record Partial(
     out.list(entries, Entry::write);
   }
 
-  static Partial read(WireReader in) {
+  public static Partial read(WireReader in) {
     return new Partial(
         in.signed(), in.unsigned(), in.flag(), in.list(Covered::read), in.list(Entry::read));
   }

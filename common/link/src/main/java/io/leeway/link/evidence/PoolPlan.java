@@ -1,5 +1,6 @@
-package io.leeway.link;
+package io.leeway.link.evidence;
 
+import io.leeway.link.Frame;
 import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
@@ -37,7 +38,7 @@ public record PoolPlan(long id, List<Pool> pools) implements Frame {
     out.unsigned(id).list(pools, Pool::write);
   }
 
-  static PoolPlan read(WireReader in) {
+  public static PoolPlan read(WireReader in) {
     return new PoolPlan(in.unsigned(), in.list(Pool::read));
   }
 }

@@ -1,12 +1,10 @@
-package io.leeway.coordinator.round;
+package io.leeway.coordinator.evidence;
 
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermSummary;
-import io.leeway.coordinator.frame.Partial;
-import io.leeway.coordinator.frame.Partial.Covered;
-import io.leeway.coordinator.frame.Partial.Entry;
-import io.leeway.coordinator.terms.LiveTerm;
+import io.leeway.coordinator.evidence.Partial.Covered;
+import io.leeway.coordinator.evidence.Partial.Entry;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.wire.WireReader;
@@ -25,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Every coordinator's partial for one instant, merged so that each zone counts exactly once. Two
  * that both believe they own a zone are harmless: one of their partials is set aside.
  */
-final class PartialMerger {
+public final class PartialMerger {
   private static final class PeerPartial {
     final long rosterVersion;
     final Long2ObjectMap<Entry> entries;
@@ -46,7 +44,7 @@ final class PartialMerger {
   private PeerPartial[] countedPartials = {};
 
   /** Call {@link #choose} afterwards. An amendment to something never received is useless. */
-  void add(String sender, Partial partial) {
+  public void add(String sender, Partial partial) {
     if (partial.first()) {
       partials.put(sender, new PeerPartial(partial));
     }
@@ -67,7 +65,8 @@ final class PartialMerger {
    *
    * @return whether a sheet that counted before no longer does, or one that was set aside now does
    */
-  boolean choose(long rosterVersion, BiPredicate<String, Integer> owns, @Nullable String newcomer) {
+  public boolean choose(
+      long rosterVersion, BiPredicate<String, Integer> owns, @Nullable String newcomer) {
     SortedMap<String, PeerPartial> chosen = new TreeMap<>();
     countedZones.clear();
     for (boolean owners : new boolean[] {true, false}) {
@@ -90,18 +89,18 @@ final class PartialMerger {
     return !chosen.equals(expected);
   }
 
-  boolean counts(String coordinator) {
+  public boolean counts(String coordinator) {
     return counted.containsKey(coordinator);
   }
 
-  boolean covers(int zone) {
+  public boolean covers(int zone) {
     return countedZones.get(zone);
   }
 
   /**
    * How many of a term's members have reported or are known to be missing. Cheaper than merging.
    */
-  int accountsFor(LiveTerm term) {
+  public int accountsFor(ResolvedTerm term) {
     int members = 0;
     for (PeerPartial peerPartial : countedPartials) {
       Entry entry = peerPartial.entries.get(term.key());
@@ -113,7 +112,7 @@ final class PartialMerger {
     return members;
   }
 
-  TermSummary merge(LiveTerm term) {
+  public TermSummary merge(ResolvedTerm term) {
     TermSummary merged = TermSummary.NOTHING;
     for (PeerPartial peerPartial : countedPartials) {
       Entry entry = peerPartial.entries.get(term.key());
@@ -128,7 +127,7 @@ final class PartialMerger {
    * The members that are in zones for which nobody has spoken. It must be cheap, since zones go
    * missing just when coordinators have too much to do.
    */
-  MissingMembers uncovered(MemberSet scope) {
+  public MissingMembers uncovered(MemberSet scope) {
     int count = scope.membersOutside(countedZones);
     return count == 0
         ? MissingMembers.NONE
@@ -137,7 +136,7 @@ final class PartialMerger {
   }
 
   /** NaN if another coordinator has members but has made no claim yet. */
-  double demandOfOthers(String self, LiveTerm term) {
+  public double demandOfOthers(String self, ResolvedTerm term) {
     double demand = 0;
     PeerPartial own = counted.get(self);
     for (PeerPartial peerPartial : countedPartials) {
@@ -150,7 +149,7 @@ final class PartialMerger {
   }
 
   /** For each zone that somebody has spoken for. */
-  Map<Integer, BitSet> silentByZone() {
+  public Map<Integer, BitSet> silentByZone() {
     Map<Integer, BitSet> silent = new HashMap<>();
     for (PeerPartial peerPartial : countedPartials) {
       peerPartial.covered.forEach(covered -> silent.put(covered.zone(), covered.silent()));

@@ -1,8 +1,6 @@
-package io.leeway.coordinator.round;
+package io.leeway.coordinator.evidence;
 
-import io.leeway.coordinator.evidence.ZoneEvidence;
-import io.leeway.coordinator.frame.Partial;
-import io.leeway.link.Outliers;
+import io.leeway.link.evidence.Outliers;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.metric.Ticks;
@@ -63,7 +61,7 @@ public final class OutlierRegistry {
    *
    * @param zone the version to give positions in, which need not be that of the session
    */
-  List<Outliers> describe(ZoneEvidence evidence, Zone zone) {
+  public List<Outliers> describe(ZoneEvidence evidence, Zone zone) {
     Zone inSession = evidence.relaySession().zone();
     List<Metric> metrics = evidence.relaySession().metrics();
     List<Outliers> described = new ArrayList<>();
@@ -78,7 +76,7 @@ public final class OutlierRegistry {
   }
 
   /** Takes in a partial that was made under this roster. */
-  void learn(Partial partial, Roster roster) {
+  public void learn(Partial partial, Roster roster) {
     for (Partial.Covered covered : partial.zones()) {
       Zone zone = roster.zone(covered.zone());
       Entry entry = entries.get(covered.zone());
@@ -89,7 +87,7 @@ public final class OutlierRegistry {
   }
 
   /** Where a scope's missing members are taken to be: in the range, but for what is known here. */
-  Interval assumedOfMissing(MemberSet scope, Metric metric, long instantUs) {
+  public Interval assumedOfMissing(MemberSet scope, Metric metric, long instantUs) {
     long lo = metric.anyValue().lo();
     long hi = metric.anyValue().hi();
     for (Entry entry : entries.values()) {

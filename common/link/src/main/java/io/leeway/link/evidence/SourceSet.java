@@ -1,4 +1,4 @@
-package io.leeway.link;
+package io.leeway.link.evidence;
 
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.wire.WireReader;
@@ -10,11 +10,11 @@ public record SourceSet(int metric, Positions sources) {
     return metric < metrics && sources.allBelow(zoneSize);
   }
 
-  void write(WireWriter out) {
+  public void write(WireWriter out) {
     sources.write(out.unsigned(metric));
   }
 
-  static SourceSet read(WireReader in) {
+  public static SourceSet read(WireReader in) {
     return new SourceSet(in.index(), Positions.read(in));
   }
 }

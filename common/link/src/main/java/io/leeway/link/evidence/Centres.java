@@ -1,4 +1,4 @@
-package io.leeway.link;
+package io.leeway.link.evidence;
 
 import io.leeway.model.metric.Ticks;
 import io.leeway.protocol.wire.WireReader;

@@ -1,4 +1,4 @@
-package io.leeway.coordinator.terms;
+package io.leeway.coordinator.evidence;
 
 import io.leeway.model.query.Selector;
 import io.leeway.model.roster.MemberSet;
@@ -7,7 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /** A selector's members in the few rosters that are in use at once. Shared by its terms. */
-final class MemberSetCache {
+public final class MemberSetCache {
   /** The last beat's roster, this beat's and the next's. */
   private static final int ROSTERS_KEPT = 3;
 
@@ -15,8 +15,12 @@ final class MemberSetCache {
   private final Deque<MemberSet> newestFirst = new ArrayDeque<>();
   private int users;
 
-  MemberSetCache(Selector selector) {
+  public MemberSetCache(Selector selector) {
     this.selector = selector;
+  }
+
+  Selector selector() {
+    return selector;
   }
 
   MemberSet in(Roster roster) {
@@ -34,12 +38,12 @@ final class MemberSetCache {
     return scope;
   }
 
-  void retain() {
+  public void retain() {
     users++;
   }
 
   /** Returns whether it is now unused. */
-  boolean release() {
+  public boolean release() {
     return --users == 0;
   }
 }

@@ -1,4 +1,4 @@
-package io.leeway.link;
+package io.leeway.link.evidence;
 
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;

@@ -1,5 +1,6 @@
-package io.leeway.link;
+package io.leeway.link.evidence;
 
+import io.leeway.link.Frame;
 import io.leeway.model.metric.Interval;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
@@ -90,7 +91,7 @@ public record Digest(
     out.unsigned(plan).bits(kept).list(sums, Sum::write);
   }
 
-  static Digest read(WireReader in) {
+  public static Digest read(WireReader in) {
     return new Digest(
         in.unsigned(),
         in.signed(),

@@ -1,13 +1,13 @@
-package io.leeway.relay;
+package io.leeway.relay.evidence;
 
-import io.leeway.link.Sample;
-import io.leeway.link.SourceSet;
+import io.leeway.link.evidence.Sample;
+import io.leeway.link.evidence.SourceSet;
 import io.leeway.model.metric.Interval;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** The evidence for one instant within one session, and how much of it has been passed on. */
-final class InstantSamples {
+public final class InstantSamples {
   private final @Nullable Sample[][] samples;
   private final BitSet expected = new BitSet();
   private final BitSet present = new BitSet();
@@ -16,54 +16,54 @@ final class InstantSamples {
 
   private boolean scaleFactorsTaken;
 
-  InstantSamples(int sources) {
+  public InstantSamples(int sources) {
     samples = new Sample[sources][];
   }
 
   /** The sources that the coordinator wants to hear of: all of them, at a beat. */
-  BitSet expected() {
+  public BitSet expected() {
     return expected;
   }
 
-  BitSet present() {
+  public BitSet present() {
     return present;
   }
 
   /** The sources whose readings the coordinator has been sent. */
-  BitSet updated() {
+  public BitSet updated() {
     return updated;
   }
 
   /** True only the first time. */
-  boolean takeScaleFactorsTurn() {
+  public boolean takeScaleFactorsTurn() {
     boolean first = !scaleFactorsTaken;
     scaleFactorsTaken = true;
     return first;
   }
 
   /** Returns whether this is the first time. */
-  boolean markDigested() {
+  public boolean markDigested() {
     boolean first = !digested;
     digested = true;
     return first;
   }
 
-  void add(int source, @Nullable Sample[] byMetric) {
+  public void add(int source, @Nullable Sample[] byMetric) {
     samples[source] = byMetric;
     present.set(source);
   }
 
-  @Nullable Sample[] samples(int source) {
+  public @Nullable Sample[] samples(int source) {
     return samples[source];
   }
 
   /** Null if the source is absent or its value unknown. */
-  @Nullable Sample sample(int source, int metric) {
+  public @Nullable Sample sample(int source, int metric) {
     return samples[source] == null ? null : samples[source][metric];
   }
 
   /** Null unless every member's value is known. */
-  @Nullable Interval sum(SourceSet group) {
+  public @Nullable Interval sum(SourceSet group) {
     Interval sum = Interval.ZERO;
     for (int i = 0; i < group.sources().size(); i++) {
       Sample sample = sample(group.sources().get(i), group.metric());

@@ -1,4 +1,4 @@
-package io.leeway.relay;
+package io.leeway.relay.evidence;
 
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
@@ -9,14 +9,14 @@ import io.leeway.protocol.time.Timetable;
  * every answer from before the silence has expired, so no client can go from one to the other
  * without a break. {@link io.leeway.catalog.state.LeaseChange} keeps that true if the beats move.
  */
-final class Lease {
+public final class Lease {
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   private long renewedAtUs = NEVER;
   private long missedBeatUs = NEVER;
 
   /** Renews it with a report for an instant, and returns whether that report may count. */
-  boolean renew(long instantUs, TimeFix now, Timetable timetable) {
+  public boolean renew(long instantUs, TimeFix now, Timetable timetable) {
     long beatUs = timetable.beatAtOrBefore(instantUs);
     noteIfMissed(beatUs, now, timetable);
     // A late report for an earlier beat renews the lease too, and must not hide a lapse from this.
@@ -26,7 +26,7 @@ final class Lease {
   }
 
   /** The relay's host may have slept since then, so the renewal may be older than it seems. */
-  void forgetRenewalBefore(long soundSinceUs) {
+  public void forgetRenewalBefore(long soundSinceUs) {
     if (renewedAtUs <= soundSinceUs) {
       renewedAtUs = NEVER;
     }
