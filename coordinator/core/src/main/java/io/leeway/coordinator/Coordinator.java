@@ -20,6 +20,7 @@ import io.leeway.coordinator.admission.QueryBudget;
 import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.coordinator.allocation.Planner;
 import io.leeway.coordinator.answer.AnswerListener;
+import io.leeway.coordinator.cluster.Decisions;
 import io.leeway.coordinator.cluster.Failover;
 import io.leeway.coordinator.cluster.Health;
 import io.leeway.coordinator.cluster.Peers;
@@ -76,6 +77,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
   private final CatalogReplica replica;
   private final Peers peers;
   private final Health health;
+  private final Decisions decisions;
   private final Failover failover;
   private final RosterUpdater rosterUpdater;
   private final RelayManager relayManager;
@@ -109,11 +111,19 @@ public final class Coordinator implements StateMachine, Link.Listener {
     this.replica = new CatalogReplica(log, clock, random, wiring);
     this.peers = new Peers(config.id(), dialer);
     this.health = new Health(replica, peers, config.clockErrorUs());
-    this.failover = new Failover(announcement, replica, peers, health);
-    this.rosterUpdater = new RosterUpdater(replica, clock.monotonicUs());
+    this.decisions = new Decisions(config.id(), replica);
+    this.failover = new Failover(announcement, replica, peers, health, decisions);
+    this.rosterUpdater = new RosterUpdater(replica, decisions, clock.monotonicUs());
     this.relayManager =
         new RelayManager(
-            config.id(), config.spreadUs(), replica, peers, health, rosterUpdater, wiring);
+            config.id(),
+            config.spreadUs(),
+            replica,
+            peers,
+            health,
+            decisions,
+            rosterUpdater,
+            wiring);
     this.busyHeartbeats = new BusyHeartbeats(clock, wallClock, peers, health, relayManager);
     this.budget = new QueryBudget(capacity(), wiring::onProgress);
     this.registry = new TermRegistry(budget);
@@ -190,6 +200,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     nextUs = Math.min(nextUs, rounds.poll(now));
     maybeTidy(now);
     failover.poll(now);
+    decisions.noteProblem(coordinatorApi.problem());
     Roster roster = rounds.rosterInFocus(now);
     nextUs = Math.min(nextUs, relayManager.poll(now, roster));
     nextUs = Math.min(nextUs, planner.poll(now, timetable(), roster, relayManager.ownedZones()));

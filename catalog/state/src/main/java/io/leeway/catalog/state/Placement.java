@@ -36,7 +36,7 @@ public final class Placement {
    */
   private static final int EVENING_STEPS = 24;
 
-  /** For so long a coordinator that some zone could not reach is given no others to go dark. */
+  /** A coordinator that some zone could not reach is given no other zones for this long. */
   private static final long SHUNNED_US = 300_000_000;
 
   private final SortedMap<String, CoordinatorEntry> seats = new TreeMap<>();
@@ -108,11 +108,12 @@ public final class Placement {
   Outcome evict(Evict evict, long revision) {
     CoordinatorEntry seat = seats.get(evict.target());
     if (seat == null
+        || !seat.active()
         || seat.seenAt() != evict.ifSeenAt()
         || !(evict.usurp() || isActive(evict.by()))) {
       return Outcome.failed(Kind.CONFLICT, "the eviction was overtaken");
     }
-    // The trouble was its own, and not the path's. When it is back it may have its share.
+    // The coordinator had failed, and not the path to it, so it may have zones when it returns.
     shunnedUntilUs.remove(seat.id());
     return put(seat.with(false, seat.draining(), seat.seenAt()), revision);
   }

@@ -45,6 +45,7 @@ public final class Failover {
   private final CatalogReplica replica;
   private final Peers peers;
   private final Health health;
+  private final Decisions decisions;
   private final Map<String, Long> suspectSinceUs = new HashMap<>();
   private long quietUntilUs = Long.MIN_VALUE;
   private long handoverUntilUs = Long.MIN_VALUE;
@@ -53,12 +54,18 @@ public final class Failover {
   private long knockedAtRevision;
   private long balancedBeatUs = Long.MIN_VALUE;
 
-  public Failover(Announce announcement, CatalogReplica replica, Peers peers, Health health) {
+  public Failover(
+      Announce announcement,
+      CatalogReplica replica,
+      Peers peers,
+      Health health,
+      Decisions decisions) {
     this.announcement = announcement;
     this.self = announcement.coordinator();
     this.replica = replica;
     this.peers = peers;
     this.health = health;
+    this.decisions = decisions;
   }
 
   /** Whether zones can move now without costing an answer. */
@@ -69,7 +76,9 @@ public final class Failover {
     return 0 <= sinceDeadlineUs && sinceDeadlineUs < QUIET_WINDOW_US;
   }
 
-  /** An outsider that cannot hear us must see in the log that we are alive, or it will usurp. */
+  /**
+   * Answers the challenge of an inactive coordinator that cannot hear us, or it would take over.
+   */
   public void onAnnounced(String other, long nowUs) {
     Placement placement = replica.catalog().placement();
     if (health.isFit()
@@ -125,12 +134,17 @@ public final class Failover {
       }
       long waitUs = isLost && hasNoExcuse(seat, nowUs) ? shortestWaitUs : Health.UNFIT_GRACE_US;
       if (nowUs - suspectSinceUs.computeIfAbsent(seat.id(), id -> nowUs) >= waitUs) {
-        propose(new Evict(self, seat.id(), seat.seenAt(), false), nowUs);
+        String reason = isLost ? "its heartbeats have stopped" : "it reports that it is unhealthy";
+        decide(
+            new Evict(self, seat.id(), seat.seenAt(), false),
+            "evicted " + seat.id(),
+            reason,
+            nowUs);
       }
     }
   }
 
-  /** Otherwise a silent coordinator is borne with for as long as an unfit one. */
+  /** If not, a silent coordinator gets the same grace as an unhealthy one. */
   private boolean hasNoExcuse(CoordinatorEntry seat, long nowUs) {
     return !isNothingAtStake() && !peers.mayOnlyBeBusy(seat.id(), nowUs);
   }
@@ -147,7 +161,7 @@ public final class Failover {
     boolean settled = catalog.rosters().at(beatUs) == roster;
     boolean first = otherActiveSeats().stream().allMatch(seat -> seat.id().compareTo(self) > 0);
     if (settled && first && catalog.placement().isLopsided(roster.zones(), beatUs)) {
-      propose(new Activate(self), now.monotonicUs());
+      decide(new Activate(self), "moved zones", "the loads were uneven", now.monotonicUs());
     }
   }
 
@@ -177,13 +191,20 @@ public final class Failover {
     } else if (nowUs - knockedAtUs > KNOCK_WAIT_US
         && own.seenAt() > knockedAtRevision
         && active.stream().allMatch(seat -> seat.seenAt() <= knockedAtRevision)) {
-      active.forEach(seat -> propose(new Evict(self, seat.id(), seat.seenAt(), true), nowUs));
+      for (CoordinatorEntry seat : active) {
+        decide(
+            new Evict(self, seat.id(), seat.seenAt(), true),
+            "took over from " + seat.id(),
+            "no active coordinator answered a challenge",
+            nowUs);
+      }
     }
   }
 
   /**
    * With no query, no answer can be lost. That is how a new cluster starts: its coordinators should
-   * all join before the zones are dealt out, and be borne with while a whole fleet enrols.
+   * all join before the zones are dealt out, and not be evicted for being slow while a whole fleet
+   * enrols.
    */
   private boolean isNothingAtStake() {
     return replica.catalog().queries().isEmpty();
@@ -197,6 +218,11 @@ public final class Failover {
     return replica.catalog().placement().seats().stream()
         .filter(seat -> seat.active() && !seat.id().equals(self))
         .toList();
+  }
+
+  private void decide(Command command, String action, String reason, long nowUs) {
+    quietUntilUs = nowUs + PROPOSE_AGAIN_US;
+    decisions.propose(command, action, reason);
   }
 
   private void propose(Command command, long nowUs) {

@@ -6,9 +6,7 @@ import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Whether a coordinator is in a state to be believed: its clock is sound and its catalog current.
- */
+/** Whether a coordinator may answer: its clock is sound and its catalog current. */
 public final class Health {
   /**
    * After a step, the time is known only to lie between two accounts. More than this is useless.
@@ -19,8 +17,9 @@ public final class Health {
   private static final long COMPARISON_WAIT_US = 1_500_000;
 
   /**
-   * How long fit coordinators bear with an unfit one: enough for it to follow them out of a catalog
-   * election. Unfitness shows at a verdict, so the eviction falls just after the next one.
+   * How long the others wait before they evict an unhealthy coordinator: enough for it to follow
+   * them out of a catalog election. Its trouble shows at a verdict, so the eviction falls just
+   * after the next one.
    */
   static final long UNFIT_GRACE_US = 2_000_000;
 

@@ -45,7 +45,7 @@ public final class Peers {
     this.dialer = dialer;
   }
 
-  /** Follows the catalog's seats. */
+  /** Adds and removes peers to match the catalog. */
   public void sync(Placement placement, long nowUs) {
     for (String id : List.copyOf(peers.keySet())) {
       CoordinatorEntry seat = placement.seat(id);
@@ -147,7 +147,8 @@ public final class Peers {
   }
 
   /**
-   * A comparison stands until the next, so a wrong clock is not cleared by losing its witnesses.
+   * A comparison stands until the next, so a wrong clock stays suspect if the peers that disagreed
+   * fail.
    */
   int count(Comparison comparison) {
     int count = 0;

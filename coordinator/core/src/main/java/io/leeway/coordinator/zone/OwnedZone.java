@@ -2,6 +2,7 @@ package io.leeway.coordinator.zone;
 
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.coordinator.cluster.Decisions;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.AgentAddresses.Listing;
@@ -43,6 +44,7 @@ public final class OwnedZone {
   private final TokenBucket spikeBudget;
   private final long spreadUs;
   private final LongSupplier sessionNumbers;
+  private final Decisions decisions;
   private final List<RelayConnection> relays = new ArrayList<>();
   private final Set<RelayConnection> assigned = new HashSet<>();
   private final Map<String, Listing> directory = new TreeMap<>();
@@ -59,12 +61,15 @@ public final class OwnedZone {
   private long sourcesHeardAtUs = Long.MIN_VALUE;
   private boolean everActive;
 
-  /** A link can outlive a post, so session numbers come from outside and are never used twice. */
-  OwnedZone(int number, long spreadUs, LongSupplier sessionNumbers, long nowUs) {
+  /**
+   * A link can outlive this object, so session numbers come from outside and are never used twice.
+   */
+  OwnedZone(int number, long spreadUs, LongSupplier sessionNumbers, Decisions decisions, long nowUs) {
     this.number = number;
     this.spikeBudget = new TokenBucket(SPIKES_AT_ONCE, SPIKES_PER_SECOND, nowUs);
     this.spreadUs = spreadUs;
     this.sessionNumbers = sessionNumbers;
+    this.decisions = decisions;
   }
 
   /** Null while no relay is active. */
@@ -162,6 +167,10 @@ public final class OwnedZone {
     }
     for (RelayConnection relay : relays) {
       if (relay != active && relay.heardAtUs() >= beatAtUs) {
+        decisions.note(
+            "made relay %s active in zone %s"
+                .formatted(relay.hello().relay(), relay.hello().zone()),
+            "the active one passed on no report at the last beat");
         relays.remove(active);
         relays.add(active);
         activate(relay, nowUs);

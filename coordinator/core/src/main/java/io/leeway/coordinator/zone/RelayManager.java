@@ -8,6 +8,7 @@ import io.leeway.catalog.state.Command.Adopt;
 import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.catalog.state.Placement;
 import io.leeway.catalog.state.RosterHistory;
+import io.leeway.coordinator.cluster.Decisions;
 import io.leeway.coordinator.cluster.Health;
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.evidence.RelaySession;
@@ -44,7 +45,7 @@ public final class RelayManager {
   /** A relay whose owner seems dead is kept this long, since its zone is about to move. */
   private static final long HOLD_US = 1_000_000;
 
-  /** One that cannot reach its owner is kept until a verdict can show that its zone is dark. */
+  /** One that cannot reach its owner is kept until a verdict can show that its zone is silent. */
   private static final long COMPLAINT_US = 2_000_000;
 
   private static final int SILENT_LEASES = 3;
@@ -59,7 +60,7 @@ public final class RelayManager {
   public interface Listener extends FailureListener {
     void onSession(RelaySession relaySession);
 
-    /** The mirror has already applied it. */
+    /** The session has already applied it. */
     void onDigest(RelaySession relaySession, Digest digest);
 
     void onSpikes(List<Spike> spikes);
@@ -73,6 +74,7 @@ public final class RelayManager {
   private final CatalogReplica replica;
   private final Peers peers;
   private final Health health;
+  private final Decisions decisions;
   private final RosterUpdater rosterUpdater;
   private final Listener listener;
   private final Map<Link, RelayConnection> connections = new LinkedHashMap<>();
@@ -92,6 +94,7 @@ public final class RelayManager {
       CatalogReplica replica,
       Peers peers,
       Health health,
+      Decisions decisions,
       RosterUpdater rosterUpdater,
       Listener listener) {
     this.self = self;
@@ -99,6 +102,7 @@ public final class RelayManager {
     this.replica = replica;
     this.peers = peers;
     this.health = health;
+    this.decisions = decisions;
     this.rosterUpdater = rosterUpdater;
     this.listener = listener;
   }
@@ -269,7 +273,7 @@ public final class RelayManager {
     } else if (zone != null && owner != null && owner.id().equals(self)) {
       OwnedZone ownedZone =
           ownedZones.computeIfAbsent(
-              name, absent -> new OwnedZone(zone.number(), spreadUs, () -> ++sessions, nowUs));
+              name, absent -> new OwnedZone(zone.number(), spreadUs, () -> ++sessions, decisions, nowUs));
       // A relay that lost power left its old link open.
       List.copyOf(ownedZone.relays()).stream()
           .filter(other -> other.hello().relay().equals(connection.hello().relay()))
@@ -281,10 +285,13 @@ public final class RelayManager {
         hangUp(connection);
       }
     } else if (zone != null && owner != null && hearsComplaint(connection, owner, nowUs)) {
-      // Only a zone that is dark anyway: its other relay may have no trouble with the owner.
+      // Only if the zone is silent: its other relay may have no trouble with the owner.
       if (!listener.wasHeard(zone) && adopting.add(name)) {
-        replica.submit(
-            "", new Adopt(self, owner.id(), zone.number()), outcome -> adopting.remove(name));
+        decisions.propose(
+            new Adopt(self, owner.id(), zone.number()),
+            "adopted zone " + name,
+            "its relays cannot reach " + owner.id(),
+            () -> adopting.remove(name));
       }
     } else if (owner != null
         && (peers.isInTouch(owner.id(), nowUs) || nowUs - connection.arrivedAtUs() > HOLD_US)) {

@@ -5,6 +5,7 @@ import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Command.Enrol;
 import io.leeway.catalog.state.Command.Retire;
 import io.leeway.catalog.state.RosterHistory;
+import io.leeway.coordinator.cluster.Decisions;
 import io.leeway.coordinator.round.SilentSources;
 import io.leeway.link.RosterRequests;
 import io.leeway.model.roster.Member;
@@ -56,17 +57,19 @@ public final class RosterUpdater {
   }
 
   private final CatalogReplica replica;
+  private final Decisions decisions;
   private final Set<String> opening = new HashSet<>();
   private final Map<String, Allowance> allowances = new HashMap<>();
   private final TokenBucket warnings;
   private Map<String, Long> silentSinceUs = Map.of();
 
-  public RosterUpdater(CatalogReplica replica, long nowUs) {
+  public RosterUpdater(CatalogReplica replica, Decisions decisions, long nowUs) {
+    this.decisions = decisions;
     this.replica = replica;
     this.warnings = new TokenBucket(10, 0.1, nowUs);
   }
 
-  /** Silence counts only while the zone's relay is there to witness it. */
+  /** A source's silence counts only while its zone's relay is sending digests. */
   public void retireTheDead(List<Zone> owned, SilentSources silentSources, long nowUs) {
     long limitUs = replica.catalog().settings().retireAfterUs();
     Map<String, Long> stillSilent = new HashMap<>();
@@ -84,7 +87,10 @@ public final class RosterUpdater {
       }
     }
     silentSinceUs = stillSilent;
-    inBatches(dead, Retire::new).forEach(replica::propose);
+    for (Command retire : inBatches(dead, Retire::new)) {
+      decisions.propose(
+          retire, "retired sources", "they were silent for %d s".formatted(limitUs / 1_000_000));
+    }
   }
 
   void open(String zone) {
