@@ -48,7 +48,7 @@ final class Uplink {
   private static final long LAST_RETRY_US = 250_000;
 
   /** One link, from the moment it is dialled. */
-  private static final class Call {
+  private static final class Attempt {
     final Link link;
     final String address;
     final long dialledAtUs;
@@ -58,7 +58,7 @@ final class Uplink {
 
     boolean answered;
 
-    Call(Link link, String address, long dialledAtUs, boolean toOwner) {
+    Attempt(Link link, String address, long dialledAtUs, boolean toOwner) {
       this.link = link;
       this.address = address;
       this.dialledAtUs = dialledAtUs;
@@ -70,15 +70,15 @@ final class Uplink {
   private final Link.Dialer dialer;
   private final RandomGenerator random;
   private final Deque<String> candidates = new ArrayDeque<>();
-  private @Nullable Call call;
+  private @Nullable Attempt attempt;
   private boolean redirected;
 
   /** The coordinator that it was last sent on to, or assigned by. */
   private String owner = "";
 
   /**
-   * Calls that failed although the owner, or a coordinator that named it, had just been heard. So a
-   * relay that is cut off from everyone does not blame the owner.
+   * Attempts that failed although the owner, or a coordinator that named it, had just been heard.
+   * So a relay that is cut off from everyone does not blame the owner.
    */
   private int ownerFailures;
 
@@ -96,17 +96,17 @@ final class Uplink {
   }
 
   boolean is(Link other) {
-    return call != null && other == call.link;
+    return attempt != null && other == attempt.link;
   }
 
   void send(Frame frame) {
-    if (call != null) {
-      call.link.send(frame);
+    if (attempt != null) {
+      attempt.link.send(frame);
     }
   }
 
   void onHeard(long nowUs) {
-    Call heard = requireNonNull(call);
+    Attempt heard = requireNonNull(attempt);
     heard.answered = true;
     deadlineUs = nowUs + SILENCE_US;
     if (heard.address.equals(owner)) {
@@ -116,7 +116,7 @@ final class Uplink {
 
   /** The search has ended at the zone's owner. */
   void onAssigned() {
-    Call assigned = requireNonNull(call);
+    Attempt assigned = requireNonNull(attempt);
     assigned.toOwner = true;
     owner = assigned.address;
     ownerFailures = 0;
@@ -147,21 +147,21 @@ final class Uplink {
    * Whether the link has been silent for so long that its coordinator must be paused or cut off.
    */
   boolean hasTimedOut(long nowUs) {
-    return call != null && nowUs >= deadlineUs;
+    return attempt != null && nowUs >= deadlineUs;
   }
 
   void drop(long nowUs) {
-    Call ended = requireNonNull(call);
+    Attempt ended = requireNonNull(attempt);
     boolean timedOut = hasTimedOut(nowUs);
     ended.link.close();
-    call = null;
+    attempt = null;
     if (timedOut) {
       timeouts = Math.min(timeouts + 1, HASTY_TIMEOUTS + MAX_DOUBLINGS);
     }
     if (ended.toOwner && (timedOut || !ended.answered)) {
       ownerFailures++;
     }
-    // Only calls that fail quickly need slowing down. A pause after others prolongs an outage.
+    // Only attempts that fail quickly need slowing down. A pause after others prolongs an outage.
     if (nowUs - ended.dialledAtUs > LAST_RETRY_US) {
       retryUs = FIRST_RETRY_US;
     }
@@ -171,7 +171,7 @@ final class Uplink {
 
   /** Dials if it is time to, and says whether it did. */
   boolean maybeDial(long nowUs, boolean wasActive) {
-    if (call != null || nowUs < deadlineUs) {
+    if (attempt != null || nowUs < deadlineUs) {
       return false;
     }
     String address = redirected ? owner : candidates.element();
@@ -180,7 +180,7 @@ final class Uplink {
       candidates.addLast(address);
     }
     LOG.debug("relay {} of zone {} dials {}", config.id(), config.zone(), address);
-    call = new Call(dialer.dial(address), address, nowUs, redirected);
+    attempt = new Attempt(dialer.dial(address), address, nowUs, redirected);
     redirected = false;
     int toReport = wasActive ? FAILURES_TO_REPORT : STANDBY_FAILURES_TO_REPORT;
     String unreachable = ownerFailures >= toReport ? owner : "";

@@ -29,7 +29,7 @@ public record ClusterOverview(
     List<Breach> outOfRange) {
 
   /** A coordinator, this one included. */
-  public record CoordinatorStatus(CoordinatorEntry seat, boolean reachable) {}
+  public record CoordinatorStatus(CoordinatorEntry entry, boolean reachable) {}
 
   /**
    * A zone at the last beat that has had its verdict.

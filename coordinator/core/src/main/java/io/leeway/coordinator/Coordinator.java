@@ -218,7 +218,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     tidiedBeatUs = beatUs;
     coordinatorApi.onQuiet();
     maybeDeclareHeap();
-    if (health.isFit()) {
+    if (health.isHealthy()) {
       relayManager.afterDeadline(now.monotonicBefore(beatUs), now.monotonicUs());
       SilentSources silentSources = rounds.silentSources();
       List<Zone> owned =
@@ -231,7 +231,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
 
   private void maybeDeclareHeap() {
     Placement placement = replica.catalog().placement();
-    if (placement.seat(config.id()) != null
+    if (placement.coordinator(config.id()) != null
         && placement.heapBytes().getOrDefault(config.id(), 0L) != config.heapBytes()) {
       replica.propose(new DeclareHeap(config.id(), config.heapBytes()));
     }
@@ -243,7 +243,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
 
   private List<Spike> notice(List<Spike> spikes) {
     try {
-      return health.isFit()
+      return health.isHealthy()
           ? spikeNotifier.onSpikes(spikes, replica.catalog().rosters(), clock.monotonicUs())
           : List.of();
     } catch (RuntimeException e) {

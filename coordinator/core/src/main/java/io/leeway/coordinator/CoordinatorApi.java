@@ -128,13 +128,13 @@ public final class CoordinatorApi {
 
   /** Why clients should turn to another coordinator, or null if they need not. */
   public @Nullable String problem() {
-    CoordinatorEntry seat = catalog().placement().seat(id);
-    if (!health.isFit()) {
+    CoordinatorEntry entry = catalog().placement().coordinator(id);
+    if (!health.isHealthy()) {
       return health.problem();
-    } else if (seat == null || !seat.active()) {
+    } else if (entry == null || !entry.active()) {
       return "it is waiting to join the other coordinators";
     }
-    return seat.draining() ? "it is draining" : null;
+    return entry.draining() ? "it is draining" : null;
   }
 
   public Answer latest(StandingQuery query) {
@@ -151,7 +151,7 @@ public final class CoordinatorApi {
     LiveQuery query = registry.query(queryId);
     Roster roster = rounds.rosterInFocus(now);
     if (query == null
-        || !health.isFit()
+        || !health.isHealthy()
         || !freshBudget.tryTake(query.membersIn(roster), roster, now.monotonicUs())) {
       return OptionalLong.empty();
     }
@@ -192,11 +192,11 @@ public final class CoordinatorApi {
       answers.merge(latestAnswers.latest(query, nowUs).status(), 1, Integer::sum);
     }
     List<CoordinatorStatus> coordinatorStatuses =
-        placement.seats().stream()
+        placement.coordinators().stream()
             .map(
-                seat ->
+                entry ->
                     new CoordinatorStatus(
-                        seat, peers.isInTouch(seat.id(), wallClock.read().monotonicUs())))
+                        entry, peers.isInTouch(entry.id(), wallClock.read().monotonicUs())))
             .toList();
     SilentSources silentSources = rounds.silentSources();
     List<ZoneState> zones = new ArrayList<>();

@@ -71,11 +71,11 @@ class BusyCoordinatorTest {
 
     applyWritesFor(10, 2 * MS);
     assertThat(rig.coordinator.coordinatorApi().problem()).contains("catalog");
-    assertThat(rig.toPeer.saysFit).isTrue();
+    assertThat(rig.toPeer.saysHealthy).isTrue();
     assertThat(rig.toRelay.closed).isFalse();
 
     applyWritesFor(30, 2 * MS);
-    assertThat(rig.toPeer.saysFit).isFalse();
+    assertThat(rig.toPeer.saysHealthy).isFalse();
     assertThat(rig.toRelay.closed).isTrue();
   }
 
@@ -85,7 +85,7 @@ class BusyCoordinatorTest {
 
     applyWritesFor(3, 0);
 
-    assertThat(rig.toPeer.saysFit).isFalse();
+    assertThat(rig.toPeer.saysHealthy).isFalse();
   }
 
   private void applyWritesFor(int seconds, long lookUs) {

@@ -45,7 +45,7 @@ final class CoordinatorFixture implements Clock, CatalogLog {
   /** Notes when heartbeats are sent on it. */
   final class Wire implements Link {
     final List<Long> heartbeatsAtUs = new ArrayList<>();
-    boolean saysFit;
+    boolean saysHealthy;
     boolean closed;
 
     @Override
@@ -56,7 +56,7 @@ final class CoordinatorFixture implements Clock, CatalogLog {
         heartbeatsAtUs.add(nowUs);
       }
       if (frame instanceof PeerHeartbeat heartbeat) {
-        saysFit = heartbeat.fit();
+        saysHealthy = heartbeat.healthy();
       }
     }
 
@@ -167,7 +167,7 @@ final class CoordinatorFixture implements Clock, CatalogLog {
   }
 
   private boolean isKnown(String id) {
-    return coordinator.coordinatorApi().catalog().placement().seat(id) != null;
+    return coordinator.coordinatorApi().catalog().placement().coordinator(id) != null;
   }
 
   private void deliverLog() {

@@ -163,12 +163,12 @@ public sealed interface Command extends MessageCodec.Message {
    *
    * @param ifSeenAt the target's {@link CoordinatorEntry#seenAt}; a later sign of life voids the
    *     eviction
-   * @param usurp lets one that is not active evict, when no active one shows any sign of life
+   * @param takeover lets one that is not active evict, when no active one shows any sign of life
    */
-  record Evict(String by, String target, long ifSeenAt, boolean usurp) implements Command {
+  record Evict(String by, String target, long ifSeenAt, boolean takeover) implements Command {
     @Override
     public void write(WireWriter out) {
-      out.text(by).text(target).unsigned(ifSeenAt).flag(usurp);
+      out.text(by).text(target).unsigned(ifSeenAt).flag(takeover);
     }
   }
 

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** The coordinators, and which owns each zone. Few zones move, since a move costs a full digest. */
 public final class Placement {
   private static final String NOBODY = "";
-  private static final int MAX_SEATS = 128;
+  private static final int MAX_COORDINATORS = 128;
 
   /** A zone costs a connection and a digest whatever its size: about as much as so many sources. */
   private static final int ZONE_OVERHEAD = 10;
@@ -32,17 +32,17 @@ public final class Placement {
 
   /**
    * Only about one zone in this many is moved for balance at a time. A coordinator that has just
-   * started runs uncompiled code, and would miss its first verdict with a full share.
+   * started runs uncompiled code, and would miss its first deadline with a full share.
    */
   private static final int EVENING_STEPS = 24;
 
   /** A coordinator that some zone could not reach is given no other zones for this long. */
-  private static final long SHUNNED_US = 300_000_000;
+  private static final long AVOIDED_US = 300_000_000;
 
-  private final SortedMap<String, CoordinatorEntry> seats = new TreeMap<>();
+  private final SortedMap<String, CoordinatorEntry> coordinators = new TreeMap<>();
   private final List<String> owners = new ArrayList<>();
 
-  private final SortedMap<String, Long> shunnedUntilUs = new TreeMap<>();
+  private final SortedMap<String, Long> avoidedUntilUs = new TreeMap<>();
   private final SortedMap<String, Long> heapBytes = new TreeMap<>();
 
   /** By coordinator, for those that have declared it, whether or not they are active. */
@@ -50,16 +50,16 @@ public final class Placement {
     return Collections.unmodifiableSortedMap(heapBytes);
   }
 
-  public Collection<CoordinatorEntry> seats() {
-    return Collections.unmodifiableCollection(seats.values());
+  public Collection<CoordinatorEntry> coordinators() {
+    return Collections.unmodifiableCollection(coordinators.values());
   }
 
-  public @Nullable CoordinatorEntry seat(String id) {
-    return seats.get(id);
+  public @Nullable CoordinatorEntry coordinator(String id) {
+    return coordinators.get(id);
   }
 
   public @Nullable CoordinatorEntry ownerOf(int zone) {
-    return zone < owners.size() ? seats.get(owners.get(zone)) : null;
+    return zone < owners.size() ? coordinators.get(owners.get(zone)) : null;
   }
 
   public boolean owns(String id, int zone) {
@@ -67,8 +67,8 @@ public final class Placement {
   }
 
   public boolean isActive(String id) {
-    CoordinatorEntry seat = seats.get(id);
-    return seat != null && seat.active();
+    CoordinatorEntry entry = coordinators.get(id);
+    return entry != null && entry.active();
   }
 
   /** Whether it is active and not draining. */
@@ -77,8 +77,8 @@ public final class Placement {
   }
 
   Outcome announce(Announce announce, long revision) {
-    CoordinatorEntry old = seats.get(announce.coordinator());
-    if (old == null && seats.size() >= MAX_SEATS) {
+    CoordinatorEntry old = coordinators.get(announce.coordinator());
+    if (old == null && coordinators.size() >= MAX_COORDINATORS) {
       return Outcome.failed(Kind.INVALID, "too many coordinators; forget those that are gone");
     }
     return put(
@@ -93,7 +93,7 @@ public final class Placement {
   }
 
   Outcome declareHeap(String id, long bytes, long revision) {
-    if (!seats.containsKey(id)) {
+    if (!coordinators.containsKey(id)) {
       return unknown(id);
     }
     heapBytes.put(id, bytes);
@@ -101,21 +101,23 @@ public final class Placement {
   }
 
   Outcome activate(String id, long revision) {
-    CoordinatorEntry seat = seats.get(id);
-    return seat == null ? unknown(id) : put(seat.with(true, seat.draining(), revision), revision);
+    CoordinatorEntry entry = coordinators.get(id);
+    return entry == null
+        ? unknown(id)
+        : put(entry.with(true, entry.draining(), revision), revision);
   }
 
   Outcome evict(Evict evict, long revision) {
-    CoordinatorEntry seat = seats.get(evict.target());
-    if (seat == null
-        || !seat.active()
-        || seat.seenAt() != evict.ifSeenAt()
-        || !(evict.usurp() || isActive(evict.by()))) {
+    CoordinatorEntry entry = coordinators.get(evict.target());
+    if (entry == null
+        || !entry.active()
+        || entry.seenAt() != evict.ifSeenAt()
+        || !(evict.takeover() || isActive(evict.by()))) {
       return Outcome.failed(Kind.CONFLICT, "the eviction was overtaken");
     }
     // The coordinator had failed, and not the path to it, so it may have zones when it returns.
-    shunnedUntilUs.remove(seat.id());
-    return put(seat.with(false, seat.draining(), seat.seenAt()), revision);
+    avoidedUntilUs.remove(entry.id());
+    return put(entry.with(false, entry.draining(), entry.seenAt()), revision);
   }
 
   Outcome adopt(Adopt adopt, long revision, long stampUs) {
@@ -123,35 +125,36 @@ public final class Placement {
       return Outcome.failed(Kind.CONFLICT, "the adoption was overtaken");
     }
     owners.set(adopt.zone(), adopt.by());
-    shunnedUntilUs.put(adopt.from(), stampUs + SHUNNED_US);
+    avoidedUntilUs.put(adopt.from(), stampUs + AVOIDED_US);
     return Outcome.done(revision);
   }
 
   Outcome drain(String id, boolean draining, long revision) {
-    CoordinatorEntry seat = seats.get(id);
-    if (seat == null) {
+    CoordinatorEntry entry = coordinators.get(id);
+    if (entry == null) {
       return unknown(id);
     }
     if (draining && serving().stream().allMatch(id::equals)) {
       return Outcome.failed(Kind.CONFLICT, "no other coordinator could take over; add one first");
     }
-    return put(seat.with(seat.active(), draining, seat.seenAt()), revision);
+    return put(entry.with(entry.active(), draining, entry.seenAt()), revision);
   }
 
   Outcome forget(String id, long revision) {
     if (isActive(id)) {
       return Outcome.failed(Kind.CONFLICT, id + " is active; drain it and stop it first");
     }
-    shunnedUntilUs.remove(id);
+    avoidedUntilUs.remove(id);
     heapBytes.remove(id);
-    return seats.remove(id) == null ? unknown(id) : Outcome.done(revision);
+    return coordinators.remove(id) == null ? unknown(id) : Outcome.done(revision);
   }
 
   /**
-   * Gives an owner to each zone that has none fit to own it, and evens the loads a little if asked.
+   * Gives an owner to each zone that has none able to own it, and evens the loads a little if
+   * asked.
    */
   void place(List<Zone> zones, boolean evenOut, long nowUs) {
-    shunnedUntilUs.values().removeIf(untilUs -> untilUs <= nowUs);
+    avoidedUntilUs.values().removeIf(untilUs -> untilUs <= nowUs);
     while (owners.size() < zones.size()) {
       owners.add(NOBODY);
     }
@@ -180,11 +183,11 @@ public final class Placement {
   }
 
   /** Whether evening out would move anything. */
-  public boolean isLopsided(List<Zone> zones, long nowUs) {
+  public boolean isUneven(List<Zone> zones, long nowUs) {
     Placement trial = new Placement();
-    trial.seats.putAll(seats);
+    trial.coordinators.putAll(coordinators);
     trial.owners.addAll(owners);
-    trial.shunnedUntilUs.putAll(shunnedUntilUs);
+    trial.avoidedUntilUs.putAll(avoidedUntilUs);
     trial.place(zones, true, nowUs);
     return !trial.owners.equals(owners);
   }
@@ -214,11 +217,11 @@ public final class Placement {
     return true;
   }
 
-  /** One that is shunned only if all are. */
+  /** One that is avoided only if all are. */
   private Map.Entry<String, Integer> lightest(Map<String, Integer> loads) {
-    Comparator<Map.Entry<String, Integer>> shunnedLast =
-        Comparator.comparing(load -> shunnedUntilUs.containsKey(load.getKey()));
-    return Collections.min(loads.entrySet(), shunnedLast.thenComparing(Map.Entry::getValue));
+    Comparator<Map.Entry<String, Integer>> avoidedLast =
+        Comparator.comparing(load -> avoidedUntilUs.containsKey(load.getKey()));
+    return Collections.min(loads.entrySet(), avoidedLast.thenComparing(Map.Entry::getValue));
   }
 
   private static int load(Zone zone) {
@@ -226,21 +229,21 @@ public final class Placement {
   }
 
   private List<String> active() {
-    return seats.values().stream()
+    return coordinators.values().stream()
         .filter(CoordinatorEntry::active)
         .map(CoordinatorEntry::id)
         .toList();
   }
 
   private List<String> serving() {
-    return seats.values().stream()
-        .filter(seat -> seat.active() && !seat.draining())
+    return coordinators.values().stream()
+        .filter(entry -> entry.active() && !entry.draining())
         .map(CoordinatorEntry::id)
         .toList();
   }
 
-  private Outcome put(CoordinatorEntry seat, long revision) {
-    seats.put(seat.id(), seat);
+  private Outcome put(CoordinatorEntry entry, long revision) {
+    coordinators.put(entry.id(), entry);
     return Outcome.done(revision);
   }
 
@@ -249,18 +252,18 @@ public final class Placement {
   }
 
   void write(WireWriter out) {
-    out.list(seats.values(), CoordinatorEntry::write).texts(owners);
+    out.list(coordinators.values(), CoordinatorEntry::write).texts(owners);
     out.list(
-        shunnedUntilUs.entrySet(), (until, o) -> o.text(until.getKey()).signed(until.getValue()));
+        avoidedUntilUs.entrySet(), (until, o) -> o.text(until.getKey()).signed(until.getValue()));
     out.list(heapBytes.entrySet(), (heap, o) -> o.text(heap.getKey()).unsigned(heap.getValue()));
   }
 
   static Placement read(WireReader in, int snapshotVersion) {
     Placement placement = new Placement();
-    in.list(CoordinatorEntry::read).forEach(seat -> placement.seats.put(seat.id(), seat));
+    in.list(CoordinatorEntry::read).forEach(entry -> placement.coordinators.put(entry.id(), entry));
     placement.owners.addAll(in.texts());
     for (int left = snapshotVersion > 1 ? in.length() : 0; left > 0; left--) {
-      placement.shunnedUntilUs.put(in.text(), in.signed());
+      placement.avoidedUntilUs.put(in.text(), in.signed());
     }
     for (int left = snapshotVersion > 3 ? in.length() : 0; left > 0; left--) {
       placement.heapBytes.put(in.text(), in.unsigned());

@@ -116,7 +116,7 @@ class CatalogTest {
     join("b");
     assertThat(Collections.frequency(owners(), "b")).isEqualTo(2);
     IntStream.range(0, 7).forEach(step -> apply(new Activate("a")));
-    assertThat(catalog.placement().isLopsided(catalog.rosters().latest().zones(), 0)).isFalse();
+    assertThat(catalog.placement().isUneven(catalog.rosters().latest().zones(), 0)).isFalse();
     assertThat(Collections.frequency(owners(), "b")).isBetween(13, 15);
 
     apply(new Drain("b", true));
@@ -150,7 +150,8 @@ class CatalogTest {
   }
 
   private Evict evict(String by, String target) {
-    return new Evict(by, target, requireNonNull(catalog.placement().seat(target)).seenAt(), false);
+    return new Evict(
+        by, target, requireNonNull(catalog.placement().coordinator(target)).seenAt(), false);
   }
 
   private List<String> owners() {

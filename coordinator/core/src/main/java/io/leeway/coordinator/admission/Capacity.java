@@ -15,7 +15,7 @@ public record Capacity(long heapBytes, int owners) {
   /** A coordinator counts its own heap even before the catalog has been told of it. */
   public static Capacity of(Placement placement, long ownHeapBytes) {
     long smallest = placement.heapBytes().values().stream().reduce(ownHeapBytes, Math::min);
-    return new Capacity(smallest, Math.max(1, placement.seats().size() - 1));
+    return new Capacity(smallest, Math.max(1, placement.coordinators().size() - 1));
   }
 
   /** Half of what the roster leaves. The rest is for clients, history and the collector. */

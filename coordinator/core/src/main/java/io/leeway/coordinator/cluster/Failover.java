@@ -25,13 +25,16 @@ public final class Failover {
   /** One that is losing most of the others is probably the one cut off, and lets them act first. */
   private static final long MINORITY_WAIT_US = 500_000;
 
-  /** How long the active coordinators have to show a sign of life when an outsider knocks. */
-  private static final long KNOCK_WAIT_US = 1_000_000;
+  /**
+   * How long the active coordinators have to show a sign of life when an inactive one challenges
+   * them.
+   */
+  private static final long CHALLENGE_WAIT_US = 1_000_000;
 
-  private static final long KNOCK_AGAIN_US = 4_000_000;
+  private static final long CHALLENGE_AGAIN_US = 4_000_000;
   private static final long PROPOSE_AGAIN_US = 300_000;
 
-  /** Zones that move within this long after a verdict have settled well before the next beat. */
+  /** Zones that move within this long after a deadline have settled well before the next beat. */
   private static final long QUIET_WINDOW_US = 400_000;
 
   /** A new cluster's first queries come all together, and run code that is not yet compiled. */
@@ -50,8 +53,8 @@ public final class Failover {
   private long quietUntilUs = Long.MIN_VALUE;
   private long handoverUntilUs = Long.MIN_VALUE;
   private boolean announced;
-  private long knockedAtUs = Long.MIN_VALUE / 2;
-  private long knockedAtRevision;
+  private long challengedAtUs = Long.MIN_VALUE / 2;
+  private long challengedAtRevision;
   private long balancedBeatUs = Long.MIN_VALUE;
 
   public Failover(
@@ -81,7 +84,7 @@ public final class Failover {
    */
   public void onAnnounced(String other, long nowUs) {
     Placement placement = replica.catalog().placement();
-    if (health.isFit()
+    if (health.isHealthy()
         && placement.isActive(self)
         && !placement.isActive(other)
         && !peers.isInTouch(other, nowUs)) {
@@ -103,41 +106,42 @@ public final class Failover {
     if (!health.isLoaded() || nowUs < quietUntilUs) {
       return;
     }
-    if (isNothingAtStake()) {
+    if (hasNoQueries()) {
       peers.expectStrainUntil(nowUs + FIRST_QUERIES_US);
     }
-    CoordinatorEntry seat = replica.catalog().placement().seat(self);
-    if (seat == null || !announced) {
+    CoordinatorEntry entry = replica.catalog().placement().coordinator(self);
+    if (entry == null || !announced) {
       quietUntilUs = nowUs + PROPOSE_AGAIN_US;
       replica.submit("", announcement, done -> announced |= done.kind() == Outcome.Kind.DONE);
-    } else if (!health.isFit()) {
+    } else if (!health.isHealthy()) {
       suspectSinceUs.clear();
-    } else if (seat.active()) {
+    } else if (entry.active()) {
       evictSuspects(nowUs);
       maybeRebalance(now);
     } else {
       suspectSinceUs.clear();
-      tryToJoin(now, seat);
+      tryToJoin(now, entry);
     }
   }
 
   private void evictSuspects(long nowUs) {
-    List<CoordinatorEntry> others = otherActiveSeats();
-    long fading = others.stream().filter(seat -> peers.isFading(seat.id(), nowUs)).count();
+    List<CoordinatorEntry> others = otherActive();
+    long fading = others.stream().filter(entry -> peers.isFading(entry.id(), nowUs)).count();
     long shortestWaitUs = 2 * fading > others.size() + 1 ? MINORITY_WAIT_US : 0;
     suspectSinceUs.keySet().retainAll(others.stream().map(CoordinatorEntry::id).toList());
-    for (CoordinatorEntry seat : others) {
-      boolean isLost = peers.isLost(seat.id(), nowUs);
-      if (!isLost && peers.isFit(seat.id())) {
-        suspectSinceUs.remove(seat.id());
+    for (CoordinatorEntry entry : others) {
+      boolean isLost = peers.isLost(entry.id(), nowUs);
+      if (!isLost && peers.isHealthy(entry.id())) {
+        suspectSinceUs.remove(entry.id());
         continue;
       }
-      long waitUs = isLost && hasNoExcuse(seat, nowUs) ? shortestWaitUs : Health.UNFIT_GRACE_US;
-      if (nowUs - suspectSinceUs.computeIfAbsent(seat.id(), id -> nowUs) >= waitUs) {
+      long waitUs =
+          isLost && mayEvictAtOnce(entry, nowUs) ? shortestWaitUs : Health.UNHEALTHY_GRACE_US;
+      if (nowUs - suspectSinceUs.computeIfAbsent(entry.id(), id -> nowUs) >= waitUs) {
         String reason = isLost ? "its heartbeats have stopped" : "it reports that it is unhealthy";
         decide(
-            new Evict(self, seat.id(), seat.seenAt(), false),
-            "evicted " + seat.id(),
+            new Evict(self, entry.id(), entry.seenAt(), false),
+            "evicted " + entry.id(),
             reason,
             nowUs);
       }
@@ -145,8 +149,8 @@ public final class Failover {
   }
 
   /** If not, a silent coordinator gets the same grace as an unhealthy one. */
-  private boolean hasNoExcuse(CoordinatorEntry seat, long nowUs) {
-    return !isNothingAtStake() && !peers.mayOnlyBeBusy(seat.id(), nowUs);
+  private boolean mayEvictAtOnce(CoordinatorEntry entry, long nowUs) {
+    return !hasNoQueries() && !peers.mayOnlyBeBusy(entry.id(), nowUs);
   }
 
   /** One step a beat, taken by the first active coordinator alone. */
@@ -159,42 +163,43 @@ public final class Failover {
     balancedBeatUs = beatUs;
     Roster roster = catalog.rosters().latest();
     boolean settled = catalog.rosters().at(beatUs) == roster;
-    boolean first = otherActiveSeats().stream().allMatch(seat -> seat.id().compareTo(self) > 0);
-    if (settled && first && catalog.placement().isLopsided(roster.zones(), beatUs)) {
+    boolean first = otherActive().stream().allMatch(entry -> entry.id().compareTo(self) > 0);
+    if (settled && first && catalog.placement().isUneven(roster.zones(), beatUs)) {
       decide(new Activate(self), "moved zones", "the loads were uneven", now.monotonicUs());
     }
   }
 
   private void tryToJoin(TimeFix now, CoordinatorEntry own) {
     long nowUs = now.monotonicUs();
-    List<CoordinatorEntry> active = otherActiveSeats();
+    List<CoordinatorEntry> active = otherActive();
     List<CoordinatorEntry> sound =
         active.stream()
-            .filter(seat -> peers.isInTouch(seat.id(), nowUs) && peers.isFit(seat.id()))
+            .filter(entry -> peers.isInTouch(entry.id(), nowUs) && peers.isHealthy(entry.id()))
             .toList();
     if (sound.size() == active.size()) {
-      if (active.isEmpty() || isQuiet(now) || isNothingAtStake()) {
+      if (active.isEmpty() || isQuiet(now) || hasNoQueries()) {
         balancedBeatUs =
             replica.catalog().settings().timetable().beatAtOrBefore(now.time().earliestUs());
         propose(new Activate(self), nowUs);
       }
     } else if (sound.isEmpty()) {
-      knockOrUsurp(active, own, nowUs);
+      challengeOrTakeOver(active, own, nowUs);
     }
   }
 
-  private void knockOrUsurp(List<CoordinatorEntry> active, CoordinatorEntry own, long nowUs) {
-    if (nowUs - knockedAtUs > KNOCK_AGAIN_US) {
-      knockedAtUs = nowUs;
-      knockedAtRevision = replica.catalog().revision();
+  private void challengeOrTakeOver(
+      List<CoordinatorEntry> active, CoordinatorEntry own, long nowUs) {
+    if (nowUs - challengedAtUs > CHALLENGE_AGAIN_US) {
+      challengedAtUs = nowUs;
+      challengedAtRevision = replica.catalog().revision();
       propose(announcement, nowUs);
-    } else if (nowUs - knockedAtUs > KNOCK_WAIT_US
-        && own.seenAt() > knockedAtRevision
-        && active.stream().allMatch(seat -> seat.seenAt() <= knockedAtRevision)) {
-      for (CoordinatorEntry seat : active) {
+    } else if (nowUs - challengedAtUs > CHALLENGE_WAIT_US
+        && own.seenAt() > challengedAtRevision
+        && active.stream().allMatch(entry -> entry.seenAt() <= challengedAtRevision)) {
+      for (CoordinatorEntry entry : active) {
         decide(
-            new Evict(self, seat.id(), seat.seenAt(), true),
-            "took over from " + seat.id(),
+            new Evict(self, entry.id(), entry.seenAt(), true),
+            "took over from " + entry.id(),
             "no active coordinator answered a challenge",
             nowUs);
       }
@@ -206,7 +211,7 @@ public final class Failover {
    * all join before the zones are dealt out, and not be evicted for being slow while a whole fleet
    * enrols.
    */
-  private boolean isNothingAtStake() {
+  private boolean hasNoQueries() {
     return replica.catalog().queries().isEmpty();
   }
 
@@ -214,9 +219,9 @@ public final class Failover {
     return isQuiet(now, replica.catalog().settings().timetable());
   }
 
-  private List<CoordinatorEntry> otherActiveSeats() {
-    return replica.catalog().placement().seats().stream()
-        .filter(seat -> seat.active() && !seat.id().equals(self))
+  private List<CoordinatorEntry> otherActive() {
+    return replica.catalog().placement().coordinators().stream()
+        .filter(entry -> entry.active() && !entry.id().equals(self))
         .toList();
   }
 

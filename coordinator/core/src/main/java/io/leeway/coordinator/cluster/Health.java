@@ -18,10 +18,10 @@ public final class Health {
 
   /**
    * How long the others wait before they evict an unhealthy coordinator: enough for it to follow
-   * them out of a catalog election. Its trouble shows at a verdict, so the eviction falls just
+   * them out of a catalog election. Its trouble shows at a deadline, so the eviction falls just
    * after the next one.
    */
-  static final long UNFIT_GRACE_US = 2_000_000;
+  static final long UNHEALTHY_GRACE_US = 2_000_000;
 
   /** For a heartbeat to tell the others, and for their eviction to be committed. */
   private static final long EVICTION_US = 300_000;
@@ -42,8 +42,8 @@ public final class Health {
   private long loadedAtUs;
   private long checkedAtUs;
   private long checkedBeatUs = Long.MIN_VALUE;
-  private long fitAtUs;
-  private long notOutdoneAtUs;
+  private long healthyAtUs;
+  private long notEvictableAtUs;
 
   public Health(CatalogReplica replica, Peers peers, long clockErrorUs) {
     this.replica = replica;
@@ -60,7 +60,7 @@ public final class Health {
     return clockSound;
   }
 
-  public boolean isFit() {
+  public boolean isHealthy() {
     return clockSound && catalogCurrent;
   }
 
@@ -69,11 +69,11 @@ public final class Health {
    * still vouches for its zones, and to move them would put the others behind too.
    */
   public boolean mayKeepZones(long nowUs) {
-    return isFit()
-        || (clockSound && replica.isCatchingUp(nowUs) && nowUs - fitAtUs < LONGEST_CATCH_UP_US);
+    return isHealthy()
+        || (clockSound && replica.isCatchingUp(nowUs) && nowUs - healthyAtUs < LONGEST_CATCH_UP_US);
   }
 
-  /** Why it is not fit, or null. */
+  /** Why it is not healthy, or null. */
   public @Nullable String problem() {
     if (!catalogCurrent) {
       return "it cannot reach a quorum of the catalog";
@@ -82,16 +82,16 @@ public final class Health {
   }
 
   /**
-   * An unfit coordinator cannot learn that it was evicted, so it must let its relays go itself. Not
-   * too soon: until then they would only be sent back, and it can still vouch for their zones.
+   * An unhealthy coordinator cannot learn that it was evicted, so it must let its relays go itself.
+   * Not too soon: until then they would only be sent back, and it can still vouch for their zones.
    */
   public boolean shouldShedRelays(long nowUs) {
-    if (!loaded || isFit()) {
+    if (!loaded || isHealthy()) {
       return false;
     }
     return peers.areAllOutOfTouch(nowUs)
-        ? nowUs - fitAtUs > CUT_OFF_GRACE_US
-        : nowUs - notOutdoneAtUs > UNFIT_GRACE_US + EVICTION_US;
+        ? nowUs - healthyAtUs > CUT_OFF_GRACE_US
+        : nowUs - notEvictableAtUs > UNHEALTHY_GRACE_US + EVICTION_US;
   }
 
   /** Judges afresh, and returns when to be called again. */
@@ -100,11 +100,11 @@ public final class Health {
     if (!loaded) {
       loadedAtUs = nowUs;
     }
-    if (!loaded || isFit()) {
-      fitAtUs = nowUs;
+    if (!loaded || isHealthy()) {
+      healthyAtUs = nowUs;
     }
-    if (!loaded || mayKeepZones(nowUs) || !peers.isAnyFit(nowUs)) {
-      notOutdoneAtUs = nowUs;
+    if (!loaded || mayKeepZones(nowUs) || !peers.isAnyHealthy(nowUs)) {
+      notEvictableAtUs = nowUs;
     }
     clockSound = loaded && isClockSound(now);
     long beatUs = replica.catalog().settings().timetable().beatAtOrBefore(now.time().earliestUs());

@@ -79,8 +79,8 @@ final class Peer {
         || (echo != null && Math.max(nowUs - heardAtUs, echo.heldUs()) > FADING_US);
   }
 
-  boolean isFit() {
-    return heartbeat != null && heartbeat.fit();
+  boolean isHealthy() {
+    return heartbeat != null && heartbeat.healthy();
   }
 
   /** When it will stop counting as heard, unless it speaks. */
@@ -109,13 +109,13 @@ final class Peer {
     return true;
   }
 
-  void sendHeartbeat(TimeFix now, long listenedUntilUs, boolean fit) {
+  void sendHeartbeat(TimeFix now, long listenedUntilUs, boolean healthy) {
     long nowUs = now.monotonicUs();
     Echo echo =
         isHeard(listenedUntilUs)
             ? new Echo(requireNonNull(heartbeat).sentAtUs(), nowUs - heardAtUs, now.time())
             : null;
-    send(new PeerHeartbeat(nowUs, echo, fit));
+    send(new PeerHeartbeat(nowUs, echo, healthy));
   }
 
   /** Returns the link that this one replaces, now closed. */

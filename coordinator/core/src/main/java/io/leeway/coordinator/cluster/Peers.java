@@ -48,16 +48,16 @@ public final class Peers {
   /** Adds and removes peers to match the catalog. */
   public void sync(Placement placement, long nowUs) {
     for (String id : List.copyOf(peers.keySet())) {
-      CoordinatorEntry seat = placement.seat(id);
-      if (seat == null || !seat.address().equals(peer(id).address())) {
+      CoordinatorEntry entry = placement.coordinator(id);
+      if (entry == null || !entry.address().equals(peer(id).address())) {
         peer(id).close();
         peers.remove(id);
         senders.values().removeIf(id::equals);
       }
     }
-    for (CoordinatorEntry seat : placement.seats()) {
-      if (!seat.id().equals(self)) {
-        peers.computeIfAbsent(seat.id(), id -> new Peer(seat.address(), nowUs));
+    for (CoordinatorEntry entry : placement.coordinators()) {
+      if (!entry.id().equals(self)) {
+        peers.computeIfAbsent(entry.id(), id -> new Peer(entry.address(), nowUs));
       }
     }
   }
@@ -128,13 +128,13 @@ public final class Peers {
     return peers.containsKey(id) && peer(id).isFading(listenedUntil(nowUs));
   }
 
-  boolean isFit(String id) {
-    return peers.containsKey(id) && peer(id).isFit();
+  boolean isHealthy(String id) {
+    return peers.containsKey(id) && peer(id).isHealthy();
   }
 
-  boolean isAnyFit(long nowUs) {
+  boolean isAnyHealthy(long nowUs) {
     return peers.values().stream()
-        .anyMatch(peer -> peer.isInTouch(listenedUntil(nowUs)) && peer.isFit());
+        .anyMatch(peer -> peer.isInTouch(listenedUntil(nowUs)) && peer.isHealthy());
   }
 
   boolean areAllOutOfTouch(long nowUs) {
@@ -163,7 +163,7 @@ public final class Peers {
    *
    * @param greeting the frames that a coordinator on a new link needs first
    */
-  public long poll(TimeFix now, boolean fit, Supplier<List<? extends Frame>> greeting) {
+  public long poll(TimeFix now, boolean healthy, Supplier<List<? extends Frame>> greeting) {
     long nowUs = now.monotonicUs();
     readUntilUs = polledAtUs;
     polledAtUs = nowUs;
@@ -182,7 +182,7 @@ public final class Peers {
         greeting.get().forEach(peer::send);
       }
       if (dialled || heartbeatDue) {
-        peer.sendHeartbeat(now, listenedUntil(nowUs), fit);
+        peer.sendHeartbeat(now, listenedUntil(nowUs), healthy);
       }
       nextUs = Math.min(nextUs, peer.silentAtUs(listenedUntil(nowUs)));
     }
@@ -195,9 +195,9 @@ public final class Peers {
   }
 
   /** May be called in the middle of any work. */
-  public void sendHeartbeats(TimeFix now, boolean fit) {
+  public void sendHeartbeats(TimeFix now, boolean healthy) {
     sentAtUs = now.monotonicUs();
-    peers.values().forEach(peer -> peer.sendHeartbeat(now, listenedUntil(sentAtUs), fit));
+    peers.values().forEach(peer -> peer.sendHeartbeat(now, listenedUntil(sentAtUs), healthy));
   }
 
   /**

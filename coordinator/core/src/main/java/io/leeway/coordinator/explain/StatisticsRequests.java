@@ -91,7 +91,7 @@ public final class StatisticsRequests {
     StatisticsRequest inquiry =
         new StatisticsRequest(random.nextLong(), query, mayProbe.test(canvass.members()));
     Set<String> awaited = new HashSet<>();
-    around.catalog().placement().seats().stream()
+    around.catalog().placement().coordinators().stream()
         .map(CoordinatorEntry::id)
         .filter(id -> peers.isInTouch(id, now.monotonicUs()))
         .forEach(awaited::add);

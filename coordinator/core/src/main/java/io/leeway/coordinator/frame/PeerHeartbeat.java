@@ -10,12 +10,12 @@ import org.jspecify.annotations.Nullable;
  * A coordinator shows another that it is running, and what it takes the time to be.
  *
  * @param echo answers the receiver's last heartbeat, if that was recent: "I hear you too"
- * @param fit it trusts its clock and is in touch with the catalog, or catching up with it
+ * @param healthy it trusts its clock and is in touch with the catalog, or catching up with it
  */
-public record PeerHeartbeat(long sentAtUs, @Nullable Echo echo, boolean fit) implements Frame {
+public record PeerHeartbeat(long sentAtUs, @Nullable Echo echo, boolean healthy) implements Frame {
   @Override
   public void write(WireWriter out) {
-    out.signed(sentAtUs).optional(echo, Echo::write).flag(fit);
+    out.signed(sentAtUs).optional(echo, Echo::write).flag(healthy);
   }
 
   static PeerHeartbeat read(WireReader in) {

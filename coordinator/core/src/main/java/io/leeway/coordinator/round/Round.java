@@ -152,8 +152,8 @@ final class Round {
   private boolean isClusterLate() {
     return !evaluator.isConfirmed()
         || context.isHandingOver()
-        || context.catalog().placement().seats().stream()
-            .anyMatch(seat -> seat.active() && !merger.counts(seat.id()));
+        || context.catalog().placement().coordinators().stream()
+            .anyMatch(entry -> entry.active() && !merger.counts(entry.id()));
   }
 
   private void begin(TimeFix now) {

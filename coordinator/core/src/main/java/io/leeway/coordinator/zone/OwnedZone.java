@@ -64,7 +64,8 @@ public final class OwnedZone {
   /**
    * A link can outlive this object, so session numbers come from outside and are never used twice.
    */
-  OwnedZone(int number, long spreadUs, LongSupplier sessionNumbers, Decisions decisions, long nowUs) {
+  OwnedZone(
+      int number, long spreadUs, LongSupplier sessionNumbers, Decisions decisions, long nowUs) {
     this.number = number;
     this.spikeBudget = new TokenBucket(SPIKES_AT_ONCE, SPIKES_PER_SECOND, nowUs);
     this.spreadUs = spreadUs;

@@ -36,7 +36,7 @@ final class RelayConnection {
     return arrivedAtUs;
   }
 
-  /** When its last pulse or digest came. */
+  /** When its last heartbeat or digest came. */
   long heardAtUs() {
     return heardAtUs;
   }

@@ -45,7 +45,7 @@ public final class RelayManager {
   /** A relay whose owner seems dead is kept this long, since its zone is about to move. */
   private static final long HOLD_US = 1_000_000;
 
-  /** One that cannot reach its owner is kept until a verdict can show that its zone is silent. */
+  /** One that cannot reach its owner is kept until a deadline can show that its zone is silent. */
   private static final long COMPLAINT_US = 2_000_000;
 
   private static final int SILENT_LEASES = 3;
@@ -65,7 +65,7 @@ public final class RelayManager {
 
     void onSpikes(List<Spike> spikes);
 
-    /** Whether any coordinator had a digest of the zone at the last verdict. */
+    /** Whether any coordinator had a digest of the zone at the last deadline. */
     boolean wasHeard(Zone zone);
   }
 
@@ -83,7 +83,7 @@ public final class RelayManager {
   private final SortedMap<Integer, RelaySession> relaySessions = new TreeMap<>();
   private final Set<String> adopting = new HashSet<>();
   private long heartbeatAtUs = Long.MIN_VALUE;
-  private long reassuredAtUs = Long.MIN_VALUE;
+  private long busyHeartbeatAtUs = Long.MIN_VALUE;
   private Roster assignedRoster = Roster.EMPTY;
   private boolean unsettled;
   private long sessions;
@@ -135,8 +135,8 @@ public final class RelayManager {
       } else {
         link.close();
       }
-    } else if (frame instanceof RelayHeartbeat pulse) {
-      connection.onStamp(pulse.sentAtUs(), nowUs);
+    } else if (frame instanceof RelayHeartbeat heartbeat) {
+      connection.onStamp(heartbeat.sentAtUs(), nowUs);
       connection.sendHeartbeat(now, health.trustsClock(), addresses());
     } else if (!unplaced.contains(connection)) {
       try {
@@ -193,12 +193,12 @@ public final class RelayManager {
 
   /** Whether long work is keeping the next poll from sending heartbeats. */
   public boolean areHeartbeatsLate(long nowUs) {
-    return nowUs > Math.max(heartbeatAtUs + LATE_US, reassuredAtUs + Heartbeat.INTERVAL_US);
+    return nowUs > Math.max(heartbeatAtUs + LATE_US, busyHeartbeatAtUs + Heartbeat.INTERVAL_US);
   }
 
   /** Only sends heartbeats, so it may be called in the middle of any work. */
   public void reassureRelays(TimeFix now) {
-    reassuredAtUs = now.monotonicUs();
+    busyHeartbeatAtUs = now.monotonicUs();
     List<String> addresses = addresses();
     connections
         .values()
@@ -222,7 +222,7 @@ public final class RelayManager {
       }
     } else if (frame instanceof AgentAddresses directory) {
       ownedZone.onDirectory(connection, directory);
-    } else if (frame instanceof RosterRequests applications && health.isFit()) {
+    } else if (frame instanceof RosterRequests applications && health.isHealthy()) {
       rosterUpdater.onApplications(connection.hello().zone(), applications, nowUs);
     } else if (frame instanceof Spikes spikes) {
       RosterHistory rosters = replica.catalog().rosters();
@@ -242,8 +242,8 @@ public final class RelayManager {
     long silenceUs = SILENT_LEASES * replica.catalog().settings().timetable().leaseUs();
     List<String> addresses = addresses();
     for (RelayConnection connection : List.copyOf(connections.values())) {
-      boolean stranded = !health.isLoaded() && nowUs - connection.arrivedAtUs() > HOLD_US;
-      if (shedding || stranded || nowUs - connection.heardAtUs() > silenceUs) {
+      boolean waitedTooLong = !health.isLoaded() && nowUs - connection.arrivedAtUs() > HOLD_US;
+      if (shedding || waitedTooLong || nowUs - connection.heardAtUs() > silenceUs) {
         hangUp(connection);
       } else {
         connection.sendHeartbeat(now, health.trustsClock(), addresses);
@@ -268,12 +268,13 @@ public final class RelayManager {
     Zone zone = replica.catalog().rosters().zoneNamed(name);
     CoordinatorEntry owner =
         zone == null ? null : replica.catalog().placement().ownerOf(zone.number());
-    if (zone == null && health.isFit()) {
+    if (zone == null && health.isHealthy()) {
       rosterUpdater.open(name);
     } else if (zone != null && owner != null && owner.id().equals(self)) {
       OwnedZone ownedZone =
           ownedZones.computeIfAbsent(
-              name, absent -> new OwnedZone(zone.number(), spreadUs, () -> ++sessions, decisions, nowUs));
+              name,
+              absent -> new OwnedZone(zone.number(), spreadUs, () -> ++sessions, decisions, nowUs));
       // A relay that lost power left its old link open.
       List.copyOf(ownedZone.relays()).stream()
           .filter(other -> other.hello().relay().equals(connection.hello().relay()))
@@ -303,7 +304,7 @@ public final class RelayManager {
   private boolean hearsComplaint(RelayConnection connection, CoordinatorEntry owner, long nowUs) {
     return connection.hello().unreachable().equals(owner.address())
         && nowUs - connection.arrivedAtUs() <= COMPLAINT_US
-        && health.isFit()
+        && health.isHealthy()
         && replica.catalog().placement().isServing(self);
   }
 
@@ -334,6 +335,8 @@ public final class RelayManager {
   }
 
   private List<String> addresses() {
-    return replica.catalog().placement().seats().stream().map(CoordinatorEntry::address).toList();
+    return replica.catalog().placement().coordinators().stream()
+        .map(CoordinatorEntry::address)
+        .toList();
   }
 }

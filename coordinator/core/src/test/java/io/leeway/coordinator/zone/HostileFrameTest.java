@@ -3,8 +3,11 @@ package io.leeway.coordinator.zone;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.leeway.catalog.state.LoneReplica;
+import io.leeway.coordinator.cluster.Decisions;
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.RelayHello;
+import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.Timetable;
 import java.net.InetSocketAddress;
 import java.util.stream.IntStream;
@@ -14,7 +17,13 @@ import org.junit.jupiter.api.Test;
 class HostileFrameTest {
   @Test
   void aZoneCanPassOnOnlySoManySpikes() {
-    OwnedZone ownedZone = new OwnedZone(0, Timetable.SPREAD_US, () -> 1, 0);
+    OwnedZone ownedZone =
+        new OwnedZone(
+            0,
+            Timetable.SPREAD_US,
+            () -> 1,
+            new Decisions("c1", new LoneReplica(Clock.SYSTEM).replica),
+            0);
 
     long atOnce = IntStream.range(0, 20_000).filter(spike -> ownedZone.mayPassOnSpike(0)).count();
 

@@ -78,13 +78,13 @@ record StatusJson(
   }
 
   private static CoordinatorJson describe(CoordinatorStatus status, List<ZoneJson> zones) {
-    CoordinatorEntry seat = status.seat();
-    List<ZoneJson> owned = zones.stream().filter(zone -> seat.id().equals(zone.owner())).toList();
+    CoordinatorEntry entry = status.entry();
+    List<ZoneJson> owned = zones.stream().filter(zone -> entry.id().equals(zone.owner())).toList();
     return new CoordinatorJson(
-        seat.id(),
-        seat.httpAddress(),
-        seat.active(),
-        seat.draining(),
+        entry.id(),
+        entry.httpAddress(),
+        entry.active(),
+        entry.draining(),
         status.reachable(),
         owned.size(),
         owned.stream().mapToInt(ZoneJson::sources).sum());

@@ -134,9 +134,9 @@ final class Operator {
         retire(server.id());
       }
     }
-    stage.catalog().placement().seats().stream()
+    stage.catalog().placement().coordinators().stream()
         .filter(CoordinatorEntry::draining)
-        .forEach(seat -> submit(new Command.Drain(seat.id(), false), () -> {}));
+        .forEach(entry -> submit(new Command.Drain(entry.id(), false), () -> {}));
   }
 
   private void submit(Command command, Runnable done) {
