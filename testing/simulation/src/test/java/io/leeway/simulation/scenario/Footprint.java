@@ -13,10 +13,14 @@ import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Measures what a coordinator keeps: one for each object, array element and character. */
 final class Footprint {
+  private static final Pattern CORE =
+      Pattern.compile("io\\.leeway\\.(coordinator|catalog|link|model)\\.");
+
   private final Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
   private final Deque<Object> waiting = new ArrayDeque<>();
   private long size;
@@ -53,7 +57,7 @@ final class Footprint {
       size += text.length();
     } else if (object instanceof BitSet bits) {
       size += bits.size() / Long.SIZE;
-    } else if (object.getClass().getName().startsWith("io.leeway.core.")) {
+    } else if (CORE.matcher(object.getClass().getName()).lookingAt()) {
       visitFields(object);
     }
   }
