@@ -79,11 +79,11 @@ def _age(held: Held) -> tuple[int, int, int, int, float]:
     """For one instant a newer revision wins, then the answer that says more, then a replay whose
     deadline is later: every deadline errs towards early, so the later is the better."""
     answer = held.answer
-    says = _RANK[answer.status], -_doubts(answer)
+    says = _RANK[answer.status], -_unknowns(answer)
     return answer.timestamp_us, answer.revision, *says, held.good_until_s
 
 
-def _doubts(answer: Answer) -> int:
+def _unknowns(answer: Answer) -> int:
     """How much it leaves open. A later answer for the same instant may settle some of it."""
     parts = (answer, *answer.groups)
     return answer.missing + sum((p.status != "bounded") + (p.alert == "unknown") for p in parts)

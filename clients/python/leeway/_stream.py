@@ -16,7 +16,7 @@ from ._model import Json, LeewayError, Unavailable
 _LOG = logging.getLogger("leeway")
 
 _SILENCE_S = 0.8  # Three heartbeats, and a little.
-_MAX_DOUBT_S = 0.4  # With more doubt about the time, answers would expire before the next came.
+_MAX_UNCERTAINTY_S = 0.4  # With more, answers would expire here before the next came.
 _SHORTEST_STAY_S = 1.0  # How long a stream is kept that is poor, but the best to be had.
 _PAUSE_S = 0.2  # Between attempts, once every coordinator has failed.
 _MAX_LINE_BYTES = 64 << 20  # Above the largest answer: 1,000 groups that each rank 100 sources.
@@ -72,8 +72,8 @@ class StreamReader(threading.Thread):
                     server_time = (server_time or ServerTime(opened_s, now_us)).having(now_us)
                     may_leave = local_s() > opened_s + _SHORTEST_STAY_S
                     self._check_health(data["healthy"], may_leave)
-                    doubt_s = local_s() - server_time.earliest_local_s(now_us)
-                    if doubt_s > _MAX_DOUBT_S and may_leave and not held_back:
+                    uncertainty_s = local_s() - server_time.earliest_local_s(now_us)
+                    if uncertainty_s > _MAX_UNCERTAINTY_S and may_leave and not held_back:
                         return
                 else:
                     held_back.append((name, data))

@@ -51,13 +51,13 @@ final class Collector {
   }
 
   private void run() {
-    SamplingScheduler pacer = agent.pacer(sampling.interval());
+    SamplingScheduler scheduler = agent.samplingScheduler(sampling.interval());
     try (input) {
       while (true) {
         Sample sample = takeSample();
-        pacer.awaitClearOfBeat();
+        scheduler.awaitClearOfBeat();
         input.metrics().forEach(metric -> agent.gauge(metric).set(sample.get(metric)));
-        pacer.awaitSample();
+        scheduler.awaitSample();
       }
     } catch (InterruptedException e) {
       LOG.debug("{} is stopped", input.name());

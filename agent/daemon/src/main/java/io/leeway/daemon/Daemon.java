@@ -26,7 +26,7 @@ public final class Daemon implements AutoCloseable {
     this.agent = agent;
   }
 
-  /** Fails only for what will not mend by itself, such as a port in use. Inputs may be down. */
+  /** Fails only for errors that retrying cannot fix, such as a port in use. Inputs may be down. */
   public static Daemon start(DaemonConfig config) throws IOException {
     // Inputs first, so that a daemon which cannot start does not enrol and then fall silent.
     try {

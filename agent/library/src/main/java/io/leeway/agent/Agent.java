@@ -52,8 +52,8 @@ public final class Agent implements AutoCloseable {
   }
 
   /** For a thread that polls for values, at least as often as the interval. */
-  public SamplingScheduler pacer(Duration interval) {
-    return new SamplingScheduler(source::pulse, interval);
+  public SamplingScheduler samplingScheduler(Duration interval) {
+    return new SamplingScheduler(source::beatPhase, interval);
   }
 
   /** Whether the server counts towards answers, as far as it has been told. */

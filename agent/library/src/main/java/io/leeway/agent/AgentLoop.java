@@ -33,12 +33,14 @@ public final class AgentLoop implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(AgentLoop.class.getName());
   private static final int SOCKET_BUFFER_BYTES = 4 << 20;
 
-  /** Then the timers get a turn, so that a flood of datagrams cannot hold up the reports. */
+  /**
+   * After this many the timers are run, so that a flood of datagrams cannot hold up the reports.
+   */
   private static final int DATAGRAMS_PER_TURN = 256;
 
   /**
-   * Then the socket gets a turn. Sources that repeat their hellos can fall due faster than they are
-   * served, and only the replies will stop them.
+   * After this many the socket is read. Sources that repeat their hellos can fall due faster than
+   * they are served, and only the replies will stop them.
    */
   private static final int TIMERS_PER_TURN = 64;
 
@@ -96,7 +98,7 @@ public final class AgentLoop implements AutoCloseable {
     return entry.source;
   }
 
-  /** Stops a source without a word, as a crash would. */
+  /** Stops a source without telling its relay, as a crash would. */
   public void remove(Source source) {
     hosted.computeIfPresent(source.id(), (id, entry) -> entry.source == source ? null : entry);
   }

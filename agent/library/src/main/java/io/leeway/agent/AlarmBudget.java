@@ -5,19 +5,19 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Keeps alarms from undoing the savings. A spike that is refused an alarm still rides on the next
+ * Limits the rate of a source's alarms. A spike that gets no alarm is still included in the next
  * report.
  */
 final class AlarmBudget {
-  /** In a surge every gauge of a third of the fleet trips at once, and again at every step. */
+  /** The least time between two alarms. In a traffic surge, many gauges trip at every sample. */
   private static final long GAP_US = 1_000_000;
 
-  /** In the long run, for the whole source: an eighth of what its lease costs it. */
+  /** The long-run rate for the whole source: an eighth of the rate of its reports. */
   private static final double ALARMS_PER_SECOND = 1 / 15.0;
 
   private static final int BURST = 3;
 
-  /** One for each gauge, so that a restless gauge cannot silence a quiet one. */
+  /** One for each gauge, so that a noisy gauge cannot use up the alarms of the others. */
   private final List<TokenBucket> buckets = new ArrayList<>();
 
   private long lastAlarmUs;

@@ -25,8 +25,8 @@ record BeatPhase(Timetable timetable, long fromUs, long untilUs) {
 
   /** The first time, from now on, at which a new value cannot be mistaken for one at a beat. */
   long clearOfBeatAt(long nowUs) {
-    long blurUs = untilUs - fromUs + 2 * MARGIN_US;
-    long intoBlurUs = Math.floorMod(nowUs - (fromUs - MARGIN_US), timetable.beatUs());
-    return nowUs + Math.max(0, blurUs - intoBlurUs);
+    long windowUs = untilUs - fromUs + 2 * MARGIN_US;
+    long intoWindowUs = Math.floorMod(nowUs - (fromUs - MARGIN_US), timetable.beatUs());
+    return nowUs + Math.max(0, windowUs - intoWindowUs);
   }
 }

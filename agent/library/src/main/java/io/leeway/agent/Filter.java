@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The interval that a gauge is reported to be in. It moves only when the value escapes it. */
 final class Filter {
-  /** A relative reach is not quite the same from a filter's centre as from its first value. */
+  /** A relative half-width is not quite the same from a filter's centre as from its first value. */
   private static final double FIT_TOLERANCE = 1.01;
 
   private FilterRule rule = FilterRule.EXACT;
@@ -52,30 +52,32 @@ final class Filter {
       return true;
     }
     double centre = Float.isFinite(lo + hi) ? (lo + (double) hi) / 2 : 0;
-    return (hi - (double) lo) / 2 <= FIT_TOLERANCE * reachAt(centre, lo, hi);
+    return (hi - (double) lo) / 2 <= FIT_TOLERANCE * halfWidthAt(centre, lo, hi);
   }
 
   private void fitAround(Hull values) {
     double centre = values.lo() / 2 + values.hi() / 2;
-    double reach = reachAt(centre, values.lo(), values.hi());
-    if (reach == 0) {
+    double halfWidth = halfWidthAt(centre, values.lo(), values.hi());
+    if (halfWidth == 0) {
       lo = Float.NaN;
       hi = Float.NaN;
       return;
     }
-    boolean roaming = mayRoam(values.lo(), values.hi());
-    float wantedLo = (float) (roaming ? Math.max(centre - reach, rule.floor()) : centre - reach);
-    float wantedHi = (float) (roaming ? Math.min(centre + reach, rule.ceiling()) : centre + reach);
+    boolean inside = withinLimits(values.lo(), values.hi());
+    float wantedLo =
+        (float) (inside ? Math.max(centre - halfWidth, rule.floor()) : centre - halfWidth);
+    float wantedHi =
+        (float) (inside ? Math.min(centre + halfWidth, rule.ceiling()) : centre + halfWidth);
     lo = Math.min(wantedLo, Floats.atMost(values.lo()));
     hi = Math.max(wantedHi, Floats.atLeast(values.hi()));
   }
 
-  private double reachAt(double centre, double from, double to) {
-    double reach = rule.reach().at(centre);
-    return mayRoam(from, to) ? reach : Math.min(reach, rule.closeReach().at(centre));
+  private double halfWidthAt(double centre, double from, double to) {
+    double halfWidth = rule.reach().at(centre);
+    return withinLimits(from, to) ? halfWidth : Math.min(halfWidth, rule.closeReach().at(centre));
   }
 
-  private boolean mayRoam(double from, double to) {
+  private boolean withinLimits(double from, double to) {
     return rule.floor() <= from && to <= rule.ceiling();
   }
 }

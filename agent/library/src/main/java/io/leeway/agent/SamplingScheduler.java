@@ -12,9 +12,9 @@ import java.util.function.Supplier;
  *
  * <pre>{@code
  * while (true) {
- *   pacer.awaitSample();
+ *   scheduler.awaitSample();
  *   double value = readSomething();
- *   pacer.awaitClearOfBeat();
+ *   scheduler.awaitClearOfBeat();
  *   gauge.set(value);
  * }
  * }</pre>
@@ -22,25 +22,25 @@ import java.util.function.Supplier;
 public final class SamplingScheduler {
   private static final Duration SHORTEST_INTERVAL = Duration.ofMillis(100);
 
-  private final Supplier<BeatPhase> pulse;
+  private final Supplier<BeatPhase> beatPhase;
   private final long intervalUs;
 
-  SamplingScheduler(Supplier<BeatPhase> pulse, Duration interval) {
+  SamplingScheduler(Supplier<BeatPhase> beatPhase, Duration interval) {
     if (interval.compareTo(SHORTEST_INTERVAL) < 0) {
       throw new IllegalArgumentException("sample at an interval of 100 ms or more");
     }
-    this.pulse = pulse;
+    this.beatPhase = beatPhase;
     this.intervalUs = MICROSECONDS.convert(interval);
   }
 
   /** Waits for at most the interval. One sample in each beat comes shortly before it. */
   public void awaitSample() throws InterruptedException {
-    sleepUntil(pulse.get().sampleAfter(Clock.SYSTEM.monotonicUs(), intervalUs));
+    sleepUntil(beatPhase.get().sampleAfter(Clock.SYSTEM.monotonicUs(), intervalUs));
   }
 
   /** Returns at once, unless the sample took so long that a beat is now at hand. */
   public void awaitClearOfBeat() throws InterruptedException {
-    sleepUntil(pulse.get().clearOfBeatAt(Clock.SYSTEM.monotonicUs()));
+    sleepUntil(beatPhase.get().clearOfBeatAt(Clock.SYSTEM.monotonicUs()));
   }
 
   private static void sleepUntil(long monotonicUs) throws InterruptedException {

@@ -35,28 +35,30 @@ public final class Source implements StateMachine {
   /** The time is checked about this often even if nothing suggests that it is needed. */
   private static final long TIME_CHECK_US = 55_000_000;
 
-  /** And sooner if the doubt about it is this much more than a round trip usually leaves. */
+  /** It is checked sooner if its uncertainty has grown this far beyond the usual. */
   private static final long TOLERABLE_DRIFT_US = 8_000;
 
-  /** And sooner in proportion if the doubt is more than this, as after one slow round trip. */
-  private static final long GREAT_DOUBT_US = 25_000;
+  /**
+   * Above this uncertainty, as after one slow round trip, checks are more frequent in proportion.
+   */
+  private static final long LARGE_UNCERTAINTY_US = 25_000;
 
   /**
-   * One slow round trip must not pass for the usual, or the agent would settle for it. So at each,
-   * the usual doubt may rise only by this and by a quarter of itself.
+   * Each round trip may raise the usual uncertainty only by this plus a quarter, so that one slow
+   * round trip does not stop the agent from asking again.
    */
-  private static final long USUAL_DOUBT_STEP_US = 2_000;
+  private static final long USUAL_UNCERTAINTY_STEP_US = 2_000;
 
   /** After this many unanswered requests for the time, the other relays are tried too. */
-  private static final int PATIENCE_BEATS = 3;
+  private static final int UNANSWERED_BEATS_LIMIT = 3;
 
   /** A request this soon after the report that it asks for has crossed it on the way. */
   private static final long CROSSING_US = 15_000;
 
   /**
-   * The clock is looked at between this and three times this long before each beat. A step that was
-   * found only at the beat would cost a round trip just when the relay is busiest, and clocks tend
-   * to be stepped by the thousand.
+   * The wall clock is checked for steps between this and three times this long before each beat. A
+   * step found only at the beat would cost a round trip when the relay is busiest, and many hosts
+   * are often stepped at once.
    */
   private static final long LOOK_AHEAD_US = 120_000;
 
@@ -86,14 +88,14 @@ public final class Source implements StateMachine {
   private long nextHelloAtUs;
   private long helloRetryUs = FIRST_HELLO_RETRY_US;
   private long timeCheckAtUs;
-  private long usualDoubtUs;
+  private long usualUncertaintyUs;
   private int unansweredBeats;
   private volatile boolean leaving;
   private volatile boolean enrolled;
-  private volatile BeatPhase pulse = BeatPhase.UNKNOWN;
+  private volatile BeatPhase beatPhase = BeatPhase.UNKNOWN;
 
   /**
-   * Makes a source that has not yet said anything.
+   * Creates a source. It sends nothing until it is polled.
    *
    * @param wakeUp called, on any thread, when the source wants to be polled at once
    */
@@ -141,8 +143,8 @@ public final class Source implements StateMachine {
   }
 
   /** Where the beats fall, as of the last one. Any thread may ask. */
-  BeatPhase pulse() {
-    return pulse;
+  BeatPhase beatPhase() {
+    return beatPhase;
   }
 
   /** Asks to be retired; the source counts, and reports, until it is not enrolled. Any thread. */
@@ -152,13 +154,13 @@ public final class Source implements StateMachine {
   }
 
   public void onDatagram(InetSocketAddress from, Datagram datagram) {
-    if (datagram instanceof ReportRequest ask) {
-      onAsk(from, ask);
+    if (datagram instanceof ReportRequest request) {
+      onReportRequest(from, request);
     } else if (datagram instanceof Order order && order.incarnation() == incarnation) {
       relay = from;
       obey(order);
     } else if (datagram instanceof StandbyReply && from.equals(relay)) {
-      greet(config.relays());
+      sendHello(config.relays());
     }
   }
 
@@ -169,18 +171,18 @@ public final class Source implements StateMachine {
       return pollHello();
     }
     raiseAlarms(now);
-    return Math.min(pollBeat(now), pollAsk(now));
+    return Math.min(pollBeat(now), pollReportRequest(now));
   }
 
-  private void onAsk(InetSocketAddress from, ReportRequest ask) {
-    if (ask.introduce() || !from.equals(relay)) {
+  private void onReportRequest(InetSocketAddress from, ReportRequest request) {
+    if (request.introduce() || !from.equals(relay)) {
       reportedForUs = NEVER;
     }
     relay = from;
-    if (ask.instantUs() != nextBeatUs) {
-      askedForUs = ask.instantUs();
+    if (request.instantUs() != nextBeatUs) {
+      askedForUs = request.instantUs();
     }
-    if (ask.introduce()) {
+    if (request.introduce()) {
       port.send(relay, hello());
     }
   }
@@ -191,10 +193,12 @@ public final class Source implements StateMachine {
     if (now != null) {
       // Spread out, so that sources which started together do not all ask together.
       long delayUs = random.nextLong(TIME_CHECK_US / 2, TIME_CHECK_US * 3 / 2);
-      long doubtUs = now.time().widthUs();
-      usualDoubtUs = Math.min(doubtUs, usualDoubtUs * 5 / 4 + USUAL_DOUBT_STEP_US);
+      long uncertaintyUs = now.time().widthUs();
+      usualUncertaintyUs =
+          Math.min(uncertaintyUs, usualUncertaintyUs * 5 / 4 + USUAL_UNCERTAINTY_STEP_US);
       timeCheckAtUs =
-          now.monotonicUs() + delayUs * GREAT_DOUBT_US / Math.max(GREAT_DOUBT_US, doubtUs);
+          now.monotonicUs()
+              + delayUs * LARGE_UNCERTAINTY_US / Math.max(LARGE_UNCERTAINTY_US, uncertaintyUs);
       helloRetryUs = FIRST_HELLO_RETRY_US;
       nextHelloAtUs = now.monotonicUs();
       unansweredBeats = 0;
@@ -213,9 +217,9 @@ public final class Source implements StateMachine {
   private long pollHello() {
     long nowUs = clock.monotonicUs();
     if (nowUs >= nextHelloAtUs) {
-      // After a step of the clock the relay in use is known, and the others need not be bothered.
+      // After a step of the clock the relay in use is known, so only that one is asked.
       boolean relayKnown = lastBeatUs != Long.MIN_VALUE && helloRetryUs == FIRST_HELLO_RETRY_US;
-      greet(relayKnown ? List.of(relay) : config.relays());
+      sendHello(relayKnown ? List.of(relay) : config.relays());
       nextHelloAtUs = nowUs + random.nextLong(helloRetryUs, helloRetryUs * 3 / 2);
       helloRetryUs = Math.min(2 * helloRetryUs, LAST_HELLO_RETRY_US);
     }
@@ -230,25 +234,25 @@ public final class Source implements StateMachine {
     if (now.monotonicUs() >= reportDueAtUs(now)) {
       lastBeatUs = timetable.beatAtOrBefore(earliestUs);
       nextBeatUs = timetable.beatAfter(lastBeatUs);
-      pulse =
+      beatPhase =
           new BeatPhase(timetable, now.monotonicBefore(lastBeatUs), now.monotonicAfter(lastBeatUs));
       trackers.forEach(tracker -> tracker.closeBeat(now.monotonicUs()));
       boolean wantsTime = wantsTime(now);
       report(now, lastBeatUs, wantsTime);
-      if (wantsTime && ++unansweredBeats > PATIENCE_BEATS) {
-        greet(config.relays());
+      if (wantsTime && ++unansweredBeats > UNANSWERED_BEATS_LIMIT) {
+        sendHello(config.relays());
       }
     }
     long lookAtUs = now.monotonicBefore(nextBeatUs) - lookAheadUs;
     return now.monotonicUs() < lookAtUs ? lookAtUs : reportDueAtUs(now);
   }
 
-  /** Doubt about the time already delays a report, so it comes out of the source's offset. */
+  /** Clock uncertainty already delays a report, so it is subtracted from the source's offset. */
   private long reportDueAtUs(TimeFix now) {
     return now.monotonicAfter(nextBeatUs + Math.max(0, offsetUs - now.time().widthUs()));
   }
 
-  private long pollAsk(TimeFix now) {
+  private long pollReportRequest(TimeFix now) {
     // Asked before it knew the time, for what turns out to be the next beat.
     if (askedForUs == nextBeatUs) {
       askedForUs = NEVER;
@@ -271,7 +275,7 @@ public final class Source implements StateMachine {
     return leaving
         || !enrolled
         || now.monotonicUs() >= timeCheckAtUs
-        || now.time().widthUs() > usualDoubtUs + TOLERABLE_DRIFT_US;
+        || now.time().widthUs() > usualUncertaintyUs + TOLERABLE_DRIFT_US;
   }
 
   private void report(TimeFix now, long instantUs, boolean wantsTime) {
@@ -307,7 +311,7 @@ public final class Source implements StateMachine {
     }
   }
 
-  private void greet(List<InetSocketAddress> relays) {
+  private void sendHello(List<InetSocketAddress> relays) {
     relays.forEach(address -> port.send(address, hello()));
   }
 

@@ -62,7 +62,7 @@ public record SourceConfig(
     }
   }
 
-  /** Refuses to report beyond this machine without a key, unless told to in so many words. */
+  /** Refuses to report beyond this machine without a key, unless that was explicitly allowed. */
   public void checkSecurity() {
     if (keys != null || insecureNetwork) {
       return;
@@ -114,7 +114,7 @@ public record SourceConfig(
 
     /**
      * Promises that the wall clock is this close to true time. Without it the agent relies on round
-     * trips to its relay alone, which is safe anywhere but less sharp.
+     * trips to its relay alone, which is safe anywhere but less precise.
      */
     public Builder clockError(Duration error) {
       clockErrorUs = OptionalLong.of(MICROSECONDS.convert(error));

@@ -14,24 +14,24 @@ import org.junit.jupiter.api.Test;
 
 /** Both gauges start at 100, in a filter from 95 to 105, and trip below 85 and above 115. */
 class AlarmTest {
-  private final SourceFixture scene = new SourceFixture();
+  private final SourceFixture fixture = new SourceFixture();
 
   @BeforeEach
   void enrol() {
     FilterRule rule = withCeiling(105);
-    scene.load.set(100);
-    scene.errors.set(100);
-    scene.order(1, rule, rule);
-    scene.passBeat();
-    scene.take();
+    fixture.load.set(100);
+    fixture.errors.set(100);
+    fixture.order(1, rule, rule);
+    fixture.passBeat();
+    fixture.take();
   }
 
   @Test
   void aSpikeIsAnnouncedAtOnceHoweverBrief() {
-    long atUs = scene.clock.trueUs;
-    spike(scene.errors, 116);
+    long atUs = fixture.clock.trueUs;
+    spike(fixture.errors, 116);
 
-    assertThat(scene.take(Alarm.class))
+    assertThat(fixture.take(Alarm.class))
         .singleElement()
         .satisfies(
             alarm -> {
@@ -43,31 +43,31 @@ class AlarmTest {
 
   @Test
   void soIsADip() {
-    spike(scene.load, 84);
-    assertThat(scene.take(Alarm.class)).extracting(Alarm::value).containsExactly(84.0);
+    spike(fixture.load, 84);
+    assertThat(fixture.take(Alarm.class)).extracting(Alarm::value).containsExactly(84.0);
   }
 
   @Test
   void anEscapeWithinTheMarginWaitsForTheBeat() {
-    spike(scene.load, 115);
-    assertThat(scene.take()).isEmpty();
+    spike(fixture.load, 115);
+    assertThat(fixture.take()).isEmpty();
   }
 
   @Test
   void soDoesASpikeThatStaysUnderTheCeiling() {
-    scene.order(2, withCeiling(500), withCeiling(500));
-    spike(scene.load, 500);
-    assertThat(scene.take()).isEmpty();
+    fixture.order(2, withCeiling(500), withCeiling(500));
+    spike(fixture.load, 500);
+    assertThat(fixture.take()).isEmpty();
 
-    spike(scene.load, 501);
-    assertThat(scene.take(Alarm.class)).hasSize(1);
+    spike(fixture.load, 501);
+    assertThat(fixture.take(Alarm.class)).hasSize(1);
   }
 
   @Test
   void aSpikeTooSoonAfterAnotherRidesOnOneReport() {
-    spike(scene.load, 200);
-    spike(scene.load, 300);
-    assertThat(scene.take(Alarm.class)).extracting(Alarm::value).containsExactly(200.0);
+    spike(fixture.load, 200);
+    spike(fixture.load, 300);
+    assertThat(fixture.take(Alarm.class)).extracting(Alarm::value).containsExactly(200.0);
 
     assertThat(nextLoad().peak()).isEqualTo(300);
     assertThat(nextLoad().peak()).isNaN();
@@ -76,57 +76,61 @@ class AlarmTest {
   @Test
   void aRestlessGaugeIsLimitedAndDoesNotSilenceAQuietOne() {
     for (int second = 0; second < 300; second++) {
-      spike(scene.load, 1_000 + 100 * second);
-      scene.pass(SECOND);
+      spike(fixture.load, 1_000 + 100 * second);
+      fixture.pass(SECOND);
     }
-    assertThat(scene.take(Alarm.class)).as("a burst of 3, then one in 30 s").hasSizeBetween(12, 13);
+    assertThat(fixture.take(Alarm.class))
+        .as("a burst of 3, then one in 30 s")
+        .hasSizeBetween(12, 13);
 
-    spike(scene.errors, 200);
-    assertThat(scene.take(Alarm.class)).extracting(Alarm::gauge).containsExactly(1);
+    spike(fixture.errors, 200);
+    assertThat(fixture.take(Alarm.class)).extracting(Alarm::gauge).containsExactly(1);
   }
 
   @Test
   void aSpikeIsNotHiddenByTheGaugeBeingClearedJustAfter() {
-    scene.load.set(200);
-    scene.load.clear();
-    scene.pass(MS);
+    fixture.load.set(200);
+    fixture.load.clear();
+    fixture.pass(MS);
 
-    assertThat(scene.take(Alarm.class)).extracting(Alarm::value).containsExactly(200.0);
+    assertThat(fixture.take(Alarm.class)).extracting(Alarm::value).containsExactly(200.0);
   }
 
   @Test
   void anInfiniteValueIsASpikeToTheLargestDouble() {
-    spike(scene.load, Double.POSITIVE_INFINITY);
+    spike(fixture.load, Double.POSITIVE_INFINITY);
 
-    assertThat(scene.take(Alarm.class)).extracting(Alarm::value).containsExactly(Double.MAX_VALUE);
+    assertThat(fixture.take(Alarm.class))
+        .extracting(Alarm::value)
+        .containsExactly(Double.MAX_VALUE);
   }
 
   @Test
   void aSpikeFromBeforeTheHostSleptIsNotGivenALaterTime() {
-    scene.load.set(200);
-    scene.load.set(100);
-    scene.clock.pass(MS);
-    scene.clock.trueUs += 60 * SECOND;
-    scene.order(1);
+    fixture.load.set(200);
+    fixture.load.set(100);
+    fixture.clock.pass(MS);
+    fixture.clock.trueUs += 60 * SECOND;
+    fixture.order(1);
 
-    assertThat(scene.take(Alarm.class)).isEmpty();
+    assertThat(fixture.take(Alarm.class)).isEmpty();
     assertThat(nextLoad().peak()).isNaN();
   }
 
   private static FilterRule withCeiling(float ceiling) {
-    HalfWidth reach = new HalfWidth(5, false);
+    HalfWidth halfWidth = new HalfWidth(5, false);
     HalfWidth margin = new HalfWidth(10, false);
-    return new FilterRule(reach, 95, ceiling, reach, margin, margin);
+    return new FilterRule(halfWidth, 95, ceiling, halfWidth, margin, margin);
   }
 
   private void spike(Gauge gauge, double value) {
     gauge.set(value);
     gauge.set(100);
-    scene.pass(10 * MS);
+    fixture.pass(10 * MS);
   }
 
   private Reading nextLoad() {
-    scene.passBeat();
-    return scene.take(Report.class).get(0).readings().get(0);
+    fixture.passBeat();
+    return fixture.take(Report.class).get(0).readings().get(0);
   }
 }

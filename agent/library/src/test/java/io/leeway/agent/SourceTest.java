@@ -22,14 +22,14 @@ import org.junit.jupiter.api.Test;
 
 /** Exchanges between a source and its relays. Each starts with it enrolled, and its load at 100. */
 class SourceTest {
-  private final SourceFixture scene = new SourceFixture();
+  private final SourceFixture fixture = new SourceFixture();
 
   @BeforeEach
   void enrol() {
-    scene.load.set(100);
-    scene.order(1, within(5), within(5));
-    scene.passBeat();
-    scene.take();
+    fixture.load.set(100);
+    fixture.order(1, within(5), within(5));
+    fixture.passBeat();
+    fixture.take();
   }
 
   @Test
@@ -47,19 +47,19 @@ class SourceTest {
   @Test
   void howeverItsValueMovesItSendsOneReportABeat() {
     for (int change = 0; change < 90; change++) {
-      scene.load.set(change * 1_000);
-      scene.pass(200 * MS);
+      fixture.load.set(change * 1_000);
+      fixture.pass(200 * MS);
     }
-    assertThat(scene.take()).hasSize(10).allMatch(sent -> sent.datagram() instanceof Report);
+    assertThat(fixture.take()).hasSize(10).allMatch(sent -> sent.datagram() instanceof Report);
   }
 
   @Test
   void aReportIsOfTheBeatAndNotOfWhenItIsSent() {
-    long beatUs = scene.nextBeatUs();
-    scene.pass(beatUs + 4 * MS - scene.clock.trueUs);
-    assertThat(scene.take()).isEmpty();
-    scene.load.set(900);
-    scene.pass(Timetable.SPREAD_US);
+    long beatUs = fixture.nextBeatUs();
+    fixture.pass(beatUs + 4 * MS - fixture.clock.trueUs);
+    assertThat(fixture.take()).isEmpty();
+    fixture.load.set(900);
+    fixture.pass(Timetable.SPREAD_US);
 
     Report report = onlyReport();
     assertThat(report.instantUs()).isEqualTo(beatUs);
@@ -69,9 +69,9 @@ class SourceTest {
 
   @Test
   void aChangeTooCloseToTheBeatToPlaceIsReportedAsBothValues() {
-    scene.pass(scene.nextBeatUs() + MS / 2 - scene.clock.trueUs);
-    scene.load.set(200);
-    scene.pass(100 * MS);
+    fixture.pass(fixture.nextBeatUs() + MS / 2 - fixture.clock.trueUs);
+    fixture.load.set(200);
+    fixture.pass(100 * MS);
 
     assertThat(load(onlyReport()))
         .extracting(Reading::lo, Reading::hi)
@@ -80,18 +80,18 @@ class SourceTest {
 
   @Test
   void aClearedGaugeIsUnknownAndNotFrozen() {
-    scene.load.clear();
+    fixture.load.clear();
     assertThat(load(nextReport())).isEqualTo(Reading.UNKNOWN);
   }
 
   @Test
   void aLostOrderShowsInTheNextReport() {
-    Order lost = scene.writeOrder(2, within(1), within(1));
+    Order lost = fixture.writeOrder(2, within(1), within(1));
     Report before = nextReport();
     assertThat(before.orderId()).isEqualTo(1);
     assertThat(load(before).filterHi()).isEqualTo(105);
 
-    scene.deliver(RELAY, lost);
+    fixture.deliver(RELAY, lost);
     Report after = nextReport();
     assertThat(after.orderId()).isEqualTo(2);
     assertThat(load(after).filterHi()).isEqualTo(101);
@@ -99,9 +99,9 @@ class SourceTest {
 
   @Test
   void anOvertakenOrderIsOwnedUpTo() {
-    Order slow = scene.writeOrder(2, within(1), within(1));
-    scene.order(3, within(2), within(2));
-    scene.deliver(RELAY, slow);
+    Order slow = fixture.writeOrder(2, within(1), within(1));
+    fixture.order(3, within(2), within(2));
+    fixture.deliver(RELAY, slow);
 
     Report report = nextReport();
     assertThat(report.orderId()).isEqualTo(2);
@@ -110,8 +110,8 @@ class SourceTest {
 
   @Test
   void anOrderForAnEarlierIncarnationIsIgnored() {
-    Order order = scene.writeOrder(2, within(1), within(1));
-    scene.deliver(
+    Order order = fixture.writeOrder(2, within(1), within(1));
+    fixture.deliver(
         RELAY,
         new Order(
             "s1",
@@ -129,43 +129,43 @@ class SourceTest {
   @Test
   void aLostReportIsMadeAgainFromHistory() {
     Report lost = nextReport();
-    scene.load.set(500);
-    scene.pass(50 * MS);
-    scene.deliver(RELAY, new ReportRequest("s1", lost.instantUs(), false));
+    fixture.load.set(500);
+    fixture.pass(50 * MS);
+    fixture.deliver(RELAY, new ReportRequest("s1", lost.instantUs(), false));
 
     assertThat(onlyReport().readings()).isEqualTo(lost.readings());
   }
 
   @Test
   void anAskForTheFutureWaitsUntilThatHasCertainlyPassed() {
-    scene.deliver(RELAY, new ReportRequest("s1", scene.clock.trueUs + 300 * MS, false));
-    scene.pass(200 * MS);
-    scene.load.set(500);
-    scene.pass(100 * MS);
-    assertThat(scene.take()).isEmpty();
+    fixture.deliver(RELAY, new ReportRequest("s1", fixture.clock.trueUs + 300 * MS, false));
+    fixture.pass(200 * MS);
+    fixture.load.set(500);
+    fixture.pass(100 * MS);
+    assertThat(fixture.take()).isEmpty();
 
-    scene.pass(5 * MS);
+    fixture.pass(5 * MS);
     assertThat(load(onlyReport()).lo()).isEqualTo(500);
   }
 
   @Test
   void anAskThatCrossedItsAnswerIsNotAnsweredTwice() {
-    ReportRequest ask = new ReportRequest("s1", scene.clock.trueUs - 10 * MS, false);
-    scene.deliver(RELAY, ask);
-    scene.deliver(RELAY, ask);
-    assertThat(scene.take()).hasSize(1);
+    ReportRequest request = new ReportRequest("s1", fixture.clock.trueUs - 10 * MS, false);
+    fixture.deliver(RELAY, request);
+    fixture.deliver(RELAY, request);
+    assertThat(fixture.take()).hasSize(1);
 
-    scene.pass(40 * MS);
-    scene.deliver(RELAY, ask);
-    assertThat(scene.take()).hasSize(1);
+    fixture.pass(40 * MS);
+    fixture.deliver(RELAY, request);
+    assertThat(fixture.take()).hasSize(1);
   }
 
   @Test
   void aRelayThatTakesOverGetsAHelloAReportAndAllThatFollows() {
-    scene.deliver(OTHER_RELAY, new ReportRequest("s1", scene.clock.trueUs - 100 * MS, true));
-    scene.passBeat();
+    fixture.deliver(OTHER_RELAY, new ReportRequest("s1", fixture.clock.trueUs - 100 * MS, true));
+    fixture.passBeat();
 
-    List<Sent> sent = scene.take();
+    List<Sent> sent = fixture.take();
     assertThat(sent).extracting(Sent::to).containsOnly(OTHER_RELAY);
     assertThat(sent)
         .extracting(Sent::datagram)
@@ -174,63 +174,63 @@ class SourceTest {
 
   @Test
   void toldThatItsRelayOnlyStandsByItGreetsTheOthers() {
-    scene.deliver(RELAY, new StandbyReply("s1"));
-    assertThat(scene.take()).extracting(Sent::to).contains(OTHER_RELAY);
+    fixture.deliver(RELAY, new StandbyReply("s1"));
+    assertThat(fixture.take()).extracting(Sent::to).contains(OTHER_RELAY);
   }
 
   @Test
   void withNoWordFromItsRelayItAsksTheTimeAndThenTriesTheOther() {
     assertThat(nextReport().wantsTime()).isFalse();
-    scene.pass(25 * SECOND);
-    assertThat(scene.take(Report.class)).last().matches(Report::wantsTime);
+    fixture.pass(25 * SECOND);
+    assertThat(fixture.take(Report.class)).last().matches(Report::wantsTime);
 
-    scene.pass(10 * SECOND);
-    assertThat(scene.take()).extracting(Sent::to).contains(OTHER_RELAY);
+    fixture.pass(10 * SECOND);
+    assertThat(fixture.take()).extracting(Sent::to).contains(OTHER_RELAY);
   }
 
   @Test
   void aSlowRoundTripIsNotSettledFor() {
-    scene.pass(21 * SECOND);
-    scene.take();
+    fixture.pass(21 * SECOND);
+    fixture.take();
     assertThat(nextReport().wantsTime()).isTrue();
-    scene.roundTripUs = 40 * MS;
-    scene.order(1);
+    fixture.roundTripUs = 40 * MS;
+    fixture.order(1);
 
-    scene.pass(6 * SECOND);
-    assertThat(scene.take(Report.class)).anyMatch(Report::wantsTime);
+    fixture.pass(6 * SECOND);
+    assertThat(fixture.take(Report.class)).anyMatch(Report::wantsTime);
   }
 
   @Test
   void afterAStepOfTheClockItVouchesForNothingUntilItIsToldTheTime() {
-    scene.clock.wallErrorUs = 700 * MS;
-    scene.passBeat();
-    assertThat(scene.take()).isNotEmpty().allMatch(sent -> sent.datagram() instanceof Hello);
+    fixture.clock.wallErrorUs = 700 * MS;
+    fixture.passBeat();
+    assertThat(fixture.take()).isNotEmpty().allMatch(sent -> sent.datagram() instanceof Hello);
 
-    scene.order(1);
-    scene.take();
-    long beatUs = scene.nextBeatUs();
+    fixture.order(1);
+    fixture.take();
+    long beatUs = fixture.nextBeatUs();
     assertThat(nextReport().instantUs()).isEqualTo(beatUs);
   }
 
   @Test
   void aStepIsNoticedBeforeTheBeatAndDoesNotDelayItsReport() {
-    long beatUs = scene.nextBeatUs();
-    scene.clock.wallErrorUs = 700 * MS;
-    scene.pass(beatUs - 100 * MS - scene.clock.trueUs);
-    assertThat(scene.take(Hello.class)).isNotEmpty();
+    long beatUs = fixture.nextBeatUs();
+    fixture.clock.wallErrorUs = 700 * MS;
+    fixture.pass(beatUs - 100 * MS - fixture.clock.trueUs);
+    assertThat(fixture.take(Hello.class)).isNotEmpty();
 
-    scene.order(1);
+    fixture.order(1);
     assertThat(nextReport().instantUs()).isEqualTo(beatUs);
   }
 
   @Test
   void afterItsHostSleptItDoesNotMistakeAnOlderValueForTheOneItSleptWith() {
-    scene.pass(200 * MS);
-    scene.load.set(500);
-    long asleepUs = scene.clock.trueUs + 100 * MS;
-    scene.clock.trueUs += 300 * MS;
-    scene.deliver(RELAY, new ReportRequest("s1", asleepUs, false));
-    scene.order(1);
+    fixture.pass(200 * MS);
+    fixture.load.set(500);
+    long asleepUs = fixture.clock.trueUs + 100 * MS;
+    fixture.clock.trueUs += 300 * MS;
+    fixture.deliver(RELAY, new ReportRequest("s1", asleepUs, false));
+    fixture.order(1);
 
     Reading reading = load(onlyReport());
     assertThat(500.0).isBetween(reading.lo(), reading.hi());
@@ -238,32 +238,32 @@ class SourceTest {
 
   @Test
   void aNewLeaseMovesItsBeats() {
-    scene.timetable = new Timetable(10 * SECOND);
-    scene.order(1);
-    long beatUs = scene.nextBeatUs();
+    fixture.timetable = new Timetable(10 * SECOND);
+    fixture.order(1);
+    long beatUs = fixture.nextBeatUs();
 
     assertThat(nextReport().instantUs()).isEqualTo(beatUs);
   }
 
   @Test
   void whenLeavingItReportsUntilItIsOffTheRoster() {
-    scene.source.leave();
+    fixture.source.leave();
     assertThat(nextReport()).matches(Report::leaving).matches(report -> load(report).isKnown());
-    scene.order(1);
-    assertThat(scene.source.isEnrolled()).isTrue();
+    fixture.order(1);
+    assertThat(fixture.source.isEnrolled()).isTrue();
 
-    scene.enrolled = false;
-    scene.order(1);
-    assertThat(scene.source.isEnrolled()).isFalse();
+    fixture.enrolled = false;
+    fixture.order(1);
+    assertThat(fixture.source.isEnrolled()).isFalse();
   }
 
   private Report nextReport() {
-    scene.passBeat();
+    fixture.passBeat();
     return onlyReport();
   }
 
   private Report onlyReport() {
-    List<Report> reports = scene.take(Report.class);
+    List<Report> reports = fixture.take(Report.class);
     assertThat(reports).hasSize(1);
     return reports.get(0);
   }

@@ -61,13 +61,13 @@ public final class LeewayMeterRegistry extends SimpleMeterRegistry {
   }
 
   private void sampleUntilClosed() {
-    SamplingScheduler pacer = agent.pacer(INTERVAL);
+    SamplingScheduler scheduler = agent.samplingScheduler(INTERVAL);
     try {
       while (true) {
-        pacer.awaitSample();
+        scheduler.awaitSample();
         for (Selection selection : selections) {
           double value = sample(selection);
-          pacer.awaitClearOfBeat();
+          scheduler.awaitClearOfBeat();
           agent.gauge(selection.metric()).set(value);
         }
       }

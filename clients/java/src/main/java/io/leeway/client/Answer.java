@@ -69,14 +69,17 @@ public record Answer(
     groups = groups == null ? List.of() : List.copyOf(groups);
   }
 
-  /** How much it leaves open. A later answer for the same instant may settle some of it. */
-  int doubts() {
-    int doubts = missing + (alert == Alert.UNKNOWN ? 1 : 0);
+  /**
+   * Counts its missing members, unbounded groups and unknown alerts. A later answer for the same
+   * instant may settle some of it.
+   */
+  int unknowns() {
+    int unknowns = missing + (alert == Alert.UNKNOWN ? 1 : 0);
     for (Group group : groups) {
-      doubts +=
+      unknowns +=
           (group.status() == Status.BOUNDED ? 0 : 1) + (group.alert() == Alert.UNKNOWN ? 1 : 0);
     }
-    return doubts;
+    return unknowns;
   }
 
   Answer expiredAt(long instantUs) {

@@ -10,8 +10,9 @@ import java.util.WeakHashMap;
 import java.util.function.LongSupplier;
 
 /**
- * The way to one coordinator, which watches share. It lets streams connect a few at a time, and
- * spares them the trouble while others hear that the coordinator is unhealthy. Any thread may call.
+ * Limits how many streams of a process connect to one coordinator at a time, and remembers whether
+ * that coordinator last said it was unhealthy, so that other streams need not connect to find out.
+ * Any thread may call.
  *
  * <p>A fault sends every watch of a process looking for a coordinator at the same moment, and their
  * TLS handshakes share the socket thread. Begun together, they would all be late and be given up,
@@ -26,19 +27,19 @@ final class ConnectionLimiter {
   private static final int MOST_AT_A_TIME = 64;
 
   /**
-   * Openings as quick as this clear any crowd in good time. They say nothing about the path, since
-   * they may have found a connection left open by some request.
+   * Openings quicker than this do not adjust the limit: they may have reused an idle connection,
+   * and at this speed the queue empties soon anyway.
    */
   private static final long QUICK_US = 30_000;
 
   /** An opening that takes this much longer than the quickest has been queueing for a processor. */
   private static final long QUEUEING_US = 80_000;
 
-  /** So that a watch whose listener is stuck keeps no other out. */
+  /** A turn ends after this long, so that a watch whose listener is stuck blocks no other. */
   private static final long LONGEST_TURN_US = 1_000_000;
 
-  /** Two heartbeats. */
-  private static final long NEWS_LASTS_US = 500_000;
+  /** How long a report of bad health is believed: two heartbeats. */
+  private static final long HEALTH_VALID_US = 500_000;
 
   private static final Map<HttpClient, Map<URI, ConnectionLimiter>> ALL = new WeakHashMap<>();
 
@@ -65,7 +66,9 @@ final class ConnectionLimiter {
     }
   }
 
-  /** Runs the task, which must not block, when its turn comes. The task stands for its stream. */
+  /**
+   * Runs the task, which must not block, when its turn comes. The task also identifies its stream.
+   */
   synchronized void join(Runnable connect) {
     waiting.add(connect);
     admitNext();
@@ -88,13 +91,16 @@ final class ConnectionLimiter {
     admitNext();
   }
 
-  /** For how long no stream has passed, which is all of a wait that is the coordinator's fault. */
+  /**
+   * The time since a stream last connected. Only this part of a wait counts against the
+   * coordinator.
+   */
   synchronized long stalledUs() {
     return clockUs.getAsLong() - lastPassedUs;
   }
 
   synchronized void onHeartbeat(boolean healthy) {
-    unhealthyUntilUs = healthy ? 0 : clockUs.getAsLong() + NEWS_LASTS_US;
+    unhealthyUntilUs = healthy ? 0 : clockUs.getAsLong() + HEALTH_VALID_US;
   }
 
   synchronized boolean isKnownUnhealthy() {

@@ -49,7 +49,7 @@ final class EventStream {
   private @Nullable ServerTime time;
   private long openedUs;
   private long heardUs;
-  private long doubtUs;
+  private long clockUncertaintyUs;
   private boolean healthy;
   private boolean closed;
 
@@ -123,7 +123,10 @@ final class EventStream {
     return openedUs;
   }
 
-  /** While this stream waits its turn, those that go ahead of it hear on its behalf. */
+  /**
+   * While this stream is queued, a connection made by another counts as hearing from the
+   * coordinator.
+   */
   long heardUs() {
     return exchange == null ? Math.max(heardUs, clock.nowUs() - limiter.stalledUs()) : heardUs;
   }
@@ -133,8 +136,8 @@ final class EventStream {
   }
 
   /** How much later than its last heartbeat said the coordinator's clock might have been. */
-  long doubtUs() {
-    return doubtUs;
+  long clockUncertaintyUs() {
+    return clockUncertaintyUs;
   }
 
   /** Known by the time that the owner is handed anything. */
@@ -189,7 +192,7 @@ final class EventStream {
         time == null
             ? new ServerTime(openedUs, heartbeat.nowUs())
             : time.having(heartbeat.nowUs(), heardUs);
-    doubtUs = time.latestAt(heardUs) - heartbeat.nowUs();
+    clockUncertaintyUs = time.latestAt(heardUs) - heartbeat.nowUs();
     healthy = heartbeat.healthy();
     limiter.onHeartbeat(healthy);
     owner.onHeartbeat(this);
@@ -209,7 +212,7 @@ final class EventStream {
 
   /**
    * The body is asked for once the connection is made, and the coordinator reads its clock only
-   * after it has come. So a slow handshake need add nothing to the doubt about that clock.
+   * after it has come. So a slow handshake adds nothing to the uncertainty about that clock.
    */
   private final class Body implements HttpRequest.BodyPublisher {
     private final HttpRequest.BodyPublisher content;

@@ -16,7 +16,7 @@ final class LatestAnswers {
       Comparator.comparingLong(Answer::timestampUs)
           .thenComparingLong(Answer::revision)
           .thenComparing(Answer::status)
-          .thenComparing(Answer::doubts, Comparator.reverseOrder());
+          .thenComparing(Answer::unknowns, Comparator.reverseOrder());
 
   /** An answer, and the local time up to which it has certainly not expired. */
   record Held(Answer answer, long goodUntilUs) {

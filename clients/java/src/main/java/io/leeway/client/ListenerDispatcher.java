@@ -10,8 +10,9 @@ import java.util.Set;
 import java.util.function.Supplier;
 
 /**
- * What a watch's listener currently believes, and the only caller of that listener. It passes on
- * changes, drops repeats, and withdraws an answer that expires. Used only on the watch's executor.
+ * The only caller of a watch's listener. It remembers the answer that the listener holds for each
+ * query. It passes on changes, drops repeats, and withdraws an answer that expires. Used only on
+ * the watch's executor.
  */
 final class ListenerDispatcher {
 
@@ -55,7 +56,7 @@ final class ListenerDispatcher {
     return nextExpiryUs;
   }
 
-  /** After this, a query's current answer counts as news if the query is watched again. */
+  /** After this, a query's current answer is delivered anew if the query is watched again. */
   void forget(Set<String> queries) {
     queries.forEach(shown::remove);
   }

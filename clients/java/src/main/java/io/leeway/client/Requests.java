@@ -68,7 +68,7 @@ final class Requests {
     return send(transport.newRequest().GET(), path, JsonNode.class, timeoutUs).body().toString();
   }
 
-  /** Likewise. */
+  /** Like {@link #download}, each attempt may take all the time that is left. */
   <T> T upload(String path, String json, Class<T> type) {
     return send(withJson(write(), "PUT", json), path, type, timeoutUs).body();
   }

@@ -25,7 +25,10 @@ record ServerTime(long sentUs, long serverUs) {
     return sentUs + aheadUs - aheadUs / DRIFT_DIVISOR;
   }
 
-  /** Takes in a later reading, which is news only if the coordinator's clock has jumped ahead. */
+  /**
+   * Takes in a later reading, which changes something only if the coordinator's clock has jumped
+   * ahead.
+   */
   ServerTime having(long readingUs, long localUs) {
     long excessUs = readingUs - latestAt(localUs);
     return excessUs > 0 ? new ServerTime(sentUs, serverUs + excessUs) : this;

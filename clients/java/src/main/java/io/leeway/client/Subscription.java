@@ -21,8 +21,11 @@ final class Subscription implements EventStream.Owner {
   /** A candidate gets longer after each round of failures, in case it is only slow. */
   private static final long LONGEST_OPENING_US = 3_200_000;
 
-  /** With more doubt about the time, answers would expire here before their successors came. */
-  private static final long MAX_DOUBT_US = 400_000;
+  /**
+   * With more uncertainty about the coordinator's clock, answers would expire here before their
+   * successors came.
+   */
+  private static final long MAX_CLOCK_UNCERTAINTY_US = 400_000;
 
   private static final long RENEWAL_GAP_US = 1_000_000;
 
@@ -35,7 +38,7 @@ final class Subscription implements EventStream.Owner {
   private final LocalClock clock;
   private final Transport transport;
   private final Executor executor;
-  private final ListenerDispatcher display;
+  private final ListenerDispatcher dispatcher;
 
   private @Nullable EventStream candidate;
   private @Nullable EventStream current;
@@ -55,12 +58,12 @@ final class Subscription implements EventStream.Owner {
       LocalClock clock,
       Transport transport,
       Executor executor,
-      ListenerDispatcher display) {
+      ListenerDispatcher dispatcher) {
     this.coordinators = coordinators;
     this.clock = clock;
     this.transport = transport;
     this.executor = executor;
-    this.display = display;
+    this.dispatcher = dispatcher;
   }
 
   /** Does whatever is due, and returns the local time by which to be called again. */
@@ -109,7 +112,7 @@ final class Subscription implements EventStream.Owner {
   @Override
   public void onEvent(EventStream stream, Event event) {
     if (stream == current || event instanceof Event.Noticed) {
-      display.show(event, stream.time());
+      dispatcher.show(event, stream.time());
     }
   }
 
@@ -123,7 +126,7 @@ final class Subscription implements EventStream.Owner {
     return current == null
         || !current.healthy()
         || current.selection() != wanted
-        || (current.doubtUs() > MAX_DOUBT_US
+        || (current.clockUncertaintyUs() > MAX_CLOCK_UNCERTAINTY_US
             && clock.nowUs() > current.openedUs() + RENEWAL_GAP_US);
   }
 
@@ -192,7 +195,7 @@ final class Subscription implements EventStream.Owner {
       returnAtUs = clock.nowUs() + coordinators.drawAbsenceUs();
       failuresInARow = 0;
       nextAttemptUs = 0;
-      display.connected(serving);
+      dispatcher.connected(serving);
     } else if (!stream.healthy() && serving != null) {
       lost(stream, "not healthy");
     }
@@ -216,7 +219,7 @@ final class Subscription implements EventStream.Owner {
   private void lost(EventStream stream, String why) {
     serving = null;
     coordinators.failed(stream.coordinator());
-    display.trouble(stream.coordinator(), why);
+    dispatcher.trouble(stream.coordinator(), why);
   }
 
   private void failedAttempt(EventStream stream, String why) {
@@ -234,7 +237,7 @@ final class Subscription implements EventStream.Owner {
       nextAttemptUs =
           clock.nowUs() + ThreadLocalRandom.current().nextLong(pauseUs / 2, pauseUs * 3 / 2);
     }
-    display.trouble(stream.coordinator(), why);
+    dispatcher.trouble(stream.coordinator(), why);
   }
 
   private void closePrevious() {

@@ -15,7 +15,7 @@ public final class Watch implements AutoCloseable {
   private final LocalClock clock;
   private final ScheduledExecutorService scheduler;
   private final SerialExecutor executor;
-  private final ListenerDispatcher display;
+  private final ListenerDispatcher dispatcher;
   private final Subscription subscription;
   private final Consumer<Watch> onClose;
 
@@ -41,9 +41,9 @@ public final class Watch implements AutoCloseable {
     this.onClose = onClose;
     this.scheduler = transport.scheduler();
     this.executor = new SerialExecutor(scheduler);
-    this.display = new ListenerDispatcher(listener, () -> wanted, latest, clock);
+    this.dispatcher = new ListenerDispatcher(listener, () -> wanted, latest, clock);
     this.subscription =
-        new Subscription(coordinators, clock, transport, this::runThenPoll, display);
+        new Subscription(coordinators, clock, transport, this::runThenPoll, dispatcher);
   }
 
   /** Starts watching a query, which need not exist yet. The others go on without a gap. */
@@ -74,7 +74,7 @@ public final class Watch implements AutoCloseable {
   synchronized void changed() {
     if (!changePending) {
       changePending = true;
-      runThenPoll(() -> display.forget(takeRemoved()));
+      runThenPoll(() -> dispatcher.forget(takeRemoved()));
     }
   }
 
@@ -90,7 +90,7 @@ public final class Watch implements AutoCloseable {
     executor.execute(
         () -> {
           task.run();
-          wakeUpBy(Math.min(display.poll(), subscription.poll(wanted)));
+          wakeUpBy(Math.min(dispatcher.poll(), subscription.poll(wanted)));
         });
   }
 

@@ -29,7 +29,8 @@ final class AccessLog implements AutoCloseable {
   /**
    * The percentage of responses in the window whose status was 5xx, or NaN if it is not yet known.
    *
-   * @param serving whether requests came lately; if so, a quiet log is a broken one
+   * @param serving whether requests came lately; if so, a log with no new lines is taken to be
+   *     broken
    */
   double errorPercent(long nowUs, boolean serving) throws IOException {
     tail.read(nowUs, this::count);

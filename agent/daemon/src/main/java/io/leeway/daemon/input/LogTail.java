@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * followed beside the new one for a while, because its writer keeps to it until told to reopen.
  */
 final class LogTail implements AutoCloseable {
-  /** Then a renamed file is let go, so that deleting it frees its space. */
+  /** After this long a renamed file is closed, so that deleting it frees its space. */
   private static final long ABANDONED_AFTER_US = 60_000_000;
 
   private final Path path;

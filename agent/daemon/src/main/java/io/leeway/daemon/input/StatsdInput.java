@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Gauges and counters that programs push over UDP. Only silence can show that a sender is dead. */
+/**
+ * Gauges and counters that programs push over UDP. A sender counts as dead once it has been silent
+ * too long.
+ */
 public final class StatsdInput implements Input {
   private static final Logger LOG = LoggerFactory.getLogger(StatsdInput.class);
   private static final int MAX_DATAGRAM_BYTES = 65_535;

@@ -21,7 +21,7 @@ public final class CatalogMember implements AutoCloseable {
   private static final long RELEASE_CHECK_MS = 20;
 
   private final MemberConfig config;
-  private final MemberStatusServer standingServer;
+  private final MemberStatusServer statusServer;
   private final MemberDisk disk;
   private final GuardedPeer peer;
   private final Thread thread;
@@ -29,9 +29,9 @@ public final class CatalogMember implements AutoCloseable {
   /** Completes when the member is to stop, with what went wrong if it was not asked to. */
   private final CompletableFuture<Optional<String>> end = new CompletableFuture<>();
 
-  private CatalogMember(MemberConfig config, MemberStatusServer standingServer) throws IOException {
+  private CatalogMember(MemberConfig config, MemberStatusServer statusServer) throws IOException {
     this.config = config;
-    this.standingServer = standingServer;
+    this.statusServer = statusServer;
     this.disk = new MemberDisk(Files.createDirectories(config.dataDir()), this::onDiskFailure);
     this.peer = load();
     this.thread = Threads.daemon("catalog-member-" + config.id(), this::run);
@@ -44,17 +44,17 @@ public final class CatalogMember implements AutoCloseable {
       MemberTls.applyToProcess(config.credentials());
     }
     // The port comes first, so that a member started twice fails before it touches the folder.
-    MemberStatusServer standingServer =
+    MemberStatusServer statusServer =
         new MemberStatusServer(
-            config.id(), config.standingAddress(config.id()), MemberTls.amongMembers(config));
+            config.id(), config.statusAddress(config.id()), MemberTls.amongMembers(config));
     try {
-      CatalogMember member = new CatalogMember(config, standingServer);
-      standingServer.serve(member.peer::standing);
+      CatalogMember member = new CatalogMember(config, statusServer);
+      statusServer.serve(member.peer::status);
       member.thread.start();
       member.end.thenRun(member.thread::interrupt);
       return member;
     } catch (IOException | RuntimeException e) {
-      standingServer.close();
+      statusServer.close();
       throw e;
     }
   }
@@ -96,7 +96,7 @@ public final class CatalogMember implements AutoCloseable {
   }
 
   private void run() {
-    try (standingServer) {
+    try (statusServer) {
       peer.awaitEvidence();
       PeerSettings.start(peer, config);
       peer.join();

@@ -9,7 +9,7 @@ import org.apache.zookeeper.server.quorum.LearnerHandler;
  * A leader that tells a follower whose disk is slow from one that is silent.
  *
  * <p>ZooKeeper has one limit for both. Ours is short, so that a paused member is soon replaced. But
- * an election is no cure for a slow disk: it waits for several more syncs on the same one.
+ * an election does not help with a slow disk, because it needs several more syncs on that disk.
  */
 final class DiskAwareLeader extends Leader {
   /** How long a follower that answers every ping may take to acknowledge a write. */

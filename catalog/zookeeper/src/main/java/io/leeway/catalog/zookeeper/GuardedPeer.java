@@ -16,8 +16,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A ZooKeeper server that puts each election's result to its {@link VoteGuard}, until it has caught
- * up.
+ * A ZooKeeper server that has its {@link VoteGuard} approve each election's result, until it has
+ * caught up.
  *
  * <p>ZooKeeper's election only nominates. A leader gets its authority afterwards, from a majority
  * that connects to it and accepts its history, and that is the step which is withheld here.
@@ -35,7 +35,7 @@ final class GuardedPeer extends QuorumPeer {
   /** Reads the disk. The server is started once {@link #awaitEvidence} has returned. */
   GuardedPeer(MemberConfig config, MemberDisk disk) throws IOException {
     this.disk = disk;
-    this.guard = new VoteGuard(config, this::standing);
+    this.guard = new VoteGuard(config, this::status);
     PeerSettings.apply(this, config, disk);
     // A copy to throw away: the server loads its own when it starts, and cannot load it twice.
     settleAt(new ZKDatabase(disk).loadDataBase());
@@ -46,7 +46,7 @@ final class GuardedPeer extends QuorumPeer {
   }
 
   /** May be called on any thread. */
-  MemberStatus standing() throws IOException, InterruptedException {
+  MemberStatus status() throws IOException, InterruptedException {
     awaitOwnProposals();
     long epochStart = ZxidUtils.makeZxid(getCurrentEpoch(), 0);
     return new MemberStatus(Math.max(epochStart, disk.durableZxid()), getAcceptedEpoch());
@@ -115,9 +115,9 @@ final class GuardedPeer extends QuorumPeer {
       // Until the guard agrees, nobody should hear that this member leads or follows.
       ServerState role = getPeerState();
       setPeerState(ServerState.LOOKING);
-      Optional<StatusSurvey> roll = guard.vet((int) vote.getId());
-      if (roll.isPresent()) {
-        promiseAtLeast(roll.get().greatestPromisedEpoch());
+      Optional<StatusSurvey> survey = guard.approve((int) vote.getId());
+      if (survey.isPresent()) {
+        promiseAtLeast(survey.get().greatestPromisedEpoch());
         setCurrentVote(vote);
         setPeerState(role);
         return vote;
@@ -126,7 +126,9 @@ final class GuardedPeer extends QuorumPeer {
     }
   }
 
-  /** Takes stock of the disk, between elections, when nothing is being written. */
+  /**
+   * Records where the disk's history ends. Called between elections, when nothing is being written.
+   */
   private void settleAt(long lastZxid) throws IOException {
     disk.settleAt(lastZxid);
     // A follower saves its leader's history first and the epoch second. If it was interrupted in
@@ -145,8 +147,9 @@ final class GuardedPeer extends QuorumPeer {
   }
 
   /**
-   * A leader may hold an acknowledgement from the asker's previous life for a proposal that is not
-   * on its own disk yet, and go on to commit it. So its standing must cover all it has proposed.
+   * A leader may hold an acknowledgement that the asker sent before it restarted, for a proposal
+   * that is not on its own disk yet, and go on to commit it. So its status must cover all it has
+   * proposed.
    */
   private void awaitOwnProposals() throws IOException, InterruptedException {
     Leader leader = leading;

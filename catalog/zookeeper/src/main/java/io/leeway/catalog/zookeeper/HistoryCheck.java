@@ -29,7 +29,7 @@ final class HistoryCheck {
 
   boolean holdsAt(ZooKeeper member) throws KeeperException, InterruptedException {
     Delivered delivered = last;
-    // A write, so that a member that only lags is not taken for one that has forgotten.
+    // A write, so that a member that only lags is not taken for one that has lost writes.
     Stat log = member.setData(Nodes.LOG, new byte[0], Nodes.ANY_VERSION);
     foundedAtMs.compareAndSet(UNKNOWN, log.getCtime());
     if (foundedAtMs.get() != log.getCtime() || Nodes.lastIndex(log) < delivered.index()) {

@@ -33,7 +33,7 @@ final class LogReader {
 
   private final Ensemble ensemble;
   private final Snapshots snapshots;
-  private final HistoryCheck continuity;
+  private final HistoryCheck historyCheck;
   private final ScheduledExecutorService loop;
   private final Executor snapshotThread;
   private final Executor listenerThread;
@@ -49,7 +49,7 @@ final class LogReader {
 
   LogReader(
       Ensemble ensemble,
-      HistoryCheck continuity,
+      HistoryCheck historyCheck,
       ScheduledExecutorService loop,
       Executor snapshotThread,
       Executor listenerThread,
@@ -57,7 +57,7 @@ final class LogReader {
       Runnable onProgress) {
     this.ensemble = ensemble;
     this.snapshots = new Snapshots(ensemble);
-    this.continuity = continuity;
+    this.historyCheck = historyCheck;
     this.loop = loop;
     this.snapshotThread = snapshotThread;
     this.listenerThread = listenerThread;
@@ -109,7 +109,7 @@ final class LogReader {
     long index = deliveredIndex + 1;
     if (failure == null) {
       deliveredIndex = index;
-      continuity.onEntry(index, content.stat());
+      historyCheck.onEntry(index, content.stat());
       deliver(to -> to.onEntry(index, content.data()));
       return;
     }
@@ -139,7 +139,7 @@ final class LogReader {
       return;
     }
     deliveredIndex = snapshot.index();
-    continuity.onSnapshot(deliveredIndex);
+    historyCheck.onSnapshot(deliveredIndex);
     deliver(to -> to.onSnapshot(snapshot.index(), snapshot.state()));
     resume();
   }

@@ -59,7 +59,7 @@ public record MemberConfig(
     return address(member, 2);
   }
 
-  InetSocketAddress standingAddress(int member) {
+  InetSocketAddress statusAddress(int member) {
     return address(member, 3);
   }
 

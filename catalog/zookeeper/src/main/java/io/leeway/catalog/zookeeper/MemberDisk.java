@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * ZooKeeper's files, with three additions: it knows how far they durably reach, it deletes those
- * that are no longer needed, and its first failure is its last. Left alone, ZooKeeper would rejoin
- * after a failed write and carry on with the same torn file.
+ * that are no longer needed, and after one failed write it refuses all others. Left alone,
+ * ZooKeeper would rejoin after a failed write and carry on with the same torn file.
  */
 final class MemberDisk extends FileTxnSnapLog {
   private static final int SNAPSHOTS_KEPT = 3;
@@ -75,7 +75,7 @@ final class MemberDisk extends FileTxnSnapLog {
   @Override
   public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean sync)
       throws IOException {
-    // Always synced, because older files are about to be deleted on the strength of it.
+    // Always synced, because older files are deleted next.
     File snapshot = write(() -> super.save(tree, sessions, true));
     perform(this::purge);
     return snapshot;

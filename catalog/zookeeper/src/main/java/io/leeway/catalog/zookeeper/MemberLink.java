@@ -38,7 +38,7 @@ final class MemberLink implements AutoCloseable {
     void onOpened(Session session, long lastIndex);
 
     /** The member holds a log other than the one that has been read so far. */
-    void onDiscontinuity();
+    void onHistoryChanged();
 
     void onEntry(Session session, long index);
 
@@ -48,7 +48,7 @@ final class MemberLink implements AutoCloseable {
   private final InetSocketAddress member;
   private final String connectString;
   private final ClientSettings settings;
-  private final HistoryCheck continuity;
+  private final HistoryCheck historyCheck;
   private final Events events;
   private final Thread thread;
   private volatile boolean closed;
@@ -57,12 +57,12 @@ final class MemberLink implements AutoCloseable {
       InetSocketAddress member,
       String chroot,
       ClientSettings settings,
-      HistoryCheck continuity,
+      HistoryCheck historyCheck,
       Events events) {
     this.member = member;
     this.connectString = Addresses.format(member) + chroot;
     this.settings = settings;
-    this.continuity = continuity;
+    this.historyCheck = historyCheck;
     this.events = events;
     this.thread = Threads.daemon("catalog-link-" + connectString, this::run);
   }
@@ -93,7 +93,8 @@ final class MemberLink implements AutoCloseable {
   }
 
   /**
-   * Far cheaper than a session. An ensemble that forbids the question gets the benefit of doubt.
+   * Far cheaper than opening a session. A member that forbids this command is assumed to be
+   * serving.
    */
   private boolean isServing() {
     try {
@@ -121,8 +122,8 @@ final class MemberLink implements AutoCloseable {
       Session session = new Session(connect(broken));
       try {
         Stat log = prepare(session);
-        if (!continuity.holdsAt(session.zooKeeper())) {
-          events.onDiscontinuity();
+        if (!historyCheck.holdsAt(session.zooKeeper())) {
+          events.onHistoryChanged();
           return false;
         }
         events.onOpened(session, Nodes.lastIndex(log));
@@ -152,7 +153,7 @@ final class MemberLink implements AutoCloseable {
     return new ZooKeeper(connectString, SESSION_TIMEOUT_MS, onStateChange, settings.forSession());
   }
 
-  /** Watches first and looks second, so that no entry falls between the two. */
+  /** Sets the watch before it reads, so that no entry falls between the two. */
   private Stat prepare(Session session) throws KeeperException, InterruptedException {
     ZooKeeper zooKeeper = session.zooKeeper();
     zooKeeper.addWatch(

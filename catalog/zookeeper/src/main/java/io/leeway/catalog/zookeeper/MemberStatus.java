@@ -1,7 +1,7 @@
 package io.leeway.catalog.zookeeper;
 
 /**
- * What a member has to show when another one starts.
+ * The state of a member's disk, which it reports to another member that is starting.
  *
  * @param historyZxid how far its durable history reaches: its last transaction, or the beginning of
  *     the last epoch that it joined if that is later. A history that reaches as far as another has

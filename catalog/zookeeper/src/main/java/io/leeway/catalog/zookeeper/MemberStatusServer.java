@@ -15,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tells whoever connects this member's standing, and hangs up. Big-endian:
+ * Tells whoever connects this member's status, and closes the connection. Big-endian:
  *
  * <pre>
  * | "LWS1" (4) | member id (4) | history zxid (8) | promised epoch (8) |
@@ -27,9 +27,9 @@ final class MemberStatusServer implements AutoCloseable {
   private static final int REPLY_BYTES = 24;
   private static final int TIMEOUT_MS = 2_000;
 
-  /** Throws rather than understate. */
+  /** Throws if it cannot be sure that the status covers all that the member has proposed. */
   interface Source {
-    MemberStatus standing() throws IOException, InterruptedException;
+    MemberStatus status() throws IOException, InterruptedException;
   }
 
   private final int id;
@@ -64,7 +64,7 @@ final class MemberStatusServer implements AutoCloseable {
   }
 
   void serve(Source source) {
-    Threads.daemon("catalog-standing-" + id, () -> answerAll(source)).start();
+    Threads.daemon("catalog-status-" + id, () -> answerAll(source)).start();
   }
 
   @Override
@@ -78,12 +78,12 @@ final class MemberStatusServer implements AutoCloseable {
         // A handshake reads, and a caller that says nothing must not hold the port for ever.
         asker.setSoTimeout(TIMEOUT_MS);
         asker.setTcpNoDelay(true);
-        MemberStatus standing = source.standing();
+        MemberStatus status = source.status();
         ByteBuffer reply = ByteBuffer.allocate(REPLY_BYTES).putInt(MAGIC).putInt(id);
-        reply.putLong(standing.historyZxid()).putLong(standing.promisedEpoch());
+        reply.putLong(status.historyZxid()).putLong(status.promisedEpoch());
         asker.getOutputStream().write(reply.array());
       } catch (IOException e) {
-        LOG.debug("Left a roll call unanswered", e);
+        LOG.debug("Left a status request unanswered", e);
       } catch (InterruptedException e) {
         return;
       }

@@ -66,7 +66,7 @@ public final class MemberTls {
     ProviderRegistry.addOrUpdateProvider("zookeeper.authProvider.x509");
   }
 
-  /** For the port on which members ask each other's standing; null without TLS. */
+  /** For the port on which members ask each other's status; null without TLS. */
   static @Nullable SSLContext amongMembers(MemberConfig config) {
     return config.credentials() == null ? null : config.credentials().contextFor(Role.CATALOG);
   }

@@ -9,8 +9,8 @@ import java.lang.management.ManagementFactory;
  * Paces one thread's attempts to reach a member.
  *
  * <p>With TLS an attempt is a handshake, and on a busy machine those would starve the very election
- * that is awaited. So the thread rests in proportion to the work that it did. Time spent waiting
- * for a distant or silent member is no work, and counts as rest.
+ * that is awaited. So the thread sleeps in proportion to the CPU time that it used. Time spent
+ * waiting for a distant or silent member counts towards that sleep.
  */
 final class Retries {
   private static final int REST_PER_WORK = 8;

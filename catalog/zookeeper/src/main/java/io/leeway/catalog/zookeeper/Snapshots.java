@@ -24,8 +24,9 @@ import org.apache.zookeeper.data.Stat;
  *
  * <p>A snapshot is written as chunks under a name of its own, and comes into force by one
  * compare-and-set that only ever raises the index. Only what the snapshot in force covers is
- * dropped. So a writer may die at any step and writers may race, and the worst outcome is litter
- * that the next one clears. A reader whose chunks vanish starts again with the newer snapshot.
+ * dropped. So a writer may die at any step and writers may race, and the worst outcome is unused
+ * chunks, which the next writer deletes. A reader whose chunks vanish starts again with the newer
+ * snapshot.
  */
 final class Snapshots {
   /** A quarter of ZooKeeper's limit, and sent one at a time, so that no confirm waits for long. */

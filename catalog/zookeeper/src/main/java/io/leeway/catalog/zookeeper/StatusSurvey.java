@@ -5,12 +5,12 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
- * What the members said of themselves to one that has just started, and what follows from it.
+ * The statuses that a starting member has collected, and whether they are enough for it to vote.
  *
  * @param size how many members there are
- * @param standings those that answered, the caller included, by id
+ * @param statuses those that answered, the caller included, by id
  */
-record StatusSurvey(int size, Map<Integer, MemberStatus> standings) {
+record StatusSurvey(int size, Map<Integer, MemberStatus> statuses) {
   enum Verdict {
     /** Every acknowledged write is with someone who answered, unless most disks are old. */
     COMPLETE,
@@ -20,37 +20,37 @@ record StatusSurvey(int size, Map<Integer, MemberStatus> standings) {
     MOSTLY_EMPTY,
     /** An acknowledged write may be only with the absent, if the disk of someone here is old. */
     SOME_ABSENT,
-    /** Those who answered could not make a catalog whatever was risked. */
+    /** Those who answered cannot form a quorum with any history, even if loss is accepted. */
     TOO_FEW
   }
 
   Verdict verdict() {
-    long empty = standings.values().stream().filter(MemberStatus::isEmpty).count();
+    long empty = statuses.values().stream().filter(MemberStatus::isEmpty).count();
     if (empty == size) {
       return Verdict.ALL_EMPTY;
     }
-    if (standings.size() <= size / 2 || empty == standings.size()) {
+    if (statuses.size() <= size / 2 || empty == statuses.size()) {
       return Verdict.TOO_FEW;
     }
-    if (standings.size() < size) {
+    if (statuses.size() < size) {
       return Verdict.SOME_ABSENT;
     }
     return empty > size / 2 ? Verdict.MOSTLY_EMPTY : Verdict.COMPLETE;
   }
 
   List<Integer> absent() {
-    return IntStream.rangeClosed(1, size).filter(id -> !standings.containsKey(id)).boxed().toList();
+    return IntStream.rangeClosed(1, size).filter(id -> !statuses.containsKey(id)).boxed().toList();
   }
 
   /** Whether the member answered, with a history that nobody else's goes beyond. */
-  boolean isForemost(int id) {
-    MemberStatus candidate = standings.get(id);
+  boolean hasLongestHistory(int id) {
+    MemberStatus candidate = statuses.get(id);
     return candidate != null
-        && standings.values().stream()
+        && statuses.values().stream()
             .allMatch(other -> other.historyZxid() <= candidate.historyZxid());
   }
 
   long greatestPromisedEpoch() {
-    return standings.values().stream().mapToLong(MemberStatus::promisedEpoch).max().orElse(0);
+    return statuses.values().stream().mapToLong(MemberStatus::promisedEpoch).max().orElse(0);
   }
 }

@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
  * by itself.
  *
  * <p>The price is that a member cannot return while another is away. The override is a file that is
- * used up, because an option would be left in a service file.
+ * deleted on use, because a command-line option would stay in a service file and apply to later
+ * starts.
  */
 final class VoteGuard {
   private static final Logger LOG = LoggerFactory.getLogger(VoteGuard.class);
@@ -52,52 +53,54 @@ final class VoteGuard {
     Files.deleteIfExists(acceptLossFile);
   }
 
-  /** Returns once there is a point in holding an election. */
+  /** Returns once enough members have answered for the result of an election to be approved. */
   void awaitEvidence() throws IOException, InterruptedException {
     Retries retries = new Retries();
-    while (!suffices(callRoll(config.id()))) {
+    while (!suffices(takeSurvey(config.id()))) {
       retries.rest();
     }
   }
 
-  /** The roll call that shows it is safe to back this leader, if one made now does. */
-  Optional<StatusSurvey> vet(int leaderId) throws IOException, InterruptedException {
-    StatusSurvey roll = callRoll(leaderId);
-    if (!suffices(roll)) {
+  /**
+   * Surveys the members now, and returns the survey if it shows that this leader is safe to follow.
+   */
+  Optional<StatusSurvey> approve(int leaderId) throws IOException, InterruptedException {
+    StatusSurvey survey = takeSurvey(leaderId);
+    if (!suffices(survey)) {
       return Optional.empty();
     }
-    if (!roll.isForemost(leaderId)) {
-      warn("member " + leaderId + " was elected, but another has writes that it lacks. " + roll);
+    if (!survey.hasLongestHistory(leaderId)) {
+      warn("member " + leaderId + " was elected, but another has writes that it lacks. " + survey);
       return Optional.empty();
     }
-    return Optional.of(roll);
+    return Optional.of(survey);
   }
 
   /** A leader is asked last, or under load its followers would seem to be ahead of it. */
-  private StatusSurvey callRoll(int lastId) throws IOException, InterruptedException {
+  private StatusSurvey takeSurvey(int lastId) throws IOException, InterruptedException {
     int size = config.members().size();
-    Map<Integer, MemberStatus> standings = new HashMap<>();
+    Map<Integer, MemberStatus> statuses = new HashMap<>();
     for (int i = 0; i < size; i++) {
       int id = (lastId + i) % size + 1;
       if (id == config.id()) {
-        standings.put(id, self.standing());
+        statuses.put(id, self.status());
       } else {
-        MemberStatusServer.ask(id, config.standingAddress(id), tls)
-            .ifPresent(standing -> standings.put(id, standing));
+        MemberStatusServer.ask(id, config.statusAddress(id), tls)
+            .ifPresent(status -> statuses.put(id, status));
       }
     }
-    return new StatusSurvey(size, standings);
+    return new StatusSurvey(size, statuses);
   }
 
-  private boolean suffices(StatusSurvey roll) throws IOException {
-    Optional<String> obstacle = obstacle(roll);
+  private boolean suffices(StatusSurvey survey) throws IOException {
+    Optional<String> obstacle = obstacle(survey);
     obstacle.ifPresent(this::warn);
     return obstacle.isEmpty();
   }
 
-  private Optional<String> obstacle(StatusSurvey roll) throws IOException {
-    String absent = "no answer from members " + roll.absent();
-    return switch (roll.verdict()) {
+  private Optional<String> obstacle(StatusSurvey survey) throws IOException {
+    String absent = "no answer from members " + survey.absent();
+    return switch (survey.verdict()) {
       case COMPLETE -> Optional.empty();
       case TOO_FEW -> Optional.of(absent + ". Start them.");
       case SOME_ABSENT ->

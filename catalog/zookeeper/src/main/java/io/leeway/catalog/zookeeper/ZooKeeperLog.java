@@ -43,7 +43,7 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
   private final ScheduledExecutorService loop = Threads.loop("catalog-log");
   private final ExecutorService snapshotThread = Threads.loop("catalog-snapshots");
   private final Ensemble ensemble = new Ensemble(loop);
-  private final HistoryCheck continuity = new HistoryCheck();
+  private final HistoryCheck historyCheck = new HistoryCheck();
   private final Executor listenerThread;
   private final List<MemberLink> links;
 
@@ -80,7 +80,7 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
     this.listenerThread = listenerThread;
     this.links =
         parsed.getServerAddresses().stream()
-            .map(member -> new MemberLink(member, chroot, settings, continuity, new LinkEvents()))
+            .map(member -> new MemberLink(member, chroot, settings, historyCheck, new LinkEvents()))
             .toList();
   }
 
@@ -89,7 +89,7 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
     LogReader started =
         new LogReader(
             ensemble,
-            continuity,
+            historyCheck,
             loop,
             snapshotThread,
             listenerThread,
@@ -217,7 +217,7 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
     }
 
     @Override
-    public void onDiscontinuity() {
+    public void onHistoryChanged() {
       loop.execute(ZooKeeperLog.this::abandon);
     }
 

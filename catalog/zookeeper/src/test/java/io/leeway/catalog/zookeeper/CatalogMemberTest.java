@@ -30,13 +30,15 @@ class CatalogMemberTest {
     members.forEach(CatalogMember::close);
   }
 
-  /** The third member answers roll calls but is cut off from elections, so the others win them. */
+  /**
+   * The third member answers status requests but is cut off from elections, so the others win them.
+   */
   @Test
   void backsNoLeaderThatLacksAWriteAndKeepsPromisesThatItHearsOf() throws IOException {
     List<InetSocketAddress> addresses = Ports.forMembers(3);
     MemberConfig third = config(3, addresses, true);
     AtomicReference<MemberStatus> claim = new AtomicReference<>(new MemberStatus(0, 0));
-    try (MemberStatusServer server = new MemberStatusServer(3, third.standingAddress(3), null);
+    try (MemberStatusServer server = new MemberStatusServer(3, third.statusAddress(3), null);
         Client client = new Client(third.connectString())) {
       server.serve(() -> Objects.requireNonNull(claim.get()));
       start(2, addresses, true);
@@ -118,7 +120,7 @@ class CatalogMemberTest {
   }
 
   private static long promisedEpochOf(MemberConfig member) {
-    return MemberStatusServer.ask(member.id(), member.standingAddress(member.id()), null)
+    return MemberStatusServer.ask(member.id(), member.statusAddress(member.id()), null)
         .orElseThrow()
         .promisedEpoch();
   }

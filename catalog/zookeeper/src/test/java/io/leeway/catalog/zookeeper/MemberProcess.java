@@ -101,8 +101,7 @@ final class MemberProcess {
 
   /** Whether it has started, voting or not. */
   boolean answersRollCall() {
-    return MemberStatusServer.ask(config.id(), config.standingAddress(config.id()), null)
-        .isPresent();
+    return MemberStatusServer.ask(config.id(), config.statusAddress(config.id()), null).isPresent();
   }
 
   boolean isServing() {

@@ -56,12 +56,12 @@ class MemberTlsTest {
       assertThat(plain.delivered()).isEmpty();
     }
     assertThat(isKeptOn(coordinator, config.clientAddress(1))).isTrue();
-    assertThat(isKeptOn(member, config.standingAddress(1))).isTrue();
+    assertThat(isKeptOn(member, config.statusAddress(1))).isTrue();
     for (int id = 1; id <= 3; id++) {
       assertThat(isKeptOn(relay, config.clientAddress(id))).isFalse();
       assertThat(isKeptOn(relay, config.replicationAddress(id))).isFalse();
       assertThat(isKeptOn(coordinator, config.electionAddress(id))).isFalse();
-      assertThat(isKeptOn(relay, config.standingAddress(id))).isFalse();
+      assertThat(isKeptOn(relay, config.statusAddress(id))).isFalse();
     }
 
     for (Rotation step : Rotation.values()) {

@@ -28,24 +28,26 @@ class RollCallTest {
     "7 7 - - -, TOO_FEW"
   })
   void judgesWhoAnswered(String histories, Verdict expected) {
-    assertThat(roll(histories).verdict()).isEqualTo(expected);
+    assertThat(survey(histories).verdict()).isEqualTo(expected);
   }
 
   @Test
   void onlyTheLongestHistoriesMayLead() {
-    StatusSurvey roll = roll("7 6 7 - 0");
-    assertThat(new Integer[] {1, 2, 3, 4, 5}).filteredOn(roll::isForemost).containsExactly(1, 3);
+    StatusSurvey survey = survey("7 6 7 - 0");
+    assertThat(new Integer[] {1, 2, 3, 4, 5})
+        .filteredOn(survey::hasLongestHistory)
+        .containsExactly(1, 3);
   }
 
   /** One word for each member: how far its history reaches, or a dash if it is absent. */
-  private static StatusSurvey roll(String histories) {
+  private static StatusSurvey survey(String histories) {
     String[] words = histories.split(" ");
-    Map<Integer, MemberStatus> standings = new HashMap<>();
+    Map<Integer, MemberStatus> statuses = new HashMap<>();
     for (int i = 0; i < words.length; i++) {
       if (!words[i].equals("-")) {
-        standings.put(i + 1, new MemberStatus(Long.parseLong(words[i]), 1));
+        statuses.put(i + 1, new MemberStatus(Long.parseLong(words[i]), 1));
       }
     }
-    return new StatusSurvey(words.length, standings);
+    return new StatusSurvey(words.length, statuses);
   }
 }
