@@ -36,6 +36,11 @@ class ArchitectureTest {
             "..coordinator.evidence..",
             "..model.reduction..",
             "..coordinator.round..",
+            "..coordinator.aggregation..",
+            "..coordinator.probe..",
+            "..coordinator.evaluation..",
+            "..coordinator.notice..",
+            "..coordinator.delivery..",
             "..coordinator.answer..")
         .should()
         .dependOnClassesThat()

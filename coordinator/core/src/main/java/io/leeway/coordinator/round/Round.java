@@ -1,5 +1,10 @@
 package io.leeway.coordinator.round;
 
+import io.leeway.coordinator.aggregation.LocalAggregator;
+import io.leeway.coordinator.delivery.LatestAnswers;
+import io.leeway.coordinator.evaluation.AnswerDeadline;
+import io.leeway.coordinator.evaluation.QueryEvaluator;
+import io.leeway.coordinator.evaluation.RoundQueries;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.PartialMerger;
 import io.leeway.coordinator.evidence.RelaySession;

@@ -2,6 +2,7 @@ package io.leeway.coordinator.round;
 
 import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.delivery.LatestAnswers;
 import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.RelaySession;

@@ -1,4 +1,2 @@
-/**
- * The making of answers: from digests to partials, from partials to findings, and probes between.
- */
+/** Starts a round for each beat and each fresh read, and passes it its evidence until it ends. */
 package io.leeway.coordinator.round;

@@ -92,7 +92,7 @@ class PlantedBugsTest {
     A_SILENT_SOURCE_IS_FORGOTTEN_AT_FAILOVER(
         "Membership",
         new Patch(
-            "coordinator.round.QueryEvaluator",
+            "coordinator.evaluation.QueryEvaluator",
             "return new TermResult(instantUs, expiresUs, metric, scope.members(), summary, assumed);",
             """
             int members = scope.members();
@@ -147,7 +147,7 @@ class PlantedBugsTest {
     A_LATE_ANSWER_OVERTAKES_A_NEWER_ONE(
         "Order",
         new Patch(
-            "coordinator.round.LatestAnswers",
+            "coordinator.delivery.LatestAnswers",
             "return answer.timestampUs() > last.timestampUs();",
             "return true;")),
 
@@ -179,7 +179,7 @@ class PlantedBugsTest {
     A_GROUP_THAT_IS_ALL_SILENT_IS_LEFT_OUT(
         "TrueGroups",
         new Patch(
-            "coordinator.round.AnswerBuilder",
+            "coordinator.evaluation.AnswerBuilder",
             "estimates.add(new Answer.Group(group.labels(), estimate));",
             """
             if (estimates.isEmpty() || estimate.range() != null) {

@@ -1,0 +1,74 @@
+package io.leeway.coordinator.delivery;
+
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.AnswerListener;
+import io.leeway.coordinator.answer.Reason;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Each query's latest answer. Everything that clients are told passes here, and so stays in order.
+ */
+public final class LatestAnswers {
+  private final AnswerListener answerListener;
+  private final Map<String, Answer> latest = new HashMap<>();
+  private List<Answer> batch = new ArrayList<>();
+
+  /** The latest timestamp given to any deleted query, since its id may be put again. */
+  private long floorUs = Long.MIN_VALUE;
+
+  public LatestAnswers(AnswerListener answerListener) {
+    this.answerListener = answerListener;
+  }
+
+  /** Unavailable if there is none, or it has expired, or it was for another expression. */
+  public Answer latest(StandingQuery query, long nowUs) {
+    Answer answer = latest.get(query.id());
+    if (answer != null && nowUs < answer.expiresUs() && answer.timestampUs() >= query.sinceUs()) {
+      return answer;
+    }
+    long timestampUs = answer == null ? Math.max(floorUs, query.sinceUs()) : answer.timestampUs();
+    Answer none = Answer.unavailable(query, timestampUs, nowUs, Reason.NO_CURRENT_ANSWER);
+    latest.putIfAbsent(query.id(), none);
+    return none;
+  }
+
+  public void delete(String query) {
+    Answer last = latest.remove(query);
+    floorUs = last == null ? floorUs : Math.max(floorUs, last.timestampUs());
+    answerListener.onDeleted(query);
+  }
+
+  public Stream<String> watchedQueries() {
+    return answerListener.watchedQueries();
+  }
+
+  public void offer(Answer answer) {
+    Answer last = latest.get(answer.query());
+    if (last == null ? answer.timestampUs() >= floorUs : supersedes(answer, last)) {
+      latest.put(answer.query(), answer);
+      batch.add(answer);
+    }
+  }
+
+  public void flush() {
+    if (!batch.isEmpty()) {
+      answerListener.onAnswers(batch);
+      batch = new ArrayList<>();
+    }
+  }
+
+  /** For one instant, an answer is replaced only by one that is worth more. */
+  private static boolean supersedes(Answer answer, Answer last) {
+    if (answer.timestampUs() != last.timestampUs()) {
+      return answer.timestampUs() > last.timestampUs();
+    } else if (answer.status() != last.status()) {
+      return answer.status().compareTo(last.status()) < 0;
+    }
+    return answer.revision() > last.revision() || answer.doubts() < last.doubts();
+  }
+}

@@ -1,0 +1,25 @@
+package io.leeway.coordinator.evaluation;
+
+import io.leeway.catalog.state.Catalog;
+import io.leeway.coordinator.evidence.OutlierRegistry;
+import io.leeway.coordinator.evidence.RelaySession;
+import io.leeway.coordinator.failure.FailureListener;
+import io.leeway.link.Frame;
+
+/** What evaluating queries needs from the rest of the coordinator. */
+public interface EvaluationContext extends FailureListener {
+  String self();
+
+  Catalog catalog();
+
+  /** Whether the coordinator's own clock may be relied on. */
+  boolean trustsClock();
+
+  OutlierRegistry outliers();
+
+  /** Does nothing if the session has ended. */
+  void sendToRelay(RelaySession relaySession, Frame frame);
+
+  /** Whether relays may be probed for the sums of groups. */
+  boolean poolsSums();
+}

@@ -1,0 +1,277 @@
+package io.leeway.coordinator.evaluation;
+
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.aggregation.LocalAggregator;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.coordinator.answer.TermResult;
+import io.leeway.coordinator.answer.TermSummary;
+import io.leeway.coordinator.delivery.LatestAnswers;
+import io.leeway.coordinator.evidence.PartialMerger;
+import io.leeway.coordinator.probe.ProbePlanner;
+import io.leeway.coordinator.terms.LiveGroup;
+import io.leeway.coordinator.terms.LiveQuery;
+import io.leeway.coordinator.terms.LiveTerm;
+import io.leeway.coordinator.terms.TermRegistry;
+import io.leeway.model.metric.Interval;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.reduction.PartialAggregate;
+import io.leeway.model.reduction.Reduction;
+import io.leeway.model.roster.MemberSet;
+import io.leeway.model.roster.Roster;
+import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.Timetable;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+
+/**
+ * Turns one instant's tally into answers, a turn at a time. A query is answered as soon as its
+ * evidence is in and the catalog has been confirmed, and probed for if it comes out too wide. At a
+ * beat, whatever is unanswered at the verdict is answered with what there is, and may be bettered
+ * afterwards.
+ */
+public final class QueryEvaluator {
+  private final long instantUs;
+  private final RoundQueries queries;
+  private final PartialMerger merger;
+  private final AnswerDeadline deadline;
+  private final EvaluationContext context;
+  private final TermRegistry registry;
+  private final LatestAnswers latestAnswers;
+  private final QueryQueue queue = new QueryQueue();
+  private Roster roster;
+  private ProbePlanner probePlanner;
+  private long expiresUs;
+  private long narrowAgainAtUs = Long.MAX_VALUE;
+  private boolean confirmed;
+
+  public QueryEvaluator(
+      RoundQueries queries,
+      LocalAggregator own,
+      PartialMerger merger,
+      AnswerDeadline deadline,
+      EvaluationContext context,
+      TermRegistry registry,
+      LatestAnswers latestAnswers) {
+    this.instantUs = queries.instantUs();
+    this.queries = queries;
+    this.merger = merger;
+    this.deadline = deadline;
+    this.context = context;
+    this.registry = registry;
+    this.latestAnswers = latestAnswers;
+    this.roster = own.roster();
+    this.probePlanner = new ProbePlanner(own, context.poolsSums());
+    this.expiresUs = timetable().expiryOf(instantUs);
+  }
+
+  public boolean isConfirmed() {
+    return confirmed;
+  }
+
+  /** The catalog is now known to hold all that was committed before the instant. */
+  public void onConfirmed() {
+    confirmed = true;
+    // The lease that was known when the round opened may have been out of date too.
+    expiresUs = timetable().expiryOf(instantUs);
+    if (deadline.isGiven()) {
+      reconsiderAll();
+    }
+  }
+
+  /** The evidence has been moved to another roster. */
+  public void onMoved(LocalAggregator own) {
+    roster = own.roster();
+    probePlanner = new ProbePlanner(own, context.poolsSums());
+    reconsiderAll();
+  }
+
+  /** The tally has a new summary of the term with this key. */
+  public void onSummary(long key) {
+    LiveTerm term = registry.withKey(key);
+    if (term != null && isWorthDrafting(term)) {
+      term.groups().forEach(group -> queue.add(group.query().number()));
+    }
+  }
+
+  public void onQueryChanged(LiveQuery query) {
+    queue.reopen(query.number());
+    queue.add(query.number());
+  }
+
+  public void reconsiderAll() {
+    queue.addAll(queries.numbers());
+  }
+
+  public void favourWatched() {
+    latestAnswers
+        .watchedQueries()
+        .map(registry::query)
+        .filter(Objects::nonNull)
+        .forEach(query -> queue.markWatched(query.number()));
+  }
+
+  /** Takes one turn if it may, and returns when to be called again. */
+  public long advance(TimeFix now) {
+    long nowUs = now.monotonicUs();
+    if (nowUs >= narrowAgainAtUs) {
+      narrowAgainAtUs = Long.MAX_VALUE;
+      queue.addTooWide();
+    }
+    boolean mayAnswer =
+        context.trustsClock()
+            && now.time().latestUs() < expiresUs
+            && context.catalog().leaseChange() == null;
+    if (mayAnswer && (confirmed || deadline.isGiven()) && !queue.isEmpty()) {
+      conclude(nowUs);
+      probePlanner.flush(instantUs, context::sendToRelay);
+      if (!queue.isEmpty()) {
+        return nowUs + 1;
+      }
+    }
+    return narrowAgainAtUs;
+  }
+
+  private void conclude(long nowUs) {
+    registry.admit(roster);
+    AnswerBuilder drafts = new AnswerBuilder(instantUs, expiresUs, timetable(), this::find);
+    for (LiveQuery query : queue.takeSome(registry)) {
+      if (queries.includes(query)) {
+        answerOrGiveUp(query, drafts);
+        roster.progress().onStep();
+      }
+    }
+    // All are remembered first, since what a ratio allows one sum depends on the other.
+    forEachTermResult(drafts, this::remember);
+    forEachTermResult(drafts, (term, termResult) -> narrow(term, termResult, drafts, nowUs));
+  }
+
+  private void forEachTermResult(AnswerBuilder drafts, BiConsumer<LiveTerm, TermResult> action) {
+    drafts
+        .termResults()
+        .forEach(
+            (term, termResult) -> {
+              try {
+                action.accept(term, termResult);
+              } catch (RuntimeException e) {
+                context.onFailure("narrowing " + term.term(), e);
+              }
+            });
+  }
+
+  private void answerOrGiveUp(LiveQuery query, AnswerBuilder drafts) {
+    try {
+      answer(query, drafts);
+    } catch (RuntimeException e) {
+      context.onFailure("answering the query " + query.standing().id(), e);
+      latestAnswers.offer(
+          Answer.unavailable(query.standing(), instantUs, expiresUs, Reason.INTERNAL_ERROR));
+      queue.markFinished(query.number());
+    }
+  }
+
+  private void answer(LiveQuery query, AnswerBuilder drafts) {
+    boolean canWait = deadline.isInExtension() && !lacksASource(query);
+    if (canWait && !(confirmed && hasEveryMember(query))) {
+      return;
+    }
+    StandingQuery standing = query.standing();
+    Optional<List<LiveGroup>> groups = query.groupsIn(roster);
+    if (!confirmed || groups.isEmpty()) {
+      Reason reason = confirmed ? whyNoGroups(query) : Reason.CATALOG_UNCONFIRMED;
+      latestAnswers.offer(Answer.unavailable(standing, instantUs, expiresUs, reason));
+    } else if (isWorthDrafting(query)) {
+      AnswerBuilder.Draft draft = drafts.of(standing, groups.get());
+      boolean bounded = draft.answer().status() == Status.BOUNDED;
+      if (canWait ? bounded : deadline.isGiven() || draft.ripe()) {
+        latestAnswers.offer(draft.answer());
+      }
+      if (draft.narrowable()) {
+        queue.markTooWide(query.number());
+      } else if (bounded) {
+        queue.markFinished(query.number());
+      }
+    }
+  }
+
+  private static Reason whyNoGroups(LiveQuery query) {
+    return query.isSuspended() ? Reason.OVER_CAPACITY : Reason.TOO_MANY_GROUPS;
+  }
+
+  private boolean lacksASource(LiveQuery query) {
+    return query.terms().stream().anyMatch(term -> merger.merge(term).missingMembers().count() > 0);
+  }
+
+  private boolean hasEveryMember(LiveQuery query) {
+    return query.terms().stream()
+        .allMatch(term -> merger.accountsFor(term) >= term.scope(roster).members());
+  }
+
+  private boolean isWorthDrafting(LiveQuery query) {
+    boolean any = query.terms().isEmpty();
+    for (LiveTerm term : query.terms()) {
+      if (term.metricIn(roster) < 0) {
+        return false;
+      }
+      any = any || isWorthDrafting(term);
+    }
+    return any;
+  }
+
+  private boolean isWorthDrafting(LiveTerm term) {
+    return deadline.isGiven() || merger.accountsFor(term) >= term.scope(roster).members();
+  }
+
+  private TermResult find(LiveTerm term) {
+    Metric metric = roster.metrics().get(term.metricIn(roster));
+    MemberSet scope = term.scope(roster);
+    TermSummary summary = merger.merge(term);
+    if (deadline.isGiven() && summary.reporting() < scope.members()) {
+      summary = summary.with(TermSummary.ofAbsent(merger.uncovered(scope)), term.reduction());
+    }
+    Interval assumed =
+        summary.reporting() < scope.members()
+            ? context.outliers().assumedOfMissing(scope, metric, instantUs)
+            : metric.anyValue();
+    return new TermResult(instantUs, expiresUs, metric, scope.members(), summary, assumed);
+  }
+
+  private void remember(LiveTerm term, TermResult termResult) {
+    if (queries.isBeat() && termResult.isSettled()) {
+      term.statistics().remember(termResult);
+      if (term.reduction() == Reduction.SUM) {
+        term.statistics().onOthersDemand(merger.demandOfOthers(context.self(), term));
+      }
+    }
+  }
+
+  private void narrow(LiveTerm term, TermResult termResult, AnswerBuilder drafts, long nowUs) {
+    if (termResult.missing() > 0 || termResult.members() == 0) {
+      return;
+    }
+    Interval value = termResult.summary().value();
+    if (termResult.summary().partial() instanceof PartialAggregate.Spread) {
+      term.statistics().expectNear(value, allowedTicks(term, termResult));
+    }
+    if (queries.isBeat()) {
+      term.statistics().onWidth(instantUs, !drafts.isTooWide(term));
+    }
+    if (drafts.isTooWide(term) || drafts.isUndecided(term)) {
+      double aim = drafts.isUndecided(term) ? 0 : allowedTicks(term, termResult);
+      narrowAgainAtUs = Math.min(narrowAgainAtUs, probePlanner.narrow(term, value, aim, nowUs));
+      roster.progress().onStep();
+    }
+  }
+
+  private static double allowedTicks(LiveTerm term, TermResult termResult) {
+    return term.allowance(termResult.summary().value(), termResult.metric(), termResult.members())
+        .ticks();
+  }
+
+  private Timetable timetable() {
+    return context.catalog().settings().timetable();
+  }
+}

@@ -1,0 +1,104 @@
+package io.leeway.coordinator.evaluation;
+
+import io.leeway.coordinator.terms.LiveGroup;
+import io.leeway.coordinator.terms.LiveQuery;
+import io.leeway.coordinator.terms.TermRegistry;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+
+/** How far each query has got in one round, by the queries' numbers. */
+final class QueryQueue {
+  /**
+   * A few milliseconds' work. Between turns the coordinator reads and sends heartbeats, so one that
+   * has too much to do is only late, and is not taken for dead. And answers are on their way to
+   * clients while others are being drafted.
+   */
+  private static final int QUERIES_PER_TURN = 1_500;
+
+  private final BitSet waiting = new BitSet();
+  private final BitSet watched = new BitSet();
+  private final BitSet tooWide = new BitSet();
+  private final BitSet finished = new BitSet();
+
+  /** Where the last turn left off, so that a query that is put back does not jump the queue. */
+  private int cursor;
+
+  /** Has a query looked at again, unless it is finished. */
+  void add(int query) {
+    if (!finished.get(query)) {
+      waiting.set(query);
+    }
+  }
+
+  void addAll(BitSet queries) {
+    waiting.or(queries);
+    waiting.andNot(finished);
+  }
+
+  /** Every coordinator has every answer, but its own clients wait for only a few. */
+  void markWatched(int query) {
+    watched.set(query);
+  }
+
+  void addTooWide() {
+    addAll(tooWide);
+  }
+
+  /** The query has been revised, or its number has gone to another. */
+  void reopen(int query) {
+    finished.clear(query);
+  }
+
+  boolean isEmpty() {
+    return waiting.isEmpty();
+  }
+
+  /** One turn's queries. Those that share a term come together, so that it is merged only once. */
+  List<LiveQuery> takeSome(TermRegistry registry) {
+    BitSet candidates = (BitSet) waiting.clone();
+    if (candidates.intersects(watched)) {
+      candidates.and(watched);
+    }
+    List<LiveQuery> taken = new ArrayList<>();
+    while (taken.size() < QUERIES_PER_TURN && !candidates.isEmpty()) {
+      int next = candidates.nextSetBit(cursor);
+      cursor = next >= 0 ? next : candidates.nextSetBit(0);
+      LiveQuery query = registry.withNumber(cursor);
+      take(cursor, candidates);
+      if (query != null) {
+        taken.add(query);
+        for (LiveGroup sharer : sharers(query)) {
+          if (take(sharer.query().number(), candidates)) {
+            taken.add(sharer.query());
+          }
+        }
+      }
+    }
+    return taken;
+  }
+
+  void markTooWide(int query) {
+    tooWide.set(query);
+  }
+
+  void markFinished(int query) {
+    finished.set(query);
+  }
+
+  private static Collection<LiveGroup> sharers(LiveQuery query) {
+    return query.terms().size() == 1 ? query.terms().get(0).groups() : List.of();
+  }
+
+  /** Returns whether it was among the candidates. */
+  private boolean take(int query, BitSet candidates) {
+    if (!candidates.get(query)) {
+      return false;
+    }
+    candidates.clear(query);
+    waiting.clear(query);
+    tooWide.clear(query);
+    return true;
+  }
+}

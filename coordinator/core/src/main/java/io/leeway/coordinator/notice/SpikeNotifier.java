@@ -1,0 +1,136 @@
+package io.leeway.coordinator.notice;
+
+import io.leeway.catalog.state.RosterHistory;
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.answer.AnswerListener;
+import io.leeway.coordinator.answer.Notice;
+import io.leeway.coordinator.answer.TermResult;
+import io.leeway.coordinator.terms.LiveGroup;
+import io.leeway.coordinator.terms.LiveTerm;
+import io.leeway.coordinator.terms.TermRegistry;
+import io.leeway.link.Spike;
+import io.leeway.model.metric.Range;
+import io.leeway.model.query.Aggregate;
+import io.leeway.model.query.Alert;
+import io.leeway.model.reduction.Extreme;
+import io.leeway.model.reduction.Reduction;
+import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Turns spikes into notices for the max and min queries whose latest answer they go beyond. */
+public final class SpikeNotifier {
+  /** Within this long of a notice, only a more extreme spike makes another. */
+  private static final long QUIET_US = 150_000;
+
+  /** Under a stream of changes to the queries, they are looked through no more often than this. */
+  private static final long REINDEX_US = 900_000;
+
+  private record Told(double value, long atUs) {}
+
+  private final TermRegistry registry;
+  private final AnswerListener answerListener;
+
+  private final Map<Integer, ExtremeTermIndex> byZone = new HashMap<>();
+
+  private final Map<LiveTerm, Told> told = new HashMap<>();
+  private List<LiveTerm> extremes = List.of();
+  private long indexedVersion = -1;
+  private long indexedAtUs = Long.MIN_VALUE / 2;
+
+  public SpikeNotifier(TermRegistry registry, AnswerListener answerListener) {
+    this.registry = registry;
+    this.answerListener = answerListener;
+  }
+
+  /** Returns the spikes that made a notice. */
+  public List<Spike> onSpikes(List<Spike> spikes, RosterHistory rosters, long nowUs) {
+    List<Spike> noticed = new ArrayList<>();
+    for (Spike spike : spikes) {
+      Roster roster = rosters.at(spike.when().earliestUs());
+      Zone home = rosters.zoneOf(spike.source());
+      Roster later = rosters.at(spike.when().latestUs());
+      if (roster == null || later == null || home == null || !counts(spike, roster)) {
+        continue;
+      }
+      // The source must have been a member throughout the span that the notice names.
+      Zone zone = roster.versionOf(home);
+      int position = zone.positionOf(spike.source());
+      if (position >= 0 && later.versionOf(home) == zone) {
+        if (tell(spike, termIndex(zone, roster, nowUs).watching(spike.metric(), position), nowUs)) {
+          noticed.add(spike);
+        }
+      }
+    }
+    return noticed;
+  }
+
+  /** The metric must have been declared when the spike happened. */
+  private static boolean counts(Spike spike, Roster roster) {
+    return roster.metricIndex(spike.metric()) >= 0 && Double.isFinite(spike.value());
+  }
+
+  private boolean tell(Spike spike, List<LiveTerm> watching, long nowUs) {
+    boolean any = false;
+    for (LiveTerm term : watching) {
+      if (isNews(term, spike, nowUs)) {
+        any = true;
+        told.put(term, new Told(spike.value(), nowUs));
+        term.groups().forEach(group -> tell(spike, group));
+      }
+    }
+    return any;
+  }
+
+  /** An alert is told only of a spike that makes it fire. */
+  private void tell(Spike spike, LiveGroup group) {
+    StandingQuery standing = group.query().standing();
+    Aggregate aggregate = standing.query().aggregate();
+    Alert alert = standing.query().alert();
+    boolean firing = alert != null && alert.isProvedBy(spike.value(), aggregate);
+    if (standing.sinceUs() <= spike.when().earliestUs() && (alert == null || firing)) {
+      answerListener.onNotice(
+          new Notice(
+              standing.id(),
+              group.labels(),
+              spike.source(),
+              spike.when(),
+              aggregate == Aggregate.MAX,
+              spike.value(),
+              firing));
+    }
+  }
+
+  private boolean isNews(LiveTerm term, Spike spike, long nowUs) {
+    TermResult latest = term.statistics().latest();
+    if (latest == null) {
+      return false;
+    }
+    Range known = latest.metric().rangeOfOne(latest.summary().value());
+    Told last = told.get(term);
+    boolean recent = last != null && nowUs - last.atUs() < QUIET_US;
+    double toldValue = last != null && recent ? last.value() : Double.NaN;
+    return term.reduction() == Reduction.MAX
+        ? spike.value() > known.hi() && !(spike.value() <= toldValue)
+        : spike.value() < known.lo() && !(spike.value() >= toldValue);
+  }
+
+  private ExtremeTermIndex termIndex(Zone zone, Roster roster, long nowUs) {
+    if (registry.version() != indexedVersion && nowUs - indexedAtUs > REINDEX_US) {
+      indexedVersion = registry.version();
+      indexedAtUs = nowUs;
+      extremes =
+          registry.terms().stream().filter(term -> term.reduction() instanceof Extreme).toList();
+      told.keySet().removeIf(term -> term.groups().isEmpty());
+    }
+    ExtremeTermIndex termIndex =
+        byZone.compute(
+            zone.number(),
+            (number, old) -> old != null && old.isOf(zone) ? old : new ExtremeTermIndex(zone));
+    termIndex.catchUp(extremes, roster);
+    return termIndex;
+  }
+}

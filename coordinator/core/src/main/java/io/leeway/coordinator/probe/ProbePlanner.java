@@ -1,0 +1,170 @@
+package io.leeway.coordinator.probe;
+
+import io.leeway.coordinator.aggregation.LocalAggregator;
+import io.leeway.coordinator.evidence.RelaySession;
+import io.leeway.coordinator.evidence.ZoneEvidence;
+import io.leeway.coordinator.terms.LiveTerm;
+import io.leeway.link.Frame;
+import io.leeway.link.Probe;
+import io.leeway.link.evidence.SourceSet;
+import io.leeway.model.metric.Interval;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.reduction.SelectiveReduction;
+import io.leeway.model.roster.MemberSet.Slice;
+import io.leeway.model.roster.Positions;
+import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+
+/**
+ * Chooses what to probe when a term comes out too wide. Every coordinator sees the same finding and
+ * narrows its own part, so none has to ask another. A probe costs at most one report for each
+ * source and instant, and one for each of a limited number of sums: at worst, this is sampling.
+ */
+public final class ProbePlanner {
+  private static final int MAX_PASSES = 3;
+
+  /** Long enough for the other coordinators' probes to have shown their effect. */
+  private static final long BETWEEN_PASSES_US = 130_000;
+
+  /** A sum is cut a little further than it must be, since no piece narrows to nothing. */
+  private static final double AIM = 0.95;
+
+  private record Attempt(int passes, long nextAtUs) {}
+
+  /** A source, or a group, that accounts for some of a sum's width. */
+  private record Piece(ZoneEvidence zone, SourceSet group, long width) {}
+
+  private static final class Request {
+    final BitSet sources = new BitSet();
+    final Set<SourceSet> groups = new LinkedHashSet<>();
+  }
+
+  private final Roster roster;
+  private final LocalAggregator own;
+  private final boolean bySums;
+  private final Map<LiveTerm, Attempt> attempts = new LinkedHashMap<>();
+  private final Map<RelaySession, Request> requests = new LinkedHashMap<>();
+  private final Map<Integer, Integer> sumsAsked = new HashMap<>();
+
+  /**
+   * Starts with no probes made.
+   *
+   * @param bySums whether a relay may be asked for the sum of a group, or only for single sources
+   */
+  public ProbePlanner(LocalAggregator own, boolean bySums) {
+    this.roster = own.roster();
+    this.own = own;
+    this.bySums = bySums;
+  }
+
+  /** Returns when it is worth looking at the term again, if it is still too wide by then. */
+  public long narrow(LiveTerm term, Interval merged, double allowed, long nowUs) {
+    Attempt last = attempts.getOrDefault(term, new Attempt(0, nowUs));
+    if (last.passes() == MAX_PASSES) {
+      return Long.MAX_VALUE;
+    } else if (nowUs < last.nextAtUs()) {
+      return last.nextAtUs();
+    }
+    own.onProbed(term, nowUs);
+    // Each pass aims lower, and the last asks for everything that could help.
+    double aim = allowed * AIM * (MAX_PASSES - 1 - last.passes()) / (MAX_PASSES - 1);
+    if (term.reduction() instanceof SelectiveReduction selective) {
+      Metric metric = roster.metrics().get(term.metricIn(roster));
+      probeEach(term, selective.blurring(merged, aim / AIM, metric));
+      own.refocus(term, merged, nowUs);
+    } else {
+      narrowSum(term, own.summaryOf(term).value().width() * (1 - aim / merged.width()));
+    }
+    attempts.put(term, new Attempt(last.passes() + 1, nowUs + BETWEEN_PASSES_US));
+    return nowUs + BETWEEN_PASSES_US;
+  }
+
+  /** Sends what has been chosen since the last call, as one probe for each zone. */
+  public void flush(long instantUs, BiConsumer<RelaySession, Frame> relays) {
+    requests.forEach(
+        (relaySession, request) ->
+            relays.accept(
+                relaySession, new Probe(instantUs, request.sources, List.copyOf(request.groups))));
+    requests.clear();
+  }
+
+  /** With equal costs, the widest first is the cheapest way to shed a given width. */
+  private void narrowSum(LiveTerm term, double toShed) {
+    List<Piece> pieces = new ArrayList<>();
+    forEachGroup(
+        term,
+        (zone, group) -> {
+          if (bySums) {
+            addPiece(pieces, zone, group);
+          } else {
+            for (int i = 0; i < group.sources().size(); i++) {
+              Positions one = Positions.only(group.sources().get(i));
+              addPiece(pieces, zone, new SourceSet(group.metric(), one));
+            }
+          }
+        });
+    pieces.sort(Comparator.comparingLong(Piece::width).reversed());
+    double shed = 0;
+    for (int i = 0; i < pieces.size() && shed < toShed; i++) {
+      ask(pieces.get(i));
+      shed += pieces.get(i).width();
+    }
+  }
+
+  private static void addPiece(List<Piece> pieces, ZoneEvidence zone, SourceSet group) {
+    if (!zone.isSharp(group)) {
+      pieces.add(
+          new Piece(zone, group, zone.extract(group.metric(), group.sources()).sum().width()));
+    }
+  }
+
+  private void ask(Piece piece) {
+    Zone zone = piece.zone().relaySession().zone();
+    Positions sources = piece.group().sources();
+    if (sources.size() > 1
+        && sumsAsked.merge(zone.number(), 1, Integer::sum) <= zone.size() + Probe.SPARE_GROUPS) {
+      requestTo(piece.zone()).groups.add(piece.group());
+    } else {
+      sources.addTo(requestTo(piece.zone()).sources);
+    }
+  }
+
+  private void probeEach(LiveTerm term, Predicate<Interval> blurring) {
+    forEachGroup(
+        term,
+        (zone, group) -> {
+          for (int i = 0; i < group.sources().size(); i++) {
+            int source = group.sources().get(i);
+            Interval value = zone.value(source, group.metric());
+            if (value != null && !zone.isSharp(source) && blurring.test(value)) {
+              requestTo(zone).sources.set(source);
+            }
+          }
+        });
+  }
+
+  private void forEachGroup(LiveTerm term, BiConsumer<ZoneEvidence, SourceSet> action) {
+    int metric = term.metricIn(roster);
+    for (Slice slice : term.scope(roster).slices()) {
+      ZoneEvidence zone = own.evidence(slice.zone().number());
+      if (zone != null) {
+        action.accept(zone, new SourceSet(metric, zone.relaySession().positionsOf(slice)));
+      }
+    }
+  }
+
+  private Request requestTo(ZoneEvidence zone) {
+    return requests.computeIfAbsent(zone.relaySession(), relaySession -> new Request());
+  }
+}

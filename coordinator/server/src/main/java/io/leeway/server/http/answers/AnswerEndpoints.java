@@ -1,0 +1,124 @@
+package io.leeway.server.http.answers;
+
+import static io.vertx.core.http.HttpMethod.GET;
+
+import io.leeway.coordinator.CoordinatorApi;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.server.http.gateway.CoordinatorGateway;
+import io.leeway.server.http.gateway.Snapshot;
+import io.leeway.server.http.request.ApiClock;
+import io.leeway.server.http.request.ApiException;
+import io.leeway.server.http.request.ApiRequest;
+import io.leeway.server.http.request.Routes;
+import io.leeway.server.http.request.Routes.Reply;
+import io.leeway.server.series.History;
+import io.leeway.server.series.Point;
+import io.leeway.server.series.Series;
+import io.vertx.core.Future;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+
+/** Gives a query's current answer, a fresh one, or its recent ones. */
+public final class AnswerEndpoints {
+  private static final int DEFAULT_POINTS = 1_000;
+  private static final int MAX_POINTS = 10_000;
+
+  private final CoordinatorGateway gateway;
+  private final FreshReads freshReads;
+  private final History history;
+  private final ApiClock clock;
+
+  record HistoryJson(String query, List<Point> answers) {}
+
+  private record Refresh(long instantUs, Snapshot latest) {}
+
+  public AnswerEndpoints(
+      CoordinatorGateway gateway, FreshReads freshReads, History history, ApiClock clock) {
+    this.gateway = gateway;
+    this.freshReads = freshReads;
+    this.history = history;
+    this.clock = clock;
+  }
+
+  public void addTo(Routes routes) {
+    routes.add(GET, "/v1/queries/:id/answer", this::answer);
+    routes.add(GET, "/v1/queries/:id/history", call -> history(call, routes));
+  }
+
+  private Future<Reply> history(ApiRequest call, Routes routes) {
+    String id = call.id("query id");
+    long fromUs = call.allowing("from_us", "until_us", "limit", "label").whole("from_us", 0);
+    long untilUs = call.whole("until_us", Long.MAX_VALUE);
+    int limit = (int) Math.min(call.whole("limit", DEFAULT_POINTS), MAX_POINTS);
+    Map<String, String> track = Series.trackOf(id, labels(call));
+    Callable<Reply> lookUp =
+        () -> Reply.json(new HistoryJson(id, history.between(track, fromUs, untilUs, limit)));
+    return gateway.requireQuery(id).compose(exists -> routes.offLoop(call, lookUp));
+  }
+
+  private static Map<String, String> labels(ApiRequest call) {
+    Map<String, String> labels = new HashMap<>();
+    for (String label : call.parameters("label")) {
+      String[] nameAndValue = label.split("=", 2);
+      if (nameAndValue.length < 2) {
+        throw ApiException.badRequest("give each label of the group as label=NAME=VALUE");
+      }
+      labels.put(nameAndValue[0], nameAndValue[1]);
+    }
+    return labels;
+  }
+
+  private Future<Reply> answer(ApiRequest call) {
+    String id = call.id("query id");
+    boolean fresh = call.allowing("fresh").flag("fresh");
+    return gateway
+        .requireQuery(id)
+        .compose(exists -> fresh ? fresh(id) : current(id))
+        .map(this::reply);
+  }
+
+  private Future<Answer> current(String id) {
+    return gateway.snapshot(Set.of(id)).map(snapshot -> usable(id, snapshot));
+  }
+
+  private Future<Answer> fresh(String id) {
+    return gateway
+        .ask(coordinatorApi -> refresh(coordinatorApi, id))
+        .compose(
+            refresh -> {
+              Answer latest = usable(id, refresh.latest());
+              return Snapshot.wasPublished(latest) && latest.timestampUs() >= refresh.instantUs()
+                  ? Future.succeededFuture(latest)
+                  : freshReads.next(id, refresh.instantUs());
+            });
+  }
+
+  /** With the budget for probes spent, the next beat's answer is as fresh, only later. */
+  private static Refresh refresh(CoordinatorApi coordinatorApi, String id) {
+    long instantUs = coordinatorApi.refresh(id).orElseGet(coordinatorApi::nowUs);
+    return new Refresh(instantUs, Snapshot.take(coordinatorApi, Set.of(id)));
+  }
+
+  /** A coordinator that is in trouble sends the client on, as another may know better. */
+  private static Answer usable(String id, Snapshot snapshot) {
+    if (snapshot.answers().isEmpty()) {
+      throw ApiException.noSuchQuery(id);
+    }
+    Answer answer = snapshot.answers().get(0);
+    if (snapshot.problem() != null && answer.status() != Status.BOUNDED) {
+      throw ApiException.unavailable(snapshot.problem());
+    }
+    return answer;
+  }
+
+  private Reply reply(Answer answer) {
+    if (Snapshot.wasPublished(answer) && clock.nowUs() >= answer.expiresUs()) {
+      throw ApiException.unavailable("the answer expired before it could be sent");
+    }
+    return Reply.json(AnswerJson.of(answer));
+  }
+}

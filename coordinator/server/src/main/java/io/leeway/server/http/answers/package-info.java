@@ -1,0 +1,2 @@
+/** Endpoints that read a query's current, fresh or recent answers. */
+package io.leeway.server.http.answers;

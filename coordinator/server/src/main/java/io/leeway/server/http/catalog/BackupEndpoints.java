@@ -1,0 +1,109 @@
+package io.leeway.server.http.catalog;
+
+import static io.vertx.core.http.HttpMethod.GET;
+import static io.vertx.core.http.HttpMethod.PUT;
+
+import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.server.http.catalog.Backup.SavedQuery;
+import io.leeway.server.http.gateway.CoordinatorGateway;
+import io.leeway.server.http.request.ApiException;
+import io.leeway.server.http.request.ApiException.Code;
+import io.leeway.server.http.request.ApiRequest;
+import io.leeway.server.http.request.FairQueue;
+import io.leeway.server.http.request.Json;
+import io.leeway.server.http.request.Routes;
+import io.leeway.server.http.request.Routes.Reply;
+import io.vertx.core.Future;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * Saves the catalog, and restores it in a new cluster. A restore that broke off can be repeated.
+ */
+public final class BackupEndpoints {
+  /** A restore needs several times its size: once as it is read, and again in the catalog. */
+  private static final long MAX_BODY_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
+  /** As many as the coordinator can apply between two other pieces of work without being missed. */
+  private static final int COMMANDS_AT_ONCE = 16;
+
+  record Restored(int metrics, int sources, int queries) {}
+
+  private record Restoration(Backup backup, List<Command> commands) {
+    static Restoration of(InputStream text) throws IOException {
+      Backup backup = Json.read(text, Backup.class);
+      return new Restoration(backup, backup.commands());
+    }
+  }
+
+  private final CoordinatorGateway gateway;
+
+  /** A backup is made in memory, so only one is made at a time. */
+  private final FairQueue saves;
+
+  public BackupEndpoints(CoordinatorGateway gateway, FairQueue saves) {
+    this.saves = saves;
+    this.gateway = gateway;
+  }
+
+  public void addTo(Routes routes) {
+    routes.add(GET, "/v1/backup", call -> saves.submit(call, () -> save(call, routes)));
+    routes.add(
+        PUT,
+        "/v1/backup",
+        call ->
+            call.stream(MAX_BODY_BYTES)
+                .compose(text -> routes.offLoop(call, () -> Restoration.of(text)))
+                .compose(restoration -> restore(call, restoration)));
+  }
+
+  private Future<Reply> save(ApiRequest call, Routes routes) {
+    return gateway
+        .readCostly(call, Backup::of)
+        .compose(copy -> routes.offLoop(call, () -> Reply.json(copy.get())));
+  }
+
+  private Future<Reply> restore(ApiRequest call, Restoration restoration) {
+    Backup backup = restoration.backup();
+    int sources = backup.zones().stream().mapToInt(zone -> zone.sources().size()).sum();
+    return gateway
+        .read(catalog -> List.copyOf(catalog.queries().values()))
+        .compose(
+            present -> {
+              requireAllInBackup(present, backup);
+              return write(call, restoration.commands());
+            })
+        .map(Reply.json(new Restored(backup.metrics().size(), sources, backup.queries().size())));
+  }
+
+  /** Restoring into a cluster that is in use would bring back old settings and retired sources. */
+  private static void requireAllInBackup(List<StandingQuery> present, Backup backup) {
+    Map<String, Long> saved =
+        backup.queries().stream()
+            .collect(Collectors.toMap(SavedQuery::id, SavedQuery::revision, Math::max));
+    for (StandingQuery query : present) {
+      if (saved.getOrDefault(query.id(), 0L) != query.revision()) {
+        throw new ApiException(
+            Code.CONFLICT,
+            "the query %s here is not the backup's; restore into a new cluster, or delete it first"
+                .formatted(query.id()));
+      }
+    }
+  }
+
+  /** Only commands of one kind go together, so that a kind that fails is followed by no other. */
+  private Future<?> write(ApiRequest call, List<Command> commands) {
+    if (commands.isEmpty()) {
+      return Future.succeededFuture();
+    }
+    Class<?> kind = commands.get(0).getClass();
+    List<Command> next =
+        commands.stream().limit(COMMANDS_AT_ONCE).takeWhile(kind::isInstance).toList();
+    return Future.all(next.stream().map(command -> gateway.write(call, command)).toList())
+        .compose(done -> write(call, commands.subList(next.size(), commands.size())));
+  }
+}

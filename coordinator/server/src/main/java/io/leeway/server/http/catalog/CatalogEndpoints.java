@@ -1,0 +1,193 @@
+package io.leeway.server.http.catalog;
+
+import static io.vertx.core.http.HttpMethod.DELETE;
+import static io.vertx.core.http.HttpMethod.GET;
+import static io.vertx.core.http.HttpMethod.PUT;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonInclude.Include;
+import io.leeway.catalog.state.Catalog;
+import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.Settings;
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.query.Expression;
+import io.leeway.model.query.Query;
+import io.leeway.model.roster.LabelWarnings;
+import io.leeway.model.roster.MemberSet;
+import io.leeway.model.roster.Roster;
+import io.leeway.protocol.time.Timetable;
+import io.leeway.server.http.gateway.CoordinatorGateway;
+import io.leeway.server.http.request.ApiRequest;
+import io.leeway.server.http.request.Routes;
+import io.leeway.server.http.request.Routes.Reply;
+import io.vertx.core.Future;
+import java.util.List;
+import java.util.Map;
+
+/** Reads and writes what users register: queries, metrics and settings. All are linearizable. */
+public final class CatalogEndpoints {
+  record QueryJson(
+      String id,
+      String query,
+      long revision,
+      @JsonInclude(Include.NON_EMPTY) List<String> warnings) {
+    static QueryJson of(StandingQuery standing, List<String> warnings) {
+      return new QueryJson(
+          standing.id(), standing.query().toString(), standing.revision(), warnings);
+    }
+  }
+
+  record Deletion(String id, long revision) {}
+
+  record SettingsJson(long leaseMs, long retireAfterMs) {
+    static SettingsJson of(Settings settings) {
+      return new SettingsJson(
+          MICROSECONDS.toMillis(settings.timetable().leaseUs()),
+          MICROSECONDS.toMillis(settings.retireAfterUs()));
+    }
+
+    Settings toSettings() {
+      return new Settings(
+          new Timetable(MILLISECONDS.toMicros(leaseMs)), MILLISECONDS.toMicros(retireAfterMs));
+    }
+  }
+
+  private final CoordinatorGateway gateway;
+  private final QueryWarnings warnings;
+
+  public CatalogEndpoints(CoordinatorGateway gateway, QueryWarnings warnings) {
+    this.gateway = gateway;
+    this.warnings = warnings;
+  }
+
+  public void addTo(Routes routes) {
+    routes.add(GET, "/v1/queries", call -> listQueries(call, routes));
+    routes.add(GET, "/v1/queries/:id", this::getQuery);
+    routes.add(PUT, "/v1/queries/:id", this::putQuery);
+    routes.add(DELETE, "/v1/queries/:id", this::deleteQuery);
+    routes.add(GET, "/v1/metrics", call -> listMetrics());
+    routes.add(PUT, "/v1/metrics/:id", this::putMetric);
+    routes.add(GET, "/v1/settings", call -> getSettings());
+    routes.add(PUT, "/v1/settings", this::putSettings);
+  }
+
+  private Future<Reply> listQueries(ApiRequest call, Routes routes) {
+    return gateway
+        .readCostly(call, catalog -> List.copyOf(catalog.queries().values()))
+        .compose(
+            queries ->
+                warnings
+                    .check()
+                    .compose(check -> routes.offLoop(call, () -> listing(queries, check))));
+  }
+
+  private static Reply listing(List<StandingQuery> queries, LabelWarnings.Check check) {
+    List<QueryJson> listed =
+        queries.stream()
+            .map(standing -> QueryJson.of(standing, check.of(standing.query().expression())))
+            .toList();
+    return Reply.json(Map.of("queries", listed));
+  }
+
+  private Future<Reply> getQuery(ApiRequest call) {
+    return gateway
+        .requireQuery(call.id("query id"))
+        .compose(
+            standing ->
+                warnings
+                    .of(call, standing.query())
+                    .map(found -> Reply.json(QueryJson.of(standing, found))));
+  }
+
+  private Future<Reply> putQuery(ApiRequest call) {
+    String id = call.id("query id");
+    return call.body("query")
+        .map(body -> Query.parse(body.text("query")))
+        .compose(query -> awaitTurn(call, query.expression()).map(query))
+        .compose(
+            query ->
+                gateway
+                    .write(call, new Command.PutQuery(id, query, call.owner()))
+                    .compose(done -> acknowledge(call, id, query, done.revision())));
+  }
+
+  private Future<Reply> acknowledge(ApiRequest call, String id, Query query, long revision) {
+    return warnings
+        .of(call, query)
+        .map(found -> Reply.json(new QueryJson(id, query.toString(), revision, found)));
+  }
+
+  /**
+   * Every coordinator stops to find a new query's members and groups. Where that may take long, the
+   * search is tried first as a costly question, which spaces such puts out by what they cost.
+   */
+  private Future<?> awaitTurn(ApiRequest call, Expression expression) {
+    boolean hasPattern =
+        expression.terms().stream()
+            .flatMap(term -> term.selector().matchers().stream())
+            .anyMatch(matcher -> matcher.instructions() > 0);
+    return hasPattern || expression.isGrouped()
+        ? gateway.askCostly(
+            call, coordinatorApi -> countMembers(coordinatorApi.catalog(), expression))
+        : Future.succeededFuture();
+  }
+
+  private static int countMembers(Catalog catalog, Expression expression) {
+    if (catalog.problemWith(expression) != null) {
+      return 0;
+    }
+    Roster roster = catalog.rosters().latest();
+    return expression.terms().stream()
+        .mapToInt(term -> MemberSet.NONE.in(roster, term.selector()).members())
+        .sum();
+  }
+
+  private Future<Reply> deleteQuery(ApiRequest call) {
+    String id = call.id("query id");
+    return gateway
+        .write(call, new Command.DeleteQuery(id))
+        .map(done -> Reply.json(new Deletion(id, done.revision())));
+  }
+
+  private Future<Reply> listMetrics() {
+    return gateway
+        .read(catalog -> catalog.rosters().latest().metrics())
+        .map(metrics -> Reply.json(Map.of("metrics", metrics)));
+  }
+
+  private Future<Reply> putMetric(ApiRequest call) {
+    String name = call.id("metric name");
+    return call.body("unit", "min", "max", "resolution")
+        .map(
+            body ->
+                new Metric(
+                    name,
+                    body.has("unit") ? body.text("unit") : "",
+                    body.number("min"),
+                    body.number("max"),
+                    body.number("resolution")))
+        .compose(
+            metric ->
+                gateway.write(call, new Command.DeclareMetric(metric)).map(Reply.json(metric)));
+  }
+
+  private Future<Reply> getSettings() {
+    return gateway.read(Catalog::settings).map(settings -> Reply.json(SettingsJson.of(settings)));
+  }
+
+  private Future<Reply> putSettings(ApiRequest call) {
+    return call.body("lease_ms", "retire_after_ms")
+        .map(
+            body ->
+                new SettingsJson(body.whole("lease_ms"), body.whole("retire_after_ms"))
+                    .toSettings())
+        .compose(
+            settings ->
+                gateway
+                    .write(call, new Command.Configure(settings))
+                    .map(Reply.json(SettingsJson.of(settings))));
+  }
+}

@@ -1,0 +1,85 @@
+package io.leeway.server.http.catalog;
+
+import static io.vertx.core.http.HttpMethod.POST;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonInclude.Include;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.leeway.coordinator.admission.Quote;
+import io.leeway.coordinator.explain.Explanation;
+import io.leeway.coordinator.explain.QueryStatistics;
+import io.leeway.model.query.Query;
+import io.leeway.server.http.gateway.CoordinatorGateway;
+import io.leeway.server.http.request.ApiException;
+import io.leeway.server.http.request.ApiRequest;
+import io.leeway.server.http.request.FairQueue;
+import io.leeway.server.http.request.Routes;
+import io.leeway.server.http.request.Routes.Reply;
+import io.vertx.core.Future;
+import java.util.List;
+import java.util.Optional;
+
+/** Estimates what a query would cost, without registering it. */
+public final class ExplainEndpoints {
+  record ExplanationJson(
+      @JsonUnwrapped Explanation explanation,
+      Quote memory,
+      @JsonInclude(Include.NON_EMPTY) List<String> warnings) {}
+
+  private final CoordinatorGateway gateway;
+  private final QueryWarnings warnings;
+
+  /** Each makes every coordinator search its roster, so they take turns. */
+  private final FairQueue explanations;
+
+  public ExplainEndpoints(
+      CoordinatorGateway gateway, QueryWarnings warnings, FairQueue explanations) {
+    this.explanations = explanations;
+    this.gateway = gateway;
+    this.warnings = warnings;
+  }
+
+  public void addTo(Routes routes) {
+    routes.add(
+        POST,
+        "/v1/explain",
+        call ->
+            call.body("query")
+                .map(body -> body.text("query"))
+                .compose(
+                    text ->
+                        explanations.submit(call, () -> explain(call, Query.parse(text), routes))));
+  }
+
+  private Future<Reply> explain(ApiRequest call, Query query, Routes routes) {
+    return canvass(call, query)
+        .compose(canvass -> routes.offLoop(call, canvass::explain))
+        .compose(
+            explanation ->
+                gateway
+                    .askCostly(call, coordinatorApi -> coordinatorApi.quote(query, call.owner()))
+                    .compose(quote -> reply(call, query, explanation, quote)));
+  }
+
+  private Future<Reply> reply(ApiRequest call, Query query, Explanation explanation, Quote quote) {
+    return warnings
+        .of(call, query)
+        .map(found -> Reply.json(new ExplanationJson(explanation, quote, found)));
+  }
+
+  /** What could not be registered is refused in the same words. */
+  private Future<QueryStatistics> canvass(ApiRequest call, Query query) {
+    return gateway
+        .readCostly(call, catalog -> Optional.ofNullable(catalog.problemWith(query.expression())))
+        .compose(
+            problem ->
+                problem.isEmpty()
+                    ? gateway.<Optional<QueryStatistics>>visit(
+                        (coordinatorApi, reply) -> coordinatorApi.canvass(query, reply))
+                    : Future.failedFuture(ApiException.badRequest(problem.get())))
+        .map(
+            canvass ->
+                canvass.orElseThrow(
+                    () -> ApiException.unavailable("too many explanations are under way")));
+  }
+}

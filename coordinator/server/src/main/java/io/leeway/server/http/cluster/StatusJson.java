@@ -1,0 +1,92 @@
+package io.leeway.server.http.cluster;
+
+import io.leeway.catalog.state.CoordinatorEntry;
+import io.leeway.coordinator.ClusterOverview;
+import io.leeway.coordinator.ClusterOverview.CoordinatorStatus;
+import io.leeway.coordinator.ClusterOverview.ZoneState;
+import io.leeway.coordinator.admission.MemoryUse;
+import io.leeway.coordinator.answer.MissingMembers;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.coordinator.evidence.OutlierRegistry.Breach;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster as one coordinator sees it. */
+record StatusJson(
+    String coordinator,
+    boolean healthy,
+    @Nullable String problem,
+    long nowUs,
+    int sources,
+    int silentSources,
+    int joiningSources,
+    int queries,
+    Answers answers,
+    MemoryUse queryMemory,
+    List<CoordinatorJson> coordinators,
+    List<ZoneJson> zones,
+    List<OutOfRangeJson> outOfRange) {
+  record OutOfRangeJson(String metric, int sources, List<String> examples) {
+    static OutOfRangeJson of(Breach breach) {
+      List<String> sources = breach.sources();
+      return new OutOfRangeJson(
+          breach.metric(),
+          sources.size(),
+          sources.stream().limit(MissingMembers.MAX_NAMES).toList());
+    }
+  }
+
+  record Answers(int bounded, int widened, int unavailable) {}
+
+  record CoordinatorJson(
+      String id,
+      String http,
+      boolean active,
+      boolean draining,
+      boolean reachable,
+      int zones,
+      int sources) {}
+
+  record ZoneJson(String name, @Nullable String owner, int sources, int silent) {}
+
+  static StatusJson of(ClusterOverview overview, long nowUs) {
+    List<ZoneJson> zones = overview.zones().stream().map(StatusJson::describe).toList();
+    Map<Status, Integer> answers = overview.answers();
+    return new StatusJson(
+        overview.coordinator(),
+        overview.problem() == null,
+        overview.problem(),
+        nowUs,
+        zones.stream().mapToInt(ZoneJson::sources).sum(),
+        zones.stream().mapToInt(ZoneJson::silent).sum(),
+        overview.joiningSources(),
+        answers.values().stream().mapToInt(Integer::intValue).sum(),
+        new Answers(
+            answers.getOrDefault(Status.BOUNDED, 0),
+            answers.getOrDefault(Status.WIDENED, 0),
+            answers.getOrDefault(Status.UNAVAILABLE, 0)),
+        overview.queryMemory(),
+        overview.coordinators().stream().map(status -> describe(status, zones)).toList(),
+        zones,
+        overview.outOfRange().stream().map(OutOfRangeJson::of).toList());
+  }
+
+  private static ZoneJson describe(ZoneState state) {
+    return new ZoneJson(
+        state.zone().name(), state.owner(), state.zone().size(), state.silent().cardinality());
+  }
+
+  private static CoordinatorJson describe(CoordinatorStatus status, List<ZoneJson> zones) {
+    CoordinatorEntry entry = status.entry();
+    List<ZoneJson> owned = zones.stream().filter(zone -> entry.id().equals(zone.owner())).toList();
+    return new CoordinatorJson(
+        entry.id(),
+        entry.httpAddress(),
+        entry.active(),
+        entry.draining(),
+        status.reachable(),
+        owned.size(),
+        owned.stream().mapToInt(ZoneJson::sources).sum());
+  }
+}

@@ -1,0 +1,79 @@
+package io.leeway.server.http.console;
+
+import static io.vertx.core.http.HttpMethod.GET;
+
+import io.leeway.catalog.state.Catalog;
+import io.leeway.coordinator.CoordinatorApi;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.model.roster.Zone;
+import io.leeway.network.TrafficMeter;
+import io.leeway.network.TrafficMeter.Counter;
+import io.leeway.server.http.gateway.CoordinatorGateway;
+import io.leeway.server.http.request.ApiException;
+import io.leeway.server.http.request.ApiRequest;
+import io.leeway.server.http.request.Routes;
+import io.leeway.server.http.request.Routes.Reply;
+import io.vertx.core.Future;
+import java.util.List;
+import java.util.Set;
+
+/** What the console needs beyond answers and status. All of it is one coordinator's view. */
+public final class ConsoleEndpoints {
+  record Unbounded(List<String> widened, List<String> unavailable) {
+    static Unbounded among(List<Answer> answers) {
+      return new Unbounded(idsOf(answers, Status.WIDENED), idsOf(answers, Status.UNAVAILABLE));
+    }
+  }
+
+  /** The counters are running totals, and the zones and sources those that it owns now. */
+  record Traffic(
+      long nowUs, long beatUs, int zones, int sources, long messages, long reports, long bytes) {}
+
+  private final CoordinatorGateway gateway;
+  private final TrafficMeter meter;
+
+  public ConsoleEndpoints(CoordinatorGateway gateway, TrafficMeter meter) {
+    this.gateway = gateway;
+    this.meter = meter;
+  }
+
+  public void addTo(Routes routes) {
+    routes.add(GET, "/v1/unbounded", call -> unbounded(call, routes));
+    routes.add(GET, "/v1/traffic", call -> gateway.askCostly(call, this::traffic).map(Reply::json));
+    routes.add(GET, "/v1/queries/:id/filters", this::filters);
+  }
+
+  private Future<Reply> unbounded(ApiRequest call, Routes routes) {
+    return gateway
+        .snapshot(Set.of())
+        .compose(all -> routes.offLoop(call, () -> Reply.json(Unbounded.among(all.answers()))));
+  }
+
+  private static List<String> idsOf(List<Answer> answers, Status status) {
+    return answers.stream().filter(answer -> answer.status() == status).map(Answer::query).toList();
+  }
+
+  private Traffic traffic(CoordinatorApi coordinatorApi) {
+    Catalog catalog = coordinatorApi.catalog();
+    List<Zone> owned =
+        catalog.rosters().latest().zones().stream()
+            .filter(zone -> catalog.placement().owns(coordinatorApi.id(), zone.number()))
+            .toList();
+    return new Traffic(
+        coordinatorApi.nowUs(),
+        catalog.settings().timetable().beatUs(),
+        owned.size(),
+        owned.stream().mapToInt(Zone::size).sum(),
+        meter.total(Counter.COORDINATOR_MESSAGES),
+        meter.total(Counter.COORDINATOR_REPORTS),
+        meter.total(Counter.COORDINATOR_BYTES));
+  }
+
+  private Future<Reply> filters(ApiRequest call) {
+    String id = call.id("query id");
+    return gateway
+        .askCostly(call, coordinatorApi -> coordinatorApi.surveyFilters(id))
+        .map(survey -> Reply.json(survey.orElseThrow(() -> ApiException.noSuchQuery(id))));
+  }
+}

@@ -1,0 +1,66 @@
+package io.leeway.server.http.console;
+
+import static io.vertx.core.http.HttpMethod.GET;
+
+import io.leeway.server.http.request.ApiException;
+import io.leeway.server.http.request.ApiException.Code;
+import io.leeway.server.http.request.ApiRequest;
+import io.leeway.server.http.request.Routes;
+import io.leeway.server.http.request.Routes.Reply;
+import io.vertx.core.Future;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Serves the web console's own files. They hold no data: the page gets that from the API. */
+public final class ConsoleFiles {
+  private static final String FOLDER = "/io/leeway/server/console/";
+
+  /** With no dot but the extension's, a name cannot lead out of the folder. */
+  private static final Pattern NAME = Pattern.compile("(?:[a-z]+/)?[a-z-]+\\.(html|js|css|svg)");
+
+  private static final Map<String, String> TYPES =
+      Map.of(
+          "html", "text/html; charset=utf-8",
+          "js", "text/javascript; charset=utf-8",
+          "css", "text/css; charset=utf-8",
+          "svg", "image/svg+xml");
+
+  /** Nothing from elsewhere, nothing inline, no string made into markup, and no framing. */
+  private static final String POLICY =
+      "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; "
+          + "connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
+          + "require-trusted-types-for 'script'";
+
+  private ConsoleFiles() {}
+
+  public static void addTo(Routes routes) {
+    routes.add(GET, "/", call -> serve(call, "index.html", routes));
+    routes.add(GET, "/console/:file", call -> serve(call, call.pathPart("file"), routes));
+    routes.add(
+        GET,
+        "/console/:folder/:file",
+        call -> serve(call, call.pathPart("folder") + "/" + call.pathPart("file"), routes));
+  }
+
+  private static Future<Reply> serve(ApiRequest call, String name, Routes routes) {
+    call.response()
+        .putHeader("Content-Security-Policy", POLICY)
+        .putHeader("X-Content-Type-Options", "nosniff")
+        .putHeader("Referrer-Policy", "no-referrer");
+    return routes.offLoop(call, () -> read(name));
+  }
+
+  private static Reply read(String name) throws IOException {
+    Matcher parts = NAME.matcher(name);
+    try (InputStream file =
+        parts.matches() ? ConsoleFiles.class.getResourceAsStream(FOLDER + name) : null) {
+      if (file == null) {
+        throw new ApiException(Code.NOT_FOUND, "the console has no such file; it starts at /");
+      }
+      return new Reply(200, TYPES.getOrDefault(parts.group(1), ""), file.readAllBytes());
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package io.leeway.server.http.gateway;
+
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.AnswerListener;
+import io.leeway.coordinator.answer.Notice;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Carries the coordinator's news to another thread, where the work on it is done. */
+public final class AnswerFeed implements AnswerListener {
+  /** Four beats of 50,000 answers, by when the first of them have long expired. */
+  public static final int MAX_BACKLOG = 200_000;
+
+  private final Executor loop;
+  private final List<AnswerListener> followers;
+  private final Runnable onGap;
+  private final AtomicInteger backlog = new AtomicInteger();
+  private boolean dropping;
+
+  /**
+   * Each piece of news goes to the followers in their order.
+   *
+   * @param onGap runs on the loop in place of news that was dropped because the loop fell behind
+   */
+  public AnswerFeed(Executor loop, List<AnswerListener> followers, Runnable onGap) {
+    this.loop = loop;
+    this.followers = followers;
+    this.onGap = onGap;
+  }
+
+  @Override
+  public void onAnswers(List<Answer> answers) {
+    List<Answer> batch = List.copyOf(answers);
+    pass(batch.size(), follower -> follower.onAnswers(batch));
+  }
+
+  @Override
+  public Stream<String> watchedQueries() {
+    return followers.stream().flatMap(AnswerListener::watchedQueries);
+  }
+
+  @Override
+  public void onNotice(Notice notice) {
+    pass(1, follower -> follower.onNotice(notice));
+  }
+
+  @Override
+  public void onDeleted(String query) {
+    pass(1, follower -> follower.onDeleted(query));
+  }
+
+  private void pass(int items, Consumer<AnswerListener> news) {
+    boolean wasDropping = dropping;
+    dropping = backlog.get() >= MAX_BACKLOG;
+    // Both ends of a gap are marked, for the sake of a stream that opens in between.
+    if (dropping != wasDropping) {
+      loop.execute(onGap);
+    }
+    if (!dropping) {
+      backlog.addAndGet(items);
+      loop.execute(
+          () -> {
+            backlog.addAndGet(-items);
+            followers.forEach(news);
+          });
+    }
+  }
+}

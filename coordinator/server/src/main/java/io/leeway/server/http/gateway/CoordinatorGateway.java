@@ -1,0 +1,194 @@
+package io.leeway.server.http.gateway;
+
+import io.leeway.catalog.state.Catalog;
+import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.Outcome;
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.ClusterOverview;
+import io.leeway.coordinator.CoordinatorApi;
+import io.leeway.protocol.seal.Sha256;
+import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.wire.WireWriter;
+import io.leeway.server.http.request.ApiClock;
+import io.leeway.server.http.request.ApiException;
+import io.leeway.server.http.request.ApiException.Code;
+import io.leeway.server.http.request.ApiRequest;
+import io.leeway.server.http.request.FairQueue;
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
+import io.vertx.core.Vertx;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * The way from the API's loop to the coordinator's thread and back.
+ *
+ * <p>A question runs on that thread. It should copy what it needs and leave the rest of the work
+ * for afterwards, and it must not throw: that would stop the process.
+ */
+public final class CoordinatorGateway {
+  private static final int MAX_WAITING = 20_000;
+  private static final int KEY_BYTES = 16;
+
+  /** Costly questions get at most a tenth of the coordinator's thread. */
+  private static final int REST_PER_WORK = 9;
+
+  private record Timed<T>(T value, long tookUs) {}
+
+  private final CoordinatorApi frontCoordinatorApi;
+  private final Executor coordinatorThread;
+  private final Vertx vertx;
+  private final Executor apiLoop;
+  private final FairQueue costlyQuestions;
+  private final ApiClock clock;
+  private final SingleFlight<ClusterOverview> overview =
+      new SingleFlight<>(() -> ask(CoordinatorApi::overview));
+  private final SingleFlight<Snapshot> allAnswers =
+      new SingleFlight<>(() -> ask(coordinatorApi -> Snapshot.take(coordinatorApi, Set.of())));
+  private int waiting;
+
+  public CoordinatorGateway(
+      CoordinatorApi coordinatorApi,
+      Executor coordinatorThread,
+      Vertx vertx,
+      Executor apiLoop,
+      ApiClock clock) {
+    this.vertx = vertx;
+    this.costlyQuestions = new FairQueue(1, apiLoop);
+    this.frontCoordinatorApi = coordinatorApi;
+    this.coordinatorThread = coordinatorThread;
+    this.apiLoop = apiLoop;
+    this.clock = clock;
+  }
+
+  /** Asks about the coordinator as it is, whose catalog may be behind. */
+  public <T> Future<T> ask(Function<CoordinatorApi, T> question) {
+    return visit((coordinatorApi, reply) -> reply.accept(question.apply(coordinatorApi)));
+  }
+
+  /**
+   * Asks a question whose cost grows with the cluster or with the request. Such questions are put
+   * one at a time, and after each the thread is left alone for a multiple of the time that it took.
+   */
+  public <T> Future<T> askCostly(ApiRequest call, Function<CoordinatorApi, T> question) {
+    Promise<T> answer = Promise.promise();
+    costlyQuestions
+        .submit(
+            call,
+            () ->
+                ask(coordinatorApi -> timed(coordinatorApi, question))
+                    .compose(
+                        timed -> {
+                          answer.complete(timed.value());
+                          return rest(REST_PER_WORK * timed.tookUs());
+                        }))
+        .onFailure(answer::tryFail);
+    return answer.future();
+  }
+
+  /** Like {@link #read}, for a question that is costly. */
+  public <T> Future<T> readCostly(ApiRequest call, Function<Catalog, T> question) {
+    return read(Catalog::revision)
+        .compose(
+            current -> askCostly(call, coordinatorApi -> question.apply(coordinatorApi.catalog())));
+  }
+
+  public Future<ClusterOverview> overview() {
+    return overview.ask();
+  }
+
+  /** No ids means all. */
+  public Future<Snapshot> snapshot(Set<String> ids) {
+    return ids.isEmpty()
+        ? allAnswers.ask()
+        : ask(coordinatorApi -> Snapshot.take(coordinatorApi, ids));
+  }
+
+  /**
+   * Asks about a catalog that holds every write acknowledged so far, by any coordinator. The
+   * question must not return null.
+   */
+  public <T> Future<T> read(Function<Catalog, T> question) {
+    Future<Optional<T>> reading =
+        visit(
+            (coordinatorApi, reply) ->
+                coordinatorApi.whenCurrent(
+                    current ->
+                        reply.accept(
+                            current
+                                ? Optional.of(question.apply(coordinatorApi.catalog()))
+                                : Optional.empty())));
+    return reading.map(
+        result -> result.orElseThrow(() -> ApiException.unavailable("cannot reach the catalog")));
+  }
+
+  /** Fails unless the query exists. What is asked afterwards is of a catalog at least as new. */
+  public Future<StandingQuery> requireQuery(String id) {
+    return read(catalog -> Optional.ofNullable(catalog.queries().get(id)))
+        .map(found -> found.orElseThrow(() -> ApiException.noSuchQuery(id)));
+  }
+
+  /** Succeeds only if the command is done and durable. */
+  public Future<Outcome> write(ApiRequest call, Command command) {
+    String key = keyOf(call.idempotencyKey(), command);
+    Future<Outcome> outcome =
+        visit((coordinatorApi, reply) -> coordinatorApi.submit(key, command, reply));
+    return outcome.map(CoordinatorGateway::requireDone);
+  }
+
+  /** Asks something of the coordinator that it answers later, and exactly once. */
+  public <T> Future<T> visit(BiConsumer<CoordinatorApi, Consumer<T>> errand) {
+    if (waiting >= MAX_WAITING) {
+      return Future.failedFuture(ApiException.unavailable("too many requests are waiting"));
+    }
+    waiting++;
+    Promise<T> result = Promise.promise();
+    coordinatorThread.execute(
+        () -> {
+          clock.set(frontCoordinatorApi.nowUs());
+          errand.accept(
+              frontCoordinatorApi, value -> apiLoop.execute(() -> result.complete(value)));
+        });
+    return result.future().andThen(done -> waiting--);
+  }
+
+  private static <T> Timed<T> timed(
+      CoordinatorApi coordinatorApi, Function<CoordinatorApi, T> question) {
+    long beganAtUs = Clock.SYSTEM.monotonicUs();
+    T value = question.apply(coordinatorApi);
+    return new Timed<>(value, Clock.SYSTEM.monotonicUs() - beganAtUs);
+  }
+
+  private Future<Void> rest(long durationUs) {
+    long durationMs = TimeUnit.MICROSECONDS.toMillis(durationUs);
+    return durationMs == 0 ? Future.succeededFuture() : vertx.timer(durationMs);
+  }
+
+  private static Outcome requireDone(Outcome outcome) {
+    return switch (outcome.kind()) {
+      case DONE -> outcome;
+      case INVALID -> throw new ApiException(Code.BAD_REQUEST, outcome.problem());
+      case NOT_FOUND -> throw new ApiException(Code.NOT_FOUND, outcome.problem());
+      case CONFLICT -> throw new ApiException(Code.CONFLICT, outcome.problem());
+      case UNCERTAIN -> throw new ApiException(Code.UNCERTAIN, outcome.problem());
+    };
+  }
+
+  /**
+   * The command is part of the key. Otherwise a client that used one key for two different writes
+   * would have the second acknowledged, but never made.
+   */
+  private static String keyOf(String clientKey, Command command) {
+    WireWriter out = new WireWriter().text(clientKey);
+    Command.WIRE.write(command, out);
+    byte[] digest = Sha256.of(out.toBytes());
+    return Base64.getEncoder().withoutPadding().encodeToString(Arrays.copyOf(digest, KEY_BYTES));
+  }
+}

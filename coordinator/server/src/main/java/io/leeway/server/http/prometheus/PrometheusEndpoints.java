@@ -1,0 +1,171 @@
+package io.leeway.server.http.prometheus;
+
+import static io.vertx.core.http.HttpMethod.GET;
+import static io.vertx.core.http.HttpMethod.POST;
+
+import io.leeway.server.http.request.ApiClock;
+import io.leeway.server.http.request.ApiRequest;
+import io.leeway.server.http.request.Routes;
+import io.leeway.server.http.request.Routes.Reply;
+import io.leeway.server.series.History;
+import io.leeway.server.series.Selection;
+import io.leeway.server.series.Selection.Match;
+import io.leeway.server.series.Selection.Result;
+import io.leeway.server.series.Selection.Value;
+import io.leeway.server.series.Series;
+import io.leeway.server.series.Steps;
+import io.vertx.core.Future;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * As much of Prometheus's HTTP API as Grafana's data source and promtool need, in its own style.
+ */
+public final class PrometheusEndpoints {
+  private static final int MAX_BODY_BYTES = 64 << 10;
+
+  /** Each is run over the whole history. */
+  private static final int MAX_SELECTORS = 32;
+
+  /** What Grafana asks when it tests a data source. */
+  private static final String HEALTH_CHECK = "1+1";
+
+  private final History history;
+  private final ApiClock clock;
+
+  public PrometheusEndpoints(History history, ApiClock clock) {
+    this.history = history;
+    this.clock = clock;
+  }
+
+  public void addTo(Routes routes) {
+    addBothWays(routes, "/api/v1/query", this::instant);
+    addBothWays(routes, "/api/v1/query_range", this::range);
+    addBothWays(routes, "/api/v1/series", this::series);
+    addBothWays(routes, "/api/v1/labels", this::labelNames);
+    routes.add(GET, "/api/v1/label/:id/values", call -> labelValues(call, routes));
+    routes.add(GET, "/api/v1/metadata", call -> serve(call, routes, form -> metadata()));
+  }
+
+  private void addBothWays(Routes routes, String path, Function<PrometheusForm, Object> endpoint) {
+    routes.add(GET, path, call -> serve(call, routes, endpoint));
+    routes.add(POST, path, call -> serve(call, routes, endpoint));
+  }
+
+  private Future<Reply> serve(
+      ApiRequest call, Routes routes, Function<PrometheusForm, Object> endpoint) {
+    String inUrl = call.encodedParameters();
+    return call.text(MAX_BODY_BYTES)
+        .compose(body -> routes.offLoop(call, () -> envelop(body + "&" + inUrl, endpoint)));
+  }
+
+  private static Reply envelop(String form, Function<PrometheusForm, Object> endpoint) {
+    try {
+      Object data = endpoint.apply(new PrometheusForm(form));
+      return Reply.json(Map.of("status", "success", "data", data));
+    } catch (IllegalArgumentException e) {
+      String error = String.valueOf(e.getMessage());
+      return Reply.json(400, Map.of("status", "error", "errorType", "bad_data", "error", error));
+    }
+  }
+
+  private Object instant(PrometheusForm form) {
+    Steps steps = form.instant(clock.nowUs());
+    if (form.text("query").replace(" ", "").equals(HEALTH_CHECK)) {
+      return Map.of("resultType", "scalar", "result", pair(new Value(steps.startUs(), 2)));
+    }
+    return results("vector", form, steps, "value", values -> pair(values.get(0)));
+  }
+
+  private Object range(PrometheusForm form) {
+    return results(
+        "matrix",
+        form,
+        form.range(),
+        "values",
+        values -> values.stream().map(PrometheusEndpoints::pair).toList());
+  }
+
+  private Object results(
+      String type,
+      PrometheusForm form,
+      Steps steps,
+      String field,
+      Function<List<Value>, Object> format) {
+    List<Result> results = Selection.parse(form.text("query")).evaluate(history, steps);
+    // Made one at a time as they are written, since all at once they would be ten times as large.
+    Iterable<Object> items =
+        () ->
+            results.stream()
+                .<Object>map(
+                    each ->
+                        Map.of("metric", each.match().labels(), field, format.apply(each.values())))
+                .iterator();
+    return Map.of("resultType", type, "result", items);
+  }
+
+  /** The labels are made one series at a time, as they are written. */
+  private Iterable<SortedMap<String, String>> series(PrometheusForm form) {
+    List<Match> matches = matching(form).toList();
+    return () -> matches.stream().map(Match::labels).iterator();
+  }
+
+  private Stream<Match> matching(PrometheusForm form) {
+    List<String> selectors = form.all("match[]").isEmpty() ? List.of("{}") : form.all("match[]");
+    if (selectors.size() > MAX_SELECTORS) {
+      throw new IllegalArgumentException("give match[] at most " + MAX_SELECTORS + " times");
+    }
+    return selectors.stream()
+        .flatMap(selector -> Selection.parse(selector).matches(history).stream())
+        .distinct();
+  }
+
+  private Object labelNames(PrometheusForm form) {
+    return matching(form)
+        .flatMap(match -> match.labels().keySet().stream())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  private Future<Reply> labelValues(ApiRequest call, Routes routes) {
+    String name = call.id("label name");
+    return serve(
+        call,
+        routes,
+        form ->
+            matching(form)
+                .map(match -> match.labels().get(name))
+                .filter(Objects::nonNull)
+                .distinct()
+                .sorted()
+                .toList());
+  }
+
+  private static Object metadata() {
+    return Arrays.stream(Series.values())
+        .collect(
+            Collectors.toMap(
+                Series::metricName,
+                series -> List.of(Map.of("type", "gauge", "help", series.help(), "unit", ""))));
+  }
+
+  private static List<Object> pair(Value value) {
+    BigDecimal seconds = BigDecimal.valueOf(value.instantUs() / 1_000, 3);
+    return List.of(seconds, spell(value.value()));
+  }
+
+  private static String spell(double number) {
+    if (Double.isInfinite(number)) {
+      return number > 0 ? "+Inf" : "-Inf";
+    }
+    return BigDecimal.valueOf(number).stripTrailingZeros().toPlainString();
+  }
+}

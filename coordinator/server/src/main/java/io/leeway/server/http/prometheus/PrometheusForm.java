@@ -1,0 +1,83 @@
+package io.leeway.server.http.prometheus;
+
+import static java.time.temporal.ChronoUnit.MICROS;
+
+import io.leeway.server.series.Steps;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.math.BigDecimal;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+
+/** The parameters of a request to the Prometheus API, which come in the URL, the body or both. */
+final class PrometheusForm {
+  private static final Pattern SECONDS = Pattern.compile("\\d{1,11}(\\.\\d{1,30})?");
+  private static final Pattern SPAN = Pattern.compile("(\\d{1,6})(ms|[smhd])");
+  private static final Pattern SPANS = Pattern.compile("(" + SPAN + "){1,5}");
+  private static final Map<String, Long> MICROS_BY_UNIT =
+      Map.of(
+          "ms", 1_000L,
+          "s", 1_000_000L,
+          "m", 60_000_000L,
+          "h", 3_600_000_000L,
+          "d", 86_400_000_000L);
+
+  private final Map<String, List<String>> values;
+
+  PrometheusForm(String encoded) {
+    values = new QueryStringDecoder(encoded, false).parameters();
+  }
+
+  List<String> all(String name) {
+    return values.getOrDefault(name, List.of());
+  }
+
+  String text(String name) {
+    if (all(name).isEmpty()) {
+      throw new IllegalArgumentException("give the parameter " + name);
+    }
+    return all(name).get(0);
+  }
+
+  Steps instant(long nowUs) {
+    return Steps.only(all("time").isEmpty() ? nowUs : timeUs("time"));
+  }
+
+  Steps range() {
+    return new Steps(timeUs("start"), timeUs("end"), stepUs());
+  }
+
+  private long timeUs(String name) {
+    String text = text(name);
+    try {
+      return SECONDS.matcher(text).matches()
+          ? micros(text)
+          : Math.max(0, MICROS.between(Instant.EPOCH, OffsetDateTime.parse(text)));
+    } catch (DateTimeException | ArithmeticException e) {
+      throw new IllegalArgumentException("give " + name + " in Unix seconds or as in RFC 3339", e);
+    }
+  }
+
+  private long stepUs() {
+    String text = text("step");
+    if (SECONDS.matcher(text).matches()) {
+      return micros(text);
+    }
+    if (!SPANS.matcher(text).matches()) {
+      throw new IllegalArgumentException("give step in seconds, or as a duration such as 1m30s");
+    }
+    return SPAN.matcher(text).results().mapToLong(PrometheusForm::spanUs).sum();
+  }
+
+  private static long spanUs(MatchResult span) {
+    return Long.parseLong(span.group(1)) * MICROS_BY_UNIT.getOrDefault(span.group(2), 0L);
+  }
+
+  private static long micros(String seconds) {
+    return new BigDecimal(seconds).movePointRight(6).longValue();
+  }
+}

@@ -1,0 +1,56 @@
+package io.leeway.server.http.prometheus;
+
+import static io.vertx.core.http.HttpMethod.GET;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.leeway.server.http.gateway.CoordinatorGateway;
+import io.leeway.server.http.request.ApiClock;
+import io.leeway.server.http.request.ApiRequest;
+import io.leeway.server.http.request.Routes;
+import io.leeway.server.http.request.Routes.Reply;
+import io.leeway.server.http.watch.WatchStreams;
+import io.leeway.server.series.Exposition;
+import io.vertx.core.Future;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** What a Prometheus scrapes: Leeway's own health and, apart from that, the queries' answers. */
+public final class ScrapeEndpoints {
+  private static final String TEXT_FORMAT = "text/plain; version=0.0.4; charset=utf-8";
+
+  private final CoordinatorGateway gateway;
+  private final Meters meters;
+  private final WatchStreams streams;
+  private final ApiClock clock;
+
+  public ScrapeEndpoints(
+      CoordinatorGateway gateway, Meters meters, WatchStreams streams, ApiClock clock) {
+    this.gateway = gateway;
+    this.meters = meters;
+    this.streams = streams;
+    this.clock = clock;
+  }
+
+  public void addTo(Routes routes) {
+    routes.add(GET, "/metrics", call -> ownMetrics(call, routes));
+    routes.add(GET, "/metrics/queries", call -> answers(call, routes));
+  }
+
+  private Future<Reply> ownMetrics(ApiRequest call, Routes routes) {
+    int watches = streams.count();
+    return gateway
+        .overview()
+        .compose(overview -> render(call, routes, () -> meters.scrape(overview, watches)));
+  }
+
+  private Future<Reply> answers(ApiRequest call, Routes routes) {
+    Set<String> ids = Set.copyOf(call.allowing("query").parameters("query"));
+    return gateway
+        .snapshot(ids)
+        .compose(now -> render(call, routes, () -> Exposition.of(now.answers(), clock.nowUs())));
+  }
+
+  private static Future<Reply> render(ApiRequest call, Routes routes, Supplier<String> text) {
+    return routes.offLoop(call, () -> new Reply(200, TEXT_FORMAT, text.get().getBytes(UTF_8)));
+  }
+}

@@ -1,0 +1,203 @@
+package io.leeway.server.http.request;
+
+import io.leeway.protocol.datagram.Names;
+import io.leeway.server.http.request.ApiException.Code;
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpConnection;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpServerResponse;
+import io.vertx.ext.web.RoutingContext;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Enumeration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** One request, read strictly: whatever does not fit is refused with the reason. */
+public final class ApiRequest {
+  /** Room for the longest query, however it is escaped. */
+  private static final int MAX_BODY_BYTES = 128 << 10;
+
+  private static final int MIN_CHUNK_BYTES = 4 << 10;
+
+  private final RoutingContext context;
+  private final String owner;
+  private final Connections connections;
+  private long bodyBytes;
+
+  ApiRequest(RoutingContext context, String owner, Connections connections) {
+    this.context = context;
+    this.owner = owner;
+    this.connections = connections;
+  }
+
+  /** Whose quota it draws on, or empty for nobody's. */
+  public String owner() {
+    return owner;
+  }
+
+  /** How much of the body has been read. */
+  public long bodyBytes() {
+    return bodyBytes;
+  }
+
+  HttpServerRequest request() {
+    return context.request();
+  }
+
+  public HttpServerResponse response() {
+    return context.response();
+  }
+
+  /** The {@code :id} of the path, which names a thing of the given kind. */
+  public String id(String kind) {
+    String id = context.pathParam("id");
+    Names.checkText(kind, id);
+    return id;
+  }
+
+  public String pathPart(String name) {
+    return context.pathParam(name);
+  }
+
+  @Nullable String header(String name) {
+    return context.request().getHeader(name);
+  }
+
+  /** The client's, so that its retries count once; or else a new one, so that ours do. */
+  public String idempotencyKey() {
+    return Objects.requireNonNullElseGet(
+        header("Idempotency-Key"), () -> UUID.randomUUID().toString());
+  }
+
+  /** Refuses any parameter but these. */
+  public ApiRequest allowing(String... names) {
+    for (String name : context.queryParams().names()) {
+      if (!List.of(names).contains(name)) {
+        throw ApiException.badRequest(
+            "there is no parameter \"%.100s\"; the parameters are %s"
+                .formatted(name, List.of(names)));
+      }
+    }
+    return this;
+  }
+
+  public String encodedParameters() {
+    return Objects.requireNonNullElse(context.request().query(), "");
+  }
+
+  public List<String> parameters(String name) {
+    return context.queryParam(name);
+  }
+
+  public @Nullable String parameter(String name) {
+    return context.queryParams().get(name);
+  }
+
+  public boolean flag(String name) {
+    return switch (Objects.requireNonNullElse(parameter(name), "false")) {
+      case "true" -> true;
+      case "false" -> false;
+      default -> throw ApiException.badRequest("give " + name + " as true or false");
+    };
+  }
+
+  public long whole(String name, long unlessGiven) {
+    return parseWhole(name, parameter(name), unlessGiven);
+  }
+
+  public long wholeHeader(String name, long unlessGiven) {
+    return parseWhole(name, header(name), unlessGiven);
+  }
+
+  public Future<Body> body(String... fields) {
+    return text(MAX_BODY_BYTES).map(text -> new Body(text, List.of(fields)));
+  }
+
+  public Future<String> text(int maxBytes) {
+    return chunks(maxBytes)
+        .map(
+            chunks -> {
+              Buffer whole = Buffer.buffer((int) bodyBytes);
+              chunks.forEach(whole::appendBuffer);
+              return whole.toString();
+            });
+  }
+
+  /** For a body that is too large to copy. */
+  public Future<InputStream> stream(long maxBytes) {
+    return chunks(maxBytes)
+        .map(
+            chunks -> {
+              Iterator<Buffer> unread = chunks.iterator();
+              return new SequenceInputStream(
+                  new Enumeration<InputStream>() {
+                    @Override
+                    public boolean hasMoreElements() {
+                      return unread.hasNext();
+                    }
+
+                    @Override
+                    public InputStream nextElement() {
+                      Buffer chunk = unread.next();
+                      unread.remove();
+                      return new ByteArrayInputStream(chunk.getBytes());
+                    }
+                  });
+            });
+  }
+
+  /** Pays no heed to the content type, so that a plain {@code curl -d} works. */
+  private Future<Deque<Buffer>> chunks(long maxBytes) {
+    Promise<Deque<Buffer>> body = Promise.promise();
+    Deque<Buffer> chunks = new ArrayDeque<>();
+    HttpConnection connection = context.request().connection();
+    context
+        .request()
+        .handler(
+            chunk -> {
+              if (bodyBytes + chunk.length() <= maxBytes) {
+                append(chunks, chunk);
+                bodyBytes += chunk.length();
+                connections.hold(connection, chunk.length());
+              } else {
+                body.tryFail(
+                    new ApiException(
+                        Code.TOO_LARGE, "send a body of at most " + maxBytes + " bytes"));
+              }
+            })
+        .endHandler(
+            end -> {
+              connections.release(connection, bodyBytes);
+              body.tryComplete(chunks);
+            })
+        .exceptionHandler(cause -> body.tryFail(ApiException.badRequest("the body was cut short")));
+    return body.future();
+  }
+
+  /** Joins small chunks, each of which would otherwise take more memory than is counted for it. */
+  private static void append(Deque<Buffer> chunks, Buffer chunk) {
+    if (chunks.isEmpty() || chunks.getLast().length() >= MIN_CHUNK_BYTES) {
+      chunks.add(Buffer.buffer(chunk.length()));
+    }
+    chunks.getLast().appendBuffer(chunk);
+  }
+
+  private static long parseWhole(String name, @Nullable String text, long unlessGiven) {
+    if (text == null) {
+      return unlessGiven;
+    }
+    if (!text.matches("\\d{1,18}")) {
+      throw ApiException.badRequest("give " + name + " as a whole number that is not negative");
+    }
+    return Long.parseLong(text);
+  }
+}

@@ -1,0 +1,89 @@
+package io.leeway.server.http.request;
+
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/**
+ * Shares a scarce resource among tokens. Each token runs one job at a time, the tokens take turns,
+ * and each has its own limit on what may wait. So a token that floods the queue delays and is
+ * refused only its own requests. Use it on the API's loop.
+ */
+public final class FairQueue {
+  /** Room for 256 ordinary requests, or two of the largest watches. */
+  static final long MAX_BYTES_PER_OWNER = 16 << 20;
+
+  /** What a request may hold apart from its body. */
+  static final long REQUEST_BYTES = 64 << 10;
+
+  private record Job(long bytes, Supplier<Future<?>> start) {}
+
+  /** One owner's jobs. The bytes include those of the job that is running. */
+  private static final class Backlog {
+    final String owner;
+    final Deque<Job> jobs = new ArrayDeque<>();
+    long bytes;
+
+    Backlog(String owner) {
+      this.owner = owner;
+    }
+  }
+
+  private final Executor loop;
+  private final Map<String, Backlog> byOwner = new HashMap<>();
+  private final Deque<Backlog> awaitingTurn = new ArrayDeque<>();
+  private int freeSlots;
+
+  /** Runs the jobs of at most {@code slots} owners at once. */
+  public FairQueue(int slots, Executor loop) {
+    this.freeSlots = slots;
+    this.loop = loop;
+  }
+
+  public <T> Future<T> submit(ApiRequest call, Supplier<Future<T>> work) {
+    return submit(call.owner(), call.bodyBytes(), work);
+  }
+
+  /** The work has its slot until its future completes. An owner's only job may be of any size. */
+  public <T> Future<T> submit(String owner, long bodyBytes, Supplier<Future<T>> work) {
+    long bytes = REQUEST_BYTES + bodyBytes;
+    Backlog backlog = byOwner.computeIfAbsent(owner, Backlog::new);
+    if (backlog.bytes == 0) {
+      awaitingTurn.add(backlog);
+    } else if (backlog.bytes + bytes > MAX_BYTES_PER_OWNER) {
+      return Future.failedFuture(
+          ApiException.unavailable("too many of this token's large requests are waiting"));
+    }
+    Promise<T> result = Promise.promise();
+    backlog.bytes += bytes;
+    backlog.jobs.add(
+        new Job(bytes, () -> Future.succeededFuture().compose(turn -> work.get()).andThen(result)));
+    startJobs();
+    return result.future();
+  }
+
+  private void startJobs() {
+    while (freeSlots > 0 && !awaitingTurn.isEmpty()) {
+      freeSlots--;
+      Backlog backlog = awaitingTurn.remove();
+      Job job = backlog.jobs.remove();
+      job.start().get().onComplete(done -> loop.execute(() -> finish(backlog, job)));
+    }
+  }
+
+  private void finish(Backlog backlog, Job job) {
+    freeSlots++;
+    backlog.bytes -= job.bytes();
+    if (backlog.jobs.isEmpty()) {
+      byOwner.remove(backlog.owner);
+    } else {
+      awaitingTurn.add(backlog);
+    }
+    startJobs();
+  }
+}

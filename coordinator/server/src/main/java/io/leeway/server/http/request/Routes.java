@@ -1,0 +1,149 @@
+package io.leeway.server.http.request;
+
+import io.leeway.model.query.QuerySyntaxException;
+import io.leeway.server.http.request.ApiException.Code;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpServerResponse;
+import io.vertx.ext.web.Router;
+import io.vertx.ext.web.RoutingContext;
+import io.vertx.ext.web.handler.HttpException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The table of endpoints, and the one way in which a result or a failure becomes a response. */
+public final class Routes {
+  private static final Logger LOG = LoggerFactory.getLogger(Routes.class);
+
+  /** Lets a client judge expiry by the coordinator's clock rather than its own. */
+  private static final String NOW_HEADER = "Leeway-Now-Us";
+
+  /** About what the headers and the buffers of a reply that is waiting take. */
+  private static final int REPLY_OVERHEAD_BYTES = 1_024;
+
+  /** A response that is ready to send. */
+  public record Reply(int status, String contentType, byte[] body) {
+    public static Reply json(Object value) {
+      return json(200, value);
+    }
+
+    public static Reply json(int status, Object value) {
+      return new Reply(status, "application/json", Json.write(value));
+    }
+  }
+
+  record Refusal(Detail error) {
+    record Detail(Code code, String message, @Nullable Integer column) {}
+  }
+
+  private final Vertx vertx;
+  private final @Nullable Authorizer gate;
+  private final Connections connections;
+  private final Router router;
+  private final ApiClock clock;
+  private final List<String> endpoints = new ArrayList<>();
+  private final FairQueue workers;
+
+  public Routes(
+      Vertx vertx,
+      @Nullable Authorizer gate,
+      Connections connections,
+      FairQueue workers,
+      ApiClock clock) {
+    this.workers = workers;
+    this.connections = connections;
+    this.vertx = vertx;
+    this.gate = gate;
+    this.clock = clock;
+    router = Router.router(vertx);
+    refuseWith(Code.BAD_REQUEST, "the request is malformed; check the escapes in its URL");
+    refuseWith(Code.NOT_FOUND, "there is no such endpoint; /v1/openapi.yaml lists them");
+    refuseWith(Code.METHOD_NOT_ALLOWED, "use a method that /v1/openapi.yaml gives for this path");
+  }
+
+  /** Adds an endpoint that makes one reply. */
+  public void add(HttpMethod method, String path, Function<ApiRequest, Future<Reply>> endpoint) {
+    addStream(
+        method, path, call -> endpoint.apply(call).onSuccess(reply -> send(call.request(), reply)));
+  }
+
+  /** Adds an endpoint that writes its own response, unless it fails before it begins. */
+  public void addStream(HttpMethod method, String path, Function<ApiRequest, Future<?>> endpoint) {
+    endpoints.add(method + " " + path);
+    router
+        .route(method, path)
+        .handler(
+            context ->
+                Future.succeededFuture(context)
+                    .map(asked -> admit(method, path, asked))
+                    .compose(call -> endpoint.apply(call).mapEmpty())
+                    .onFailure(failure -> refuse(context, failure)));
+  }
+
+  /** Does work whose size grows with the cluster's on a worker, so that streams do not wait. */
+  public <T> Future<T> offLoop(ApiRequest call, Callable<T> work) {
+    return workers.submit(call, () -> vertx.executeBlocking(work, false));
+  }
+
+  /** Each as its method and path. */
+  public List<String> endpoints() {
+    return List.copyOf(endpoints);
+  }
+
+  public void handle(HttpServerRequest request) {
+    router.handle(request);
+  }
+
+  private ApiRequest admit(HttpMethod method, String path, RoutingContext context) {
+    String owner = gate == null ? "" : gate.admit(method, path, context.request());
+    return new ApiRequest(context, owner, connections);
+  }
+
+  private void refuseWith(Code code, String message) {
+    router.errorHandler(
+        code.httpStatus(), context -> refuse(context, new ApiException(code, message)));
+  }
+
+  private void refuse(RoutingContext context, Throwable failure) {
+    Refusal.Detail detail = explain(failure);
+    send(context.request(), Reply.json(detail.code().httpStatus(), new Refusal(detail)));
+  }
+
+  /** The core's constructors check what they are given, in words meant for the user. */
+  private static Refusal.Detail explain(Throwable failure) {
+    String message = String.valueOf(failure.getMessage());
+    if (failure instanceof ApiException refusal) {
+      return new Refusal.Detail(refusal.code(), message, null);
+    } else if (failure instanceof QuerySyntaxException syntax) {
+      return new Refusal.Detail(Code.BAD_QUERY, message, syntax.column());
+    } else if (failure instanceof IllegalArgumentException || failure instanceof HttpException) {
+      return new Refusal.Detail(Code.BAD_REQUEST, message, null);
+    }
+    LOG.error("A request failed. Please report this bug.", failure);
+    return new Refusal.Detail(Code.INTERNAL, "a bug; see the coordinator's log", null);
+  }
+
+  private void send(HttpServerRequest request, Reply reply) {
+    HttpServerResponse response = request.response();
+    if (!response.closed() && !response.headWritten()) {
+      long bytes = reply.body().length + REPLY_OVERHEAD_BYTES;
+      connections.hold(request.connection(), bytes);
+      response
+          .setStatusCode(reply.status())
+          .putHeader(HttpHeaders.CONTENT_TYPE, reply.contentType())
+          .putHeader(HttpHeaders.CACHE_CONTROL, "no-store")
+          .putHeader(NOW_HEADER, Long.toString(clock.nowUs()))
+          .end(Buffer.buffer(reply.body()))
+          .onComplete(sent -> connections.release(request.connection(), bytes));
+    }
+  }
+}

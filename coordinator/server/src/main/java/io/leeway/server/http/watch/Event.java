@@ -1,0 +1,74 @@
+package io.leeway.server.http.watch;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Notice;
+import io.leeway.server.http.answers.AnswerJson;
+import io.leeway.server.http.request.Json;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A server-sent event, encoded once for all the streams that will carry it.
+ *
+ * @param timestampUs an answer's, or else {@link #UNORDERED}
+ * @param expiresUs from when it must not be written
+ */
+record Event(byte[] bytes, long timestampUs, long expiresUs) {
+  static final long UNORDERED = Long.MIN_VALUE;
+
+  record Heartbeat(long nowUs, boolean healthy) {}
+
+  record Deleted(String query) {}
+
+  record NoticeJson(
+      String query,
+      @Nullable Map<String, String> labels,
+      String source,
+      long fromUs,
+      long untilUs,
+      @Nullable Double lo,
+      @Nullable Double hi,
+      @Nullable AlertState alert) {}
+
+  static Event answer(Answer answer) {
+    return new Event(
+        encode("answer", AnswerJson.of(answer)), answer.timestampUs(), answer.expiresUs());
+  }
+
+  static Event notice(Notice notice) {
+    return lasting(
+        "notice",
+        new NoticeJson(
+            notice.query(),
+            notice.labels().isEmpty() ? null : notice.labels(),
+            notice.source(),
+            notice.when().earliestUs(),
+            notice.when().latestUs(),
+            notice.atLeast() ? notice.value() : null,
+            notice.atLeast() ? null : notice.value(),
+            notice.firing() ? AlertState.FIRING : null));
+  }
+
+  static Event deleted(String query) {
+    return lasting("deleted", new Deleted(query));
+  }
+
+  static Event heartbeat(long nowUs, boolean healthy) {
+    return lasting("heartbeat", new Heartbeat(nowUs, healthy));
+  }
+
+  private static Event lasting(String name, Object data) {
+    return new Event(encode(name, data), UNORDERED, Long.MAX_VALUE);
+  }
+
+  private static byte[] encode(String name, Object data) {
+    byte[] head = ("event: " + name + "\ndata: ").getBytes(US_ASCII);
+    byte[] json = Json.write(data);
+    ByteBuffer bytes = ByteBuffer.allocate(head.length + json.length + 2);
+    return bytes.put(head).put(json).put((byte) '\n').put((byte) '\n').array();
+  }
+}

@@ -1,0 +1,140 @@
+package io.leeway.server.http.watch;
+
+import static io.vertx.core.http.HttpMethod.GET;
+import static io.vertx.core.http.HttpMethod.POST;
+
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.protocol.datagram.Names;
+import io.leeway.server.http.gateway.CoordinatorGateway;
+import io.leeway.server.http.gateway.Snapshot;
+import io.leeway.server.http.request.ApiClock;
+import io.leeway.server.http.request.ApiRequest;
+import io.leeway.server.http.request.Body;
+import io.leeway.server.http.request.FairQueue;
+import io.leeway.server.http.request.Routes;
+import io.vertx.core.Future;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerResponse;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+
+/** Opens streams of server-sent events. */
+public final class WatchEndpoints {
+  /** Room for 50,000 long ids. */
+  private static final int MAX_BODY_BYTES = 6 << 20;
+
+  /** A longer list of ids is read on a worker, and waits its turn. */
+  private static final int SMALL_BODY_BYTES = 64 << 10;
+
+  private record Request(Set<String> queries, long afterUs) {
+    /** Not {@code Set.copyOf}, which takes quadratic time over ids with equal hash codes. */
+    static Request of(List<String> ids, long afterUs) {
+      ids.forEach(id -> Names.checkText("query id", id));
+      return new Request(new HashSet<>(ids), afterUs);
+    }
+
+    static Request parse(String text) {
+      Body body = new Body(text, List.of("queries", "after_us"));
+      return of(
+          body.has("queries") ? body.texts("queries") : List.of(),
+          body.has("after_us") ? body.whole("after_us") : 0);
+    }
+  }
+
+  private final CoordinatorGateway gateway;
+  private final FairQueue largeWatches;
+  private final WatchStreams streams;
+  private final ApiClock clock;
+
+  public WatchEndpoints(
+      CoordinatorGateway gateway, WatchStreams streams, FairQueue largeWatches, ApiClock clock) {
+    this.largeWatches = largeWatches;
+    this.gateway = gateway;
+    this.streams = streams;
+    this.clock = clock;
+  }
+
+  public void addTo(Routes routes) {
+    routes.addStream(GET, "/v1/watch", this::watchByParameters);
+    routes.addStream(POST, "/v1/watch", call -> watchByBody(call, routes));
+  }
+
+  private Future<?> watchByParameters(ApiRequest call) {
+    call.allowing("query", "after_us");
+    return watch(
+        call, Request.of(call.parameters("query"), call.whole("after_us", 0)), gateway::snapshot);
+  }
+
+  private Future<?> watchByBody(ApiRequest call, Routes routes) {
+    return call.allowing()
+        .text(MAX_BODY_BYTES)
+        .compose(
+            text ->
+                call.bodyBytes() <= SMALL_BODY_BYTES
+                    ? watch(call, Request.parse(text), gateway::snapshot)
+                    : largeWatches.submit(call, () -> watchMany(call, routes, text)));
+  }
+
+  private Future<Void> watchMany(ApiRequest call, Routes routes, String text) {
+    return routes
+        .offLoop(call, () -> Request.parse(text))
+        .compose(
+            request ->
+                watch(
+                    call,
+                    request,
+                    ids ->
+                        gateway.askCostly(
+                            call, coordinatorApi -> Snapshot.take(coordinatorApi, ids))));
+  }
+
+  private Future<Void> watch(
+      ApiRequest call, Request request, Function<Set<String>, Future<Snapshot>> takeSnapshot) {
+    long resumeUs = Math.max(request.afterUs(), call.wholeHeader("Last-Event-ID", 0));
+    return takeSnapshot
+        .apply(request.queries())
+        .andThen(
+            taken -> {
+              if (taken.succeeded() && !call.response().closed()) {
+                open(call, request.queries(), resumeUs, taken.result());
+              }
+            })
+        .mapEmpty();
+  }
+
+  /** The snapshot came by the same queue as the feed, so nothing is missed or seen out of order. */
+  private void open(ApiRequest call, Set<String> queries, long afterUs, Snapshot snapshot) {
+    HttpServerResponse response = call.response();
+    WatchStream stream = new WatchStream(new ResponseSocket(response), clock, afterUs);
+    streams.add(call.owner(), stream, queries);
+    response
+        .setChunked(true)
+        .putHeader(HttpHeaders.CONTENT_TYPE, "text/event-stream")
+        .putHeader(HttpHeaders.CACHE_CONTROL, "no-store")
+        // Without this, an nginx in front would hold answers back until they had expired.
+        .putHeader("X-Accel-Buffering", "no")
+        .closeHandler(closed -> streams.remove(stream));
+    stream.offerHeartbeat(Event.heartbeat(clock.nowUs(), snapshot.problem() == null));
+    for (Answer answer : snapshot.answers()) {
+      if (Snapshot.wasPublished(answer)) {
+        stream.offerState(answer.query(), Event.answer(answer));
+      }
+    }
+    stream.flush();
+  }
+
+  private record ResponseSocket(HttpServerResponse response) implements WatchStream.Socket {
+    @Override
+    public Future<Void> write(Buffer bytes) {
+      return response.write(bytes);
+    }
+
+    @Override
+    public void close() {
+      response.reset();
+    }
+  }
+}

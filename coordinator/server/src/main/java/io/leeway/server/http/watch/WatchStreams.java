@@ -1,0 +1,187 @@
+package io.leeway.server.http.watch;
+
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.AnswerListener;
+import io.leeway.coordinator.answer.Notice;
+import io.leeway.server.http.request.ApiException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/** The open streams, indexed by query. News that nobody watches is not even encoded. */
+public final class WatchStreams implements AnswerListener {
+  private static final int MAX_STREAMS = 10_000;
+
+  /** Each may cost an entry here and one in its stream: about 200 bytes in all. */
+  static final int MAX_SUBSCRIPTIONS = 500_000;
+
+  private record Subscription(String owner, Set<String> queries) {}
+
+  /** Oldest first. */
+  private final Map<WatchStream, Subscription> subscriptions = new LinkedHashMap<>();
+
+  private final Map<String, List<WatchStream>> byQuery = new HashMap<>();
+
+  /** The named queries that exist. The coordinator's thread reads it, and is spared made-up ids. */
+  private final Set<String> answered = ConcurrentHashMap.newKeySet();
+
+  private final List<WatchStream> watchingAll = new ArrayList<>();
+  private final Set<WatchStream> unflushed = new HashSet<>();
+  private int namedQueries;
+  private int queryCount;
+
+  /** Adds a stream. No queries means all. If there is no room, an owner with more may lose some. */
+  void add(String owner, WatchStream stream, Set<String> queries) {
+    while (subscriptions.size() >= MAX_STREAMS) {
+      makeRoom(owner, queries, any -> 1);
+    }
+    while (watched() + sizeOf(queries) > MAX_SUBSCRIPTIONS) {
+      makeRoom(owner, queries, this::sizeOf);
+    }
+    namedQueries += queries.size();
+    subscriptions.put(stream, new Subscription(owner, queries));
+    if (queries.isEmpty()) {
+      watchingAll.add(stream);
+    }
+    queries.forEach(query -> byQuery.computeIfAbsent(query, q -> new ArrayList<>(1)).add(stream));
+  }
+
+  void remove(WatchStream stream) {
+    Subscription removed = subscriptions.remove(stream);
+    Set<String> queries = removed == null ? Set.of() : removed.queries();
+    namedQueries -= queries.size();
+    watchingAll.remove(stream);
+    for (String query : queries) {
+      byQuery.computeIfPresent(
+          query, (q, streams) -> streams.remove(stream) && streams.isEmpty() ? null : streams);
+      if (!byQuery.containsKey(query)) {
+        answered.remove(query);
+      }
+    }
+  }
+
+  /** A watch of all queries grows with their number, so the newest may no longer fit. */
+  void setQueryCount(int count) {
+    queryCount = count;
+    while (watched() > MAX_SUBSCRIPTIONS) {
+      WatchStream newest = watchingAll.get(watchingAll.size() - 1);
+      remove(newest);
+      newest.close();
+    }
+  }
+
+  public int count() {
+    return subscriptions.size();
+  }
+
+  public void closeAll() {
+    List.copyOf(subscriptions.keySet()).forEach(WatchStream::close);
+  }
+
+  void onHeartbeat(Event heartbeat) {
+    subscriptions.keySet().forEach(stream -> stream.offerHeartbeat(heartbeat));
+    unflushed.addAll(subscriptions.keySet());
+    flush();
+  }
+
+  /** Any thread may ask. A watch of all queries favours none. */
+  @Override
+  public Stream<String> watchedQueries() {
+    return answered.stream();
+  }
+
+  @Override
+  public void onAnswers(List<Answer> answers) {
+    for (Answer answer : answers) {
+      List<WatchStream> watchers = watchersOf(answer.query());
+      if (!watchers.isEmpty()) {
+        offerState(watchers, answer.query(), Event.answer(answer));
+      }
+      if (byQuery.containsKey(answer.query())) {
+        answered.add(answer.query());
+      }
+    }
+    flush();
+  }
+
+  @Override
+  public void onNotice(Notice notice) {
+    List<WatchStream> watchers = watchersOf(notice.query());
+    if (!watchers.isEmpty()) {
+      Event event = Event.notice(notice);
+      watchers.forEach(stream -> stream.offerNotice(event));
+      unflushed.addAll(watchers);
+      flush();
+    }
+  }
+
+  @Override
+  public void onDeleted(String query) {
+    answered.remove(query);
+    List<WatchStream> watchers = watchersOf(query);
+    if (!watchers.isEmpty()) {
+      offerState(watchers, query, Event.deleted(query));
+      flush();
+    }
+  }
+
+  /**
+   * Closes the newest stream of the owner that has most, if that is more than this one asks for.
+   */
+  private void makeRoom(String owner, Set<String> queries, ToLongFunction<Set<String>> cost) {
+    Map<String, Long> shares = new HashMap<>();
+    Map<String, WatchStream> newest = new HashMap<>();
+    subscriptions.forEach(
+        (stream, subscription) -> {
+          shares.merge(subscription.owner(), cost.applyAsLong(subscription.queries()), Long::sum);
+          newest.put(subscription.owner(), stream);
+        });
+    long wanted = shares.merge(owner, cost.applyAsLong(queries), Long::sum);
+    Map.Entry<String, Long> largest =
+        Collections.max(shares.entrySet(), Map.Entry.comparingByValue());
+    if (largest.getValue() <= wanted) {
+      throw ApiException.unavailable("this coordinator serves as many watches as it can");
+    }
+    WatchStream evicted = Objects.requireNonNull(newest.get(largest.getKey()));
+    remove(evicted);
+    evicted.close();
+  }
+
+  private long sizeOf(Set<String> queries) {
+    return queries.isEmpty() ? queryCount : queries.size();
+  }
+
+  private long watched() {
+    return namedQueries + (long) watchingAll.size() * queryCount;
+  }
+
+  /** A copy, because an offer can close a stream and so remove it. */
+  private List<WatchStream> watchersOf(String query) {
+    List<WatchStream> named = byQuery.getOrDefault(query, List.of());
+    if (watchingAll.isEmpty()) {
+      return List.copyOf(named);
+    }
+    List<WatchStream> watchers = new ArrayList<>(watchingAll);
+    watchers.addAll(named);
+    return watchers;
+  }
+
+  private void offerState(List<WatchStream> watchers, String query, Event event) {
+    watchers.forEach(stream -> stream.offerState(query, event));
+    unflushed.addAll(watchers);
+  }
+
+  private void flush() {
+    unflushed.forEach(WatchStream::flush);
+    unflushed.clear();
+  }
+}

@@ -1,0 +1,66 @@
+package io.leeway.server.http.request;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FairQueueTest {
+  private final List<String> started = new ArrayList<>();
+  private final Deque<Promise<Void>> running = new ArrayDeque<>();
+
+  @Test
+  void ownersTakeTurns() {
+    FairQueue queue = new FairQueue(1, Runnable::run);
+    List.of("a", "a", "a", "b").forEach(owner -> submit(queue, owner, 0));
+    while (!running.isEmpty()) {
+      running.remove().complete();
+    }
+
+    assertThat(started).containsExactly("a", "b", "a", "a");
+  }
+
+  @Test
+  void oneOwnerTakesNeitherEverySlotNorAllTheRoom() {
+    FairQueue queue = new FairQueue(2, Runnable::run);
+    long third = FairQueue.MAX_BYTES_PER_OWNER / 3;
+    submit(queue, "a", third);
+    submit(queue, "a", third);
+
+    assertThat(submit(queue, "a", third).failed()).isTrue();
+    assertThat(submit(queue, "b", third).failed()).isFalse();
+    assertThat(started).containsExactly("a", "b");
+  }
+
+  @Test
+  void workThatThrowsGivesUpItsSlot() {
+    FairQueue queue = new FairQueue(1, Runnable::run);
+    Future<Void> failed =
+        queue.submit(
+            "a",
+            0,
+            () -> {
+              throw ApiException.badRequest("no");
+            });
+    submit(queue, "a", 0);
+
+    assertThat(failed.cause()).hasMessage("no");
+    assertThat(started).containsExactly("a");
+  }
+
+  private Future<Void> submit(FairQueue queue, String owner, long bodyBytes) {
+    return queue.submit(
+        owner,
+        bodyBytes,
+        () -> {
+          started.add(owner);
+          running.add(Promise.promise());
+          return running.getLast().future();
+        });
+  }
+}

@@ -1,0 +1,222 @@
+package io.leeway.server.http.watch;
+
+import static io.leeway.server.http.watch.Answers.bounded;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Notice;
+import io.leeway.protocol.time.TimeInterval;
+import io.leeway.server.http.gateway.AnswerFeed;
+import io.leeway.server.http.request.ApiClock;
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
+import io.vertx.core.buffer.Buffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class WatchStreamsTest {
+  private static final Pattern ANSWER =
+      Pattern.compile("query\":\"(\\w+)\".*timestamp_us\":(\\d+)");
+
+  private final ManualClock time = new ManualClock();
+  private final ApiClock clock = new ApiClock(time);
+  private final WatchStreams streams = new WatchStreams();
+
+  @Test
+  void writesABatchOnceWithOnlyWhatIsWatched() {
+    Client client = new Client(0, "a", "c");
+    streams.onAnswers(List.of(bounded("a", 10), bounded("b", 11), bounded("c", 9)));
+
+    assertThat(client.writes)
+        .containsExactly(
+            """
+            id: 10
+            event: answer
+            data: {"query":"a","revision":7,"status":"bounded","timestamp_us":10,\
+            "expires_us":3000010,"lo":1.0,"hi":2.5,"allowed_width":2.0,"members":3,"missing":0}
+
+            event: answer
+            data: {"query":"c","revision":7,"status":"bounded","timestamp_us":9,\
+            "expires_us":3000009,"lo":1.0,"hi":2.5,"allowed_width":2.0,"members":3,"missing":0}
+
+            """);
+  }
+
+  @Test
+  void aSlowClientGetsOnlyTheNewestAndDelaysNobody() {
+    Client slow = new Client(0).stall();
+    Client quick = new Client(0);
+    for (int timestampUs = 1; timestampUs <= 4; timestampUs++) {
+      streams.onAnswers(List.of(bounded("a", timestampUs)));
+    }
+    assertThat(quick.answers()).containsExactly("a@1", "a@2", "a@3", "a@4");
+
+    slow.catchUp();
+    assertThat(slow.answers()).containsExactly("a@1", "a@4");
+  }
+
+  @Test
+  void dropsAnAnswerThatExpiredBehindASlowSocket() {
+    Client slow = new Client(0).stall();
+    streams.onHeartbeat(Event.heartbeat(0, true));
+    streams.onAnswers(List.of(bounded("old", 10), bounded("new", 11)));
+    time.advance(Answers.SHELF_LIFE_US + 10);
+    slow.catchUp();
+
+    assertThat(slow.answers()).containsExactly("new@11");
+  }
+
+  @Test
+  void dropsAnExpiredAnswerWhicheverClockShowsIt() {
+    Client client = new Client(0);
+    time.monotonicUs = 2 * Answers.SHELF_LIFE_US;
+    streams.onAnswers(List.of(bounded("a", 1)));
+    time.wallUs = time.monotonicUs;
+    time.monotonicUs = 0;
+    streams.onAnswers(List.of(bounded("a", 2)));
+
+    assertThat(client.writes).isEmpty();
+  }
+
+  @Test
+  void resumesWithNothingOlder() {
+    Client client = new Client(10);
+    streams.onAnswers(List.of(bounded("a", 9), bounded("b", 10)));
+    streams.onDeleted("a");
+
+    assertThat(client.answers()).containsExactly("b@10");
+    assertThat(client.writes).endsWith("event: deleted\ndata: {\"query\":\"a\"}\n\n");
+  }
+
+  @Test
+  void aHeartbeatOvertakesALongBacklog() {
+    Client slow = new Client(0).stall();
+    streams.onAnswers(IntStream.range(0, 5_000).mapToObj(i -> bounded("q" + i, 1)).toList());
+    streams.onHeartbeat(Event.heartbeat(5, true));
+    assertThat(slow.writes).hasSize(1);
+
+    slow.catchUp();
+    assertThat(slow.writes.get(1)).startsWith("event: heartbeat");
+    assertThat(slow.writes).allMatch(write -> write.length() < 2 * WatchStream.PIECE_BYTES);
+    assertThat(slow.answers()).hasSize(5_000);
+  }
+
+  @Test
+  void keepsOnlyTheLatestNoticesForASlowClient() {
+    Client slow = new Client(0).stall();
+    for (int i = 1; i <= 1_000; i++) {
+      streams.onNotice(
+          new Notice("a", new TreeMap<>(), "s", new TimeInterval(1, 2), true, i, false));
+    }
+    slow.catchUp();
+
+    assertThat(slow.writes.get(1).split("\n\n"))
+        .hasSize(WatchStream.MAX_NOTICES)
+        .endsWith(
+            "event: notice\ndata: {\"query\":\"a\",\"source\":\"s\",\"from_us\":1,\"until_us\":2,"
+                + "\"lo\":1000.0}");
+  }
+
+  @Test
+  void servesOnlyAsManyWatchesAsFit() {
+    Client older = new Client(0);
+    Client newer = new Client(0);
+    streams.setQueryCount(WatchStreams.MAX_SUBSCRIPTIONS);
+    assertThat(List.of(older.closed, newer.closed)).containsExactly(false, true);
+    assertThatThrownBy(() -> new Client(0, "a")).hasMessageContaining("try another coordinator");
+
+    older.stream.close();
+    assertThat(new Client(0, "a").closed).isFalse();
+  }
+
+  @Test
+  void aTokenThatTakesAllTheRoomGivesWayToAnother() {
+    streams.setQueryCount(WatchStreams.MAX_SUBSCRIPTIONS / 2);
+    Client older = new Client("greedy", 0);
+    Client newer = new Client("greedy", 0);
+
+    Client bystander = new Client("bystander", 0, "a");
+
+    assertThat(List.of(older.closed, newer.closed, bystander.closed))
+        .containsExactly(false, true, false);
+    assertThatThrownBy(() -> new Client("greedy", 0)).hasMessageContaining("as many watches");
+  }
+
+  @Test
+  void theCoordinatorIsToldOnlyOfWatchedQueriesThatExist() {
+    Client client = new Client(0, "a", "made up");
+    streams.onAnswers(List.of(bounded("a", 1), bounded("b", 1)));
+    assertThat(streams.watchedQueries()).containsExactly("a");
+
+    client.close();
+    assertThat(streams.watchedQueries()).isEmpty();
+  }
+
+  @Test
+  void aFeedThatFallsBehindEndsTheStreamsRatherThanGrow() {
+    Client client = new Client(0, "a");
+    List<Runnable> stuckLoop = new ArrayList<>();
+    AnswerFeed feed = new AnswerFeed(stuckLoop::add, List.of(streams), streams::closeAll);
+    List<Answer> batch = Collections.nCopies(AnswerFeed.MAX_BACKLOG, bounded("b", 1));
+    for (int i = 0; i < 10; i++) {
+      feed.onAnswers(batch);
+    }
+    assertThat(stuckLoop).hasSize(2);
+
+    stuckLoop.forEach(Runnable::run);
+    assertThat(client.closed).isTrue();
+  }
+
+  private final class Client implements WatchStream.Socket {
+    final List<String> writes = new ArrayList<>();
+    final WatchStream stream;
+    Promise<Void> room = Promise.promise();
+    boolean closed;
+
+    Client(long afterUs, String... queries) {
+      this("", afterUs, queries);
+    }
+
+    Client(String owner, long afterUs, String... queries) {
+      room.complete();
+      stream = new WatchStream(this, clock, afterUs);
+      streams.add(owner, stream, Set.of(queries));
+    }
+
+    Client stall() {
+      room = Promise.promise();
+      return this;
+    }
+
+    void catchUp() {
+      room.complete();
+    }
+
+    List<String> answers() {
+      return ANSWER
+          .matcher(String.join("", writes))
+          .results()
+          .map(answer -> answer.group(1) + "@" + answer.group(2))
+          .toList();
+    }
+
+    @Override
+    public Future<Void> write(Buffer bytes) {
+      writes.add(bytes.toString());
+      return room.future();
+    }
+
+    @Override
+    public void close() {
+      closed = true;
+      streams.remove(stream);
+    }
+  }
+}
