@@ -1,13 +1,20 @@
 package io.leeway.cli;
 
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noFields;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.leeway.agent.Source;
 import io.leeway.protocol.time.Clock;
+import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 
@@ -93,6 +100,24 @@ class ArchitectureTest {
         .callMethod(Instant.class, "now")
         .orShould()
         .callMethod(Math.class, "random")
+        .check(LEEWAY);
+  }
+
+  /** A wait belongs in the class of its phase, beside the inequalities that it must keep. */
+  @Test
+  void everyWaitOfTheProtocolIsInTheTimetable() {
+    noFields()
+        .that()
+        .areDeclaredInClassesThat(
+            resideInAnyPackage(CORE)
+                .and(not(resideInAPackage("io.leeway.model..")))
+                .or(equivalentTo(Source.class)))
+        .and()
+        .areStatic()
+        .should()
+        .haveNameMatching(".*_(NS|US|MS|S|SECONDS)")
+        .orShould()
+        .haveRawType(Duration.class)
         .check(LEEWAY);
   }
 

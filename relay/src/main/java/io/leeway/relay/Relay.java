@@ -29,6 +29,9 @@ import io.leeway.protocol.datagram.ReportRequest;
 import io.leeway.protocol.datagram.StandbyReply;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.ClockSync;
+import io.leeway.protocol.time.ClockTimes;
+import io.leeway.protocol.time.NoticeTimes;
+import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.StateMachine;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.wire.WireReader;
@@ -45,13 +48,6 @@ import org.jspecify.annotations.Nullable;
  * and only sends on those that report to it.
  */
 public final class Relay implements StateMachine, Link.Listener {
-  /** Applications and addresses are passed on in batches this far apart. */
-  private static final long PAPERWORK_US = 200_000;
-
-  /** A lone alarm is passed on at once, and those in a surge in batches this far apart. */
-  private static final long ALARM_BATCH_US = 60_000;
-
-  private static final long TIME_RETRY_US = 200_000;
 
   private final String zone;
   private final Clock clock;
@@ -86,7 +82,7 @@ public final class Relay implements StateMachine, Link.Listener {
     this.uplink = new Uplink(config, dialer, random);
     this.collectors = new ReportCollectors(clock, port);
     this.paperworkDoneAtUs = clock.monotonicUs();
-    this.spikesSentAtUs = clock.monotonicUs() - ALARM_BATCH_US;
+    this.spikesSentAtUs = clock.monotonicUs() - NoticeTimes.ALARM_BATCH_US;
   }
 
   public void onDatagram(InetSocketAddress from, Datagram datagram) {
@@ -308,7 +304,7 @@ public final class Relay implements StateMachine, Link.Listener {
   }
 
   private void schedulePaperwork(long nowUs) {
-    paperworkAtUs = Math.min(paperworkAtUs, nowUs + PAPERWORK_US);
+    paperworkAtUs = Math.min(paperworkAtUs, nowUs + ReportTimes.ROSTER_BATCH_US);
   }
 
   private long pollPaperwork(long nowUs) {
@@ -333,12 +329,12 @@ public final class Relay implements StateMachine, Link.Listener {
   }
 
   private long pollSpikes(long nowUs) {
-    if (!spikes.isEmpty() && nowUs >= spikesSentAtUs + ALARM_BATCH_US) {
+    if (!spikes.isEmpty() && nowUs >= spikesSentAtUs + NoticeTimes.ALARM_BATCH_US) {
       uplink.send(new Spikes(List.copyOf(spikes)));
       spikes.clear();
       spikesSentAtUs = nowUs;
     }
-    return spikes.isEmpty() ? Long.MAX_VALUE : spikesSentAtUs + ALARM_BATCH_US;
+    return spikes.isEmpty() ? Long.MAX_VALUE : spikesSentAtUs + NoticeTimes.ALARM_BATCH_US;
   }
 
   /**
@@ -347,7 +343,7 @@ public final class Relay implements StateMachine, Link.Listener {
    */
   private long pollPulse(@Nullable TimeFix now, long nowUs) {
     if (now == null) {
-      pulseAtUs = Math.min(pulseAtUs, pulsedAtUs + TIME_RETRY_US);
+      pulseAtUs = Math.min(pulseAtUs, pulsedAtUs + ClockTimes.RELAY_RETRY_US);
     }
     if (nowUs < pulseAtUs) {
       return pulseAtUs;
@@ -357,7 +353,7 @@ public final class Relay implements StateMachine, Link.Listener {
       pulsedAtUs = nowUs;
     }
     if (now == null || assignment == null) {
-      pulseAtUs = nowUs + TIME_RETRY_US;
+      pulseAtUs = nowUs + ClockTimes.RELAY_RETRY_US;
     } else {
       pulseAtUs = now.monotonicAfter(assignment.timetable().beatAfter(now.time().latestUs()));
     }

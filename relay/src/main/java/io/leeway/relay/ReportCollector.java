@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.Probe;
 import io.leeway.link.evidence.Digest;
-import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.time.ReportTimes;
 import io.leeway.relay.evidence.InstantSamples;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -18,13 +18,6 @@ import org.jspecify.annotations.Nullable;
  * digest is due. It outlives a session, so a new coordinator can be told without asking anyone.
  */
 final class ReportCollector {
-  /** Reports are overdue when their time is up and none has come for this long. */
-  private static final long LULL_US = 15_000;
-
-  private static final long ASK_AGAIN_US = 25_000;
-
-  /** Then stragglers are asked for, and the rest digested, even if reports are still coming. */
-  private static final long PATIENCE_US = 120_000;
 
   /**
    * If more than one in so many is overdue, they are more likely slow than lost, and asking would
@@ -33,15 +26,6 @@ final class ReportCollector {
   private static final int CROWD_SHARE = 8;
 
   private static final int SMALLEST_CROWD = 8;
-
-  /** Late reports are passed on in batches this far apart. */
-  private static final long SUPPLEMENT_US = 40_000;
-
-  /** Soon enough for the news that a source is missing to arrive before the verdict. */
-  private static final long GIVE_UP_US = 350_000;
-
-  /** But a zone with a late slot gets this long after it. */
-  private static final long SHORTEST_WAIT_US = 130_000;
 
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -91,9 +75,9 @@ final class ReportCollector {
     BitSet all = new BitSet();
     all.set(0, current.roster().size());
     long delayUs = current.slots().delayUs();
-    slotsEndAtUs = atUs + delayUs + Timetable.SPREAD_US;
+    slotsEndAtUs = atUs + delayUs + ReportTimes.SPREAD_US;
     expect(current, all, delayUs + lagUs, nowUs);
-    askAtUs = Math.max(nowUs, slotsEndAtUs + LULL_US);
+    askAtUs = Math.max(nowUs, slotsEndAtUs + ReportTimes.SITE_ROUND_TRIP_US);
     if (page.present().equals(all)) {
       digestAtUs = nowUs;
     }
@@ -113,7 +97,7 @@ final class ReportCollector {
     added.and(outstanding);
     added.stream().forEach(source -> asker.ask(current.roster().get(source), instantUs, true));
     askedOnce = true;
-    askAtUs = outstanding.isEmpty() ? NEVER : Math.max(nowUs, slotsEndAtUs) + ASK_AGAIN_US;
+    askAtUs = outstanding.isEmpty() ? NEVER : Math.max(nowUs, slotsEndAtUs) + ReportTimes.RETRY_US;
     digestAtUs = outstanding.isEmpty() ? nowUs : digestAtUs;
   }
 
@@ -144,10 +128,11 @@ final class ReportCollector {
       gatheredAtUs = nowUs;
     }
     if (!askedOnce && askAtUs != NEVER) {
-      askAtUs = Math.max(askAtUs, Math.min(nowUs + LULL_US, patientUntilUs));
+      askAtUs = Math.max(askAtUs, Math.min(nowUs + ReportTimes.SITE_ROUND_TRIP_US, patientUntilUs));
     }
     boolean last = outstanding.isEmpty() && (askedOnce || page.present().equals(page.expected()));
-    long batchUs = Math.max(digestedAtUs + SUPPLEMENT_US, last ? nowUs : patientUntilUs);
+    long batchUs =
+        Math.max(digestedAtUs + ReportTimes.SUPPLEMENT_US, last ? nowUs : patientUntilUs);
     digestAtUs = Math.min(digestAtUs, last && wasAwaited(nowUs) ? nowUs : batchUs);
   }
 
@@ -155,7 +140,7 @@ final class ReportCollector {
   void giveUpOn(SourceState state) {
     if (session != null && state.position() >= 0) {
       outstanding.clear(state.position());
-      digestAtUs = Math.min(digestAtUs, digestedAtUs + SUPPLEMENT_US);
+      digestAtUs = Math.min(digestAtUs, digestedAtUs + ReportTimes.SUPPLEMENT_US);
     }
   }
 
@@ -175,7 +160,7 @@ final class ReportCollector {
   /** Asks and digests what is due, and returns when something next will be. */
   long advance(long nowUs, Requester asker, Consumer<Digest> uplink) {
     if (nowUs >= askAtUs && !askedOnce && nowUs < patientUntilUs && isCrowdOverdue()) {
-      askAtUs = Math.min(nowUs + LULL_US, patientUntilUs);
+      askAtUs = Math.min(nowUs + ReportTimes.SITE_ROUND_TRIP_US, patientUntilUs);
     }
     if (session != null && nowUs >= askAtUs) {
       askAgain(session, nowUs, asker);
@@ -201,12 +186,16 @@ final class ReportCollector {
       page = new InstantSamples(current.roster().size());
       outstanding.clear();
       askedOnce = false;
-      digestedAtUs = nowUs - SUPPLEMENT_US;
+      digestedAtUs = nowUs - ReportTimes.SUPPLEMENT_US;
     }
     long openedAtUs = Math.max(nowUs, atUs);
-    giveUpAtUs = Math.max(openedAtUs + GIVE_UP_US, slotsEndAtUs + SHORTEST_WAIT_US);
+    giveUpAtUs =
+        Math.max(
+            openedAtUs + ReportTimes.GIVE_UP_US, slotsEndAtUs + ReportTimes.SHORTEST_ASKING_US);
     patientUntilUs =
-        Math.min(giveUpAtUs - ASK_AGAIN_US, Math.max(openedAtUs, atUs + lateByUs) + PATIENCE_US);
+        Math.min(
+            giveUpAtUs - ReportTimes.RETRY_US,
+            Math.max(openedAtUs, atUs + lateByUs) + ReportTimes.FIRST_DIGEST_US);
     page.expected().or(sources);
     for (int source = sources.nextSetBit(0); source >= 0; source = sources.nextSetBit(source + 1)) {
       SourceState state = current.roster().get(source);
@@ -241,7 +230,7 @@ final class ReportCollector {
       }
     }
     askedOnce = true;
-    askAtUs = outstanding.isEmpty() ? NEVER : nowUs + ASK_AGAIN_US;
+    askAtUs = outstanding.isEmpty() ? NEVER : nowUs + ReportTimes.RETRY_US;
     if (outstanding.isEmpty() && anyWasAwaited) {
       digestAtUs = nowUs;
     }

@@ -6,7 +6,9 @@ import io.leeway.link.evidence.Digest;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.ReportRequest;
+import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.time.TokenBucket;
@@ -53,7 +55,7 @@ final class ReportCollectors implements ReportCollector.Requester {
     int perBeat = next.roster().size() + SPARE_ASKS;
     askBudget = new TokenBucket(2.0 * perBeat, perBeat * 1e6 / timetable.beatUs(), nowUs);
     ReportCollector beat = calls.get(beatUs);
-    if (beat != null && nowUs < beat.atUs() + Timetable.DEADLINE_US) {
+    if (beat != null && nowUs < beat.atUs() + AnswerTimes.DEADLINE_US) {
       beat.expectAll(next, lagUs, nowUs);
     }
   }
@@ -97,7 +99,7 @@ final class ReportCollectors implements ReportCollector.Requester {
             && now.monotonicUs() - call.atUs()
                 > timetable.leaseUs()
                     - timetable.beatUs()
-                    + Timetable.SPREAD_US
+                    + ReportTimes.SPREAD_US
                     + session.slots().delayUs();
     if (leasesRanOut) {
       call.retell(session, poll.sources(), now.monotonicUs());
@@ -146,7 +148,7 @@ final class ReportCollectors implements ReportCollector.Requester {
       lagUs = last == null ? 0 : last.lagUs();
       beatUs = latestBeatUs;
       ReportCollector call = call(beatUs, now);
-      if (session != null && now.monotonicUs() < call.atUs() + Timetable.DEADLINE_US) {
+      if (session != null && now.monotonicUs() < call.atUs() + AnswerTimes.DEADLINE_US) {
         call.expectAll(session, lagUs, now.monotonicUs());
       }
     }

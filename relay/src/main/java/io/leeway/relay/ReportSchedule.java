@@ -1,6 +1,6 @@
 package io.leeway.relay;
 
-import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.time.ReportTimes;
 
 /**
  * When, after a beat, each of a zone's sources reports. A zone's reports come close together, no
@@ -8,7 +8,6 @@ import io.leeway.protocol.time.Timetable;
  * and taken in while other zones are still reporting, and not all at once at the end.
  */
 record ReportSchedule(long startUs, long windowUs) {
-  private static final long GAP_US = 50;
 
   /** A zone that is still filling up gets room for the sources to come. */
   private static final int FEWEST_SLOTS = 100;
@@ -17,7 +16,8 @@ record ReportSchedule(long startUs, long windowUs) {
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
   static ReportSchedule of(String zone, int size, long spreadUs) {
-    long windowUs = Math.min(Timetable.SPREAD_US, Math.max(FEWEST_SLOTS, size) * GAP_US);
+    long windowUs =
+        Math.min(ReportTimes.SPREAD_US, Math.max(FEWEST_SLOTS, size) * ReportTimes.SLOT_GAP_US);
     return new ReportSchedule(scatter(zone, spreadUs - windowUs + 1), windowUs);
   }
 
@@ -28,7 +28,7 @@ record ReportSchedule(long startUs, long windowUs) {
 
   /** How much later the zone's timetable runs than it would with the usual spread. */
   long delayUs() {
-    return Math.max(0, startUs + windowUs - Timetable.SPREAD_US);
+    return Math.max(0, startUs + windowUs - ReportTimes.SPREAD_US);
   }
 
   /** In proportion, so that a name keeps its place among the others when the length changes. */

@@ -3,9 +3,9 @@ package io.leeway.relay;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.Frame;
-import io.leeway.link.Heartbeat;
 import io.leeway.link.Link;
 import io.leeway.link.RelayHello;
+import io.leeway.protocol.time.LivenessTimes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,12 +19,6 @@ import org.slf4j.LoggerFactory;
 /** A relay's one link to a coordinator, and the search for another when it fails. */
 final class Uplink {
   private static final Logger LOG = LoggerFactory.getLogger(Uplink.class);
-
-  /** Three heartbeats and a little more. */
-  private static final long SILENCE_US = 3 * Heartbeat.INTERVAL_US + 50_000;
-
-  /** Enough for a connection, a handshake and a reply between continents. */
-  private static final long FIRST_REPLY_US = 700_000;
 
   /**
    * After this many links have timed out, the trouble is not one dead coordinator but more likely a
@@ -43,9 +37,6 @@ final class Uplink {
    * would take over, and the reports that the other holds would be lost.
    */
   private static final int STANDBY_FAILURES_TO_REPORT = 5;
-
-  private static final long FIRST_RETRY_US = 10_000;
-  private static final long LAST_RETRY_US = 250_000;
 
   /** One link, from the moment it is dialled. */
   private static final class Attempt {
@@ -83,7 +74,7 @@ final class Uplink {
   private int ownerFailures;
 
   private long deadlineUs = Long.MIN_VALUE;
-  private long retryUs = FIRST_RETRY_US;
+  private long retryUs = LivenessTimes.SHORTEST_REDIAL_US;
   private int timeouts;
 
   Uplink(RelayConfig config, Link.Dialer dialer, RandomGenerator random) {
@@ -108,7 +99,7 @@ final class Uplink {
   void onHeard(long nowUs) {
     Attempt heard = requireNonNull(attempt);
     heard.answered = true;
-    deadlineUs = nowUs + SILENCE_US;
+    deadlineUs = nowUs + LivenessTimes.UPLINK_SILENCE_US;
     if (heard.address.equals(owner)) {
       ownerFailures = 0;
     }
@@ -121,7 +112,7 @@ final class Uplink {
     owner = assigned.address;
     ownerFailures = 0;
     timeouts = 0;
-    retryUs = FIRST_RETRY_US;
+    retryUs = LivenessTimes.SHORTEST_REDIAL_US;
   }
 
   void learn(List<String> coordinators) {
@@ -162,11 +153,11 @@ final class Uplink {
       ownerFailures++;
     }
     // Only attempts that fail quickly need slowing down. A pause after others prolongs an outage.
-    if (nowUs - ended.dialledAtUs > LAST_RETRY_US) {
-      retryUs = FIRST_RETRY_US;
+    if (nowUs - ended.dialledAtUs > LivenessTimes.LONGEST_REDIAL_US) {
+      retryUs = LivenessTimes.SHORTEST_REDIAL_US;
     }
     deadlineUs = nowUs + random.nextLong(retryUs);
-    retryUs = Math.min(2 * retryUs, LAST_RETRY_US);
+    retryUs = Math.min(2 * retryUs, LivenessTimes.LONGEST_REDIAL_US);
   }
 
   /** Dials if it is time to, and says whether it did. */
@@ -186,7 +177,7 @@ final class Uplink {
     String unreachable = ownerFailures >= toReport ? owner : "";
     send(new RelayHello(config.zone(), config.id(), wasActive, unreachable));
 
-    deadlineUs = nowUs + (FIRST_REPLY_US << Math.max(0, timeouts - HASTY_TIMEOUTS));
+    deadlineUs = nowUs + (LivenessTimes.FIRST_REPLY_US << Math.max(0, timeouts - HASTY_TIMEOUTS));
     return true;
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leeway.link.Assignment;
 import io.leeway.link.Assignment.Enrolled;
 import io.leeway.protocol.datagram.Hello;
+import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.relay.SourceState.Incarnation;
 import java.util.ArrayList;
@@ -51,17 +52,17 @@ class LateReportsTest {
     advance(400 * MS);
 
     assertThat(asked).isEmpty();
-    assertThat(call.lagUs()).isEqualTo(200 * MS - Timetable.SPREAD_US);
+    assertThat(call.lagUs()).isEqualTo(200 * MS - ReportTimes.SPREAD_US);
   }
 
   private void open(long lagUs) {
     List<Enrolled> sources =
         IntStream.range(0, SOURCES).mapToObj(source -> new Enrolled("s" + source, 0)).toList();
     Assignment terms =
-        new Assignment(1, true, Timetable.DEFAULT, Timetable.SPREAD_US, List.of(), sources);
+        new Assignment(1, true, Timetable.DEFAULT, ReportTimes.SPREAD_US, List.of(), sources);
     sourceTable.assign(sources, 0);
     sourceTable.roster().forEach(state -> state.await(0, Timetable.DEFAULT));
-    ReportSchedule slots = ReportSchedule.of("z", SOURCES, Timetable.SPREAD_US);
+    ReportSchedule slots = ReportSchedule.of("z", SOURCES, ReportTimes.SPREAD_US);
     call.expectAll(
         new Session(terms, sourceTable.roster(), slots, new DigestBuilder(terms)), lagUs, 0);
   }

@@ -1,5 +1,6 @@
 package io.leeway.agent;
 
+import io.leeway.protocol.time.NoticeTimes;
 import io.leeway.protocol.time.TokenBucket;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,8 +10,6 @@ import java.util.List;
  * report.
  */
 final class AlarmBudget {
-  /** The least time between two alarms. In a traffic surge, many gauges trip at every sample. */
-  private static final long GAP_US = 1_000_000;
 
   /** The long-run rate for the whole source: an eighth of the rate of its reports. */
   private static final double ALARMS_PER_SECOND = 1 / 15.0;
@@ -26,11 +25,11 @@ final class AlarmBudget {
     for (int gauge = 0; gauge < gauges; gauge++) {
       buckets.add(new TokenBucket(BURST, ALARMS_PER_SECOND / gauges, nowUs));
     }
-    lastAlarmUs = nowUs - GAP_US;
+    lastAlarmUs = nowUs - NoticeTimes.ALARM_GAP_US;
   }
 
   boolean tryTake(int gauge, long nowUs) {
-    if (nowUs - lastAlarmUs < GAP_US || !buckets.get(gauge).tryTake(nowUs)) {
+    if (nowUs - lastAlarmUs < NoticeTimes.ALARM_GAP_US || !buckets.get(gauge).tryTake(nowUs)) {
       return false;
     }
     lastAlarmUs = nowUs;

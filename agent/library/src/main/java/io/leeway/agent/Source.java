@@ -12,6 +12,8 @@ import io.leeway.protocol.datagram.ReportRequest;
 import io.leeway.protocol.datagram.StandbyReply;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.ClockSync;
+import io.leeway.protocol.time.ClockTimes;
+import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.StateMachine;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TimeInterval;
@@ -29,38 +31,9 @@ import java.util.random.RandomGenerator;
  * one that is overdue, and the source reports to whichever relay last spoke to it.
  */
 public final class Source implements StateMachine {
-  private static final long FIRST_HELLO_RETRY_US = 50_000;
-  private static final long LAST_HELLO_RETRY_US = 1_000_000;
-
-  /** The time is checked about this often even if nothing suggests that it is needed. */
-  private static final long TIME_CHECK_US = 55_000_000;
-
-  /** It is checked sooner if its uncertainty has grown this far beyond the usual. */
-  private static final long TOLERABLE_DRIFT_US = 8_000;
-
-  /**
-   * Above this uncertainty, as after one slow round trip, checks are more frequent in proportion.
-   */
-  private static final long LARGE_UNCERTAINTY_US = 25_000;
-
-  /**
-   * Each round trip may raise the usual uncertainty only by this plus a quarter, so that one slow
-   * round trip does not stop the agent from asking again.
-   */
-  private static final long USUAL_UNCERTAINTY_STEP_US = 2_000;
 
   /** After this many unanswered requests for the time, the other relays are tried too. */
   private static final int UNANSWERED_BEATS_LIMIT = 3;
-
-  /** A request this soon after the report that it asks for has crossed it on the way. */
-  private static final long CROSSING_US = 15_000;
-
-  /**
-   * The wall clock is checked for steps between this and three times this long before each beat. A
-   * step found only at the beat would cost a round trip when the relay is busiest, and many hosts
-   * are often stepped at once.
-   */
-  private static final long LOOK_AHEAD_US = 120_000;
 
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -86,7 +59,7 @@ public final class Source implements StateMachine {
   private long reportedForUs = NEVER;
   private long reportedAtUs;
   private long nextHelloAtUs;
-  private long helloRetryUs = FIRST_HELLO_RETRY_US;
+  private long helloRetryUs = ClockTimes.SHORTEST_HELLO_RETRY_US;
   private long timeCheckAtUs;
   private long usualUncertaintyUs;
   private int unansweredBeats;
@@ -113,8 +86,9 @@ public final class Source implements StateMachine {
     this.time = new ClockSync(clock, config.clockErrorUs());
     this.alarms = new AlarmBudget(config.gauges().size(), clock.monotonicUs());
     this.incarnation = random.nextLong();
-    this.offsetUs = random.nextLong(Timetable.SPREAD_US);
-    this.lookAheadUs = LOOK_AHEAD_US + Math.floorMod(incarnation, 2 * LOOK_AHEAD_US);
+    this.offsetUs = random.nextLong(ReportTimes.SPREAD_US);
+    this.lookAheadUs =
+        ClockTimes.LOOK_AHEAD_US + Math.floorMod(incarnation, 2 * ClockTimes.LOOK_AHEAD_US);
     this.relay = config.relays().get(0);
     this.nextHelloAtUs = clock.monotonicUs();
     for (int i = 0; i < config.gauges().size(); i++) {
@@ -192,14 +166,18 @@ public final class Source implements StateMachine {
     TimeFix now = time.now();
     if (now != null) {
       // Spread out, so that sources which started together do not all ask together.
-      long delayUs = random.nextLong(TIME_CHECK_US / 2, TIME_CHECK_US * 3 / 2);
+      long delayUs =
+          random.nextLong(ClockTimes.TIME_CHECK_US / 2, ClockTimes.TIME_CHECK_US * 3 / 2);
       long uncertaintyUs = now.time().widthUs();
       usualUncertaintyUs =
-          Math.min(uncertaintyUs, usualUncertaintyUs * 5 / 4 + USUAL_UNCERTAINTY_STEP_US);
+          Math.min(
+              uncertaintyUs, usualUncertaintyUs * 5 / 4 + ClockTimes.USUAL_UNCERTAINTY_STEP_US);
       timeCheckAtUs =
           now.monotonicUs()
-              + delayUs * LARGE_UNCERTAINTY_US / Math.max(LARGE_UNCERTAINTY_US, uncertaintyUs);
-      helloRetryUs = FIRST_HELLO_RETRY_US;
+              + delayUs
+                  * ClockTimes.LARGE_UNCERTAINTY_US
+                  / Math.max(ClockTimes.LARGE_UNCERTAINTY_US, uncertaintyUs);
+      helloRetryUs = ClockTimes.SHORTEST_HELLO_RETRY_US;
       nextHelloAtUs = now.monotonicUs();
       unansweredBeats = 0;
     }
@@ -218,10 +196,11 @@ public final class Source implements StateMachine {
     long nowUs = clock.monotonicUs();
     if (nowUs >= nextHelloAtUs) {
       // After a step of the clock the relay in use is known, so only that one is asked.
-      boolean relayKnown = lastBeatUs != Long.MIN_VALUE && helloRetryUs == FIRST_HELLO_RETRY_US;
+      boolean relayKnown =
+          lastBeatUs != Long.MIN_VALUE && helloRetryUs == ClockTimes.SHORTEST_HELLO_RETRY_US;
       sendHello(relayKnown ? List.of(relay) : config.relays());
       nextHelloAtUs = nowUs + random.nextLong(helloRetryUs, helloRetryUs * 3 / 2);
-      helloRetryUs = Math.min(2 * helloRetryUs, LAST_HELLO_RETRY_US);
+      helloRetryUs = Math.min(2 * helloRetryUs, ClockTimes.LONGEST_HELLO_RETRY_US);
     }
     return nextHelloAtUs;
   }
@@ -264,7 +243,8 @@ public final class Source implements StateMachine {
     if (now.monotonicUs() < dueAtUs) {
       return dueAtUs;
     }
-    if (askedForUs != reportedForUs || now.monotonicUs() - reportedAtUs > CROSSING_US) {
+    if (askedForUs != reportedForUs
+        || now.monotonicUs() - reportedAtUs > ReportTimes.SITE_ROUND_TRIP_US) {
       report(now, askedForUs, false);
     }
     askedForUs = NEVER;
@@ -275,7 +255,7 @@ public final class Source implements StateMachine {
     return leaving
         || !enrolled
         || now.monotonicUs() >= timeCheckAtUs
-        || now.time().widthUs() > usualUncertaintyUs + TOLERABLE_DRIFT_US;
+        || now.time().widthUs() > usualUncertaintyUs + ClockTimes.TOLERABLE_DRIFT_US;
   }
 
   private void report(TimeFix now, long instantUs, boolean wantsTime) {

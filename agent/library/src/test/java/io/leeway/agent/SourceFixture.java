@@ -6,6 +6,7 @@ import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.time.Echo;
+import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.time.Timetable;
 import java.net.InetSocketAddress;
@@ -77,7 +78,14 @@ final class SourceFixture {
     TimeInterval time = new TimeInterval(halfWayUs, halfWayUs);
     Echo echo = new Echo(askedAtUs, clock.monotonicUs - heardAtUs - roundTripUs, time);
     return new Order(
-        "s1", incarnation, echo, timetable, Timetable.SPREAD_US / 2, enrolled, id, List.of(rules));
+        "s1",
+        incarnation,
+        echo,
+        timetable,
+        ReportTimes.SPREAD_US / 2,
+        enrolled,
+        id,
+        List.of(rules));
   }
 
   void deliver(InetSocketAddress from, Datagram datagram) {

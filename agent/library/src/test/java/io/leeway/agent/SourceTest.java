@@ -15,6 +15,7 @@ import io.leeway.protocol.datagram.Reading;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.ReportRequest;
 import io.leeway.protocol.datagram.StandbyReply;
+import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.Timetable;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -59,7 +60,7 @@ class SourceTest {
     fixture.pass(beatUs + 4 * MS - fixture.clock.trueUs);
     assertThat(fixture.take()).isEmpty();
     fixture.load.set(900);
-    fixture.pass(Timetable.SPREAD_US);
+    fixture.pass(ReportTimes.SPREAD_US);
 
     Report report = onlyReport();
     assertThat(report.instantUs()).isEqualTo(beatUs);

@@ -1,6 +1,7 @@
 package io.leeway.link;
 
 import io.leeway.model.metric.Metric;
+import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
@@ -40,7 +41,7 @@ public record Assignment(
         in.unsigned(),
         in.flag(),
         new Timetable(in.unsigned()),
-        Math.max(Timetable.SPREAD_US, Math.min(Timetable.WIDEST_SPREAD_US, in.unsigned())),
+        Math.max(ReportTimes.SPREAD_US, Math.min(ReportTimes.WIDEST_SPREAD_US, in.unsigned())),
         in.list(Metric::read),
         in.list(i -> new Enrolled(i.text(), i.unsigned())));
   }

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * @param coordinators where to turn if this link fails; empty if that has not changed
  */
 public record Heartbeat(@Nullable Echo echo, List<String> coordinators) implements Frame {
-  public static final long INTERVAL_US = 250_000;
 
   @Override
   public void write(WireWriter out) {

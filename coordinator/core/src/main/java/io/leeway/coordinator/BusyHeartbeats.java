@@ -5,6 +5,7 @@ import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.zone.RelayManager;
 import io.leeway.model.roster.Progress;
 import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.WallClock;
 
 /**
@@ -15,8 +16,6 @@ import io.leeway.protocol.time.WallClock;
  * falls silent at once, as it would not if another thread spoke for it.
  */
 final class BusyHeartbeats implements Progress {
-  /** One that takes longer than this to come round to a poll is no use, however hard it works. */
-  private static final long LONGEST_TURN_US = 3_000_000;
 
   private final Clock clock;
   private final WallClock wallClock;
@@ -35,7 +34,7 @@ final class BusyHeartbeats implements Progress {
   }
 
   void onPoll(long nowUs) {
-    silentAtUs = nowUs + LONGEST_TURN_US;
+    silentAtUs = nowUs + LivenessTimes.LONGEST_TURN_US;
   }
 
   @Override

@@ -2,7 +2,7 @@ package io.leeway.coordinator;
 
 import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.protocol.datagram.Names;
-import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.time.ReportTimes;
 
 /**
  * Who a coordinator is.
@@ -26,7 +26,7 @@ public record CoordinatorConfig(
     if (clockErrorUs < 0) {
       throw new IllegalArgumentException("the clock error cannot be negative");
     }
-    if (spreadUs < Timetable.SPREAD_US || spreadUs > Timetable.WIDEST_SPREAD_US) {
+    if (spreadUs < ReportTimes.SPREAD_US || spreadUs > ReportTimes.WIDEST_SPREAD_US) {
       throw new IllegalArgumentException("the spread must be between 50 ms and 350 ms");
     }
   }

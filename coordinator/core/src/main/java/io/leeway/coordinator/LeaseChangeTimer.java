@@ -3,6 +3,7 @@ package io.leeway.coordinator;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command.CompleteLeaseChange;
 import io.leeway.catalog.state.LeaseChange;
+import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.TimeFix;
 
 /**
@@ -10,7 +11,6 @@ import io.leeway.protocol.time.TimeFix;
  * coordinator saw the change, which is after every instant that was answered under the old lease.
  */
 final class LeaseChangeTimer {
-  private static final long RETRY_US = 500_000;
 
   private final CatalogReplica replica;
   private long seenRevision = -1;
@@ -32,7 +32,7 @@ final class LeaseChangeTimer {
     }
     if (now.monotonicUs() >= completeAtUs) {
       replica.propose(new CompleteLeaseChange(change.revision()));
-      completeAtUs = now.monotonicUs() + RETRY_US;
+      completeAtUs = now.monotonicUs() + CatalogTimes.LEASE_CHANGE_RETRY_US;
     }
     return completeAtUs;
   }

@@ -23,8 +23,8 @@ import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.Echo;
+import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.TimeInterval;
-import io.leeway.protocol.time.Timetable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -96,7 +96,7 @@ final class CoordinatorFixture implements Clock, CatalogLog {
   CoordinatorFixture() {
     CoordinatorConfig config =
         new CoordinatorConfig(
-            "a", "a:1", "a:2", MS, Timetable.SPREAD_US, Allocator.POOLED, 512L << 20);
+            "a", "a:1", "a:2", MS, ReportTimes.SPREAD_US, Allocator.POOLED, 512L << 20);
     coordinator =
         new Coordinator(
             config,

@@ -2,6 +2,7 @@ package io.leeway.catalog.state;
 
 import io.leeway.catalog.state.LogEntry.Request;
 import io.leeway.catalog.state.Outcome.Kind;
+import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayDeque;
@@ -14,8 +15,6 @@ import java.util.random.RandomGenerator;
 /** One coordinator's copy of the catalog, and its way of changing it and proving it current. */
 public final class CatalogReplica implements CatalogLog.Listener {
   private static final int MAX_WAITING = 50_000;
-  private static final long PATIENCE_US = 2_000_000;
-  private static final long RETRY_US = 300_000;
 
   /**
    * An entry takes no more writes from clients once it has this much of them. ZooKeeper keeps its
@@ -30,12 +29,6 @@ public final class CatalogReplica implements CatalogLog.Listener {
    * Every coordinator applies an entry in one go, and in a large fleet a put takes a millisecond.
    */
   private static final int MAX_BATCH_WRITES = 500;
-
-  /** Entries that take this long to apply can come faster than they are applied. */
-  private static final long HEAVY_ENTRY_US = 10_000;
-
-  /** One that is behind comes to its next such entry within this, whatever else it has to do. */
-  private static final long BETWEEN_HEAVY_ENTRIES_US = 1_000_000;
 
   private static final Outcome NO_QUORUM =
       Outcome.failed(
@@ -105,7 +98,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
     } else if (waiting.size() >= MAX_WAITING) {
       done.accept(OVERLOADED);
     } else {
-      waiting.add(new Write(request, bytes, clock.monotonicUs() + PATIENCE_US, done));
+      waiting.add(new Write(request, bytes, clock.monotonicUs() + CatalogTimes.GIVE_UP_US, done));
     }
   }
 
@@ -119,7 +112,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
     if (reads.size() >= MAX_WAITING) {
       done.accept(false);
     } else {
-      reads.add(new Read(lastToken + 1, clock.monotonicUs() + PATIENCE_US, done));
+      reads.add(new Read(lastToken + 1, clock.monotonicUs() + CatalogTimes.GIVE_UP_US, done));
     }
   }
 
@@ -135,8 +128,8 @@ public final class CatalogReplica implements CatalogLog.Listener {
   }
 
   private long pollWrites(long nowUs, long stampUs) {
-    if (!inFlight.isEmpty() && nowUs - appendedAtUs < RETRY_US) {
-      return appendedAtUs + RETRY_US;
+    if (!inFlight.isEmpty() && nowUs - appendedAtUs < CatalogTimes.RETRY_US) {
+      return appendedAtUs + CatalogTimes.RETRY_US;
     }
     if (!inFlight.isEmpty() && inFlight.get(0).deadlineUs() <= nowUs) {
       for (int i = inFlight.size() - 1; i >= 0; i--) {
@@ -155,7 +148,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
     appendedAtUs = nowUs;
     List<Request> requests = inFlight.stream().map(Write::request).toList();
     log.append(new LogEntry(ticket, stampUs, requests).encode());
-    return nowUs + RETRY_US;
+    return nowUs + CatalogTimes.RETRY_US;
   }
 
   private void fillBatch() {
@@ -182,11 +175,11 @@ public final class CatalogReplica implements CatalogLog.Listener {
     if (reads.isEmpty()) {
       return Long.MAX_VALUE;
     }
-    if (confirmedToken == lastToken || nowUs - askedAtUs >= RETRY_US) {
+    if (confirmedToken == lastToken || nowUs - askedAtUs >= CatalogTimes.RETRY_US) {
       askedAtUs = nowUs;
       log.confirm(++lastToken);
     }
-    return askedAtUs + RETRY_US;
+    return askedAtUs + CatalogTimes.RETRY_US;
   }
 
   @Override
@@ -205,8 +198,8 @@ public final class CatalogReplica implements CatalogLog.Listener {
       outcomes.add(catalog.apply(request, entry.stampUs()));
       observer.onApplied(request.command());
       long nowUs = clock.monotonicUs();
-      if (nowUs - beganAtUs > HEAVY_ENTRY_US) {
-        busyUntilUs = nowUs + BETWEEN_HEAVY_ENTRIES_US;
+      if (nowUs - beganAtUs > CatalogTimes.HEAVY_ENTRY_US) {
+        busyUntilUs = nowUs + CatalogTimes.CATCHING_UP_US;
       }
       observer.onProgress();
     }

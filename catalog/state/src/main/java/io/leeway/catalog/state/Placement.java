@@ -5,6 +5,7 @@ import io.leeway.catalog.state.Command.Announce;
 import io.leeway.catalog.state.Command.Evict;
 import io.leeway.catalog.state.Outcome.Kind;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
@@ -35,9 +36,6 @@ public final class Placement {
    * started runs uncompiled code, and would miss its first deadline with a full share.
    */
   private static final int EVENING_STEPS = 24;
-
-  /** A coordinator that some zone could not reach is given no other zones for this long. */
-  private static final long AVOIDED_US = 300_000_000;
 
   private final SortedMap<String, CoordinatorEntry> coordinators = new TreeMap<>();
   private final List<String> owners = new ArrayList<>();
@@ -125,7 +123,7 @@ public final class Placement {
       return Outcome.failed(Kind.CONFLICT, "the adoption was overtaken");
     }
     owners.set(adopt.zone(), adopt.by());
-    avoidedUntilUs.put(adopt.from(), stampUs + AVOIDED_US);
+    avoidedUntilUs.put(adopt.from(), stampUs + CatalogTimes.AVOIDED_US);
     return Outcome.done(revision);
   }
 

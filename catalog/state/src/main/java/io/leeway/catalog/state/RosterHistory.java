@@ -6,6 +6,7 @@ import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
@@ -24,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  * proposed, so that by then every coordinator and relay has it and they agree on the members.
  */
 public final class RosterHistory {
-  private static final long NOTICE_US = 500_000;
 
   /** Longer than any instant is worked on after the change that replaces its roster is made. */
   private static final int VERSIONS_KEPT = 4;
@@ -36,7 +36,7 @@ public final class RosterHistory {
   /** The revision that a change would be, and the beat from which it would count. */
   record Effect(long revision, long beatUs) {
     static Effect of(long revision, long stampUs, Timetable timetable) {
-      return new Effect(revision, timetable.beatAfter(stampUs + NOTICE_US));
+      return new Effect(revision, timetable.beatAfter(stampUs + CatalogTimes.ROSTER_NOTICE_US));
     }
   }
 

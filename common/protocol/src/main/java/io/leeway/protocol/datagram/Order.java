@@ -1,6 +1,7 @@
 package io.leeway.protocol.datagram;
 
 import io.leeway.protocol.time.Echo;
+import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
@@ -39,7 +40,7 @@ public record Order(
         in.fixed64(),
         Echo.read(in),
         new Timetable(in.unsigned()),
-        Math.min(in.unsigned(), Timetable.WIDEST_SPREAD_US),
+        Math.min(in.unsigned(), ReportTimes.WIDEST_SPREAD_US),
         in.flag(),
         in.unsigned(),
         in.list(FilterRule::read));

@@ -1,41 +1,63 @@
 package io.leeway.protocol.time;
 
 /**
- * The cluster's timetable, all of which follows from the lease. Beat n is at Unix time n times the
- * beat's length.
+ * The cluster's timetable. Beat n is at Unix time n times the beat's length.
+ *
+ * <p>This class holds the givens: the lease, the second within which a lapsed lease must reach
+ * clients, and the longest round trip that is designed for. Every other wait of the protocol is in
+ * the class of its phase, which states the inequalities that its waits must keep. Making a
+ * timetable checks them all.
  *
  * <pre>
- * beat    reports sent   lease runs out   verdict      orders for the next beat    next beat
- *  0 ms    0 to 50 ms      about 200 ms    550 ms           from 550 ms            1,800 ms
+ * ms after a beat, with the default lease
+ *
+ * 0  50     200          550             1,100  1,200       1,450        1,800
+ * |--|-------|------------|----------------|------|-----------|------------|
+ * reports    |            |                |      |           |            next beat
+ *    retries |            |                |      |           |
+ *            leases end   |                |      |           |       {@link ReportTimes}
+ * digests, partials and   deadline         |      the last    |
+ * probes become answers   extension ......end     answers end |       {@link AnswerTimes}
+ *                         plans and moves ................... last plan  {@link PlanningTimes}
  * </pre>
+ *
+ * <p>{@link LivenessTimes}, {@link ClockTimes}, {@link CatalogTimes} and {@link NoticeTimes} hold
+ * the waits that run at any point of a beat.
  */
 public record Timetable(long leaseUs) {
-  public static final Timetable DEFAULT = new Timetable(2_000_000);
+  public static final long SHORTEST_LEASE_US = 2_000_000;
+  public static final long LONGEST_LEASE_US = 60_000_000;
 
-  /**
-   * Sources usually spread their reports over this long, so that a relay's socket is not overrun.
-   */
-  public static final long SPREAD_US = 50_000;
+  /** Clients must know of a silent source this long after its lease ends: 3 s in all by default. */
+  public static final long FLAG_WITHIN_US = 1_000_000;
 
-  /** A fleet that shares its processors may be given longer, but must still make the verdict. */
-  public static final long WIDEST_SPREAD_US = 350_000;
+  /** The longest round trip between two sites over which answers must stay bounded. */
+  public static final long LONGEST_ROUND_TRIP_US = 400_000;
 
-  /** An instant that has no bounded answer this long afterwards gets a widened one. */
-  public static final long DEADLINE_US = 550_000;
+  static final long LONGEST_ONE_WAY_US = LONGEST_ROUND_TRIP_US / 2;
 
-  private static final long SHORTEST_LEASE_US = 2_000_000;
-  private static final long LONGEST_LEASE_US = 60_000_000;
+  /** A beat is shorter than the lease by this much, which is the time to recover a lost report. */
+  public static final long GRACE_US = 200_000;
 
-  /** The part of a lease that is left for asking again for a lost report. */
-  private static final long GRACE_US = 200_000;
+  /** How long after a beat the previous beat's answers expire. It is the same for every lease. */
+  public static final long PREVIOUS_EXPIRY_US = GRACE_US + FLAG_WITHIN_US;
 
-  /** How long after its lease a silent source may go unnoticed by a client. */
-  private static final long NOTICE_US = 1_000_000;
+  public static final Timetable DEFAULT = new Timetable(SHORTEST_LEASE_US);
 
   public Timetable {
     if (leaseUs < SHORTEST_LEASE_US || leaseUs > LONGEST_LEASE_US) {
       throw new IllegalArgumentException("the lease must be between 2 s and 60 s");
     }
+    long beatUs = leaseUs - GRACE_US;
+    Inequality.require(
+        PREVIOUS_EXPIRY_US, beatUs, "a missed beat leaves a gap between two bounded answers");
+    ReportTimes.check();
+    AnswerTimes.check();
+    PlanningTimes.check(beatUs);
+    LivenessTimes.check();
+    ClockTimes.check(beatUs);
+    CatalogTimes.check(beatUs);
+    NoticeTimes.check(beatUs);
   }
 
   public long beatUs() {
@@ -44,12 +66,12 @@ public record Timetable(long leaseUs) {
 
   /** How long after a beat its answers count as current. */
   public long shelfLifeUs() {
-    return leaseUs + NOTICE_US;
+    return leaseUs + FLAG_WITHIN_US;
   }
 
   /**
-   * An answer between beats expires with its beat's. So a source that misses a whole beat leaves a
-   * gap that clients must notice, whoever else has failed meanwhile.
+   * An answer between beats expires together with the answer for the beat before it. So if a source
+   * misses a beat, clients see a gap without a bounded answer, even if no coordinator answers then.
    */
   public long expiryOf(long instantUs) {
     return beatAtOrBefore(instantUs) + shelfLifeUs();
@@ -71,7 +93,8 @@ public record Timetable(long leaseUs) {
   }
 
   /**
-   * The fewest parts no longer than this. A power of two, so that slower rhythms fit faster ones.
+   * The fewest parts of a beat that are no longer than this. It is a power of two, so that the
+   * instants of a slower query are among those of a faster one.
    */
   public int partsNoLongerThan(long lengthUs) {
     int parts = 1;

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.leeway.protocol.time.Echo;
+import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.MalformedMessageException;
@@ -74,7 +75,7 @@ class DatagramTest {
             -1,
             echo,
             new Timetable(60_000_000),
-            Timetable.SPREAD_US,
+            ReportTimes.SPREAD_US,
             true,
             Long.MAX_VALUE,
             rules);

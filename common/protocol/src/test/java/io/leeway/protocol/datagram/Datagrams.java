@@ -3,6 +3,7 @@ package io.leeway.protocol.datagram;
 import static net.jqwik.api.Combinators.combine;
 
 import io.leeway.protocol.time.Echo;
+import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.time.Timetable;
 import java.util.TreeMap;
@@ -57,7 +58,7 @@ final class Datagrams implements ArbitrarySupplier<Datagram> {
                 signed,
                 echoes(),
                 timetables(),
-                Arbitraries.longs().between(0, Timetable.SPREAD_US),
+                Arbitraries.longs().between(0, ReportTimes.SPREAD_US),
                 flag,
                 unsigned,
                 rules().list().ofMaxSize(Datagram.MAX_GAUGES))

@@ -2,6 +2,8 @@ package io.leeway.protocol.time;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import java.util.stream.LongStream;
 import net.jqwik.api.Arbitraries;
@@ -13,7 +15,7 @@ import net.jqwik.api.Provide;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.LongRange;
 
-class RhythmTest {
+class TimetableTest {
   private static final long FAR_US = 4_000_000_000_000_000L;
 
   @Provide
@@ -27,7 +29,7 @@ class RhythmTest {
 
     assertThat(timetable.beatUs()).isEqualTo(1_800_000);
     assertThat(timetable.shelfLifeUs()).isEqualTo(3_000_000);
-    assertThat(timetable.beatUs() + Timetable.DEADLINE_US)
+    assertThat(timetable.beatUs() + AnswerTimes.DEADLINE_US)
         .as("the next answer comes before this one expires")
         .isLessThan(timetable.shelfLifeUs());
   }
@@ -51,7 +53,7 @@ class RhythmTest {
     long nextBeatUs = timetable.beatAfter(instantUs);
 
     assertThat(timetable.expiryOf(instantUs))
-        .isStrictlyBetween(nextBeatUs + Timetable.DEADLINE_US, nextBeatUs + timetable.beatUs());
+        .isStrictlyBetween(nextBeatUs + AnswerTimes.DEADLINE_US, nextBeatUs + timetable.beatUs());
   }
 
   @Property(tries = 200)
@@ -80,6 +82,20 @@ class RhythmTest {
     assertThat(Integer.bitCount(parts)).isOne();
     assertThat(timetable.beatUs() / parts).isLessThanOrEqualTo(lengthUs);
     assertThat(parts == 1 || timetable.beatUs() / (parts / 2) > lengthUs).isTrue();
+  }
+
+  @Property
+  void everyLeaseKeepsTheInequalities(
+      @ForAll @LongRange(min = Timetable.SHORTEST_LEASE_US, max = Timetable.LONGEST_LEASE_US)
+          long leaseUs) {
+    assertThatNoException().isThrownBy(() -> new Timetable(leaseUs));
+  }
+
+  @Example
+  void aBrokenInequalityIsNamedByItsPurpose() {
+    assertThatIllegalStateException()
+        .isThrownBy(() -> PlanningTimes.check(1_000_000))
+        .withMessageContaining("the first plan is finished before the second");
   }
 
   @Example

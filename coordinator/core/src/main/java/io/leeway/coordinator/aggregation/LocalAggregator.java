@@ -21,6 +21,7 @@ import io.leeway.model.reduction.Readings;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Roster;
+import io.leeway.protocol.time.AnswerTimes;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -35,16 +36,6 @@ import org.jspecify.annotations.Nullable;
 
 /** This coordinator's evidence for one instant, and the partial that it has made of it so far. */
 public final class LocalAggregator {
-  /** Then the zones that have answered are summarised without waiting for the rest. */
-  private static final long PATIENCE_US = 150_000;
-
-  /** But not while others are still coming this close together, since it would be done twice. */
-  private static final long LULL_US = 40_000;
-
-  private static final long LONGEST_PATIENCE_US = 400_000;
-
-  /** Later evidence is gathered for this long into one amendment. */
-  private static final long AMENDMENT_US = 15_000;
 
   /** A relay sends one every 40 ms at most, and one for each probe. Each may cost an amendment. */
   private static final int MAX_DIGESTS_PER_ZONE = 100;
@@ -111,8 +102,8 @@ public final class LocalAggregator {
   public void await(int zone, long delayUs, long nowUs) {
     if (!heardZones.get(zone) && !awaitedZones.get(zone)) {
       awaitedZones.set(zone);
-      quietUntilUs = published ? quietUntilUs : nowUs + delayUs + PATIENCE_US;
-      patientUntilUs = nowUs + LONGEST_PATIENCE_US;
+      quietUntilUs = published ? quietUntilUs : nowUs + delayUs + AnswerTimes.DIGEST_WAIT_US;
+      patientUntilUs = nowUs + AnswerTimes.LONGEST_DIGEST_WAIT_US;
       // After a stall, a digest is read before its round begins, and looks like the only one.
       dueAtUs = Math.max(dueAtUs, quietUntilUs);
     }
@@ -152,7 +143,8 @@ public final class LocalAggregator {
     }
     awaitedZones.clear(zone);
     if (digest.first() && !published) {
-      quietUntilUs = Math.max(quietUntilUs, Math.min(nowUs + LULL_US, patientUntilUs));
+      quietUntilUs =
+          Math.max(quietUntilUs, Math.min(nowUs + AnswerTimes.DIGEST_GAP_US, patientUntilUs));
     }
     changeAt(nowUs);
   }
@@ -213,7 +205,7 @@ public final class LocalAggregator {
     changedZones.clear();
     addedTerms.clear();
     dueAtUs = Long.MAX_VALUE;
-    quietUntilUs = nowUs + AMENDMENT_US;
+    quietUntilUs = nowUs + AnswerTimes.AMENDMENT_US;
     return partial;
   }
 

@@ -11,6 +11,8 @@ import io.leeway.model.reduction.BandedReduction;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.time.AnswerTimes;
+import io.leeway.protocol.time.PlanningTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.time.TokenBucket;
@@ -22,8 +24,6 @@ import java.util.stream.Collectors;
 
 /** Draws up the filters and pools of this coordinator's zones, once a beat, and sends them out. */
 public final class Planner {
-  /** A second plan is made this long before the beat if queries or sessions have changed. */
-  private static final long LAST_CALL_US = 350_000;
 
   /** The share of a zone's sources that may be sent an order at each beat, in the long run. */
   private static final double ORDERS_PER_BEAT = 0.15;
@@ -65,8 +65,8 @@ public final class Planner {
     }
     long earliestUs = now.time().earliestUs();
     long beatUs = timetable.beatAtOrBefore(earliestUs);
-    long firstUs = beatUs + Timetable.DEADLINE_US;
-    long secondUs = beatUs + timetable.beatUs() - LAST_CALL_US;
+    long firstUs = beatUs + AnswerTimes.DEADLINE_US;
+    long secondUs = beatUs + timetable.beatUs() - PlanningTimes.LAST_PLAN_US;
     if (beatUs != plannedBeatUs && earliestUs >= firstUs) {
       plannedBeatUs = beatUs;
       replanned = false;

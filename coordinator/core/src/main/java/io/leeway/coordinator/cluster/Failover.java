@@ -10,6 +10,9 @@ import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.catalog.state.Outcome;
 import io.leeway.catalog.state.Placement;
 import io.leeway.model.roster.Roster;
+import io.leeway.protocol.time.AnswerTimes;
+import io.leeway.protocol.time.LivenessTimes;
+import io.leeway.protocol.time.PlanningTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import java.util.HashMap;
@@ -22,26 +25,6 @@ import java.util.Map;
  * on who is thought to own a zone.
  */
 public final class Failover {
-  /** One that is losing most of the others is probably the one cut off, and lets them act first. */
-  private static final long MINORITY_WAIT_US = 500_000;
-
-  /**
-   * How long the active coordinators have to show a sign of life when an inactive one challenges
-   * them.
-   */
-  private static final long CHALLENGE_WAIT_US = 1_000_000;
-
-  private static final long CHALLENGE_AGAIN_US = 4_000_000;
-  private static final long PROPOSE_AGAIN_US = 300_000;
-
-  /** Zones that move within this long after a deadline have settled well before the next beat. */
-  private static final long QUIET_WINDOW_US = 400_000;
-
-  /** A new cluster's first queries come all together, and run code that is not yet compiled. */
-  private static final long FIRST_QUERIES_US = 4_000_000;
-
-  /** By then an evicted coordinator's relays have found their new owners, on any continent. */
-  private static final long HANDOVER_US = 1_000_000;
 
   private final Announce announcement;
   private final String self;
@@ -75,8 +58,8 @@ public final class Failover {
   public static boolean isQuiet(TimeFix now, Timetable timetable) {
     long earliestUs = now.time().earliestUs();
     long sinceDeadlineUs =
-        earliestUs - timetable.beatAtOrBefore(earliestUs) - Timetable.DEADLINE_US;
-    return 0 <= sinceDeadlineUs && sinceDeadlineUs < QUIET_WINDOW_US;
+        earliestUs - timetable.beatAtOrBefore(earliestUs) - AnswerTimes.DEADLINE_US;
+    return 0 <= sinceDeadlineUs && sinceDeadlineUs < PlanningTimes.MOVE_WINDOW_US;
   }
 
   /**
@@ -93,7 +76,7 @@ public final class Failover {
   }
 
   public void onEviction(long nowUs) {
-    handoverUntilUs = nowUs + HANDOVER_US;
+    handoverUntilUs = nowUs + LivenessTimes.HANDOVER_US;
   }
 
   public boolean isHandingOver(long nowUs) {
@@ -107,11 +90,11 @@ public final class Failover {
       return;
     }
     if (hasNoQueries()) {
-      peers.expectStrainUntil(nowUs + FIRST_QUERIES_US);
+      peers.expectStrainUntil(nowUs + LivenessTimes.FIRST_QUERIES_US);
     }
     CoordinatorEntry entry = replica.catalog().placement().coordinator(self);
     if (entry == null || !announced) {
-      quietUntilUs = nowUs + PROPOSE_AGAIN_US;
+      quietUntilUs = nowUs + LivenessTimes.PROPOSAL_RETRY_US;
       replica.submit("", announcement, done -> announced |= done.kind() == Outcome.Kind.DONE);
     } else if (!health.isHealthy()) {
       suspectSinceUs.clear();
@@ -127,7 +110,7 @@ public final class Failover {
   private void evictSuspects(long nowUs) {
     List<CoordinatorEntry> others = otherActive();
     long fading = others.stream().filter(entry -> peers.isFading(entry.id(), nowUs)).count();
-    long shortestWaitUs = 2 * fading > others.size() + 1 ? MINORITY_WAIT_US : 0;
+    long shortestWaitUs = 2 * fading > others.size() + 1 ? LivenessTimes.MINORITY_WAIT_US : 0;
     suspectSinceUs.keySet().retainAll(others.stream().map(CoordinatorEntry::id).toList());
     for (CoordinatorEntry entry : others) {
       boolean isLost = peers.isLost(entry.id(), nowUs);
@@ -136,7 +119,9 @@ public final class Failover {
         continue;
       }
       long waitUs =
-          isLost && mayEvictAtOnce(entry, nowUs) ? shortestWaitUs : Health.UNHEALTHY_GRACE_US;
+          isLost && mayEvictAtOnce(entry, nowUs)
+              ? shortestWaitUs
+              : LivenessTimes.UNHEALTHY_GRACE_US;
       if (nowUs - suspectSinceUs.computeIfAbsent(entry.id(), id -> nowUs) >= waitUs) {
         String reason = isLost ? "its heartbeats have stopped" : "it reports that it is unhealthy";
         decide(
@@ -189,11 +174,11 @@ public final class Failover {
 
   private void challengeOrTakeOver(
       List<CoordinatorEntry> active, CoordinatorEntry own, long nowUs) {
-    if (nowUs - challengedAtUs > CHALLENGE_AGAIN_US) {
+    if (nowUs - challengedAtUs > LivenessTimes.CHALLENGE_RETRY_US) {
       challengedAtUs = nowUs;
       challengedAtRevision = replica.catalog().revision();
       propose(announcement, nowUs);
-    } else if (nowUs - challengedAtUs > CHALLENGE_WAIT_US
+    } else if (nowUs - challengedAtUs > LivenessTimes.CHALLENGE_US
         && own.seenAt() > challengedAtRevision
         && active.stream().allMatch(entry -> entry.seenAt() <= challengedAtRevision)) {
       for (CoordinatorEntry entry : active) {
@@ -226,12 +211,12 @@ public final class Failover {
   }
 
   private void decide(Command command, String action, String reason, long nowUs) {
-    quietUntilUs = nowUs + PROPOSE_AGAIN_US;
+    quietUntilUs = nowUs + LivenessTimes.PROPOSAL_RETRY_US;
     decisions.propose(command, action, reason);
   }
 
   private void propose(Command command, long nowUs) {
-    quietUntilUs = nowUs + PROPOSE_AGAIN_US;
+    quietUntilUs = nowUs + LivenessTimes.PROPOSAL_RETRY_US;
     replica.propose(command);
   }
 }

@@ -2,35 +2,14 @@ package io.leeway.coordinator.cluster;
 
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.coordinator.cluster.Peer.Comparison;
+import io.leeway.protocol.time.AnswerTimes;
+import io.leeway.protocol.time.ClockTimes;
+import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.TimeFix;
-import io.leeway.protocol.time.Timetable;
 import org.jspecify.annotations.Nullable;
 
 /** Whether a coordinator may answer: its clock is sound and its catalog current. */
 public final class Health {
-  /**
-   * After a step, the time is known only to lie between two accounts. More than this is useless.
-   */
-  private static final long TOLERABLE_STEP_US = 50_000;
-
-  /** A coordinator that has just started waits this long for another clock to compare with. */
-  private static final long COMPARISON_WAIT_US = 1_500_000;
-
-  /**
-   * How long the others wait before they evict an unhealthy coordinator: enough for it to follow
-   * them out of a catalog election. Its trouble shows at a deadline, so the eviction falls just
-   * after the next one.
-   */
-  static final long UNHEALTHY_GRACE_US = 2_000_000;
-
-  /** For a heartbeat to tell the others, and for their eviction to be committed. */
-  private static final long EVICTION_US = 300_000;
-
-  /** One that hears nobody has been evicted by now, if anybody is left to do it. */
-  private static final long CUT_OFF_GRACE_US = 1_000_000;
-
-  /** A flood of writes is over by then, or the zones are better off with one that keeps up. */
-  private static final long LONGEST_CATCH_UP_US = 30_000_000;
 
   private final CatalogReplica replica;
   private final Peers peers;
@@ -70,7 +49,9 @@ public final class Health {
    */
   public boolean mayKeepZones(long nowUs) {
     return isHealthy()
-        || (clockSound && replica.isCatchingUp(nowUs) && nowUs - healthyAtUs < LONGEST_CATCH_UP_US);
+        || (clockSound
+            && replica.isCatchingUp(nowUs)
+            && nowUs - healthyAtUs < LivenessTimes.LONGEST_CATCH_UP_US);
   }
 
   /** Why it is not healthy, or null. */
@@ -90,8 +71,8 @@ public final class Health {
       return false;
     }
     return peers.areAllOutOfTouch(nowUs)
-        ? nowUs - healthyAtUs > CUT_OFF_GRACE_US
-        : nowUs - notEvictableAtUs > UNHEALTHY_GRACE_US + EVICTION_US;
+        ? nowUs - healthyAtUs > LivenessTimes.CUT_OFF_US
+        : nowUs - notEvictableAtUs > LivenessTimes.UNHEALTHY_GRACE_US + LivenessTimes.EVICTION_US;
   }
 
   /** Judges afresh, and returns when to be called again. */
@@ -114,7 +95,7 @@ public final class Health {
       checkedBeatUs = beatUs;
       replica.whenCurrent(this::onChecked);
     }
-    long overdueAtUs = checkedAtUs + Timetable.DEADLINE_US;
+    long overdueAtUs = checkedAtUs + AnswerTimes.DEADLINE_US;
     catalogCurrent &= !(checking && nowUs >= overdueAtUs);
     return checking && catalogCurrent ? overdueAtUs : Long.MAX_VALUE;
   }
@@ -129,9 +110,11 @@ public final class Health {
     int agreeing = peers.count(Comparison.AGREES);
     int disagreeing = peers.count(Comparison.DISAGREES);
     boolean compared =
-        agreeing > 0 || peers.isAlone() || now.monotonicUs() - loadedAtUs > COMPARISON_WAIT_US;
+        agreeing > 0
+            || peers.isAlone()
+            || now.monotonicUs() - loadedAtUs > ClockTimes.COMPARISON_WAIT_US;
     return compared
         && disagreeing <= agreeing
-        && now.time().widthUs() <= 2 * clockErrorUs + TOLERABLE_STEP_US;
+        && now.time().widthUs() <= 2 * clockErrorUs + ClockTimes.TOLERABLE_STEP_US;
   }
 }

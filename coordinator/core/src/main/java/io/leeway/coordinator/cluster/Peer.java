@@ -7,6 +7,7 @@ import io.leeway.link.Frame;
 import io.leeway.link.Link;
 import io.leeway.link.PeerHello;
 import io.leeway.protocol.time.Echo;
+import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.TimeFix;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -14,16 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Another coordinator: the link to it, and what its heartbeats have shown. */
 final class Peer {
-  /** Three heartbeats and a little more. */
-  static final long SILENCE_US = 700_000;
-
-  /** Two heartbeats. The others' are this overdue when the first of a cut's silences is noticed. */
-  private static final long FADING_US = 400_000;
-
-  private static final long REDIAL_US = 200_000;
-
-  /** A link over which it has not heard us for this long may be stuck, and a new one is tried. */
-  private static final long STUCK_US = 2_000_000;
 
   /** Whether its clock and ours could both be right, when they were last compared. */
   enum Comparison {
@@ -46,7 +37,7 @@ final class Peer {
   Peer(String address, long nowUs) {
     this.address = address;
     this.knownSinceUs = nowUs;
-    this.dialledAtUs = nowUs - REDIAL_US;
+    this.dialledAtUs = nowUs - LivenessTimes.PEER_REDIAL_US;
     this.inTouchAtUs = nowUs;
   }
 
@@ -65,7 +56,8 @@ final class Peer {
 
   /** One that has only just become known gets time to connect before it is given up. */
   boolean isLost(long nowUs) {
-    return !isInTouch(nowUs) && (everInTouch || nowUs - knownSinceUs > 2 * SILENCE_US);
+    return !isInTouch(nowUs)
+        && (everInTouch || nowUs - knownSinceUs > 2 * LivenessTimes.PEER_SILENCE_US);
   }
 
   boolean isConnected() {
@@ -76,7 +68,8 @@ final class Peer {
   boolean isFading(long nowUs) {
     Echo echo = heartbeat == null ? null : heartbeat.echo();
     return isLost(nowUs)
-        || (echo != null && Math.max(nowUs - heardAtUs, echo.heldUs()) > FADING_US);
+        || (echo != null
+            && Math.max(nowUs - heardAtUs, echo.heldUs()) > LivenessTimes.PEER_OVERDUE_US);
   }
 
   boolean isHealthy() {
@@ -85,7 +78,7 @@ final class Peer {
 
   /** When it will stop counting as heard, unless it speaks. */
   long silentAtUs(long nowUs) {
-    return isHeard(nowUs) ? heardAtUs + SILENCE_US : Long.MAX_VALUE;
+    return isHeard(nowUs) ? heardAtUs + LivenessTimes.PEER_SILENCE_US : Long.MAX_VALUE;
   }
 
   void send(Frame frame) {
@@ -96,11 +89,12 @@ final class Peer {
 
   /** Returns whether there is a new link, on which it knows nothing yet. */
   boolean maybeDial(Link.Dialer dialer, String self, long nowUs, long listenedUntilUs) {
-    if (outgoing != null && listenedUntilUs - Math.max(inTouchAtUs, dialledAtUs) > STUCK_US) {
+    if (outgoing != null
+        && listenedUntilUs - Math.max(inTouchAtUs, dialledAtUs) > LivenessTimes.PEER_STUCK_US) {
       outgoing.close();
       outgoing = null;
     }
-    if (outgoing != null || nowUs - dialledAtUs < REDIAL_US) {
+    if (outgoing != null || nowUs - dialledAtUs < LivenessTimes.PEER_REDIAL_US) {
       return false;
     }
     dialledAtUs = nowUs;
@@ -159,6 +153,6 @@ final class Peer {
   }
 
   private boolean isHeard(long nowUs) {
-    return heartbeat != null && nowUs - heardAtUs < SILENCE_US;
+    return heartbeat != null && nowUs - heardAtUs < LivenessTimes.PEER_SILENCE_US;
   }
 }

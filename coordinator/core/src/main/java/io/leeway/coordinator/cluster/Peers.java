@@ -9,6 +9,7 @@ import io.leeway.coordinator.frame.PeerHeartbeat;
 import io.leeway.link.Frame;
 import io.leeway.link.Link;
 import io.leeway.link.PeerHello;
+import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.TimeFix;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -20,13 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A coordinator's links to all the others in the catalog. */
 public final class Peers {
-  private static final long HEARTBEAT_US = 200_000;
-
-  /** A poll that is only this late is left to send the heartbeats itself. */
-  private static final long LATE_US = 50_000;
-
-  /** How long it counts as strained after it has been a whole heartbeat late. */
-  private static final long STRAIN_LASTS_US = 2_000_000;
 
   private final String self;
   private final Link.Dialer dialer;
@@ -168,11 +162,12 @@ public final class Peers {
     readUntilUs = polledAtUs;
     polledAtUs = nowUs;
     boolean heartbeatDue = nowUs >= heartbeatAtUs;
-    if (heartbeatAtUs != Long.MIN_VALUE && nowUs - heartbeatAtUs >= HEARTBEAT_US) {
-      expectStrainUntil(nowUs + STRAIN_LASTS_US);
+    if (heartbeatAtUs != Long.MIN_VALUE
+        && nowUs - heartbeatAtUs >= LivenessTimes.PEER_HEARTBEAT_US) {
+      expectStrainUntil(nowUs + LivenessTimes.OVERLOAD_US);
     }
     if (heartbeatDue) {
-      heartbeatAtUs = nowUs + HEARTBEAT_US;
+      heartbeatAtUs = nowUs + LivenessTimes.PEER_HEARTBEAT_US;
       sentAtUs = nowUs;
     }
     long nextUs = heartbeatAtUs;
@@ -191,7 +186,7 @@ public final class Peers {
 
   /** Whether long work is keeping the next poll from sending heartbeats. */
   public boolean areHeartbeatsLate(long nowUs) {
-    return nowUs - sentAtUs > HEARTBEAT_US + LATE_US;
+    return nowUs - sentAtUs > LivenessTimes.PEER_HEARTBEAT_US + LivenessTimes.HEARTBEAT_SLACK_US;
   }
 
   /** May be called in the middle of any work. */
@@ -205,7 +200,7 @@ public final class Peers {
    * then the others' heartbeats may be waiting unread.
    */
   private long listenedUntil(long nowUs) {
-    return Math.min(nowUs, readUntilUs + HEARTBEAT_US);
+    return Math.min(nowUs, readUntilUs + LivenessTimes.PEER_HEARTBEAT_US);
   }
 
   private Peer peer(String id) {

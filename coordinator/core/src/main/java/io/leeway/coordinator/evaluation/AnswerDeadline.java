@@ -1,7 +1,7 @@
 package io.leeway.coordinator.evaluation;
 
+import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.TimeFix;
-import io.leeway.protocol.time.Timetable;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -12,8 +12,6 @@ import java.util.function.BooleanSupplier;
  * for a while yet. They are left standing through an overtime, in which the new ones usually come.
  */
 public final class AnswerDeadline {
-  /** So that clients hear why a beat has no answer before the last beat's expires. */
-  private static final long DELIVERY_US = 100_000;
 
   private enum Stage {
     PENDING,
@@ -37,26 +35,25 @@ public final class AnswerDeadline {
   }
 
   /** Returns whether it has moved on, so that every query must be looked at again. */
-  public boolean advance(TimeFix now, Timetable timetable, BooleanSupplier clusterIsLate) {
+  public boolean advance(TimeFix now, BooleanSupplier clusterIsLate) {
     long earliestUs = now.time().earliestUs();
-    if (stage == Stage.FINAL || earliestUs < stageEndsUs(timetable)) {
+    if (stage == Stage.FINAL || earliestUs < stageEndsUs()) {
       return false;
     }
-    boolean extension = earliestUs < extensionEndsUs(timetable) && clusterIsLate.getAsBoolean();
+    boolean extension =
+        earliestUs < beatUs + AnswerTimes.EXTENSION_US && clusterIsLate.getAsBoolean();
     stage = extension ? Stage.EXTENSION : Stage.FINAL;
     return true;
   }
 
   /** On the monotonic clock. */
-  public long nextStageAtUs(TimeFix now, Timetable timetable) {
-    return stage == Stage.FINAL ? Long.MAX_VALUE : now.monotonicAfter(stageEndsUs(timetable));
+  public long nextStageAtUs(TimeFix now) {
+    return stage == Stage.FINAL ? Long.MAX_VALUE : now.monotonicAfter(stageEndsUs());
   }
 
-  private long stageEndsUs(Timetable timetable) {
-    return stage == Stage.PENDING ? beatUs + Timetable.DEADLINE_US : extensionEndsUs(timetable);
-  }
-
-  private long extensionEndsUs(Timetable timetable) {
-    return beatUs - timetable.beatUs() + timetable.shelfLifeUs() - DELIVERY_US;
+  private long stageEndsUs() {
+    return stage == Stage.PENDING
+        ? beatUs + AnswerTimes.DEADLINE_US
+        : beatUs + AnswerTimes.EXTENSION_US;
   }
 }

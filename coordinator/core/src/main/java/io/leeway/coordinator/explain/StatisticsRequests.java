@@ -15,6 +15,7 @@ import io.leeway.model.query.Term;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Roster;
+import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import java.util.ArrayDeque;
@@ -38,14 +39,6 @@ import java.util.random.RandomGenerator;
  * coordinator has heard nothing since the session began.
  */
 public final class StatisticsRequests {
-  /** For a probe to reach a distant relay and its digest to come back. */
-  private static final long PROBE_US = 250_000;
-
-  /** After a beat. Any later, and a relay would have forgotten the one before, which is probed. */
-  private static final long REPORTS_IN_US = 2 * Timetable.SPREAD_US;
-
-  /** Then the explanation makes do with the coordinators that have replied. */
-  private static final long PATIENCE_US = 600_000;
 
   private static final int MAX_ASKED = 4;
   private static final int MAX_OWED = 64;
@@ -95,7 +88,9 @@ public final class StatisticsRequests {
         .map(CoordinatorEntry::id)
         .filter(id -> peers.isInTouch(id, now.monotonicUs()))
         .forEach(awaited::add);
-    asked.put(inquiry.id(), new Asked(now.monotonicUs() + PATIENCE_US, awaited, canvass, done));
+    asked.put(
+        inquiry.id(),
+        new Asked(now.monotonicUs() + AnswerTimes.EXPLAIN_WAIT_US, awaited, canvass, done));
     peers.broadcast(inquiry);
     onInquiry(around.self(), inquiry, roster, now);
   }
@@ -104,9 +99,10 @@ public final class StatisticsRequests {
     if (owed.size() >= MAX_OWED) {
       return;
     }
-    owed.add(new Owed(now.monotonicUs() + PROBE_US, asker, inquiry, roster));
+    owed.add(new Owed(now.monotonicUs() + AnswerTimes.EXPLAIN_PROBE_US, asker, inquiry, roster));
     if (inquiry.probe()) {
-      long beatUs = timetable().beatAtOrBefore(now.time().earliestUs() - REPORTS_IN_US);
+      long beatUs =
+          timetable().beatAtOrBefore(now.time().earliestUs() - AnswerTimes.EXPLAIN_REPORTS_US);
       for (Stake stake : stakes(inquiry.query(), roster)) {
         BitSet sources = new BitSet();
         stake.group().sources().addTo(sources);

@@ -16,6 +16,7 @@ import io.leeway.model.reduction.Extreme;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.time.NoticeTimes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,11 +24,6 @@ import java.util.Map;
 
 /** Turns spikes into notices for the max and min queries whose latest answer they go beyond. */
 public final class SpikeNotifier {
-  /** Within this long of a notice, only a more extreme spike makes another. */
-  private static final long QUIET_US = 150_000;
-
-  /** Under a stream of changes to the queries, they are looked through no more often than this. */
-  private static final long REINDEX_US = 900_000;
 
   private record Told(double value, long atUs) {}
 
@@ -111,7 +107,7 @@ public final class SpikeNotifier {
     }
     Range known = latest.metric().rangeOfOne(latest.summary().value());
     Told last = told.get(term);
-    boolean recent = last != null && nowUs - last.atUs() < QUIET_US;
+    boolean recent = last != null && nowUs - last.atUs() < NoticeTimes.REPEAT_US;
     double toldValue = last != null && recent ? last.value() : Double.NaN;
     return term.reduction() == Reduction.MAX
         ? spike.value() > known.hi() && !(spike.value() <= toldValue)
@@ -119,7 +115,7 @@ public final class SpikeNotifier {
   }
 
   private ExtremeTermIndex termIndex(Zone zone, Roster roster, long nowUs) {
-    if (registry.version() != indexedVersion && nowUs - indexedAtUs > REINDEX_US) {
+    if (registry.version() != indexedVersion && nowUs - indexedAtUs > NoticeTimes.REINDEX_US) {
       indexedVersion = registry.version();
       indexedAtUs = nowUs;
       extremes =

@@ -14,6 +14,7 @@ import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.time.AnswerTimes;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -32,10 +33,6 @@ import java.util.function.Predicate;
  * source and instant, and one for each of a limited number of sums: at worst, this is sampling.
  */
 public final class ProbePlanner {
-  private static final int MAX_PASSES = 3;
-
-  /** Long enough for the other coordinators' probes to have shown their effect. */
-  private static final long BETWEEN_PASSES_US = 130_000;
 
   /** A sum is cut a little further than it must be, since no piece narrows to nothing. */
   private static final double AIM = 0.95;
@@ -71,14 +68,18 @@ public final class ProbePlanner {
   /** Returns when it is worth looking at the term again, if it is still too wide by then. */
   public long narrow(LiveTerm term, Interval merged, double allowed, long nowUs) {
     Attempt last = attempts.getOrDefault(term, new Attempt(0, nowUs));
-    if (last.passes() == MAX_PASSES) {
+    if (last.passes() == AnswerTimes.PROBE_PASSES) {
       return Long.MAX_VALUE;
     } else if (nowUs < last.nextAtUs()) {
       return last.nextAtUs();
     }
     own.onProbed(term, nowUs);
     // Each pass aims lower, and the last asks for everything that could help.
-    double aim = allowed * AIM * (MAX_PASSES - 1 - last.passes()) / (MAX_PASSES - 1);
+    double aim =
+        allowed
+            * AIM
+            * (AnswerTimes.PROBE_PASSES - 1 - last.passes())
+            / (AnswerTimes.PROBE_PASSES - 1);
     if (term.reduction() instanceof SelectiveReduction selective) {
       Metric metric = roster.metrics().get(term.metricIn(roster));
       probeEach(term, selective.blurring(merged, aim / AIM, metric));
@@ -86,8 +87,8 @@ public final class ProbePlanner {
     } else {
       narrowSum(term, own.summaryOf(term).value().width() * (1 - aim / merged.width()));
     }
-    attempts.put(term, new Attempt(last.passes() + 1, nowUs + BETWEEN_PASSES_US));
-    return nowUs + BETWEEN_PASSES_US;
+    attempts.put(term, new Attempt(last.passes() + 1, nowUs + AnswerTimes.PROBE_PASS_US));
+    return nowUs + AnswerTimes.PROBE_PASS_US;
   }
 
   /** Sends what has been chosen since the last call, as one probe for each zone. */

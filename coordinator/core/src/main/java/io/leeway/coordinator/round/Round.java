@@ -15,6 +15,7 @@ import io.leeway.link.Poll;
 import io.leeway.link.evidence.Digest;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Roster;
+import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import java.util.BitSet;
@@ -145,13 +146,13 @@ final class Round {
       context.sendToPeers(partial);
       onPartial(context.self(), partial);
     }
-    if (isBeat() && deadline.advance(now, timetable(), this::isClusterLate)) {
+    if (isBeat() && deadline.advance(now, this::isClusterLate)) {
       evaluator.reconsiderAll();
     }
     long answerAtUs = evaluator.advance(now);
     // Only now, since a probe can make an amendment due.
     long nextUs = Math.min(answerAtUs, own.dueAtUs());
-    return isBeat() ? Math.min(nextUs, deadline.nextStageAtUs(now, timetable())) : nextUs;
+    return isBeat() ? Math.min(nextUs, deadline.nextStageAtUs(now)) : nextUs;
   }
 
   private boolean isClusterLate() {
@@ -174,7 +175,8 @@ final class Round {
       evaluator.favourWatched();
       long delayUs =
           Math.max(
-              0, now.monotonicAfter(instantUs + context.spreadUs() - Timetable.SPREAD_US) - nowUs);
+              0,
+              now.monotonicAfter(instantUs + context.spreadUs() - ReportTimes.SPREAD_US) - nowUs);
       context.relaySessions().values().stream()
           .filter(relaySession -> relaySession.matches(roster()))
           .forEach(relaySession -> own.await(relaySession.zone().number(), delayUs, nowUs));

@@ -11,6 +11,7 @@ import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.link.evidence.Digest;
 import io.leeway.model.roster.Roster;
+import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import java.util.List;
@@ -23,15 +24,6 @@ import org.jspecify.annotations.Nullable;
 /** The instants that a coordinator is working on: each beat, and those that queries ask for. */
 public final class Rounds {
   private static final int LIMIT = 128;
-
-  /** How far ahead of this coordinator's clock another's may plausibly be. */
-  private static final long LEAD_US = 1_000_000;
-
-  /** An instant between beats is of no use for long. */
-  private static final long EXTRA_LIFE_US = 1_000_000;
-
-  /** Requests for fresh answers share an instant if they come within this of each other. */
-  private static final long FRESH_GRID_US = 50_000;
 
   private final RoundContext context;
   private final TermRegistry registry;
@@ -47,7 +39,8 @@ public final class Rounds {
 
   /** The instant for which a fresh answer asked for now would be. */
   public long freshInstantUs(TimeFix now) {
-    return (Math.floorDiv(now.time().latestUs(), FRESH_GRID_US) + 1) * FRESH_GRID_US;
+    return (Math.floorDiv(now.time().latestUs(), AnswerTimes.FRESH_GRID_US) + 1)
+        * AnswerTimes.FRESH_GRID_US;
   }
 
   public void onRefresh(Refresh refresh, TimeFix now) {
@@ -167,8 +160,9 @@ public final class Rounds {
 
   private boolean isAlive(long instantUs, TimeFix now) {
     long earliestUs = now.time().earliestUs();
-    long lifeUs = timetable().isBeat(instantUs) ? timetable().shelfLifeUs() : EXTRA_LIFE_US;
-    return instantUs > earliestUs - lifeUs && instantUs < earliestUs + LEAD_US;
+    long lifeUs =
+        timetable().isBeat(instantUs) ? timetable().shelfLifeUs() : AnswerTimes.EXTRA_INSTANT_US;
+    return instantUs > earliestUs - lifeUs && instantUs < earliestUs + AnswerTimes.LEAD_US;
   }
 
   private Timetable timetable() {

@@ -15,6 +15,7 @@ import io.leeway.link.evidence.Digest;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.FilterRule;
+import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.time.TokenBucket;
 import io.leeway.protocol.wire.WireReader;
@@ -32,8 +33,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One zone that this coordinator owns: its relays, and the session with the active one. */
 public final class OwnedZone {
-  /** After a failover the relay that agents already report to is worth a short wait. */
-  private static final long INCUMBENT_WAIT_US = 300_000;
 
   /** Each spike can make a notice for many clients, and is passed to every other coordinator. */
   private static final int SPIKES_AT_ONCE = 2_000;
@@ -227,7 +226,7 @@ public final class OwnedZone {
   private boolean isEligible(RelayConnection relay, long nowUs) {
     return everActive
         || relay.hello().wasActive()
-        || nowUs - relay.arrivedAtUs() > INCUMBENT_WAIT_US;
+        || nowUs - relay.arrivedAtUs() > LivenessTimes.ACTIVE_RELAY_WAIT_US;
   }
 
   /**

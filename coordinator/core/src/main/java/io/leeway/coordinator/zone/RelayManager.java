@@ -16,7 +16,6 @@ import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.FilterRules;
 import io.leeway.link.Frame;
-import io.leeway.link.Heartbeat;
 import io.leeway.link.Link;
 import io.leeway.link.Redirect;
 import io.leeway.link.RelayHeartbeat;
@@ -27,6 +26,7 @@ import io.leeway.link.Spikes;
 import io.leeway.link.evidence.Digest;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.wire.MalformedMessageException;
 import java.util.Collection;
@@ -42,16 +42,8 @@ import java.util.TreeMap;
 
 /** Every relay that is connected: those of this coordinator's zones, and those to be sent on. */
 public final class RelayManager {
-  /** A relay whose owner seems dead is kept this long, since its zone is about to move. */
-  private static final long HOLD_US = 1_000_000;
-
-  /** One that cannot reach its owner is kept until a deadline can show that its zone is silent. */
-  private static final long COMPLAINT_US = 2_000_000;
 
   private static final int SILENT_LEASES = 3;
-
-  /** A poll that is only this late is left to send the heartbeats itself. */
-  private static final long LATE_US = 50_000;
 
   /** Two are enough. Each is sent the whole roster, and all that the others hear of addresses. */
   private static final int MAX_RELAYS_PER_ZONE = 16;
@@ -178,7 +170,7 @@ public final class RelayManager {
   public long poll(TimeFix now, Roster roster) {
     long nowUs = now.monotonicUs();
     if (nowUs >= heartbeatAtUs) {
-      heartbeatAtUs = nowUs + Heartbeat.INTERVAL_US;
+      heartbeatAtUs = nowUs + LivenessTimes.RELAY_HEARTBEAT_US;
       sendHeartbeats(now);
       unsettled = true;
     }
@@ -193,7 +185,10 @@ public final class RelayManager {
 
   /** Whether long work is keeping the next poll from sending heartbeats. */
   public boolean areHeartbeatsLate(long nowUs) {
-    return nowUs > Math.max(heartbeatAtUs + LATE_US, busyHeartbeatAtUs + Heartbeat.INTERVAL_US);
+    return nowUs
+        > Math.max(
+            heartbeatAtUs + LivenessTimes.HEARTBEAT_SLACK_US,
+            busyHeartbeatAtUs + LivenessTimes.RELAY_HEARTBEAT_US);
   }
 
   /** Only sends heartbeats, so it may be called in the middle of any work. */
@@ -242,7 +237,8 @@ public final class RelayManager {
     long silenceUs = SILENT_LEASES * replica.catalog().settings().timetable().leaseUs();
     List<String> addresses = addresses();
     for (RelayConnection connection : List.copyOf(connections.values())) {
-      boolean waitedTooLong = !health.isLoaded() && nowUs - connection.arrivedAtUs() > HOLD_US;
+      boolean waitedTooLong =
+          !health.isLoaded() && nowUs - connection.arrivedAtUs() > LivenessTimes.REDIRECT_HOLD_US;
       if (shedding || waitedTooLong || nowUs - connection.heardAtUs() > silenceUs) {
         hangUp(connection);
       } else {
@@ -295,7 +291,8 @@ public final class RelayManager {
             () -> adopting.remove(name));
       }
     } else if (owner != null
-        && (peers.isInTouch(owner.id(), nowUs) || nowUs - connection.arrivedAtUs() > HOLD_US)) {
+        && (peers.isInTouch(owner.id(), nowUs)
+            || nowUs - connection.arrivedAtUs() > LivenessTimes.REDIRECT_HOLD_US)) {
       connection.link().send(new Redirect(owner.address()));
       hangUp(connection);
     }
@@ -303,7 +300,7 @@ public final class RelayManager {
 
   private boolean hearsComplaint(RelayConnection connection, CoordinatorEntry owner, long nowUs) {
     return connection.hello().unreachable().equals(owner.address())
-        && nowUs - connection.arrivedAtUs() <= COMPLAINT_US
+        && nowUs - connection.arrivedAtUs() <= LivenessTimes.COMPLAINT_US
         && health.isHealthy()
         && replica.catalog().placement().isServing(self);
   }

@@ -8,7 +8,7 @@ import io.leeway.coordinator.cluster.Decisions;
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.RelayHello;
 import io.leeway.protocol.time.Clock;
-import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.time.ReportTimes;
 import java.net.InetSocketAddress;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -20,7 +20,7 @@ class HostileFrameTest {
     OwnedZone ownedZone =
         new OwnedZone(
             0,
-            Timetable.SPREAD_US,
+            ReportTimes.SPREAD_US,
             () -> 1,
             new Decisions("c1", new LoneReplica(Clock.SYSTEM).replica),
             0);

@@ -1,6 +1,6 @@
 package io.leeway.bench.local;
 
-import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.time.ReportTimes;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -51,9 +51,9 @@ public record Sizing(int cores, int sources, int metrics) {
   Duration spread() {
     long burstUs = (long) sources * (REPORT_US + metrics * READING_US) / cores;
     return Duration.of(
-        burstUs < 2 * Timetable.SPREAD_US
-            ? Timetable.SPREAD_US
-            : Math.min(Timetable.WIDEST_SPREAD_US, burstUs),
+        burstUs < 2 * ReportTimes.SPREAD_US
+            ? ReportTimes.SPREAD_US
+            : Math.min(ReportTimes.WIDEST_SPREAD_US, burstUs),
         ChronoUnit.MICROS);
   }
 

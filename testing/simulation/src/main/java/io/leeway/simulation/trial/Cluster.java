@@ -2,7 +2,7 @@ package io.leeway.simulation.trial;
 
 import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.coordinator.answer.AnswerListener;
-import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.time.ReportTimes;
 import io.leeway.simulation.invariant.InvariantChecker;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
@@ -43,7 +43,7 @@ final class Cluster {
    * One trial in four has the widest. Not drawn by chance, so that older seeds keep their faults.
    */
   private long spreadUs() {
-    return stage.calmFromUs() % 4 == 0 ? Timetable.WIDEST_SPREAD_US : Timetable.SPREAD_US;
+    return stage.calmFromUs() % 4 == 0 ? ReportTimes.WIDEST_SPREAD_US : ReportTimes.SPREAD_US;
   }
 
   void grow() {

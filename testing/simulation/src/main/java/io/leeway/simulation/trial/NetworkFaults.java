@@ -1,6 +1,6 @@
 package io.leeway.simulation.trial;
 
-import io.leeway.link.Heartbeat;
+import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
@@ -121,7 +121,7 @@ final class NetworkFaults {
     Conditions more = Conditions.delayed(chance.between(50_000, 400_000), 0);
     for (long afterUs = 0;
         afterUs < Math.min(lengthUs, CONGESTION_BUILDS_US);
-        afterUs += Heartbeat.INTERVAL_US) {
+        afterUs += LivenessTimes.RELAY_HEARTBEAT_US) {
       stage
           .timeline()
           .after(

@@ -13,7 +13,7 @@ import io.leeway.model.query.Term;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
-import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.simulation.invariant.Violation;
 import io.leeway.simulation.truth.TrueValue;
 import io.leeway.simulation.world.CoordinatorHost;
@@ -35,7 +35,7 @@ final class Recovery {
   private static final int BEATS_TO_PROVE_IT = 3;
 
   /** Past the verdict, and the slowest clock's idea of it. */
-  private static final long LOOK_AFTER_US = Timetable.DEADLINE_US + 150_000;
+  private static final long LOOK_AFTER_US = AnswerTimes.DEADLINE_US + 150_000;
 
   private final TrialContext stage;
   private final Fleet fleet;

@@ -1,6 +1,7 @@
 package io.leeway.simulation.trial;
 
 import io.leeway.catalog.state.Catalog;
+import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.truth.Truth;
 import io.leeway.simulation.world.Timeline;
@@ -44,7 +45,7 @@ record TrialContext(World world, Truth truth, Trace trace, long calmFromUs) {
 
   /** A time within the next beat or two that is close to a beat, where the races are. */
   long nearBeatUs(SeededRandom chance) {
-    long beatUs = timetable().beatAfter(nowUs() + Timetable.DEADLINE_US);
-    return beatUs + chance.sign() * chance.spreadUs(10, Timetable.DEADLINE_US);
+    long beatUs = timetable().beatAfter(nowUs() + AnswerTimes.DEADLINE_US);
+    return beatUs + chance.sign() * chance.spreadUs(10, AnswerTimes.DEADLINE_US);
   }
 }

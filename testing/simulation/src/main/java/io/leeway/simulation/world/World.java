@@ -4,7 +4,7 @@ import io.leeway.agent.SourceConfig;
 import io.leeway.coordinator.CoordinatorConfig;
 import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.coordinator.answer.AnswerListener;
-import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.time.ReportTimes;
 import io.leeway.relay.RelayConfig;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -62,7 +62,7 @@ public final class World {
       long clockErrorUs,
       Allocator allocator,
       Function<CoordinatorHost, AnswerListener> answerListener) {
-    return addCoordinator(clockErrorUs, Timetable.SPREAD_US, allocator, answerListener);
+    return addCoordinator(clockErrorUs, ReportTimes.SPREAD_US, allocator, answerListener);
   }
 
   public CoordinatorHost addCoordinator(

@@ -1,0 +1,62 @@
+package io.leeway.protocol.time;
+
+import static io.leeway.protocol.time.Inequality.require;
+
+/** When hosts ask each other the time, and how much uncertainty about it they accept. */
+public final class ClockTimes {
+  /** An agent's pause between hellos doubles from the first of these to the second. */
+  public static final long SHORTEST_HELLO_RETRY_US = 50_000;
+
+  public static final long LONGEST_HELLO_RETRY_US = 1_000_000;
+
+  /** An agent asks the time about this often, even if nothing suggests that it needs to. */
+  public static final long TIME_CHECK_US = 55_000_000;
+
+  /** It asks sooner once its uncertainty is this much more than a round trip usually leaves. */
+  public static final long TOLERABLE_DRIFT_US = 8_000;
+
+  /** Above this uncertainty, as after one slow round trip, it asks more often in proportion. */
+  public static final long LARGE_UNCERTAINTY_US = 25_000;
+
+  /**
+   * At each round trip, its idea of the usual uncertainty rises by at most this plus a quarter. So
+   * one slow round trip is not taken for the usual.
+   */
+  public static final long USUAL_UNCERTAINTY_STEP_US = 2_000;
+
+  /**
+   * An agent checks its clock for a step between once and three times this long before each beat.
+   * Clocks tend to be stepped by the thousand, and the relay is busiest at the beat itself.
+   */
+  public static final long LOOK_AHEAD_US = 120_000;
+
+  /** A relay that does not know the time asks its coordinator this often. */
+  public static final long RELAY_RETRY_US = 200_000;
+
+  /** A coordinator stands down while a step of its clock leaves more uncertainty than this. */
+  public static final long TOLERABLE_STEP_US = 50_000;
+
+  /** A coordinator that has just started waits this long for a peer's clock to compare with. */
+  public static final long COMPARISON_WAIT_US = 1_500_000;
+
+  private ClockTimes() {}
+
+  static void check(long beatUs) {
+    require(
+        ReportTimes.SITE_ROUND_TRIP_US,
+        SHORTEST_HELLO_RETRY_US,
+        "a hello is answered before it is repeated");
+    require(
+        SHORTEST_HELLO_RETRY_US + ReportTimes.SITE_ROUND_TRIP_US,
+        LOOK_AHEAD_US,
+        "an agent that finds a step knows the time again by the beat");
+    require(
+        3 * LOOK_AHEAD_US + ReportTimes.WIDEST_SPREAD_US,
+        beatUs,
+        "the check for a step comes after the previous report");
+    require(
+        2 * LivenessTimes.PEER_HEARTBEAT_US + 2 * Timetable.LONGEST_ROUND_TRIP_US,
+        COMPARISON_WAIT_US,
+        "the farthest peer can be reached and compared with");
+  }
+}

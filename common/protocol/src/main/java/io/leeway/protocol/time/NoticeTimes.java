@@ -1,0 +1,25 @@
+package io.leeway.protocol.time;
+
+import static io.leeway.protocol.time.Inequality.require;
+
+/** The pacing of a spike on its way from an agent's alarm to a client's notice. */
+public final class NoticeTimes {
+  /** An agent raises at most one alarm for a gauge in this time. */
+  public static final long ALARM_GAP_US = 1_000_000;
+
+  /** A relay passes on a lone alarm at once, and a surge of them in batches this far apart. */
+  public static final long ALARM_BATCH_US = 60_000;
+
+  /** Within this long of a notice, only a more extreme spike makes another for the same term. */
+  public static final long REPEAT_US = 150_000;
+
+  /** While queries keep changing, the index of max and min terms is rebuilt at most this often. */
+  public static final long REINDEX_US = 900_000;
+
+  private NoticeTimes() {}
+
+  static void check(long beatUs) {
+    require(2 * ALARM_BATCH_US, REPEAT_US, "a surge's next batch does not repeat a notice");
+    require(REINDEX_US, beatUs, "a new query gets notices within a beat");
+  }
+}

@@ -1,0 +1,64 @@
+package io.leeway.protocol.time;
+
+import static io.leeway.protocol.time.Inequality.require;
+import static io.leeway.protocol.time.Timetable.GRACE_US;
+import static io.leeway.protocol.time.Timetable.LONGEST_ONE_WAY_US;
+
+/**
+ * The waits between agents and their relay, which share a site. Most divide up the lease's grace:
+ * its first quarter is for the reports, and the rest is for asking again for lost ones.
+ *
+ * <p>They count from the moment at which the relay is sure that the instant has passed.
+ */
+public final class ReportTimes {
+  /** With 1% loss each way, this many recover all of 60,000 reports at nearly every beat. */
+  private static final int RETRIES = 6;
+
+  /** A generous round trip within a site, including the time for a busy host to respond. */
+  public static final long SITE_ROUND_TRIP_US = 15_000;
+
+  /** Sources spread their reports over this long, so that a relay's socket does not overflow. */
+  public static final long SPREAD_US = GRACE_US / 4;
+
+  /** The longest spread that may be configured, for a fleet that shares its processors. */
+  public static final long WIDEST_SPREAD_US = 350_000;
+
+  /** Between two sources' slots, so that the largest zones use the whole spread. */
+  public static final long SLOT_GAP_US = SPREAD_US / 1_000;
+
+  /** Between two requests for the same report. */
+  public static final long RETRY_US = (GRACE_US - SPREAD_US) / RETRIES;
+
+  /** By then the first digest is sent, even if reports are still arriving. */
+  public static final long FIRST_DIGEST_US = 120_000;
+
+  /** Reports that arrive after the first digest are passed on in batches this far apart. */
+  public static final long SUPPLEMENT_US = 40_000;
+
+  /** The relay stops asking in time for the news of a missing source to meet the deadline. */
+  public static final long GIVE_UP_US = AnswerTimes.DEADLINE_US - LONGEST_ONE_WAY_US;
+
+  /** A zone whose slots are late in a wide spread is still asked for this long after them. */
+  public static final long SHORTEST_ASKING_US = 130_000;
+
+  /** Roster requests and agents' addresses go to the coordinator in batches this far apart. */
+  public static final long ROSTER_BATCH_US = 200_000;
+
+  private ReportTimes() {}
+
+  static void check() {
+    require(SITE_ROUND_TRIP_US, RETRY_US, "a request is answered before it is repeated");
+    require(
+        SPREAD_US + SITE_ROUND_TRIP_US + RETRY_US,
+        FIRST_DIGEST_US,
+        "one lost report does not cost a second digest");
+    require(FIRST_DIGEST_US + 2 * RETRY_US, GRACE_US, "slow sources are asked within the lease");
+    require(SPREAD_US + GRACE_US, GIVE_UP_US, "a source is awaited for its whole lease");
+    require(
+        SITE_ROUND_TRIP_US + 4 * RETRY_US, SHORTEST_ASKING_US, "the latest slot gets four retries");
+    require(
+        WIDEST_SPREAD_US + SHORTEST_ASKING_US,
+        AnswerTimes.DEADLINE_US,
+        "the latest slot is digested before the deadline");
+  }
+}
