@@ -66,6 +66,15 @@ While zones were moving all the time, the stand-ins' process ran out of sockets,
 - **That evicted coordinators must be let back more easily.** One joins only when every active one is in touch and fit, which keeps out one that is half cut off. Now that busy
   ones stay in touch and say that they are fit, we left the rule alone.
 
+## Who reports progress
+
+At first every `Roster` carried the `Progress`, so that any loop with a roster at hand could report. That hid the sending of heartbeats inside values that looked
+immutable. Now `Roster` and `MemberSet` are plain values. `RosterScanner` does the searching, encoding and decoding, owns the indexes, and reports after each zone.
+The coordinator's own long loops are handed the `Progress` by their constructors. The steps are as small as before; the million-source runs were not repeated.
+
+Two other designs were considered and not built. Reporting only between whole searches needs no scanner, but one snapshot or first search of a large fleet is a single
+step of unbounded length. A thread that sends heartbeats while the coordinator's processor time advances needs no `Progress` at all, but would vouch for an endless loop.
+
 ## What is left
 
 - [On separate machines](separate-machines.md#the-present-version-160-small-machines-and-a-million-sources-on-68), with real relays and TLS, it held too, but settled slowly.

@@ -48,7 +48,9 @@ import io.leeway.link.Link;
 import io.leeway.link.PeerHello;
 import io.leeway.link.Spike;
 import io.leeway.link.evidence.Digest;
+import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.RosterScanner;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.StateMachine;
@@ -125,13 +127,13 @@ public final class Coordinator implements StateMachine, Link.Listener {
             rosterUpdater,
             wiring);
     this.busyHeartbeats = new BusyHeartbeats(clock, wallClock, peers, health, relayManager);
-    this.budget = new QueryBudget(capacity(), wiring::onProgress);
-    this.registry = new TermRegistry(budget);
+    this.budget = new QueryBudget(capacity(), replica.scanner(), busyHeartbeats);
+    this.registry = new TermRegistry(budget, replica.scanner());
     this.latestAnswers = new LatestAnswers(answerListener);
     this.rounds = new Rounds(wiring, registry, latestAnswers);
     this.leaseChangeTimer = new LeaseChangeTimer(replica);
     this.spikeNotifier = new SpikeNotifier(registry, answerListener);
-    this.planner = new Planner(config.allocator(), registry, failures);
+    this.planner = new Planner(config.allocator(), registry, failures, busyHeartbeats);
     this.inquiries = new StatisticsRequests(wiring, peers, random);
     this.coordinatorApi =
         new CoordinatorApi(
@@ -350,6 +352,16 @@ public final class Coordinator implements StateMachine, Link.Listener {
     @Override
     public void whenCurrent(Consumer<Boolean> done) {
       replica.whenCurrent(done);
+    }
+
+    @Override
+    public RosterScanner scanner() {
+      return replica.scanner();
+    }
+
+    @Override
+    public Progress progress() {
+      return busyHeartbeats;
     }
 
     @Override

@@ -138,7 +138,7 @@ public final class CoordinatorApi {
   }
 
   public Answer latest(StandingQuery query) {
-    return latestAnswers.latest(query, nowUs());
+    return latestAnswers.serve(query, nowUs());
   }
 
   /**
@@ -189,7 +189,7 @@ public final class CoordinatorApi {
       answers.put(status, 0);
     }
     for (StandingQuery query : catalog().queries().values()) {
-      answers.merge(latestAnswers.latest(query, nowUs).status(), 1, Integer::sum);
+      answers.merge(latestAnswers.serve(query, nowUs).status(), 1, Integer::sum);
     }
     List<CoordinatorStatus> coordinatorStatuses =
         placement.coordinators().stream()
@@ -221,7 +221,10 @@ public final class CoordinatorApi {
   public Optional<FilterSurvey> surveyFilters(String queryId) {
     Roster roster = rounds.rosterInFocus(wallClock.read());
     return Optional.ofNullable(registry.query(queryId))
-        .map(query -> FilterSurvey.of(id, query, roster, relayManager.relaySessions()));
+        .map(
+            query ->
+                FilterSurvey.of(
+                    id, query, roster, replica.scanner(), relayManager.relaySessions()));
   }
 
   /** Zones can move now without costing an answer, so the drains that were held back are made. */

@@ -12,6 +12,7 @@ import io.leeway.model.reduction.Reduction;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.RosterScanner;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -59,9 +60,10 @@ public record FilterSurvey(
       String coordinator,
       LiveQuery query,
       Roster roster,
+      RosterScanner scanner,
       Map<Integer, RelaySession> relaySessions) {
     Term term = query.standing().query().expression().terms().get(0);
-    MemberSet scope = MemberSet.NONE.in(roster, term.selector());
+    MemberSet scope = scanner.findMembers(term.selector(), roster);
     int index = roster.metricIndex(term.metric());
     if (index < 0) {
       return new FilterSurvey(coordinator, "", scope.members(), 0, List.of(), List.of());
@@ -106,7 +108,7 @@ public record FilterSurvey(
     Map<Integer, Set<SourceSet>> byZone = new HashMap<>();
     for (LiveTerm term : query.terms()) {
       if (term.reduction() == Reduction.SUM && term.term().metric().equals(metric)) {
-        for (Slice slice : term.scope(roster).slices()) {
+        for (Slice slice : term.resolveMembers(roster).slices()) {
           byZone
               .computeIfAbsent(slice.zone().number(), number -> new HashSet<>())
               .add(new SourceSet(roster.metricIndex(metric), slice.positions()));

@@ -24,8 +24,8 @@ import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.Grouping;
-import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.RosterScanner;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
@@ -44,7 +44,8 @@ public final class Catalog {
   /** Every coordinator stops to match a new selector. This is 40 instructions for 60,000 ids. */
   private static final long MAX_MATCHING_COST = 2_400_000;
 
-  private final Queries queries = new Queries();
+  private final RosterScanner scanner;
+  private final Queries queries;
   private final LinkedHashMap<String, Outcome> outcomes = new LinkedHashMap<>();
   private final RosterHistory rosters;
   private final Placement placement;
@@ -52,15 +53,18 @@ public final class Catalog {
   private @Nullable LeaseChange leaseChange;
   private long revision;
 
-  Catalog(Progress progress) {
-    this(
-        0,
-        Settings.DEFAULT,
-        new RosterHistory(Long.MIN_VALUE, Roster.empty(progress)),
-        new Placement());
+  Catalog(RosterScanner scanner) {
+    this(0, Settings.DEFAULT, new RosterHistory(), new Placement(), scanner);
   }
 
-  private Catalog(long revision, Settings settings, RosterHistory rosters, Placement placement) {
+  private Catalog(
+      long revision,
+      Settings settings,
+      RosterHistory rosters,
+      Placement placement,
+      RosterScanner scanner) {
+    this.scanner = scanner;
+    this.queries = new Queries(new PollingBudget(scanner));
     this.revision = revision;
     this.settings = settings;
     this.rosters = rosters;
@@ -94,6 +98,13 @@ public final class Catalog {
     return leaseChange;
   }
 
+  /** In the latest roster. A source counts once for each term that selects it. */
+  public int countMembers(Expression expression) {
+    return expression.terms().stream()
+        .mapToInt(term -> scanner.findMembers(term.selector(), rosters.latest()).members())
+        .sum();
+  }
+
   /** Why an expression could not be registered as things stand, or null if it could. */
   public @Nullable String problemWith(Expression expression) {
     Roster roster = rosters.latest();
@@ -102,11 +113,11 @@ public final class Catalog {
         return "no metric is named %s; declare it with `leeway metric add`, or use one of %s"
             .formatted(term.metric(), roster.metrics().stream().map(Metric::name).toList());
       }
-      if (roster.matchingCost(term.selector()) > MAX_MATCHING_COST) {
+      if (scanner.matchingCost(term.selector(), roster) > MAX_MATCHING_COST) {
         return "the regular expressions cost too much for a label with so many values; shorten them, list the values as a|b|c, or give those sources a label";
       }
     }
-    if (expression.isGrouped() && new Grouping(expression).in(roster).isEmpty()) {
+    if (expression.isGrouped() && new Grouping(expression, scanner).findGroups(roster).isEmpty()) {
       return "by (%s) makes more than %d groups; select fewer members, or use topk"
           .formatted(String.join(", ", expression.by()), Grouping.MAX_GROUPS);
     }
@@ -227,7 +238,7 @@ public final class Catalog {
   public byte[] toSnapshot() {
     WireWriter out = new WireWriter().octet(SNAPSHOT_VERSION).unsigned(revision);
     settings.write(out);
-    rosters.write(out);
+    rosters.write(out, scanner);
     placement.write(out);
     out.list(queries().values(), StandingQuery::write);
     out.list(outcomes.entrySet(), (entry, o) -> entry.getValue().write(o.text(entry.getKey())));
@@ -235,19 +246,20 @@ public final class Catalog {
     return out.toBytes();
   }
 
-  static Catalog fromSnapshot(byte[] snapshot, Progress progress) {
-    return WireReader.decode(ByteBuffer.wrap(snapshot), in -> read(in, progress));
+  static Catalog fromSnapshot(byte[] snapshot, RosterScanner scanner) {
+    return WireReader.decode(ByteBuffer.wrap(snapshot), in -> read(in, scanner));
   }
 
-  private static Catalog read(WireReader in, Progress progress) {
+  private static Catalog read(WireReader in, RosterScanner scanner) {
     int version = in.octet();
     WireReader.require(version <= SNAPSHOT_VERSION, "the catalog is from a newer Leeway");
     Catalog catalog =
         new Catalog(
             in.unsigned(),
             Settings.read(in),
-            RosterHistory.read(in, progress),
-            Placement.read(in, version));
+            RosterHistory.read(in, scanner),
+            Placement.read(in, version),
+            scanner);
     in.list(StandingQuery::read).forEach(catalog.queries::put);
     for (int left = in.length(); left > 0; left--) {
       catalog.outcomes.put(in.text(), Outcome.read(in).withoutProblem());

@@ -2,6 +2,7 @@ package io.leeway.catalog.state;
 
 import io.leeway.catalog.state.LogEntry.Request;
 import io.leeway.catalog.state.Outcome.Kind;
+import io.leeway.model.roster.RosterScanner;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.WireWriter;
@@ -45,7 +46,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
     /** Anything may have changed. */
     void onReplaced();
 
-    /** The {@link Progress} of long work, by the catalog or by whoever searches its rosters. */
+    /** Called after each small step of long work: see {@link Progress}. */
     default void onProgress() {}
   }
 
@@ -61,6 +62,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
   private final List<Write> inFlight = new ArrayList<>();
   private final Deque<Read> reads = new ArrayDeque<>();
   private final Compaction compaction = new Compaction();
+  private final RosterScanner scanner;
   private Catalog catalog;
   private long ticket;
   private long appendedAtUs;
@@ -74,7 +76,15 @@ public final class CatalogReplica implements CatalogLog.Listener {
     this.clock = clock;
     this.random = random;
     this.observer = observer;
-    this.catalog = new Catalog(observer::onProgress);
+    this.scanner = new RosterScanner(observer::onProgress);
+    this.catalog = new Catalog(scanner);
+  }
+
+  /**
+   * Searches the catalog's rosters. There is one for a coordinator, so that its indexes are shared.
+   */
+  public RosterScanner scanner() {
+    return scanner;
   }
 
   /** As far as it has been heard of, which may be behind. */
@@ -184,7 +194,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
 
   @Override
   public void onSnapshot(long index, byte[] snapshot) {
-    catalog = Catalog.fromSnapshot(snapshot, observer::onProgress);
+    catalog = Catalog.fromSnapshot(snapshot, scanner);
     compaction.onSnapshot();
     observer.onReplaced();
   }

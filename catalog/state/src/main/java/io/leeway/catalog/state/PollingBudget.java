@@ -4,6 +4,7 @@ import io.leeway.model.query.Query;
 import io.leeway.model.query.Selector;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.RosterScanner;
 import io.leeway.protocol.time.Timetable;
 import java.util.Collection;
 import java.util.HashMap;
@@ -21,6 +22,12 @@ final class PollingBudget {
 
   /** Only saves work: a count is the same whatever was counted before, as on every replica. */
   private final Map<Selector, MemberSet> scopes = new HashMap<>();
+
+  private final RosterScanner scanner;
+
+  PollingBudget(RosterScanner scanner) {
+    this.scanner = scanner;
+  }
 
   /**
    * Why the query does not fit, or null if it does. Queries with one selector share their reports.
@@ -58,14 +65,15 @@ final class PollingBudget {
   private long reports(Map<Selector, Integer> instants, Roster roster) {
     long reports = 0;
     for (Map.Entry<Selector, Integer> extra : instants.entrySet()) {
-      reports += (long) extra.getValue() * members(extra.getKey(), roster);
+      reports += (long) extra.getValue() * countMembers(extra.getKey(), roster);
     }
     return reports;
   }
 
-  private int members(Selector selector, Roster roster) {
+  private int countMembers(Selector selector, Roster roster) {
     MemberSet known = scopes.getOrDefault(selector, MemberSet.NONE);
-    MemberSet scope = known.roster() == roster ? known : known.in(roster, selector);
+    MemberSet scope =
+        known.roster() == roster ? known : scanner.findMembers(selector, roster, known);
     scopes.put(selector, scope);
     return scope.members();
   }

@@ -19,7 +19,11 @@ final class Queries {
   private final SortedMap<String, StandingQuery> byId = new TreeMap<>();
   private final Map<String, Integer> countByOwner = new HashMap<>();
   private final Map<String, Query> frequent = new HashMap<>();
-  private final PollingBudget polling = new PollingBudget();
+  private final PollingBudget polling;
+
+  Queries(PollingBudget polling) {
+    this.polling = polling;
+  }
 
   SortedMap<String, StandingQuery> byId() {
     return Collections.unmodifiableSortedMap(byId);

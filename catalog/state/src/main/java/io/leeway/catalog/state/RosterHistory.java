@@ -3,8 +3,8 @@ package io.leeway.catalog.state;
 import io.leeway.catalog.state.Outcome.Kind;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
-import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.RosterScanner;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.Timetable;
@@ -40,13 +40,12 @@ public final class RosterHistory {
     }
   }
 
-  RosterHistory(long startUs, Roster roster) {
+  RosterHistory() {
+    this(Long.MIN_VALUE, Roster.EMPTY);
+  }
+
+  private RosterHistory(long startUs, Roster roster) {
     byStart.put(startUs, roster);
-    for (Zone zone : roster.zones()) {
-      zoneByName.put(zone.name(), zone.number());
-      zone.members().forEach(member -> zoneBySource.put(member.id(), zone.number()));
-      roster.progress().onStep();
-    }
   }
 
   /** Null for an instant too far in the past. */
@@ -146,11 +145,16 @@ public final class RosterHistory {
   }
 
   /** Whoever starts from a snapshot cannot answer for instants before its latest roster. */
-  void write(WireWriter out) {
-    latest().write(out.signed(byStart.lastKey()));
+  void write(WireWriter out, RosterScanner scanner) {
+    scanner.write(latest(), out.signed(byStart.lastKey()));
   }
 
-  static RosterHistory read(WireReader in, Progress progress) {
-    return new RosterHistory(in.signed(), Roster.read(in, progress));
+  static RosterHistory read(WireReader in, RosterScanner scanner) {
+    RosterHistory history = new RosterHistory(in.signed(), scanner.read(in));
+    for (Zone zone : scanner.scan(history.latest().zones())) {
+      history.zoneByName.put(zone.name(), zone.number());
+      zone.members().forEach(member -> history.zoneBySource.put(member.id(), zone.number()));
+    }
+    return history;
   }
 }

@@ -18,6 +18,7 @@ import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Progress;
+import io.leeway.model.roster.RosterScanner;
 import io.leeway.protocol.time.Timetable;
 import java.util.Collections;
 import java.util.List;
@@ -28,7 +29,7 @@ import org.junit.jupiter.api.Test;
 class CatalogTest {
   private static final long BEAT_US = Timetable.DEFAULT.beatUs();
 
-  private final Catalog catalog = new Catalog(Progress.IGNORED);
+  private final Catalog catalog = new Catalog(new RosterScanner(Progress.IGNORED));
   private long nowUs = 1_000 * BEAT_US;
 
   CatalogTest() {
@@ -130,7 +131,8 @@ class CatalogTest {
     apply(enrol("ams", 3));
     Request keyed = new Request("key", put("q", "max(load{site=~'a.*'}) within 1% or 5"));
     catalog.apply(keyed, nowUs);
-    Catalog restored = Catalog.fromSnapshot(catalog.toSnapshot(), Progress.IGNORED);
+    Catalog restored =
+        Catalog.fromSnapshot(catalog.toSnapshot(), new RosterScanner(Progress.IGNORED));
 
     for (Request next : List.of(keyed, new Request("", enrol("fra", 2)))) {
       assertThat(restored.apply(next, nowUs)).isEqualTo(catalog.apply(next, nowUs));

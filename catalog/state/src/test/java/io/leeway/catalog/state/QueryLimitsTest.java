@@ -13,6 +13,7 @@ import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Progress;
+import io.leeway.model.roster.RosterScanner;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,7 +24,7 @@ import org.junit.jupiter.api.Test;
 class QueryLimitsTest {
   private static final long NOW_US = 1_800_000_000;
 
-  private Catalog catalog = new Catalog(Progress.IGNORED);
+  private Catalog catalog = new Catalog(new RosterScanner(Progress.IGNORED));
 
   QueryLimitsTest() {
     apply(new DeclareMetric(new Metric("load", "", 0, 100, 1)));
@@ -44,7 +45,7 @@ class QueryLimitsTest {
   @Test
   void theBudgetIsSharedAndADeletionGivesItBack() {
     List.of("a", "b", "c").forEach(site -> assertThat(pollFast(site).kind()).isEqualTo(Kind.DONE));
-    catalog = Catalog.fromSnapshot(catalog.toSnapshot(), Progress.IGNORED);
+    catalog = Catalog.fromSnapshot(catalog.toSnapshot(), new RosterScanner(Progress.IGNORED));
 
     assertThat(pollFast("d").problem()).contains("7000", "21000", "24000");
     apply(new DeleteQuery("a"));
@@ -74,7 +75,7 @@ class QueryLimitsTest {
     for (int number = 0; number < Queries.MAX_PER_OWNER; number++) {
       apply(new PutQuery("q" + number, query, "greedy"));
     }
-    catalog = Catalog.fromSnapshot(catalog.toSnapshot(), Progress.IGNORED);
+    catalog = Catalog.fromSnapshot(catalog.toSnapshot(), new RosterScanner(Progress.IGNORED));
 
     assertThat(apply(new PutQuery("more", query, "greedy")).problem()).contains("greedy", "10000");
     assertThat(apply(new PutQuery("q0", Query.parse("max(load) within 1"), "greedy")).kind())

@@ -2,6 +2,7 @@ package io.leeway.model.roster;
 
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Selector;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -48,16 +49,18 @@ public final class Cardinalities {
   }
 
   private final Roster roster;
+  private final RosterScanner scanner;
   private final Map<Selection, Count> counts = new HashMap<>();
   private final Map<String, Integer> valuesByLabel = new HashMap<>();
 
-  public Cardinalities(Roster roster) {
+  public Cardinalities(Roster roster, RosterScanner scanner) {
+    this.scanner = scanner;
     this.roster = roster;
   }
 
   /** The same selections in another roster, with the same counts as if they were made afresh. */
   public Cardinalities movedTo(Roster other) {
-    Cardinalities moved = new Cardinalities(other);
+    Cardinalities moved = new Cardinalities(other, scanner);
     int[] changed = other.zonesUnlike(roster);
     if (changed.length * ZONES_PER_CHANGE <= other.zones().size()) {
       counts.forEach(
@@ -71,10 +74,10 @@ public final class Cardinalities {
   }
 
   /** The count is kept until {@link #forget}. */
-  public Size sizeOf(Selection selection) {
+  public Size measure(Selection selection) {
     Count count =
         counts.computeIfAbsent(
-            selection, s -> countIn(roster, roster.zonesToSearchFor(s.selector()), s));
+            selection, s -> countIn(roster, scanner.findCandidateZones(s.selector(), roster), s));
     if (selection.by().isEmpty()) {
       return new Size(count.members(), count.slices(), 1);
     }
@@ -94,9 +97,9 @@ public final class Cardinalities {
   /** It stops once there are more than a query may have groups. */
   private int countValues(String label) {
     Set<String> values = new HashSet<>();
-    for (Zone zone : roster.zones()) {
+    for (Zone zone : scanner.scan(roster.zones())) {
       values.addAll(zone.byValueOf(label).keySet());
-      roster.progress().onStep();
+
       if (values.size() > Grouping.MAX_GROUPS) {
         break;
       }
@@ -104,11 +107,10 @@ public final class Cardinalities {
     return values.size();
   }
 
-  private static Count countIn(Roster roster, int[] zones, Selection selection) {
+  private Count countIn(Roster roster, int[] zones, Selection selection) {
     Count total = Count.ZERO;
-    for (int number : zones) {
+    for (int number : scanner.scan(IntList.of(zones))) {
       total = total.plus(countIn(roster.zone(number), selection));
-      roster.progress().onStep();
     }
     return total;
   }

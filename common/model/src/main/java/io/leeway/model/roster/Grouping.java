@@ -29,28 +29,31 @@ public final class Grouping {
       Comparator.comparing(labels -> labels.values().toArray(String[]::new), Arrays::compare);
 
   private final Expression expression;
+  private final RosterScanner scanner;
   private final Map<Selector, MemberSet> scopes = new HashMap<>();
   private Map<Slice, Set<SortedMap<String, String>>> bySlice = Map.of();
 
-  public Grouping(Expression expression) {
+  public Grouping(Expression expression, RosterScanner scanner) {
+    this.scanner = scanner;
     this.expression = expression;
   }
 
   /** Each group's labels, in the order of their values; nothing if there are too many. */
-  public Optional<List<SortedMap<String, String>>> in(Roster roster) {
+  public Optional<List<SortedMap<String, String>>> findGroups(Roster roster) {
     Map<Slice, Set<SortedMap<String, String>>> known = bySlice;
     bySlice = new HashMap<>();
     Set<SortedMap<String, String>> groups = new HashSet<>();
     for (Term term : expression.terms()) {
       MemberSet scope =
-          scopes.getOrDefault(term.selector(), MemberSet.NONE).in(roster, term.selector());
+          scanner.findMembers(
+              term.selector(), roster, scopes.getOrDefault(term.selector(), MemberSet.NONE));
       scopes.put(term.selector(), scope);
-      for (Slice slice : scope.slices()) {
+      for (Slice slice : scanner.scan(scope.slices())) {
         Set<SortedMap<String, String>> here =
             Objects.requireNonNullElseGet(known.get(slice), () -> groupsIn(slice));
         bySlice.put(slice, here);
         groups.addAll(here);
-        roster.progress().onStep();
+
         if (groups.size() > MAX_GROUPS) {
           return Optional.empty();
         }

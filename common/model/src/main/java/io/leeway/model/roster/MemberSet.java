@@ -1,7 +1,5 @@
 package io.leeway.model.roster;
 
-import io.leeway.model.query.Matcher;
-import io.leeway.model.query.Selector;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -91,27 +89,8 @@ public final class MemberSet {
     return found;
   }
 
-  /** The same selector in another roster. Only the zones that differ are searched. */
-  public MemberSet in(Roster other, Selector selector) {
-    int[] toSearch = this == NONE ? other.zonesToSearchFor(selector) : other.zonesUnlike(roster);
-    Builder changed = new Builder();
-    int done = 0;
-    for (int number : toSearch) {
-      Zone zone = other.zone(number);
-      Slice slice = zone == null ? null : pick(zone, selector);
-      int index = Arrays.binarySearch(zoneNumbers, number);
-      if (slice != null || index >= 0) {
-        changed.copy(this, done, index >= 0 ? index : -index - 1);
-        changed.add(slice);
-        done = index >= 0 ? index + 1 : -index - 1;
-      }
-      other.progress().onStep();
-    }
-    if (done == 0 && changed.slices.isEmpty()) {
-      return new MemberSet(other, slices, zoneNumbers, sizes, members);
-    }
-    changed.copy(this, done, zoneNumbers.length);
-    return changed.build(other);
+  Update newUpdate() {
+    return new Update();
   }
 
   public @Nullable Slice slice(int zoneNumber) {
@@ -119,21 +98,30 @@ public final class MemberSet {
     return index < 0 ? null : slices.get(index);
   }
 
-  private static @Nullable Slice pick(Zone zone, Selector selector) {
-    // Most selectors ask for one value, which most of thousands of zones do not have.
-    for (Matcher matcher : selector.matchers()) {
-      String value = matcher.onlyValue();
-      if (value != null) {
-        Positions having = zone.byValueOf(matcher.label()).get(value);
-        if (having == null) {
-          return null;
-        } else if (selector.matchers().size() == 1) {
-          return zone.sliceOf(having);
-        }
+  /** Makes a copy of this set in which some zones have other members. */
+  final class Update {
+    private final Builder changed = new Builder();
+
+    /** The slices before this index have been copied or replaced. */
+    private int done;
+
+    /** Call it in order of zone number, with null for a zone that has no members. */
+    void replace(int zoneNumber, @Nullable Slice slice) {
+      int index = Arrays.binarySearch(zoneNumbers, zoneNumber);
+      if (slice != null || index >= 0) {
+        changed.copy(MemberSet.this, done, index >= 0 ? index : -index - 1);
+        changed.add(slice);
+        done = index >= 0 ? index + 1 : -index - 1;
       }
     }
-    BitSet chosen = zone.select(selector);
-    return chosen.isEmpty() ? null : zone.sliceOf(Positions.of(chosen));
+
+    MemberSet build(Roster other) {
+      if (done == 0 && changed.slices.isEmpty()) {
+        return new MemberSet(other, slices, zoneNumbers, sizes, members);
+      }
+      changed.copy(MemberSet.this, done, zoneNumbers.length);
+      return changed.build(other);
+    }
   }
 
   /** Takes slices in order of zone number. Those that it copies, it does not visit. */

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The zones that have each value of one label. Most selectors ask for a value that most of
  * thousands of zones lack, and to ask each zone would take milliseconds for every selector.
  *
- * <p>It is of one roster at a time, and turns to another by looking only at the zones that differ.
+ * <p>It indexes one roster at a time, and moves to another by visiting only the zones that differ.
  */
 final class ZoneIndex {
   private final String label;
@@ -24,16 +24,18 @@ final class ZoneIndex {
     this.label = label;
   }
 
-  /** Their numbers, in no order. Void after the next call. */
-  IntList zonesWith(String value, Roster roster) {
+  void moveTo(Roster roster, RosterScanner scanner) {
     if (roster != indexed) {
-      for (int number : roster.zonesUnlike(indexed)) {
+      for (int number : scanner.scan(IntList.of(roster.zonesUnlike(indexed)))) {
         valuesIn(indexed.zone(number)).forEach(old -> remove(old, number));
         valuesIn(roster.zone(number)).forEach(present -> add(present, number));
-        roster.progress().onStep();
       }
       indexed = roster;
     }
+  }
+
+  /** Their numbers, in no order. The list is valid until the index is next moved. */
+  IntList zonesWith(String value) {
     return zonesByValue.getOrDefault(value, IntList.of());
   }
 

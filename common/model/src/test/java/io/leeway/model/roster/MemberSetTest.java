@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-class ScopeTest {
+class MemberSetTest {
   private static final List<Selector> SELECTORS =
       Stream.of(
               "{}",
@@ -29,6 +29,7 @@ class ScopeTest {
           .toList();
 
   private int steps;
+  private final RosterScanner scanner = new RosterScanner(() -> steps++);
 
   @Test
   void findsTheSameMembersFromAnyVersionAsASearchOfEverySource() {
@@ -42,10 +43,11 @@ class ScopeTest {
 
       Roster asked = versions.get(random.nextInt(Math.max(0, version - 8), version + 1));
       for (Selector selector : SELECTORS) {
-        MemberSet moved = carried.getOrDefault(selector, MemberSet.NONE).in(asked, selector);
+        MemberSet moved =
+            scanner.findMembers(selector, asked, carried.getOrDefault(selector, MemberSet.NONE));
         carried.put(selector, moved);
         List<String> expected = searchEverySource(asked, selector);
-        for (MemberSet scope : List.of(moved, MemberSet.NONE.in(asked, selector))) {
+        for (MemberSet scope : List.of(moved, scanner.findMembers(selector, asked))) {
           assertThat(scope.namesOutside(new BitSet(), Integer.MAX_VALUE)).isEqualTo(expected);
           assertThat(scope.members()).isEqualTo(expected.size());
         }
@@ -55,22 +57,22 @@ class ScopeTest {
 
   @Test
   void searchesOnlyTheZonesThatHaveTheRarestValueOrHaveChanged() {
-    Roster roster = Roster.empty(() -> steps++);
+    Roster roster = Roster.EMPTY;
     for (int zone = 0; zone < 500; zone++) {
       roster = roster.withZone(zone + 1, zone, "z" + zone, List.of(member("s" + zone, zone, "0")));
     }
     Selector first = Selector.parse("{pool=\"0\", site=\"7\"}");
-    MemberSet scope = MemberSet.NONE.in(roster, first);
+    MemberSet scope = scanner.findMembers(first, roster);
     assertThat(steps).as("building the indexes shows progress").isGreaterThan(500);
 
     steps = 0;
-    assertThat(MemberSet.NONE.in(roster, Selector.parse("{pool=\"0\", site=\"8\"}")).members())
+    assertThat(scanner.findMembers(Selector.parse("{pool=\"0\", site=\"8\"}"), roster).members())
         .isOne();
     assertThat(steps).isOne();
 
     steps = 0;
     Roster changed = roster.withZone(501, 9, "z9", List.of(member("moved", 7, "0")));
-    assertThat(scope.in(changed, first).members()).isEqualTo(2);
+    assertThat(scanner.findMembers(first, changed, scope).members()).isEqualTo(2);
     assertThat(steps).isOne();
   }
 

@@ -7,6 +7,7 @@ import io.leeway.model.roster.Cardinalities;
 import io.leeway.model.roster.Cardinalities.Selection;
 import io.leeway.model.roster.Cardinalities.Size;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.RosterScanner;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,8 +30,13 @@ final class Pricing {
   }
 
   private final Map<Selection, Tracked> tracked = new HashMap<>();
-  private NavigableMap<Long, Cardinalities> byVersion =
-      new TreeMap<>(Map.of(Roster.EMPTY.version(), new Cardinalities(Roster.EMPTY)));
+  private final RosterScanner scanner;
+  private NavigableMap<Long, Cardinalities> byVersion = new TreeMap<>();
+
+  Pricing(RosterScanner scanner) {
+    this.scanner = scanner;
+    byVersion.put(Roster.EMPTY.version(), new Cardinalities(Roster.EMPTY, scanner));
+  }
 
   boolean isUsing(Collection<Roster> rosters) {
     return rosters.size() == byVersion.size()
@@ -89,14 +95,14 @@ final class Pricing {
     Cardinalities sizes =
         known != null && tracked.keySet().containsAll(selectionsOf(query))
             ? known
-            : new Cardinalities(roster);
-    return Cost.of(query, sizes::sizeOf, capacity);
+            : new Cardinalities(roster, scanner);
+    return Cost.of(query, sizes::measure, capacity);
   }
 
   private Size largestSize(Selection selection) {
     Size largest = new Size(0, 0, 0);
     for (Cardinalities sizes : byVersion.values()) {
-      largest = largest.max(sizes.sizeOf(selection));
+      largest = largest.max(sizes.measure(selection));
     }
     return largest;
   }

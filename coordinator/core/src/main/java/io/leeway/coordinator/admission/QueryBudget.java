@@ -6,6 +6,7 @@ import io.leeway.catalog.state.StandingQuery;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.RosterScanner;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -38,7 +39,7 @@ public final class QueryBudget {
   private static final Comparator<Entry> CHEAPEST_FIRST =
       Comparator.comparingLong((Entry entry) -> entry.cost().aloneBytes()).thenComparing(Entry::id);
 
-  private final Pricing pricing = new Pricing();
+  private final Pricing pricing;
   private final Map<String, Entry> entries = new HashMap<>();
   private final Progress progress;
   private final Ledger registered = new Ledger();
@@ -48,7 +49,8 @@ public final class QueryBudget {
   private int sources;
   private boolean needsReview;
 
-  public QueryBudget(Capacity capacity, Progress progress) {
+  public QueryBudget(Capacity capacity, RosterScanner scanner, Progress progress) {
+    this.pricing = new Pricing(scanner);
     this.capacity = capacity;
     this.progress = progress;
   }

@@ -20,6 +20,7 @@ import io.leeway.model.reduction.PartialAggregate;
 import io.leeway.model.reduction.Readings;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.MemberSet.Slice;
+import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.time.AnswerTimes;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -44,6 +45,7 @@ public final class LocalAggregator {
   private final Roster roster;
   private final OutlierRegistry outliers;
   private final FailureListener failures;
+  private final Progress progress;
   private final @Nullable ZoneEvidence[] byZone;
   private final int[] digestsByZone;
   private final Long2ObjectMap<Entry> entries = new Long2ObjectOpenHashMap<>();
@@ -61,8 +63,13 @@ public final class LocalAggregator {
   private long patientUntilUs = Long.MIN_VALUE;
 
   public LocalAggregator(
-      long instantUs, Roster roster, OutlierRegistry outliers, FailureListener failures) {
+      long instantUs,
+      Roster roster,
+      OutlierRegistry outliers,
+      FailureListener failures,
+      Progress progress) {
     this.failures = failures;
+    this.progress = progress;
     this.instantUs = instantUs;
     this.roster = roster;
     this.outliers = outliers;
@@ -80,7 +87,7 @@ public final class LocalAggregator {
 
   /** The same evidence, as far as it still applies, under a roster that has come to light late. */
   public LocalAggregator movedTo(Roster other) {
-    LocalAggregator moved = new LocalAggregator(instantUs, other, outliers, failures);
+    LocalAggregator moved = new LocalAggregator(instantUs, other, outliers, failures, progress);
     for (int zone : heardZones.stream().toArray()) {
       if (heard(zone).relaySession().matches(other)) {
         moved.byZone[zone] = heard(zone);
@@ -197,7 +204,7 @@ public final class LocalAggregator {
           changed.add(entry);
         }
       }
-      roster.progress().onStep();
+      progress.onStep();
     }
     covered = heardZones.stream().mapToObj(this::cover).toList();
     Partial partial = new Partial(instantUs, roster.version(), !published, covered, changed);
@@ -257,7 +264,7 @@ public final class LocalAggregator {
   }
 
   private boolean touches(LiveTerm term, BitSet zones) {
-    return !zones.isEmpty() && term.scope(roster).touches(zones);
+    return !zones.isEmpty() && term.resolveMembers(roster).touches(zones);
   }
 
   private TermSummary summariseOrGiveUp(LiveTerm term, int metric) {
@@ -265,7 +272,7 @@ public final class LocalAggregator {
       return summarise(term, metric);
     } catch (RuntimeException e) {
       failures.onFailure("summarising " + term.term(), e);
-      MemberSet scope = term.scope(roster);
+      MemberSet scope = term.resolveMembers(roster);
       int members = scope.members() - scope.membersOutside(heardZones);
       return TermSummary.ofAbsent(new MissingMembers(members, Reason.INTERNAL_ERROR, List.of()));
     }
@@ -275,7 +282,7 @@ public final class LocalAggregator {
     List<Readings> known = new ArrayList<>();
     int reporting = 0;
     MissingMembers missingMembers = MissingMembers.NONE;
-    for (Slice slice : term.scope(roster).slicesIn(heardZones)) {
+    for (Slice slice : term.resolveMembers(roster).slicesIn(heardZones)) {
       ZoneEvidence zone = heard(slice.zone().number());
       GroupEvidence extract = zone.extract(metric, zone.relaySession().positionsOf(slice));
       missingMembers = missingMembers.plus(extract.missingMembers());

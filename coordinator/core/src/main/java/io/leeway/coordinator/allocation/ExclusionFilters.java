@@ -25,7 +25,7 @@ final class ExclusionFilters {
     List<Slice> own = zones.slicesOf(term);
     int index = term.metricIn(roster);
     Metric metric = roster.metrics().get(index);
-    MemberSet scope = term.scope(roster);
+    MemberSet scope = term.resolveMembers(roster);
     Interval lately = lately(term.statistics());
     if (lately == null || own.isEmpty()) {
       return;

@@ -9,6 +9,7 @@ import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.coordinator.zone.OwnedZone;
 import io.leeway.model.reduction.BandedReduction;
 import io.leeway.model.reduction.Reduction;
+import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.AnswerTimes;
@@ -37,6 +38,7 @@ public final class Planner {
   static final int ZONES_PER_CHORE = 16;
 
   private final TermRegistry registry;
+  private final Progress progress;
   private final SumAllocation sums;
   private final TaskQueue chores;
   private final Map<RelaySession, TokenBucket> orderBudgets = new HashMap<>();
@@ -46,7 +48,9 @@ public final class Planner {
   private boolean sessionsChanged;
   private long plansSinceChange;
 
-  public Planner(Allocator allocator, TermRegistry registry, FailureListener failures) {
+  public Planner(
+      Allocator allocator, TermRegistry registry, FailureListener failures, Progress progress) {
+    this.progress = progress;
     this.registry = registry;
     this.chores = new TaskQueue(failures);
     this.sums = new SumAllocation(allocator);
@@ -92,7 +96,7 @@ public final class Planner {
     plansSinceChange = changed ? 0 : plansSinceChange + 1;
     plannedVersion = registry.version();
     sessionsChanged = false;
-    ZonePlanBuilders zones = new ZonePlanBuilders(roster, ownedZones);
+    ZonePlanBuilders zones = new ZonePlanBuilders(roster, ownedZones, progress);
     Map<Boolean, List<LiveTerm>> byBeingSum =
         registry.terms().stream()
             .filter(term -> term.metricIn(roster) >= 0)

@@ -57,7 +57,7 @@ final class SumAllocation {
   private @Nullable WidthBudget budget(LiveTerm term, ZonePlanBuilders zones) {
     Roster roster = zones.roster();
     int metric = term.metricIn(roster);
-    MemberSet scope = term.scope(roster);
+    MemberSet scope = term.resolveMembers(roster);
     List<AllocationUnit> units = new ArrayList<>();
     for (Slice slice : zones.slicesOf(term)) {
       addUnits(zones.of(slice), new SourceSet(metric, slice.positions()), units);

@@ -6,6 +6,7 @@ import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.zone.OwnedZone;
 import io.leeway.model.roster.MemberSet.Slice;
+import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -16,12 +17,14 @@ import org.jspecify.annotations.Nullable;
 /** The zones that a plan is for: those whose sessions are of its roster. */
 final class ZonePlanBuilders {
   private final Roster roster;
+  private final Progress progress;
   private final @Nullable ZonePlanBuilder[] byNumber;
   private final BitSet numbers = new BitSet();
   private final List<ZonePlanBuilder> all = new ArrayList<>();
 
-  ZonePlanBuilders(Roster roster, Collection<OwnedZone> ownedZones) {
+  ZonePlanBuilders(Roster roster, Collection<OwnedZone> ownedZones, Progress progress) {
     this.roster = roster;
+    this.progress = progress;
     this.byNumber = new ZonePlanBuilder[roster.zones().size()];
     for (OwnedZone ownedZone : ownedZones) {
       RelaySession relaySession = ownedZone.relaySession();
@@ -30,7 +33,7 @@ final class ZonePlanBuilders {
         byNumber[relaySession.zone().number()] = zone;
         numbers.set(relaySession.zone().number());
         all.add(zone);
-        roster.progress().onStep();
+        progress.onStep();
       }
     }
   }
@@ -45,8 +48,8 @@ final class ZonePlanBuilders {
 
   /** The term's members in these zones. */
   List<Slice> slicesOf(LiveTerm term) {
-    roster.progress().onStep();
-    return term.scope(roster).slicesIn(numbers);
+    progress.onStep();
+    return term.resolveMembers(roster).slicesIn(numbers);
   }
 
   /** The slice must be one of theirs. */

@@ -25,8 +25,12 @@ public final class LatestAnswers {
     this.answerListener = answerListener;
   }
 
-  /** Unavailable if there is none, or it has expired, or it was for another expression. */
-  public Answer latest(StandingQuery query, long nowUs) {
+  /**
+   * The answer to give a client now. It is unavailable if there is none, or it has expired, or it
+   * was for another expression. A query's first unavailable answer is recorded, so that no later
+   * answer has an earlier timestamp.
+   */
+  public Answer serve(StandingQuery query, long nowUs) {
     Answer answer = latest.get(query.id());
     if (answer != null && nowUs < answer.expiresUs() && answer.timestampUs() >= query.sinceUs()) {
       return answer;

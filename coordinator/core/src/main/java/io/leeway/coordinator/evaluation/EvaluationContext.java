@@ -5,12 +5,16 @@ import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.link.Frame;
+import io.leeway.model.roster.Progress;
 
 /** What evaluating queries needs from the rest of the coordinator. */
 public interface EvaluationContext extends FailureListener {
   String self();
 
   Catalog catalog();
+
+  /** To be told of each step of long work. */
+  Progress progress();
 
   /** Whether the coordinator's own clock may be relied on. */
   boolean trustsClock();

@@ -141,7 +141,7 @@ public final class QueryEvaluator {
     for (LiveQuery query : queue.takeSome(registry)) {
       if (queries.includes(query)) {
         answerOrGiveUp(query, drafts);
-        roster.progress().onStep();
+        context.progress().onStep();
       }
     }
     // All are remembered first, since what a ratio allows one sum depends on the other.
@@ -207,7 +207,7 @@ public final class QueryEvaluator {
 
   private boolean hasEveryMember(LiveQuery query) {
     return query.terms().stream()
-        .allMatch(term -> merger.accountsFor(term) >= term.scope(roster).members());
+        .allMatch(term -> merger.accountsFor(term) >= term.resolveMembers(roster).members());
   }
 
   private boolean isWorthDrafting(LiveQuery query) {
@@ -222,12 +222,12 @@ public final class QueryEvaluator {
   }
 
   private boolean isWorthDrafting(LiveTerm term) {
-    return deadline.isGiven() || merger.accountsFor(term) >= term.scope(roster).members();
+    return deadline.isGiven() || merger.accountsFor(term) >= term.resolveMembers(roster).members();
   }
 
   private TermResult find(LiveTerm term) {
     Metric metric = roster.metrics().get(term.metricIn(roster));
-    MemberSet scope = term.scope(roster);
+    MemberSet scope = term.resolveMembers(roster);
     TermSummary summary = merger.merge(term);
     if (deadline.isGiven() && summary.reporting() < scope.members()) {
       summary = summary.with(TermSummary.ofAbsent(merger.uncovered(scope)), term.reduction());
@@ -262,7 +262,7 @@ public final class QueryEvaluator {
     if (drafts.isTooWide(term) || drafts.isUndecided(term)) {
       double aim = drafts.isUndecided(term) ? 0 : allowedTicks(term, termResult);
       narrowAgainAtUs = Math.min(narrowAgainAtUs, probePlanner.narrow(term, value, aim, nowUs));
-      roster.progress().onStep();
+      context.progress().onStep();
     }
   }
 

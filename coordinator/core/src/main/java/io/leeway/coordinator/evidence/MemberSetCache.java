@@ -3,6 +3,7 @@ package io.leeway.coordinator.evidence;
 import io.leeway.model.query.Selector;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.RosterScanner;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -12,10 +13,12 @@ public final class MemberSetCache {
   private static final int ROSTERS_KEPT = 3;
 
   private final Selector selector;
+  private final RosterScanner scanner;
   private final Deque<MemberSet> newestFirst = new ArrayDeque<>();
   private int users;
 
-  public MemberSetCache(Selector selector) {
+  public MemberSetCache(Selector selector, RosterScanner scanner) {
+    this.scanner = scanner;
     this.selector = selector;
   }
 
@@ -23,14 +26,14 @@ public final class MemberSetCache {
     return selector;
   }
 
-  MemberSet in(Roster roster) {
+  MemberSet resolve(Roster roster) {
     for (MemberSet scope : newestFirst) {
       if (scope.roster() == roster) {
         return scope;
       }
     }
-    MemberSet scope =
-        (newestFirst.isEmpty() ? MemberSet.NONE : newestFirst.getFirst()).in(roster, selector);
+    MemberSet known = newestFirst.isEmpty() ? MemberSet.NONE : newestFirst.getFirst();
+    MemberSet scope = scanner.findMembers(selector, roster, known);
     newestFirst.addFirst(scope);
     if (newestFirst.size() > ROSTERS_KEPT) {
       newestFirst.removeLast();

@@ -15,7 +15,7 @@ public class ResolvedTerm {
 
   // Of the roster last asked about. A beat asks many times, and each look-up would miss the cache.
   private @Nullable Roster roster;
-  private MemberSet scope = MemberSet.NONE;
+  private MemberSet members = MemberSet.NONE;
   private int metric;
 
   public ResolvedTerm(Term term, MemberSetCache membership) {
@@ -44,22 +44,18 @@ public class ResolvedTerm {
     return membership;
   }
 
-  public final MemberSet scope(Roster in) {
-    resolveIn(in);
-    return scope;
+  /** Searches for its members, unless they are already known for this roster. */
+  public final MemberSet resolveMembers(Roster in) {
+    if (in != roster) {
+      roster = in;
+      members = membership.resolve(in);
+      metric = in.metricIndex(term.metric());
+    }
+    return members;
   }
 
   /** The index of its metric; negative if the roster has none of that name. */
   public final int metricIn(Roster in) {
-    resolveIn(in);
-    return metric;
-  }
-
-  private void resolveIn(Roster other) {
-    if (other != roster) {
-      roster = other;
-      scope = membership.in(other);
-      metric = other.metricIndex(term.metric());
-    }
+    return in == roster ? metric : in.metricIndex(term.metric());
   }
 }

@@ -10,9 +10,9 @@ import io.leeway.model.query.Bound;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.Member;
-import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.RosterScanner;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.WireReader;
@@ -33,15 +33,18 @@ public final class QueryStatistics {
 
   private final Query query;
   private final Roster roster;
+  private final RosterScanner scanner;
   private final int answersPerBeat;
   private final double beatsPerS;
   private final CostModel model;
   private final int members;
   private final List<Row> rows = new ArrayList<>();
 
-  QueryStatistics(Query query, Roster roster, Timetable timetable, boolean pooled) {
+  QueryStatistics(
+      Query query, Roster roster, RosterScanner scanner, Timetable timetable, boolean pooled) {
     this.query = query;
     this.roster = roster;
+    this.scanner = scanner;
     this.answersPerBeat = timetable.partsNoLongerThan(query.everyUs());
     this.beatsPerS = 1e6 / timetable.beatUs();
     this.model = new CostModel(pooled, answersPerBeat);
@@ -130,7 +133,7 @@ public final class QueryStatistics {
   private int countMembers() {
     Map<Integer, BitSet> byZone = new HashMap<>();
     for (Term term : terms()) {
-      for (Slice slice : MemberSet.NONE.in(roster, term.selector()).slices()) {
+      for (Slice slice : scanner.findMembers(term.selector(), roster).slices()) {
         slice
             .positions()
             .addTo(byZone.computeIfAbsent(slice.zone().number(), zone -> new BitSet()));

@@ -12,7 +12,6 @@ import io.leeway.link.evidence.Sample;
 import io.leeway.link.evidence.SourceSet;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
-import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.time.AnswerTimes;
@@ -80,7 +79,8 @@ public final class StatisticsRequests {
       done.accept(Optional.empty());
       return;
     }
-    QueryStatistics canvass = new QueryStatistics(query, roster, timetable(), around.poolsSums());
+    QueryStatistics canvass =
+        new QueryStatistics(query, roster, around.scanner(), timetable(), around.poolsSums());
     StatisticsRequest inquiry =
         new StatisticsRequest(random.nextLong(), query, mayProbe.test(canvass.members()));
     Set<String> awaited = new HashSet<>();
@@ -163,7 +163,8 @@ public final class StatisticsRequests {
     List<Term> terms = query.expression().terms();
     for (int term = 0; term < terms.size(); term++) {
       int metric = roster.metricIndex(terms.get(term).metric());
-      for (Slice slice : MemberSet.NONE.in(roster, terms.get(term).selector()).slices()) {
+      for (Slice slice :
+          around.scanner().findMembers(terms.get(term).selector(), roster).slices()) {
         RelaySession relaySession = around.relaySessions().get(slice.zone().number());
         if (metric >= 0 && relaySession != null && relaySession.matches(roster)) {
           stakes.add(new Stake(term, relaySession, new SourceSet(metric, slice.positions())));

@@ -43,7 +43,7 @@ final class ExtremeTermIndex {
     }
     for (LiveTerm term : oldestFirst.subList(firstNew, oldestFirst.size())) {
       newestSerial = term.serial();
-      Slice slice = term.scope(roster).slice(zone.number());
+      Slice slice = term.resolveMembers(roster).slice(zone.number());
       if (slice != null) {
         byMetric
             .computeIfAbsent(term.term().metric(), metric -> new LinkedHashMap<>())

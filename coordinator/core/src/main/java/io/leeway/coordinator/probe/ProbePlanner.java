@@ -157,7 +157,7 @@ public final class ProbePlanner {
 
   private void forEachGroup(LiveTerm term, BiConsumer<ZoneEvidence, SourceSet> action) {
     int metric = term.metricIn(roster);
-    for (Slice slice : term.scope(roster).slices()) {
+    for (Slice slice : term.resolveMembers(roster).slices()) {
       ZoneEvidence zone = own.evidence(slice.zone().number());
       if (zone != null) {
         action.accept(zone, new SourceSet(metric, zone.relaySession().positionsOf(slice)));

@@ -51,7 +51,8 @@ final class Round {
     this.registry = registry;
     this.queries = new RoundQueries(instantUs, timetable().isBeat(instantUs), registry);
     this.deadline = new AnswerDeadline(instantUs);
-    this.own = new LocalAggregator(instantUs, roster, context.outliers(), context);
+    this.own =
+        new LocalAggregator(instantUs, roster, context.outliers(), context, context.progress());
     this.evaluator =
         new QueryEvaluator(queries, own, merger, deadline, context, registry, latestAnswers);
     registry.admit(roster);
@@ -218,7 +219,7 @@ final class Round {
       Collection<LiveTerm> terms, Map<Integer, RelaySession> relaySessions, long nowUs) {
     Map<RelaySession, BitSet> polls = new LinkedHashMap<>();
     for (LiveTerm term : terms) {
-      for (Slice slice : term.scope(roster()).slices()) {
+      for (Slice slice : term.resolveMembers(roster()).slices()) {
         RelaySession relaySession = relaySessions.get(slice.zone().number());
         if (relaySession != null && accepts(relaySession)) {
           relaySession

@@ -3,6 +3,7 @@ package io.leeway.coordinator.round;
 import io.leeway.coordinator.evaluation.EvaluationContext;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.link.Frame;
+import io.leeway.model.roster.RosterScanner;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -16,6 +17,8 @@ public interface RoundContext extends EvaluationContext {
 
   /** The sessions with the active relays of its zones, by zone number. */
   Map<Integer, RelaySession> relaySessions();
+
+  RosterScanner scanner();
 
   void sendToPeers(Frame frame);
 

@@ -41,7 +41,7 @@ public final class LiveQuery {
     this.number = number;
     this.standing = standing;
     this.registry = registry;
-    this.grouping = new Grouping(expression());
+    this.grouping = registry.newGrouping(expression());
   }
 
   /** Small, and no other query's while this one is in the book. */
@@ -77,7 +77,7 @@ public final class LiveQuery {
 
   /** One that is in both sums of a ratio counts twice, up to the size of the fleet. */
   public int membersIn(Roster roster) {
-    int members = terms().stream().mapToInt(term -> term.scope(roster).members()).sum();
+    int members = terms().stream().mapToInt(term -> term.resolveMembers(roster).members()).sum();
     return Math.min(members, roster.sources());
   }
 
@@ -114,7 +114,7 @@ public final class LiveQuery {
     suspended = true;
     List.copyOf(groups.values()).forEach(this::drop);
     byRoster.clear();
-    grouping = new Grouping(expression());
+    grouping = registry.newGrouping(expression());
     ungrouped = null;
     listTerms();
   }
@@ -124,7 +124,7 @@ public final class LiveQuery {
   }
 
   private Optional<List<LiveGroup>> expand(Roster roster) {
-    return grouping.in(roster).map(all -> all.stream().map(this::group).toList());
+    return grouping.findGroups(roster).map(all -> all.stream().map(this::group).toList());
   }
 
   private LiveGroup group(SortedMap<String, String> labels) {

@@ -5,10 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.admission.QueryBudget;
 import io.leeway.coordinator.evidence.MemberSetCache;
+import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Selector;
 import io.leeway.model.query.Term;
+import io.leeway.model.roster.Grouping;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.RosterScanner;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -41,9 +44,11 @@ public final class TermRegistry {
   private final Map<Long, Roster> rosters = new LinkedHashMap<>(ROSTERS_KEPT, 1, true);
 
   private final QueryBudget budget;
+  private final RosterScanner scanner;
   private long version;
 
-  public TermRegistry(QueryBudget budget) {
+  public TermRegistry(QueryBudget budget, RosterScanner scanner) {
+    this.scanner = scanner;
     this.budget = budget;
   }
 
@@ -110,7 +115,7 @@ public final class TermRegistry {
   public void findMembers(LiveQuery query) {
     rosters.values().stream()
         .max(Comparator.comparingLong(Roster::version))
-        .ifPresent(newest -> query.terms().forEach(term -> term.scope(newest)));
+        .ifPresent(newest -> query.terms().forEach(term -> term.resolveMembers(newest)));
   }
 
   public LiveQuery put(StandingQuery standing) {
@@ -146,6 +151,10 @@ public final class TermRegistry {
     frequent.remove(id);
     version++;
     return true;
+  }
+
+  Grouping newGrouping(Expression expression) {
+    return new Grouping(expression, scanner);
   }
 
   LiveTerm open(Term term) {
@@ -192,7 +201,9 @@ public final class TermRegistry {
   }
 
   private LiveTerm create(Term term) {
-    MemberSetCache membership = memberships.computeIfAbsent(term.selector(), MemberSetCache::new);
+    MemberSetCache membership =
+        memberships.computeIfAbsent(
+            term.selector(), selector -> new MemberSetCache(selector, scanner));
     membership.retain();
     LiveTerm live = new LiveTerm(term, ++version, membership);
     byKey.put(live.key(), live);

@@ -7,6 +7,7 @@ import io.leeway.model.query.Query;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.RosterScanner;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -32,7 +33,8 @@ class QueryBudgetTest {
   void oneThatHasJustStartedAgreesWithOneThatSawEveryChange(long seed) {
     Random random = new Random(seed);
     Map<String, StandingQuery> queries = new TreeMap<>();
-    QueryBudget veteran = new QueryBudget(SMALL, Progress.IGNORED);
+    QueryBudget veteran =
+        new QueryBudget(SMALL, new RosterScanner(Progress.IGNORED), Progress.IGNORED);
     Roster roster = Roster.EMPTY;
     for (int step = 1; step <= 400; step++) {
       int zone = step <= ZONES ? step - 1 : random.nextInt(ZONES);
@@ -46,7 +48,8 @@ class QueryBudgetTest {
       veteran.review(List.of(roster));
     }
 
-    QueryBudget newcomer = new QueryBudget(SMALL, Progress.IGNORED);
+    QueryBudget newcomer =
+        new QueryBudget(SMALL, new RosterScanner(Progress.IGNORED), Progress.IGNORED);
     newcomer.review(List.of(roster));
     List<StandingQuery> shuffled = new ArrayList<>(queries.values());
     Collections.shuffle(shuffled, random);

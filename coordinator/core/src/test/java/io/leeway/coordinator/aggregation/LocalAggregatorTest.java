@@ -21,6 +21,7 @@ import io.leeway.model.query.Query;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.RosterScanner;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -40,9 +41,11 @@ class LocalAggregatorTest {
   @Test
   void aSupplementProvesNothingWithoutTheDigestThatItSupplements() {
     LocalAggregator missedTheFirst =
-        new LocalAggregator(BEAT_US, roster, new OutlierRegistry(), FailureListener.RETHROW);
+        new LocalAggregator(
+            BEAT_US, roster, new OutlierRegistry(), FailureListener.RETHROW, Progress.IGNORED);
     LocalAggregator sawBoth =
-        new LocalAggregator(BEAT_US, roster, new OutlierRegistry(), FailureListener.RETHROW);
+        new LocalAggregator(
+            BEAT_US, roster, new OutlierRegistry(), FailureListener.RETHROW, Progress.IGNORED);
 
     sawBoth.add(relaySession, applied(BEAT_US, true, List.of(update(100))), 0);
     applied(BEAT_US / 2, true, List.of(update(50)));
@@ -59,7 +62,8 @@ class LocalAggregatorTest {
   @Test
   void aZoneWhoseDigestThrowsCountsAsNotHeard() {
     LocalAggregator own =
-        new LocalAggregator(BEAT_US, roster, new OutlierRegistry(), FailureListener.RETHROW);
+        new LocalAggregator(
+            BEAT_US, roster, new OutlierRegistry(), FailureListener.RETHROW, Progress.IGNORED);
     own.add(relaySession, applied(BEAT_US, true, List.of(update(100))), 0);
     BitSet unknown = BitSet.valueOf(new long[] {2});
     Digest unchecked =
@@ -77,14 +81,20 @@ class LocalAggregatorTest {
   void aTermThatThrowsCostsOnlyItself() {
     // The session lacks the second metric, which a round would never allow.
     Roster wider = roster.withMetric(3, new Metric("other", "", 0, 1, 1));
+    RosterScanner scanner = new RosterScanner(Progress.IGNORED);
     TermRegistry registry =
-        new TermRegistry(new QueryBudget(new Capacity(512L << 20, 1), Progress.IGNORED));
+        new TermRegistry(
+            new QueryBudget(new Capacity(512L << 20, 1), scanner, Progress.IGNORED), scanner);
     LiveTerm failing = termOf(registry, "sum(other) within 1");
     LiveTerm sound = termOf(registry, "sum(load) within 1");
     List<String> failures = new ArrayList<>();
     LocalAggregator own =
         new LocalAggregator(
-            BEAT_US, wider, new OutlierRegistry(), (work, failure) -> failures.add(work));
+            BEAT_US,
+            wider,
+            new OutlierRegistry(),
+            (work, failure) -> failures.add(work),
+            Progress.IGNORED);
     own.add(relaySession, applied(BEAT_US, true, List.of(update(100))), 0);
 
     own.amend(registry.terms(), 0);
@@ -97,7 +107,8 @@ class LocalAggregatorTest {
   @Test
   void endlessDigestsOfOneInstantStopCausingAmendments() {
     LocalAggregator own =
-        new LocalAggregator(BEAT_US, roster, new OutlierRegistry(), FailureListener.RETHROW);
+        new LocalAggregator(
+            BEAT_US, roster, new OutlierRegistry(), FailureListener.RETHROW, Progress.IGNORED);
     for (int repeat = 0; repeat < 1_000; repeat++) {
       own.add(relaySession, applied(BEAT_US, true, List.of(update(repeat))), 0);
     }

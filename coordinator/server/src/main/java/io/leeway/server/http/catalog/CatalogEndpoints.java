@@ -16,8 +16,6 @@ import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.LabelWarnings;
-import io.leeway.model.roster.MemberSet;
-import io.leeway.model.roster.Roster;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.server.http.gateway.CoordinatorGateway;
 import io.leeway.server.http.request.ApiRequest;
@@ -139,10 +137,7 @@ public final class CatalogEndpoints {
     if (catalog.problemWith(expression) != null) {
       return 0;
     }
-    Roster roster = catalog.rosters().latest();
-    return expression.terms().stream()
-        .mapToInt(term -> MemberSet.NONE.in(roster, term.selector()).members())
-        .sum();
+    return catalog.countMembers(expression);
   }
 
   private Future<Reply> deleteQuery(ApiRequest call) {
