@@ -45,7 +45,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One of a zone's relays. While its coordinator has it active, it answers agents, collects their
  * reports and digests them. Otherwise it stands by: it keeps its link and the agents' addresses,
- * and only sends on those that report to it.
+ * and tells any agent that reports to it to find the active relay.
  */
 public final class Relay implements StateMachine, Link.Listener {
 
@@ -58,16 +58,16 @@ public final class Relay implements StateMachine, Link.Listener {
   private final ReportCollectors collectors;
   private final List<Spike> spikes = new ArrayList<>();
 
-  /** The last one given, which still guides the talk with agents while the link is down. */
+  /** The latest one. Agents are still served by it while the link is down. */
   private @Nullable Assignment assignment;
 
   private @Nullable Session session;
   private boolean assignedOnThisLink;
-  private long paperworkAtUs = Long.MAX_VALUE;
-  private long paperworkDoneAtUs;
+  private long rosterBatchAtUs = Long.MAX_VALUE;
+  private long rosterBatchSentAtUs;
   private long spikesSentAtUs;
-  private long pulseAtUs;
-  private long pulsedAtUs;
+  private long heartbeatAtUs;
+  private long heartbeatSentAtUs;
 
   public Relay(
       RelayConfig config,
@@ -81,18 +81,18 @@ public final class Relay implements StateMachine, Link.Listener {
     this.time = new ClockSync(clock, config.clockErrorUs());
     this.uplink = new Uplink(config, dialer, random);
     this.collectors = new ReportCollectors(clock, port);
-    this.paperworkDoneAtUs = clock.monotonicUs();
+    this.rosterBatchSentAtUs = clock.monotonicUs();
     this.spikesSentAtUs = clock.monotonicUs() - NoticeTimes.ALARM_BATCH_US;
   }
 
   public void onDatagram(InetSocketAddress from, Datagram datagram) {
     TimeFix now = time.now();
     if (assignment != null && !assignment.active() && datagram instanceof Report) {
-      // The active relay asks only those on the roster, and so would never find any other.
+      // The active relay contacts only enrolled sources, so any other must be told to look for it.
       port.send(from, new StandbyReply(datagram.source()));
     }
     if (assignment == null && datagram instanceof Hello hello) {
-      // It would not say hello again for a second or more, so it is called when there is a roster.
+      // Its next hello may be a second away. Keep its address, to contact it on assignment.
       SourceState early = sourceTable.admit(hello.source(), clock.monotonicUs());
       if (early != null) {
         sourceTable.locate(early, from);
@@ -124,8 +124,8 @@ public final class Relay implements StateMachine, Link.Listener {
       endSession();
     } else if (frame instanceof Assignment next) {
       onAssignment(next, nowUs);
-    } else if (frame instanceof AgentAddresses directory) {
-      sourceTable.learn(directory, nowUs);
+    } else if (frame instanceof AgentAddresses addresses) {
+      sourceTable.learn(addresses, nowUs);
     } else if (session != null) {
       onSessionFrame(session, frame);
     }
@@ -149,66 +149,67 @@ public final class Relay implements StateMachine, Link.Listener {
     }
     if (uplink.maybeDial(nowUs, isActive())) {
       assignedOnThisLink = false;
-      pulseAtUs = nowUs;
+      heartbeatAtUs = nowUs;
     }
-    long nextUs = Math.min(uplink.deadlineUs(), Math.min(pollPaperwork(nowUs), pollSpikes(nowUs)));
+    long nextUs =
+        Math.min(uplink.deadlineUs(), Math.min(pollRosterBatch(nowUs), pollSpikes(nowUs)));
     if (now != null && isActive()) {
       nextUs = Math.min(nextUs, collectors.poll(now, uplink::send));
     }
-    return Math.min(nextUs, pollPulse(now, nowUs));
+    return Math.min(nextUs, pollHeartbeat(now, nowUs));
   }
 
-  private void onHello(InetSocketAddress from, Hello hello, Assignment terms, TimeFix now) {
+  private void onHello(InetSocketAddress from, Hello hello, Assignment assigned, TimeFix now) {
     long nowUs = now.monotonicUs();
-    SourceState state = sourceTable.admit(hello.source(), nowUs);
-    if (state == null) {
+    SourceState source = sourceTable.admit(hello.source(), nowUs);
+    if (source == null) {
       return;
     }
-    if (!state.recognise(hello.incarnation(), nowUs, terms.timetable())) {
-      state.displace(Incarnation.of(hello));
+    if (!source.recognise(hello.incarnation(), nowUs, assigned.timetable())) {
+      source.replaceIncarnation(Incarnation.of(hello));
     }
-    sourceTable.locate(state, from);
-    state.onHeard(hello.sentAtUs(), nowUs);
-    state.noteLeaving(hello.leaving());
-    state.await(nowUs, terms.timetable());
-    order(state, terms, now);
-    schedulePaperwork(nowUs);
+    sourceTable.locate(source, from);
+    source.onHeard(hello.sentAtUs(), nowUs);
+    source.noteLeaving(hello.leaving());
+    source.await(nowUs, assigned.timetable());
+    order(source, assigned, now);
+    scheduleRosterBatch(nowUs);
   }
 
-  private void onReport(InetSocketAddress from, Report report, Assignment terms, TimeFix now) {
+  private void onReport(InetSocketAddress from, Report report, Assignment assigned, TimeFix now) {
     long nowUs = now.monotonicUs();
-    SourceState state = sourceTable.find(report.source());
-    if (state == null || !state.recognise(report.incarnation(), nowUs, terms.timetable())) {
+    SourceState source = sourceTable.find(report.source());
+    if (source == null || !source.recognise(report.incarnation(), nowUs, assigned.timetable())) {
       port.send(from, new ReportRequest(report.source(), report.instantUs(), true));
       return;
     }
-    Incarnation run = requireNonNull(state.incarnation());
-    if (run.gauges().size() != report.readings().size()) {
+    Incarnation incarnation = requireNonNull(source.incarnation());
+    if (incarnation.gauges().size() != report.readings().size()) {
       return;
     }
-    sourceTable.locate(state, from);
-    state.onHeard(report.sentAtUs(), nowUs);
-    state.lease().forgetRenewalBefore(time.soundSinceUs());
-    boolean inStep =
-        collectors.onReport(state, new SourceReport(run, report.readings()), report, now);
-    if (!inStep || report.wantsTime() || report.orderId() != state.orderId(terms)) {
-      order(state, terms, now);
+    sourceTable.locate(source, from);
+    source.onHeard(report.sentAtUs(), nowUs);
+    source.lease().forgetRenewalBefore(time.awakeSinceUs());
+    boolean collected =
+        collectors.onReport(source, new SourceReport(incarnation, report.readings()), report, now);
+    if (!collected || report.wantsTime() || report.orderId() != source.orderId(assigned)) {
+      order(source, assigned, now);
     }
-    schedulePaperwork(nowUs);
+    scheduleRosterBatch(nowUs);
   }
 
-  private void onAlarm(Alarm alarm, Assignment terms, TimeFix now) {
-    SourceState state = sourceTable.find(alarm.source());
-    if (state == null
-        || !state.recognise(alarm.incarnation(), now.monotonicUs(), terms.timetable())
-        || state.isTwinned(now.monotonicUs())) {
+  private void onAlarm(Alarm alarm, Assignment assigned, TimeFix now) {
+    SourceState source = sourceTable.find(alarm.source());
+    if (source == null
+        || !source.recognise(alarm.incarnation(), now.monotonicUs(), assigned.timetable())
+        || source.isTwinned(now.monotonicUs())) {
       return;
     }
-    List<String> gauges = requireNonNull(state.incarnation()).gauges();
+    List<String> gauges = requireNonNull(source.incarnation()).gauges();
     if (alarm.gauge() < gauges.size()
         && spikes.size() < Zone.MAX_SOURCES
-        && state.limits().mayPassOnAlarm(now.monotonicUs())) {
-      spikes.add(new Spike(state.id(), gauges.get(alarm.gauge()), alarm.value(), alarm.when()));
+        && source.limits().mayPassOnAlarm(now.monotonicUs())) {
+      spikes.add(new Spike(source.id(), gauges.get(alarm.gauge()), alarm.value(), alarm.when()));
     }
   }
 
@@ -227,7 +228,7 @@ public final class Relay implements StateMachine, Link.Listener {
     uplink.onAssigned();
     sourceTable.assign(next.sources(), nowUs);
     if (takingOver) {
-      sourceTable.roster().forEach(state -> state.await(nowUs, next.timetable()));
+      sourceTable.roster().forEach(source -> source.await(nowUs, next.timetable()));
     }
     session =
         next.active()
@@ -236,26 +237,26 @@ public final class Relay implements StateMachine, Link.Listener {
     collectors.attach(session);
     if (!assignedOnThisLink) {
       assignedOnThisLink = true;
-      briefNewCoordinator(next, nowUs);
+      sendStateToNewCoordinator(next, nowUs);
     }
     TimeFix now = time.now();
     if (takingOver && now != null) {
-      // For the next beat, at which they report anyway: this only calls them over.
+      // They report at the next beat anyway. The request only makes them send to this relay.
       long beatUs = next.timetable().beatAfter(now.time().earliestUs());
-      sourceTable.all().forEach(state -> collectors.ask(state, beatUs, true));
+      sourceTable.all().forEach(source -> collectors.ask(source, beatUs));
     }
   }
 
-  private void briefNewCoordinator(Assignment terms, long nowUs) {
-    sourceTable.relist();
-    paperworkAtUs = nowUs;
+  private void sendStateToNewCoordinator(Assignment assigned, long nowUs) {
+    sourceTable.markAddressesUnsent();
+    rosterBatchAtUs = nowUs;
     List<ForSource> rules =
         sourceTable.roster().stream()
-            .filter(state -> !state.rules().isEmpty())
-            .map(state -> new ForSource(state.position(), state.rules()))
+            .filter(source -> !source.rules().isEmpty())
+            .map(source -> new ForSource(source.position(), source.rules()))
             .toList();
-    if (terms.active() && !rules.isEmpty()) {
-      uplink.send(new FilterRules(terms.session(), rules));
+    if (assigned.active() && !rules.isEmpty()) {
+      uplink.send(new FilterRules(assigned.session(), rules));
     }
   }
 
@@ -270,27 +271,27 @@ public final class Relay implements StateMachine, Link.Listener {
     } else if (frame instanceof FilterRules rules) {
       for (ForSource one : rules.sources()) {
         WireReader.require(one.position() < current.roster().size(), "an unknown source");
-        SourceState state = current.roster().get(one.position());
-        boolean changed = !state.rules().equals(one.rules());
-        state.follow(one.rules());
-        if (changed && now != null && state.isAwaited(now.monotonicUs())) {
-          order(state, current.assignment(), now);
+        SourceState source = current.roster().get(one.position());
+        boolean changed = !source.rules().equals(one.rules());
+        source.follow(one.rules());
+        if (changed && now != null && source.isAwaited(now.monotonicUs())) {
+          order(source, current.assignment(), now);
         }
       }
     }
   }
 
   /** An order that is lost is sent again when the next report does not confirm it. */
-  private void order(SourceState state, Assignment terms, TimeFix now) {
-    InetSocketAddress address = state.address();
-    Order order = state.order(slots(terms), terms, now);
+  private void order(SourceState source, Assignment assigned, TimeFix now) {
+    InetSocketAddress address = source.address();
+    Order order = source.order(slots(assigned), assigned, now);
     if (address != null && order != null) {
       port.send(address, order);
     }
   }
 
-  private ReportSchedule slots(Assignment terms) {
-    return ReportSchedule.of(zone, terms.sources().size(), terms.spreadUs());
+  private ReportSchedule slots(Assignment assigned) {
+    return ReportSchedule.of(zone, assigned.sources().size(), assigned.spreadUs());
   }
 
   private void endSession() {
@@ -303,29 +304,29 @@ public final class Relay implements StateMachine, Link.Listener {
     return assignment != null && assignment.active();
   }
 
-  private void schedulePaperwork(long nowUs) {
-    paperworkAtUs = Math.min(paperworkAtUs, nowUs + ReportTimes.ROSTER_BATCH_US);
+  private void scheduleRosterBatch(long nowUs) {
+    rosterBatchAtUs = Math.min(rosterBatchAtUs, nowUs + ReportTimes.ROSTER_BATCH_US);
   }
 
-  private long pollPaperwork(long nowUs) {
+  private long pollRosterBatch(long nowUs) {
     if (assignment == null || !assignedOnThisLink) {
       return Long.MAX_VALUE;
     }
-    if (nowUs >= paperworkAtUs) {
-      RosterRequests news =
-          sourceTable.applications(assignment.sources(), paperworkDoneAtUs, nowUs);
-      if (!news.joining().isEmpty() || !news.leaving().isEmpty()) {
-        uplink.send(news);
+    if (nowUs >= rosterBatchAtUs) {
+      RosterRequests requests =
+          sourceTable.rosterRequests(assignment.sources(), rosterBatchSentAtUs, nowUs);
+      if (!requests.joining().isEmpty() || !requests.leaving().isEmpty()) {
+        uplink.send(requests);
       }
-      List<Listing> listings = sourceTable.takeListings();
+      List<Listing> listings = sourceTable.takeUnsentAddresses();
       if (!listings.isEmpty()) {
         uplink.send(new AgentAddresses(listings));
       }
-      sourceTable.forgetStrangers(nowUs, assignment.timetable());
-      paperworkDoneAtUs = nowUs;
-      paperworkAtUs = Long.MAX_VALUE;
+      sourceTable.forgetUnenrolled(nowUs, assignment.timetable());
+      rosterBatchSentAtUs = nowUs;
+      rosterBatchAtUs = Long.MAX_VALUE;
     }
-    return paperworkAtUs;
+    return rosterBatchAtUs;
   }
 
   private long pollSpikes(long nowUs) {
@@ -338,25 +339,25 @@ public final class Relay implements StateMachine, Link.Listener {
   }
 
   /**
-   * A relay that stands by pulses just after each beat, so that the coordinator can tell a stalled
-   * active relay from a stalled network. An active one has its digests to speak for it.
+   * A standby relay sends a heartbeat just after each beat, so that the coordinator can tell a
+   * stalled active relay from a stalled network. The active relay sends digests instead.
    */
-  private long pollPulse(@Nullable TimeFix now, long nowUs) {
+  private long pollHeartbeat(@Nullable TimeFix now, long nowUs) {
     if (now == null) {
-      pulseAtUs = Math.min(pulseAtUs, pulsedAtUs + ClockTimes.RELAY_RETRY_US);
+      heartbeatAtUs = Math.min(heartbeatAtUs, heartbeatSentAtUs + ClockTimes.RELAY_RETRY_US);
     }
-    if (nowUs < pulseAtUs) {
-      return pulseAtUs;
+    if (nowUs < heartbeatAtUs) {
+      return heartbeatAtUs;
     }
     if (now == null || session == null) {
       uplink.send(new RelayHeartbeat(nowUs));
-      pulsedAtUs = nowUs;
+      heartbeatSentAtUs = nowUs;
     }
     if (now == null || assignment == null) {
-      pulseAtUs = nowUs + ClockTimes.RELAY_RETRY_US;
+      heartbeatAtUs = nowUs + ClockTimes.RELAY_RETRY_US;
     } else {
-      pulseAtUs = now.monotonicAfter(assignment.timetable().beatAfter(now.time().latestUs()));
+      heartbeatAtUs = now.monotonicAfter(assignment.timetable().beatAfter(now.time().latestUs()));
     }
-    return pulseAtUs;
+    return heartbeatAtUs;
   }
 }

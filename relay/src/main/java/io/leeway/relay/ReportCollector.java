@@ -10,49 +10,72 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The collecting of reports for one instant: who has answered, who is asked again, and when a
- * digest is due. It outlives a session, so a new coordinator can be told without asking anyone.
+ * Collects the reports for one instant, asks again for those that are overdue, and decides when to
+ * send a digest. It outlives a session, so a new coordinator is served without asking the sources.
+ *
+ * <pre>
+ * DETACHED  to LISTENING  at a beat, at which sources report without being asked
+ * DETACHED  to ASKING     when the coordinator polls
+ * LISTENING to ASKING     when the slots have passed and reports have stopped, or at a poll
+ * any       to DETACHED   when the session ends
+ * </pre>
+ *
+ * <p>Two timers drive it: one for the next round of requests, and one for the next digest.
  */
 final class ReportCollector {
-
   /**
-   * If more than one in so many is overdue, they are more likely slow than lost, and asking would
-   * double the work of whatever is slow. So they get as long again as they have lately needed.
+   * If more than one in so many sources is overdue, they are more likely slow than lost, and asking
+   * would add to their load. So they are given as long as they needed at the last beat.
    */
-  private static final int CROWD_SHARE = 8;
+  private static final int MANY_OVERDUE_ONE_IN = 8;
 
-  private static final int SMALLEST_CROWD = 8;
+  /** Up to this many overdue sources are always asked at once. */
+  private static final int FEW_OVERDUE = 8;
 
   private static final long NEVER = Long.MAX_VALUE;
 
-  /** The way to ask a source. Only the first request that a coordinator polls for is free. */
+  /** Sends requests for reports. */
   interface Requester {
-    void ask(SourceState state, long instantUs, boolean free);
+    /** For a report that the source would not otherwise send. */
+    void ask(SourceState source, long instantUs);
+
+    /** For a report that is overdue. It is not sent if the budget for retries is spent. */
+    void askAgain(SourceState source, long instantUs);
+  }
+
+  private enum State {
+    /** There is no session. Reports are kept for the next one. */
+    DETACHED,
+    /** Reports are arriving in their slots, and nobody has been asked. */
+    LISTENING,
+    /** Every absent source has been asked. Those still awaited are asked at each retry. */
+    ASKING
   }
 
   private final long instantUs;
   private final long atUs;
-  private final Map<SourceState, SourceReport> heard = new LinkedHashMap<>();
-  private final BitSet outstanding = new BitSet();
+  private final Map<SourceState, SourceReport> reports = new LinkedHashMap<>();
+
+  /** By position, the sources that have not reported and are still waited for. */
+  private final BitSet awaited = new BitSet();
+
+  private State state = State.DETACHED;
   private @Nullable Session session;
-  private InstantSamples page = new InstantSamples(0);
+  private InstantSamples samples = new InstantSamples(0);
+  private CollectionDeadlines deadlines = new CollectionDeadlines(NEVER, NEVER);
   private long slotsEndAtUs;
-  private long giveUpAtUs;
+  private OptionalLong mostArrivedAtUs = OptionalLong.empty();
   private long askAtUs = NEVER;
   private long digestAtUs = NEVER;
-  private long digestedAtUs;
-  private long patientUntilUs;
-  private boolean askedOnce;
-
-  /** When the crowd had come. */
-  private long gatheredAtUs = NEVER;
+  private long nextBatchAtUs;
 
   /**
-   * Starts collecting.
+   * Starts detached.
    *
    * @param atUs when the instant had certainly passed, on the monotonic clock
    */
@@ -66,10 +89,19 @@ final class ReportCollector {
     return atUs;
   }
 
+  /** How long after their slots most reports had arrived; zero if most never did. */
+  long lagUs() {
+    return Math.max(0, mostArrivedAtUs.orElse(slotsEndAtUs) - slotsEndAtUs);
+  }
+
+  boolean hasReportFrom(SourceState source) {
+    return reports.containsKey(source);
+  }
+
   /**
-   * At a beat, every source reports without being asked.
+   * Expects a report from every source, as at a beat.
    *
-   * @param lagUs how much later than their slots they came at the last beat
+   * @param lagUs the {@link #lagUs} of the previous beat
    */
   void expectAll(Session current, long lagUs, long nowUs) {
     BitSet all = new BitSet();
@@ -78,175 +110,198 @@ final class ReportCollector {
     slotsEndAtUs = atUs + delayUs + ReportTimes.SPREAD_US;
     expect(current, all, delayUs + lagUs, nowUs);
     askAtUs = Math.max(nowUs, slotsEndAtUs + ReportTimes.SITE_ROUND_TRIP_US);
-    if (page.present().equals(all)) {
+    if (samples.present().equals(all)) {
       digestAtUs = nowUs;
     }
   }
 
-  /** How much later than their slots most reports came; zero if they never did. */
-  long lagUs() {
-    return gatheredAtUs == NEVER ? 0 : Math.max(0, gatheredAtUs - slotsEndAtUs);
-  }
-
-  void poll(Session current, BitSet sources, long nowUs, Requester asker) {
+  /** The coordinator wants these sources' reports. Those not yet expected are asked for. */
+  void onPoll(Session current, BitSet sources, long nowUs, Requester requester) {
     BitSet added = (BitSet) sources.clone();
     if (session == current) {
-      added.andNot(page.expected());
+      added.andNot(samples.expected());
     }
     expect(current, sources, 0, nowUs);
-    added.and(outstanding);
-    added.stream().forEach(source -> asker.ask(current.roster().get(source), instantUs, true));
-    askedOnce = true;
-    askAtUs = outstanding.isEmpty() ? NEVER : Math.max(nowUs, slotsEndAtUs) + ReportTimes.RETRY_US;
-    digestAtUs = outstanding.isEmpty() ? nowUs : digestAtUs;
+    added.and(awaited);
+    added.stream().forEach(position -> requester.ask(current.roster().get(position), instantUs));
+    transitionToAsking(Math.max(nowUs, slotsEndAtUs));
+    if (awaited.isEmpty()) {
+      digestAtUs = nowUs;
+    }
   }
 
-  /**
-   * Digests what was heard and asks for nothing, since any report would now be too late to count.
-   */
-  void retell(Session current, BitSet sources, long nowUs) {
+  /** A poll after the leases have ended gets what was collected, since no new report can count. */
+  void onLatePoll(Session current, BitSet sources, long nowUs) {
     expect(current, sources, 0, nowUs);
-    outstanding.clear();
-    askedOnce = true;
-    askAtUs = NEVER;
+    awaited.clear();
+    transitionToAsking(nowUs);
     digestAtUs = nowUs;
   }
 
-  boolean hasHeard(SourceState state) {
-    return heard.containsKey(state);
-  }
-
-  /** Takes a source's first word on this instant. */
-  void hear(SourceState state, SourceReport sourceReport, long nowUs) {
-    heard.put(state, sourceReport);
-    int source = state.position();
-    if (session == null || source < 0 || !page.expected().get(source)) {
+  /** Takes a source's first report for this instant. */
+  void onReport(SourceState source, SourceReport report, long nowUs) {
+    reports.put(source, report);
+    int position = source.position();
+    if (state == State.DETACHED || position < 0 || !samples.expected().get(position)) {
       return;
     }
-    enter(session, source, nowUs);
-    if (gatheredAtUs == NEVER && !isCrowdOverdue()) {
-      gatheredAtUs = nowUs;
+    addSamples(position, nowUs);
+    if (mostArrivedAtUs.isEmpty() && !areManyOverdue()) {
+      mostArrivedAtUs = OptionalLong.of(nowUs);
     }
-    if (!askedOnce && askAtUs != NEVER) {
-      askAtUs = Math.max(askAtUs, Math.min(nowUs + ReportTimes.SITE_ROUND_TRIP_US, patientUntilUs));
+    if (state == State.LISTENING && askAtUs != NEVER) {
+      askAtUs = Math.max(askAtUs, listenUntilUs(nowUs));
     }
-    boolean last = outstanding.isEmpty() && (askedOnce || page.present().equals(page.expected()));
-    long batchUs =
-        Math.max(digestedAtUs + ReportTimes.SUPPLEMENT_US, last ? nowUs : patientUntilUs);
-    digestAtUs = Math.min(digestAtUs, last && wasAwaited(nowUs) ? nowUs : batchUs);
+    digestAtUs = Math.min(digestAtUs, digestDueAtUs(nowUs));
   }
 
-  /** The source has answered, but too late to count. */
-  void giveUpOn(SourceState state) {
-    if (session != null && state.position() >= 0) {
-      outstanding.clear(state.position());
-      digestAtUs = Math.min(digestAtUs, digestedAtUs + ReportTimes.SUPPLEMENT_US);
+  /** The source has reported, but after its lease ended, so the report does not count. */
+  void onLapsedReport(SourceState source) {
+    if (state != State.DETACHED && source.position() >= 0) {
+      awaited.clear(source.position());
+      digestAtUs = Math.min(digestAtUs, nextBatchAtUs);
     }
   }
 
-  /** The session has ended, so positions mean something else now. */
+  void onProbe(Probe probe, long nowUs, Consumer<Digest> uplink) {
+    if (state != State.DETACHED) {
+      sendDigest(probe, nowUs, uplink);
+    }
+  }
+
+  /** The session has ended, and the positions of its roster no longer apply. */
   void detach() {
+    state = State.DETACHED;
     session = null;
     askAtUs = NEVER;
     digestAtUs = NEVER;
   }
 
-  void probe(Probe probe, long nowUs, Consumer<Digest> uplink) {
-    if (session != null) {
-      digest(session, probe, nowUs, uplink);
+  /** Sends the requests and the digest that are due, and returns when to be called again. */
+  long advance(long nowUs, Requester requester, Consumer<Digest> uplink) {
+    if (nowUs >= askAtUs && state == State.LISTENING) {
+      maybeStopListening(nowUs, requester);
+    } else if (nowUs >= askAtUs) {
+      retry(nowUs, requester);
     }
-  }
-
-  /** Asks and digests what is due, and returns when something next will be. */
-  long advance(long nowUs, Requester asker, Consumer<Digest> uplink) {
-    if (nowUs >= askAtUs && !askedOnce && nowUs < patientUntilUs && isCrowdOverdue()) {
-      askAtUs = Math.min(nowUs + ReportTimes.SITE_ROUND_TRIP_US, patientUntilUs);
-    }
-    if (session != null && nowUs >= askAtUs) {
-      askAgain(session, nowUs, asker);
-    }
-    if (session != null && nowUs >= digestAtUs) {
-      digest(session, new Probe(instantUs, new BitSet(), List.of()), nowUs, uplink);
+    if (nowUs >= digestAtUs) {
+      sendDigest(new Probe(instantUs, new BitSet(), List.of()), nowUs, uplink);
     }
     return Math.min(askAtUs, digestAtUs);
   }
 
-  private boolean wasAwaited(long nowUs) {
-    return nowUs < giveUpAtUs;
-  }
-
-  private boolean isCrowdOverdue() {
-    return outstanding.cardinality()
-        > Math.max(SMALLEST_CROWD, page.expected().cardinality() / CROWD_SHARE);
-  }
-
   private void expect(Session current, BitSet sources, long lateByUs, long nowUs) {
     if (session != current) {
+      state = State.LISTENING;
       session = current;
-      page = new InstantSamples(current.roster().size());
-      outstanding.clear();
-      askedOnce = false;
-      digestedAtUs = nowUs - ReportTimes.SUPPLEMENT_US;
+      samples = new InstantSamples(current.roster().size());
+      awaited.clear();
+      nextBatchAtUs = nowUs;
     }
-    long openedAtUs = Math.max(nowUs, atUs);
-    giveUpAtUs =
-        Math.max(
-            openedAtUs + ReportTimes.GIVE_UP_US, slotsEndAtUs + ReportTimes.SHORTEST_ASKING_US);
-    patientUntilUs =
-        Math.min(
-            giveUpAtUs - ReportTimes.RETRY_US,
-            Math.max(openedAtUs, atUs + lateByUs) + ReportTimes.FIRST_DIGEST_US);
-    page.expected().or(sources);
-    for (int source = sources.nextSetBit(0); source >= 0; source = sources.nextSetBit(source + 1)) {
-      SourceState state = current.roster().get(source);
-      if (heard.containsKey(state)) {
-        enter(current, source, nowUs);
-      } else if (state.isAwaited(nowUs)) {
-        outstanding.set(source);
+    deadlines = CollectionDeadlines.of(Math.max(nowUs, atUs), atUs + lateByUs, slotsEndAtUs);
+    samples.expected().or(sources);
+    for (int position : sources.stream().toArray()) {
+      if (hasReportFrom(sourceAt(position))) {
+        addSamples(position, nowUs);
+      } else if (sourceAt(position).isAwaited(nowUs)) {
+        awaited.set(position);
       }
     }
-    digestAtUs = Math.min(digestAtUs, patientUntilUs);
+    digestAtUs = Math.min(digestAtUs, deadlines.firstDigestAtUs());
   }
 
-  private void enter(Session current, int source, long nowUs) {
-    SourceState state = current.roster().get(source);
-    outstanding.clear(source);
-    if (!page.present().get(source) && !state.isTwinned(nowUs)) {
-      page.add(source, requireNonNull(heard.get(state)).samples(current.assignment().metrics()));
+  /** Even a source whose lease has ended is asked once, in case it reports to the other relay. */
+  private void maybeStopListening(long nowUs, Requester requester) {
+    if (nowUs < deadlines.firstDigestAtUs() && areManyOverdue()) {
+      askAtUs = listenUntilUs(nowUs);
+      return;
     }
-  }
-
-  /** A source whose lease has run out is asked once too, in case it reports to the other relay. */
-  private void askAgain(Session current, long nowUs, Requester asker) {
-    BitSet absent = (BitSet) (askedOnce ? outstanding : page.expected()).clone();
-    boolean anyWasAwaited = !askedOnce || !outstanding.isEmpty();
-    for (int source = absent.nextSetBit(0); source >= 0; source = absent.nextSetBit(source + 1)) {
-      SourceState state = current.roster().get(source);
-      if (!state.isAwaited(nowUs) || !wasAwaited(nowUs)) {
-        outstanding.clear(source);
-      }
-      if (!heard.containsKey(state) && (outstanding.get(source) || !askedOnce)) {
-        asker.ask(state, instantUs, false);
-      }
-    }
-    askedOnce = true;
-    askAtUs = outstanding.isEmpty() ? NEVER : nowUs + ReportTimes.RETRY_US;
-    if (outstanding.isEmpty() && anyWasAwaited) {
+    dropExpired(nowUs);
+    askAgain(samples.expected(), requester);
+    transitionToAsking(nowUs);
+    if (awaited.isEmpty()) {
       digestAtUs = nowUs;
     }
   }
 
-  private void digest(Session current, Probe probe, long nowUs, Consumer<Digest> uplink) {
+  private void retry(long nowUs, Requester requester) {
+    boolean anyWasAwaited = !awaited.isEmpty();
+    dropExpired(nowUs);
+    askAgain(awaited, requester);
+    transitionToAsking(nowUs);
+    if (anyWasAwaited && awaited.isEmpty()) {
+      digestAtUs = nowUs;
+    }
+  }
+
+  private void transitionToAsking(long askedAtUs) {
+    state = State.ASKING;
+    askAtUs = awaited.isEmpty() ? NEVER : askedAtUs + ReportTimes.RETRY_US;
+  }
+
+  /** Stops waiting for sources whose leases have ended, and for all once it is time to give up. */
+  private void dropExpired(long nowUs) {
+    for (int position : awaited.stream().toArray()) {
+      if (nowUs >= deadlines.giveUpAtUs() || !sourceAt(position).isAwaited(nowUs)) {
+        awaited.clear(position);
+      }
+    }
+  }
+
+  private void askAgain(BitSet positions, Requester requester) {
+    positions.stream()
+        .mapToObj(this::sourceAt)
+        .filter(source -> !hasReportFrom(source))
+        .forEach(source -> requester.askAgain(source, instantUs));
+  }
+
+  private long listenUntilUs(long nowUs) {
+    return Math.min(nowUs + ReportTimes.SITE_ROUND_TRIP_US, deadlines.firstDigestAtUs());
+  }
+
+  private boolean areManyOverdue() {
+    int expected = samples.expected().cardinality();
+    return awaited.cardinality() > Math.max(FEW_OVERDUE, expected / MANY_OVERDUE_ONE_IN);
+  }
+
+  /** The last awaited report is passed on at once, and any other waits for a batch. */
+  private long digestDueAtUs(long nowUs) {
+    boolean nobodyLeftToAsk = state == State.ASKING || samples.present().equals(samples.expected());
+    if (!awaited.isEmpty() || !nobodyLeftToAsk) {
+      return Math.max(nextBatchAtUs, deadlines.firstDigestAtUs());
+    }
+    return nowUs < deadlines.giveUpAtUs() ? nowUs : Math.max(nextBatchAtUs, nowUs);
+  }
+
+  private void addSamples(int position, long nowUs) {
+    SourceState source = sourceAt(position);
+    awaited.clear(position);
+    if (!samples.present().get(position) && !source.isTwinned(nowUs)) {
+      SourceReport report = requireNonNull(reports.get(source));
+      samples.add(position, report.samples(session().assignment().metrics()));
+    }
+  }
+
+  private void sendDigest(Probe probe, long nowUs, Consumer<Digest> uplink) {
     BitSet twins = new BitSet();
-    page.expected().stream()
-        .filter(source -> !page.present().get(source))
-        .filter(source -> current.roster().get(source).isTwinned(nowUs))
+    samples.expected().stream()
+        .filter(position -> !samples.present().get(position))
+        .filter(position -> sourceAt(position).isTwinned(nowUs))
         .forEach(twins::set);
-    uplink.accept(current.digestBuilder().digest(page, probe, twins, outstanding.isEmpty(), nowUs));
-    digestedAtUs = nowUs;
+    boolean complete = awaited.isEmpty();
+    uplink.accept(session().digestBuilder().digest(samples, probe, twins, complete, nowUs));
+    nextBatchAtUs = nowUs + ReportTimes.SUPPLEMENT_US;
     digestAtUs = NEVER;
-    if (outstanding.isEmpty()) {
+    if (complete) {
       askAtUs = NEVER;
     }
+  }
+
+  private SourceState sourceAt(int position) {
+    return session().roster().get(position);
+  }
+
+  private Session session() {
+    return requireNonNull(session);
   }
 }

@@ -21,14 +21,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The instants that a relay is collecting reports for: each beat, and whatever is polled. */
 final class ReportCollectors implements ReportCollector.Requester {
-  private static final int LIMIT = 128;
+  private static final int MAX_INSTANTS = 128;
 
   /** Requests that a relay may send beyond one a source a beat, so that a tiny zone can retry. */
   private static final int SPARE_ASKS = 50;
 
   private final Clock clock;
   private final DatagramPort port;
-  private final NavigableMap<Long, ReportCollector> calls = new TreeMap<>();
+  private final NavigableMap<Long, ReportCollector> byInstant = new TreeMap<>();
 
   private @Nullable Session session;
   private Timetable timetable = Timetable.DEFAULT;
@@ -45,7 +45,7 @@ final class ReportCollectors implements ReportCollector.Requester {
   /** Digests go to this session from now on, or nowhere. */
   void attach(@Nullable Session next) {
     session = next;
-    calls.values().forEach(ReportCollector::detach);
+    byInstant.values().forEach(ReportCollector::detach);
     if (next == null) {
       return;
     }
@@ -54,32 +54,32 @@ final class ReportCollectors implements ReportCollector.Requester {
 
     int perBeat = next.roster().size() + SPARE_ASKS;
     askBudget = new TokenBucket(2.0 * perBeat, perBeat * 1e6 / timetable.beatUs(), nowUs);
-    ReportCollector beat = calls.get(beatUs);
+    ReportCollector beat = byInstant.get(beatUs);
     if (beat != null && nowUs < beat.atUs() + AnswerTimes.DEADLINE_US) {
       beat.expectAll(next, lagUs, nowUs);
     }
   }
 
-  /** Returns false if the report is for no instant that matters, as from an agent out of step. */
-  boolean onReport(SourceState state, SourceReport sourceReport, Report report, TimeFix now) {
+  /** Returns false if the report's instant is not being collected: its agent's timing is wrong. */
+  boolean onReport(SourceState source, SourceReport sourceReport, Report report, TimeFix now) {
     long instantUs = report.instantUs();
-    if (instantUs < now.time().earliestUs() - timetable.shelfLifeUs()) {
-      // No instant so old is collected, and the beat before the earliest of all would overflow.
+    if (instantUs < now.time().earliestUs() - timetable.answerLifetimeUs()) {
+      // No instant so old is collected, and arithmetic on an extreme one could overflow.
       return false;
     }
     // The source is sure that its instant has passed, perhaps before the relay is.
     openBeat(Math.min(instantUs, now.time().latestUs()), now);
-    ReportCollector call = calls.get(instantUs);
-    if (call == null) {
+    ReportCollector collector = byInstant.get(instantUs);
+    if (collector == null) {
       return false;
     }
-    if (!state.renew(report, now, timetable)) {
-      call.giveUpOn(state);
-    } else if (!call.hasHeard(state)) {
+    if (!source.renew(report, now, timetable)) {
+      collector.onLapsedReport(source);
+    } else if (!collector.hasReportFrom(source)) {
       if (instantUs == beatUs) {
         sourceReport.informTrends();
       }
-      call.hear(state, sourceReport, now.monotonicUs());
+      collector.onReport(source, sourceReport, now.monotonicUs());
     }
     return true;
   }
@@ -90,28 +90,23 @@ final class ReportCollectors implements ReportCollector.Requester {
     }
     WireReader.require(poll.sources().length() <= session.roster().size(), "an unknown source");
     openBeat(now.time().earliestUs(), now);
-    if (calls.size() >= LIMIT) {
+    if (byInstant.size() >= MAX_INSTANTS) {
       return;
     }
-    ReportCollector call = call(poll.instantUs(), now);
-    boolean leasesRanOut =
-        timetable.isBeat(poll.instantUs())
-            && now.monotonicUs() - call.atUs()
-                > timetable.leaseUs()
-                    - timetable.beatUs()
-                    + ReportTimes.SPREAD_US
-                    + session.slots().delayUs();
-    if (leasesRanOut) {
-      call.retell(session, poll.sources(), now.monotonicUs());
+    ReportCollector collector = collectorFor(poll.instantUs(), now);
+    long slotsEndAtUs = collector.atUs() + session.slots().delayUs() + ReportTimes.SPREAD_US;
+    boolean leasesHaveEnded = now.monotonicUs() > slotsEndAtUs + Timetable.GRACE_US;
+    if (timetable.isBeat(poll.instantUs()) && leasesHaveEnded) {
+      collector.onLatePoll(session, poll.sources(), now.monotonicUs());
     } else {
-      call.poll(session, poll.sources(), now.monotonicUs(), this);
+      collector.onPoll(session, poll.sources(), now.monotonicUs(), this);
     }
   }
 
   void onProbe(Probe probe, Consumer<Digest> uplink) {
-    ReportCollector call = calls.get(probe.instantUs());
-    if (call != null) {
-      call.probe(probe, clock.monotonicUs(), uplink);
+    ReportCollector collector = byInstant.get(probe.instantUs());
+    if (collector != null) {
+      collector.onProbe(probe, clock.monotonicUs(), uplink);
     }
   }
 
@@ -120,41 +115,49 @@ final class ReportCollectors implements ReportCollector.Requester {
     openBeat(now.time().earliestUs(), now);
 
     long nextUs = now.monotonicAfter(timetable.beatAfter(now.time().earliestUs()));
-    for (ReportCollector call : calls.values()) {
-      nextUs = Math.min(nextUs, call.advance(nowUs, this, uplink));
+    for (ReportCollector collector : byInstant.values()) {
+      nextUs = Math.min(nextUs, collector.advance(nowUs, this, uplink));
     }
-    calls.values().removeIf(call -> Math.abs(nowUs - call.atUs()) > timetable.leaseUs());
+    byInstant
+        .values()
+        .removeIf(collector -> Math.abs(nowUs - collector.atUs()) > timetable.leaseUs());
     return nextUs;
   }
 
   @Override
-  public void ask(SourceState state, long instantUs, boolean free) {
-    InetSocketAddress address = state.address();
-    if (address != null && (free || mayAskAgain(state))) {
-      port.send(address, new ReportRequest(state.id(), instantUs, state.incarnation() == null));
+  public void ask(SourceState source, long instantUs) {
+    InetSocketAddress address = source.address();
+    if (address != null) {
+      port.send(address, new ReportRequest(source.id(), instantUs, source.incarnation() == null));
     }
   }
 
-  private boolean mayAskAgain(SourceState state) {
+  @Override
+  public void askAgain(SourceState source, long instantUs) {
     long nowUs = clock.monotonicUs();
-    return state.limits().mayAskAgain(nowUs) && askBudget.tryTake(nowUs);
+    if (source.address() != null
+        && source.limits().mayAskAgain(nowUs)
+        && askBudget.tryTake(nowUs)) {
+      ask(source, instantUs);
+    }
   }
 
   private void openBeat(long passedUs, TimeFix now) {
     long latestBeatUs = timetable.beatAtOrBefore(passedUs);
     boolean timeWasWrong = beatUs > now.time().latestUs() + timetable.beatUs();
     if (latestBeatUs > beatUs || timeWasWrong) {
-      ReportCollector last = calls.get(beatUs);
+      ReportCollector last = byInstant.get(beatUs);
       lagUs = last == null ? 0 : last.lagUs();
       beatUs = latestBeatUs;
-      ReportCollector call = call(beatUs, now);
-      if (session != null && now.monotonicUs() < call.atUs() + AnswerTimes.DEADLINE_US) {
-        call.expectAll(session, lagUs, now.monotonicUs());
+      ReportCollector collector = collectorFor(beatUs, now);
+      if (session != null && now.monotonicUs() < collector.atUs() + AnswerTimes.DEADLINE_US) {
+        collector.expectAll(session, lagUs, now.monotonicUs());
       }
     }
   }
 
-  private ReportCollector call(long instantUs, TimeFix now) {
-    return calls.computeIfAbsent(instantUs, at -> new ReportCollector(at, now.monotonicAfter(at)));
+  private ReportCollector collectorFor(long instantUs, TimeFix now) {
+    return byInstant.computeIfAbsent(
+        instantUs, at -> new ReportCollector(at, now.monotonicAfter(at)));
   }
 }

@@ -4,8 +4,8 @@ import io.leeway.protocol.time.ReportTimes;
 
 /**
  * When, after a beat, each of a zone's sources reports. A zone's reports come close together, no
- * faster than a relay can take them, and different zones' at different times. So digests are made
- * and taken in while other zones are still reporting, and not all at once at the end.
+ * faster than a relay can take them, and different zones report at different times. So digests are
+ * made and taken in while other zones are still reporting, and not all at once at the end.
  */
 record ReportSchedule(long startUs, long windowUs) {
 

@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
 final class ScaleFactors {
   private static final int FEWEST_SOURCES = 8;
 
-  /** A tide smaller than about its own standard error is as likely to be noise. */
+  /**
+   * A factor that differs from 1 by less than about its own standard error is as likely to be
+   * noise.
+   */
   private static final double SIGNIFICANT = 1.5;
 
   private ScaleFactors() {}

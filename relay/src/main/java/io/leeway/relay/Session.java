@@ -4,7 +4,7 @@ import io.leeway.link.Assignment;
 import java.util.List;
 
 /**
- * One assignment on one link. Nothing said in an earlier session counts in this one.
+ * One assignment on one link. It inherits nothing from earlier sessions.
  *
  * @param roster the assignment's sources, by position
  */

@@ -38,7 +38,7 @@ final class SourceState {
   private final SourceLimits limits;
   private @Nullable InetSocketAddress address;
   private @Nullable Incarnation current;
-  private @Nullable Incarnation displaced;
+  private @Nullable Incarnation previous;
   private long twinnedUntilUs = NEVER;
   private long agentClockUs;
   private long heardAtUs;
@@ -47,11 +47,11 @@ final class SourceState {
 
   private boolean canEcho;
   private boolean leaving;
-  private boolean applying;
+  private boolean joining;
   private int position = -1;
   private List<FilterRule> rules = List.of();
 
-  /** Every report is checked against it, and the rules themselves are seldom in the cache. */
+  /** Kept to save a processor cache miss, since every report's order id is compared with it. */
   private int rulesHash = rules.hashCode();
 
   SourceState(String id, long nowUs) {
@@ -71,14 +71,14 @@ final class SourceState {
 
   void place(int newPosition) {
     position = newPosition;
-    applying &= position < 0;
+    joining &= position < 0;
   }
 
   @Nullable InetSocketAddress address() {
     return address;
   }
 
-  /** Returns whether that is news. */
+  /** Returns whether the address has changed. */
   boolean locate(InetSocketAddress newAddress) {
     boolean moved = !newAddress.equals(address);
     address = newAddress;
@@ -90,19 +90,20 @@ final class SourceState {
   }
 
   /**
-   * Whether a message is from a run that has said hello. A restart displaces the old run for good,
-   * so if that one speaks again, two agents have this id, and neither is believed for a while.
+   * Whether a message is from the incarnation that last said hello. An agent that has restarted
+   * cannot speak again as its previous incarnation. If that one does, two agents have this id, and
+   * neither counts for two leases.
    */
   boolean recognise(long incarnation, long nowUs, Timetable timetable) {
-    if (displaced != null && displaced.id() == incarnation) {
-      displace(displaced);
+    if (previous != null && previous.id() == incarnation) {
+      replaceIncarnation(previous);
       twinnedUntilUs = nowUs + 2 * timetable.leaseUs();
     }
     return current != null && current.id() == incarnation;
   }
 
-  void displace(Incarnation newcomer) {
-    displaced = current;
+  void replaceIncarnation(Incarnation newcomer) {
+    previous = current;
     current = newcomer;
     leaving = false;
     canEcho = false;
@@ -116,15 +117,15 @@ final class SourceState {
     agentClockUs = sentAtUs;
     heardAtUs = nowUs;
     canEcho = true;
-    applying = position < 0;
+    joining = position < 0;
   }
 
   /**
-   * Whether it has been heard since it was last on the roster. What it said while on it is no
-   * application: it may have died since, and been retired for that.
+   * Whether it has been heard since it was last on the roster. Earlier messages are not a request
+   * to join, because it may have died since and been retired.
    */
-  boolean isApplying() {
-    return applying;
+  boolean isJoining() {
+    return joining;
   }
 
   long heardAtUs() {
@@ -155,9 +156,9 @@ final class SourceState {
     return nowUs < awaitedUntilUs;
   }
 
-  /** A run never takes it back, so a message that says otherwise is one that was overtaken. */
-  void noteLeaving(boolean saysSo) {
-    leaving |= saysSo;
+  /** An agent cannot cancel leaving, so a later message without the flag was sent earlier. */
+  void noteLeaving(boolean flagged) {
+    leaving |= flagged;
   }
 
   boolean isLeaving() {
@@ -175,27 +176,28 @@ final class SourceState {
   }
 
   /** The same at any relay, so that a takeover sends no order that an agent already has. */
-  long orderId(Assignment terms) {
+  long orderId(Assignment assignment) {
     return Integer.toUnsignedLong(
-        Objects.hash(rulesHash, terms.timetable().leaseUs(), terms.spreadUs(), position >= 0));
+        Objects.hash(
+            rulesHash, assignment.timetable().leaseUs(), assignment.spreadUs(), position >= 0));
   }
 
   /**
-   * Null until the current run has been heard, since an echo of another's clock would mislead it.
+   * Null until this incarnation has been heard, since the order must echo its own clock reading.
    */
   @Nullable Order order(ReportSchedule slots, Assignment assignment, TimeFix now) {
-    Incarnation run = current;
-    if (run == null || !canEcho) {
+    Incarnation incarnation = current;
+    if (incarnation == null || !canEcho) {
       return null;
     }
     List<FilterRule> byGauge = new ArrayList<>();
     if (!rules.isEmpty()) {
-      run.gauges().forEach(gauge -> byGauge.add(ruleFor(gauge, assignment.metrics())));
+      incarnation.gauges().forEach(gauge -> byGauge.add(ruleFor(gauge, assignment.metrics())));
     }
     Echo echo = new Echo(agentClockUs, now.monotonicUs() - heardAtUs, now.time());
     return new Order(
         id,
-        run.id(),
+        incarnation.id(),
         echo,
         assignment.timetable(),
         slots.offsetUs(id),

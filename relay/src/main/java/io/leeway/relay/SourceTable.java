@@ -20,18 +20,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Every source that a relay knows of: those on the zone's roster, and those asking to be. */
 final class SourceTable {
-  private static final int LIMIT = 2 * Zone.MAX_SOURCES;
+  private static final int MAX_SOURCES = 2 * Zone.MAX_SOURCES;
 
   /** A source that is not on the roster is forgotten after this many leases of silence. */
-  private static final int STRANGER_LEASES = 3;
+  private static final int UNENROLLED_LEASES = 3;
 
   private final Map<String, SourceState> byId = new LinkedHashMap<>();
-  private final Set<SourceState> moved = new LinkedHashSet<>();
+  private final Set<SourceState> unsentAddresses = new LinkedHashSet<>();
   private List<SourceState> roster = List.of();
 
   /** Null if the relay is full. */
   @Nullable SourceState admit(String id, long nowUs) {
-    return byId.size() < LIMIT ? named(id, nowUs) : byId.get(id);
+    return byId.size() < MAX_SOURCES ? findOrAdd(id, nowUs) : byId.get(id);
   }
 
   @Nullable SourceState find(String id) {
@@ -48,80 +48,84 @@ final class SourceTable {
   }
 
   void assign(List<Enrolled> sources, long nowUs) {
-    roster.forEach(state -> state.place(-1));
-    roster = sources.stream().map(source -> named(source.id(), nowUs)).toList();
+    roster.forEach(source -> source.place(-1));
+    roster = sources.stream().map(source -> findOrAdd(source.id(), nowUs)).toList();
     for (int position = 0; position < roster.size(); position++) {
       roster.get(position).place(position);
     }
   }
 
-  void locate(SourceState state, InetSocketAddress address) {
-    if (state.locate(address)) {
-      moved.add(state);
+  void locate(SourceState source, InetSocketAddress address) {
+    if (source.locate(address)) {
+      unsentAddresses.add(source);
     }
   }
 
-  /** Another relay's word for an address gives way to hearing from the agent itself. */
-  void learn(AgentAddresses directory, long nowUs) {
-    for (Listing listing : directory.listings()) {
-      SourceState state = admit(listing.source(), nowUs);
-      if (state != null && !state.isAwaited(nowUs)) {
-        state.locate(listing.address());
+  /**
+   * Takes addresses from another relay, except for agents that this one has lately heard itself.
+   */
+  void learn(AgentAddresses addresses, long nowUs) {
+    for (Listing listing : addresses.listings()) {
+      SourceState source = admit(listing.source(), nowUs);
+      if (source != null && !source.isAwaited(nowUs)) {
+        source.locate(listing.address());
       }
     }
   }
 
   /** A new coordinator knows no addresses. */
-  void relist() {
-    moved.addAll(byId.values());
+  void markAddressesUnsent() {
+    unsentAddresses.addAll(byId.values());
   }
 
   /** The addresses that the coordinator has not been told. */
-  List<Listing> takeListings() {
+  List<Listing> takeUnsentAddresses() {
     List<Listing> listings = new ArrayList<>();
-    for (SourceState state : moved) {
-      InetSocketAddress address = state.address();
+    for (SourceState source : unsentAddresses) {
+      InetSocketAddress address = source.address();
       if (address != null) {
-        listings.add(new Listing(state.id(), address));
+        listings.add(new Listing(source.id(), address));
       }
     }
-    moved.clear();
+    unsentAddresses.clear();
     return listings;
   }
 
   /** How the agents heard since a time differ from the roster. */
-  RosterRequests applications(List<Enrolled> enrolled, long sinceUs, long nowUs) {
+  RosterRequests rosterRequests(List<Enrolled> enrolled, long sinceUs, long nowUs) {
     List<Member> joining = new ArrayList<>();
     List<String> leaving = new ArrayList<>();
-    for (SourceState state : byId.values()) {
-      Incarnation run = state.incarnation();
-      if (run == null || state.heardAtUs() < sinceUs) {
+    for (SourceState source : byId.values()) {
+      Incarnation incarnation = source.incarnation();
+      if (incarnation == null || source.heardAtUs() < sinceUs) {
         continue;
       }
-      int position = state.position();
-      // Neither twin may retire or relabel the id. But off the roster, nobody would miss it.
-      if (position >= 0 && state.isTwinned(nowUs)) {
+      int position = source.position();
+      // Two agents with one id may not retire or relabel it. They may enrol it, so that answers
+      // show the conflict.
+      if (position >= 0 && source.isTwinned(nowUs)) {
         continue;
       }
-      if (state.isLeaving()) {
+      if (source.isLeaving()) {
         if (position >= 0) {
-          leaving.add(state.id());
+          leaving.add(source.id());
         }
-      } else if (position < 0
-          ? state.isApplying()
-          : enrolled.get(position).fingerprint() != run.fingerprint()) {
-        joining.add(run.member());
+      } else if (position < 0 && source.isJoining()) {
+        joining.add(incarnation.member());
+      } else if (position >= 0
+          && enrolled.get(position).fingerprint() != incarnation.fingerprint()) {
+        joining.add(incarnation.member());
       }
     }
     return new RosterRequests(joining, leaving);
   }
 
-  void forgetStrangers(long nowUs, Timetable timetable) {
-    long cutoffUs = nowUs - STRANGER_LEASES * timetable.leaseUs();
-    byId.values().removeIf(state -> state.position() < 0 && state.heardAtUs() < cutoffUs);
+  void forgetUnenrolled(long nowUs, Timetable timetable) {
+    long cutoffUs = nowUs - UNENROLLED_LEASES * timetable.leaseUs();
+    byId.values().removeIf(source -> source.position() < 0 && source.heardAtUs() < cutoffUs);
   }
 
-  private SourceState named(String id, long nowUs) {
+  private SourceState findOrAdd(String id, long nowUs) {
     return byId.computeIfAbsent(id, absent -> new SourceState(id, nowUs));
   }
 }

@@ -20,8 +20,20 @@ class LateReportsTest {
   private static final long MS = 1_000;
 
   private final SourceTable sourceTable = new SourceTable();
-  private final ReportCollector call = new ReportCollector(0, 0);
+  private final ReportCollector collector = new ReportCollector(0, 0);
   private final List<SourceState> asked = new ArrayList<>();
+  private final ReportCollector.Requester requester =
+      new ReportCollector.Requester() {
+        @Override
+        public void ask(SourceState source, long instantUs) {
+          asked.add(source);
+        }
+
+        @Override
+        public void askAgain(SourceState source, long instantUs) {
+          asked.add(source);
+        }
+      };
 
   @Test
   void aFewThatAreOverdueAreAskedForAtOnce() {
@@ -33,7 +45,7 @@ class LateReportsTest {
   }
 
   @Test
-  void aCrowdIsGivenLongerButNotForEver() {
+  void manyThatAreOverdueAreGivenLongerButNotForEver() {
     open(0);
     hear(0, SOURCES / 2, 40 * MS);
 
@@ -44,7 +56,7 @@ class LateReportsTest {
   }
 
   @Test
-  void aCrowdThatWasLateLastTimeIsGivenAsMuchMore() {
+  void manyThatWereLateLastTimeAreGivenAsMuchMore() {
     open(100 * MS);
 
     advance(200 * MS);
@@ -52,29 +64,31 @@ class LateReportsTest {
     advance(400 * MS);
 
     assertThat(asked).isEmpty();
-    assertThat(call.lagUs()).isEqualTo(200 * MS - ReportTimes.SPREAD_US);
+    assertThat(collector.lagUs()).isEqualTo(200 * MS - ReportTimes.SPREAD_US);
   }
 
   private void open(long lagUs) {
     List<Enrolled> sources =
         IntStream.range(0, SOURCES).mapToObj(source -> new Enrolled("s" + source, 0)).toList();
-    Assignment terms =
+    Assignment assignment =
         new Assignment(1, true, Timetable.DEFAULT, ReportTimes.SPREAD_US, List.of(), sources);
     sourceTable.assign(sources, 0);
     sourceTable.roster().forEach(state -> state.await(0, Timetable.DEFAULT));
     ReportSchedule slots = ReportSchedule.of("z", SOURCES, ReportTimes.SPREAD_US);
-    call.expectAll(
-        new Session(terms, sourceTable.roster(), slots, new DigestBuilder(terms)), lagUs, 0);
+    collector.expectAll(
+        new Session(assignment, sourceTable.roster(), slots, new DigestBuilder(assignment)),
+        lagUs,
+        0);
   }
 
   private void hear(int from, int until, long nowUs) {
     for (SourceState state : sourceTable.roster().subList(from, until)) {
       Hello hello = new Hello(state.id(), 1, 0, false, new TreeMap<>(), List.of());
-      call.hear(state, new SourceReport(Incarnation.of(hello), List.of()), nowUs);
+      collector.onReport(state, new SourceReport(Incarnation.of(hello), List.of()), nowUs);
     }
   }
 
   private void advance(long nowUs) {
-    call.advance(nowUs, (state, instantUs, free) -> asked.add(state), digest -> {});
+    collector.advance(nowUs, requester, digest -> {});
   }
 }

@@ -19,13 +19,14 @@ class TenantsTest {
     Incarnation run = Incarnation.of(new Hello("s", 1, 0, false, new TreeMap<>(), List.of()));
     sourceTable.assign(List.of(new Enrolled("s", run.fingerprint())), 0);
     SourceState state = requireNonNull(sourceTable.find("s"));
-    state.displace(run);
+    state.replaceIncarnation(run);
     state.onHeard(0, 10);
 
     sourceTable.assign(List.of(), 20);
-    assertThat(sourceTable.applications(List.of(), 0, 20).joining()).isEmpty();
+    assertThat(sourceTable.rosterRequests(List.of(), 0, 20).joining()).isEmpty();
 
     state.onHeard(0, 30);
-    assertThat(sourceTable.applications(List.of(), 20, 30).joining()).containsExactly(run.member());
+    assertThat(sourceTable.rosterRequests(List.of(), 20, 30).joining())
+        .containsExactly(run.member());
   }
 }

@@ -261,9 +261,9 @@ public final class Source implements StateMachine {
   private void report(TimeFix now, long instantUs, boolean wantsTime) {
     long fromUs = now.monotonicBefore(instantUs);
     // If the host has slept since the instant, that was at a later reading than it now seems.
-    long untilUs = Math.max(now.monotonicAfter(instantUs), time.soundSinceUs());
+    long untilUs = Math.max(now.monotonicAfter(instantUs), time.awakeSinceUs());
     long previousBeatUs =
-        Math.max(now.monotonicAfter(instantUs - timetable.beatUs()), time.soundSinceUs());
+        Math.max(now.monotonicAfter(instantUs - timetable.beatUs()), time.awakeSinceUs());
     long spikesSinceUs = instantUs == lastBeatUs ? previousBeatUs : NEVER;
     List<Reading> readings = new ArrayList<>(trackers.size());
     for (GaugeTracker tracker : trackers) {
@@ -281,7 +281,7 @@ public final class Source implements StateMachine {
     for (int i = 0; i < trackers.size(); i++) {
       Spike spike = trackers.get(i).takeSpike(now.monotonicUs());
       if (spike != null
-          && spike.fromUs() >= time.soundSinceUs()
+          && spike.fromUs() >= time.awakeSinceUs()
           && alarms.tryTake(i, now.monotonicUs())) {
         TimeInterval when =
             new TimeInterval(

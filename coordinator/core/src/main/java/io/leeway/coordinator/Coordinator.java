@@ -170,7 +170,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
       }
     } else if (frame instanceof PeerHeartbeat heartbeat) {
       // A clock on probation agrees with anyone, and would emerge from it with their blessing.
-      peers.onHeartbeat(peer, heartbeat, wallClock.atFaceValue());
+      peers.onHeartbeat(peer, heartbeat, wallClock.wallClockOnly());
     } else if (frame instanceof Partial partial) {
       rounds.onPartial(peer, partial, now);
     } else if (frame instanceof Refresh refresh) {

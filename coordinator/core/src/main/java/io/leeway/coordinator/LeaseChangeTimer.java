@@ -28,7 +28,8 @@ final class LeaseChangeTimer {
     }
     if (change.revision() != seenRevision) {
       seenRevision = change.revision();
-      completeAtUs = now.monotonicAfter(now.time().earliestUs() + change.slowest().shelfLifeUs());
+      completeAtUs =
+          now.monotonicAfter(now.time().earliestUs() + change.slowest().answerLifetimeUs());
     }
     if (now.monotonicUs() >= completeAtUs) {
       replica.propose(new CompleteLeaseChange(change.revision()));

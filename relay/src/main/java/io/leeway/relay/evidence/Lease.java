@@ -26,8 +26,8 @@ public final class Lease {
   }
 
   /** The relay's host may have slept since then, so the renewal may be older than it seems. */
-  public void forgetRenewalBefore(long soundSinceUs) {
-    if (renewedAtUs <= soundSinceUs) {
+  public void forgetRenewalBefore(long awakeSinceUs) {
+    if (renewedAtUs <= awakeSinceUs) {
       renewedAtUs = NEVER;
     }
   }

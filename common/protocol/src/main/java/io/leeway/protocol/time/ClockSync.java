@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * wall clock if that has a declared error and no round trip has contradicted it.
  */
 public final class ClockSync {
-  /** Thousands of years, and yet near enough that no sum or difference of times overflows. */
+  /** Echoes of times beyond this are ignored, so that no sum or difference of times overflows. */
   private static final long FARTHEST_US = 1L << 58;
 
   private final Clock clock;
@@ -19,13 +19,13 @@ public final class ClockSync {
   private int stepsSeen;
 
   /** Round trips begun before this may have spanned a halt of the monotonic clock. */
-  private long soundSinceUs;
+  private long awakeSinceUs;
 
   public ClockSync(Clock clock, OptionalLong declaredErrorUs) {
     this.clock = clock;
     this.wall = new WallClock(clock, declaredErrorUs.orElse(0));
     this.errorDeclared = declaredErrorUs.isPresent();
-    this.soundSinceUs = clock.monotonicUs();
+    this.awakeSinceUs = clock.monotonicUs();
   }
 
   /** The time now, or null until a round trip has been made since the start or the last step. */
@@ -45,14 +45,14 @@ public final class ClockSync {
    * The reading of the monotonic clock since which it is known not to have halted. It stands still
    * while a host sleeps, so earlier readings may be of earlier times than {@link #now} implies.
    */
-  public long soundSinceUs() {
-    return soundSinceUs;
+  public long awakeSinceUs() {
+    return awakeSinceUs;
   }
 
   public void onEcho(Echo echo) {
     readWall();
     long nowUs = clock.monotonicUs();
-    if (echo.askedAtUs() < soundSinceUs || echo.askedAtUs() > nowUs || !isPlausible(echo.time())) {
+    if (echo.askedAtUs() < awakeSinceUs || echo.askedAtUs() > nowUs || !isPlausible(echo.time())) {
       return;
     }
     TimeInterval fresh = echo.arrivingAt(nowUs).time();
@@ -68,7 +68,7 @@ public final class ClockSync {
     TimeFix own = wall.read();
     if (wall.steps() != stepsSeen) {
       stepsSeen = wall.steps();
-      soundSinceUs = own.monotonicUs();
+      awakeSinceUs = own.monotonicUs();
       measured = null;
     }
     return own;

@@ -2,8 +2,8 @@ package io.leeway.protocol.time;
 
 /**
  * Protocol logic with no thread, socket or clock of its own. Its host hands it events through its
- * {@code on...} methods and then polls it, all on one thread and never from inside one of the
- * machine's own calls outwards.
+ * {@code on...} methods and then polls it, all on one thread and never from inside a call that the
+ * machine has made.
  */
 public interface StateMachine {
   /**

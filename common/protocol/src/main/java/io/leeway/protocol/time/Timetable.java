@@ -65,7 +65,7 @@ public record Timetable(long leaseUs) {
   }
 
   /** How long after a beat its answers count as current. */
-  public long shelfLifeUs() {
+  public long answerLifetimeUs() {
     return leaseUs + FLAG_WITHIN_US;
   }
 
@@ -74,7 +74,7 @@ public record Timetable(long leaseUs) {
    * misses a beat, clients see a gap without a bounded answer, even if no coordinator answers then.
    */
   public long expiryOf(long instantUs) {
-    return beatAtOrBefore(instantUs) + shelfLifeUs();
+    return beatAtOrBefore(instantUs) + answerLifetimeUs();
   }
 
   public long beatAtOrBefore(long instantUs) {

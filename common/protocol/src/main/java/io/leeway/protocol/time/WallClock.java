@@ -5,12 +5,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * A wall clock with a declared error, watched for steps against the monotonic clock.
  *
- * <p>A step does not say which clock was at fault: the wall clock may have been set wrongly, or the
- * monotonic one may have stood still while the host slept. So for a while afterwards the time is
- * taken to be anywhere between the two accounts.
+ * <p>A step does not show which clock was at fault: the wall clock may have been set wrongly, or
+ * the monotonic one may have stood still while the host slept. So for a while afterwards the time
+ * is taken to be anywhere between what the two clocks say.
  */
 public final class WallClock {
-  /** How long a wall clock must run without a step before it is believed on its own again. */
+  /** How long a wall clock must run without a step before it is trusted on its own again. */
   public static final long PROBATION_US = 30_000_000;
 
   /** The two clocks are each read to the microsecond, and may tick more coarsely than that. */
@@ -38,16 +38,16 @@ public final class WallClock {
       steps++;
       lastStepAtUs = nowUs;
       long leapUs = Math.max(0, reading.time().latestUs() - expected.earliestUs());
-      beforeStep = withSleep(withEarlierAccounts(withDeclaredError(lastReading)), leapUs);
+      beforeStep = withSleep(withTimeBeforeSteps(withDeclaredError(lastReading)), leapUs);
     } else if (nowUs - lastStepAtUs > PROBATION_US) {
       beforeStep = null;
     }
     lastReading = reading;
-    return withEarlierAccounts(withDeclaredError(reading));
+    return withTimeBeforeSteps(withDeclaredError(reading));
   }
 
-  /** What the wall clock alone said at the last {@link #read}: all that outlasts a probation. */
-  public TimeFix atFaceValue() {
+  /** What the wall clock alone said at the last {@link #read}, without allowing for any step. */
+  public TimeFix wallClockOnly() {
     return withDeclaredError(lastReading);
   }
 
@@ -67,14 +67,18 @@ public final class WallClock {
             wallUs - READING_ERROR_US, wallUs + (afterUs - beforeUs) + READING_ERROR_US));
   }
 
-  /** Any of them may be the true one: a host can sleep, and then have its clock set wrongly. */
-  private TimeFix withEarlierAccounts(TimeFix fix) {
+  /**
+   * Widens a fix to include the time as it was known before each recent step. Any of those may be
+   * right: a host can sleep, and then have its clock set wrongly.
+   */
+  private TimeFix withTimeBeforeSteps(TimeFix fix) {
     long atUs = fix.monotonicUs();
     return beforeStep == null ? fix : new TimeFix(atUs, fix.time().hull(beforeStep.at(atUs)));
   }
 
   /**
-   * A leap forwards may be a sleep, and then every earlier account has fallen behind by as much.
+   * A step forwards may mean that the host slept. Then the monotonic clock stood still, and every
+   * earlier fix is behind by that much.
    */
   private static TimeFix withSleep(TimeFix fix, long sleepUs) {
     TimeInterval time = fix.time();

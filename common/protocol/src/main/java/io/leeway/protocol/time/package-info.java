@@ -1,2 +1,2 @@
-/** Time as an interval: what each host can prove about it, and the timetable built on it. */
+/** Time as an interval: how each host bounds the true time, and the timetable of a beat. */
 package io.leeway.protocol.time;

@@ -28,10 +28,10 @@ class TimetableTest {
     Timetable timetable = Timetable.DEFAULT;
 
     assertThat(timetable.beatUs()).isEqualTo(1_800_000);
-    assertThat(timetable.shelfLifeUs()).isEqualTo(3_000_000);
+    assertThat(timetable.answerLifetimeUs()).isEqualTo(3_000_000);
     assertThat(timetable.beatUs() + AnswerTimes.DEADLINE_US)
         .as("the next answer comes before this one expires")
-        .isLessThan(timetable.shelfLifeUs());
+        .isLessThan(timetable.answerLifetimeUs());
   }
 
   @Property

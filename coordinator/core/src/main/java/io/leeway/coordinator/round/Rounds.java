@@ -161,7 +161,9 @@ public final class Rounds {
   private boolean isAlive(long instantUs, TimeFix now) {
     long earliestUs = now.time().earliestUs();
     long lifeUs =
-        timetable().isBeat(instantUs) ? timetable().shelfLifeUs() : AnswerTimes.EXTRA_INSTANT_US;
+        timetable().isBeat(instantUs)
+            ? timetable().answerLifetimeUs()
+            : AnswerTimes.EXTRA_INSTANT_US;
     return instantUs > earliestUs - lifeUs && instantUs < earliestUs + AnswerTimes.LEAD_US;
   }
 
