@@ -10,7 +10,8 @@ public interface Frame extends MessageCodec.Message {
 
   /** A new codec for the frames that a relay knows, and the hello that opens any other link. */
   static MessageCodec<Frame> relayCodec() {
-    return new MessageCodec<Frame>(4)
+    return new MessageCodec<Frame>()
+        .with(0, VersionReply.class, in -> new VersionReply())
         .with(1, RelayHello.class, RelayHello::read)
         .with(2, Redirect.class, Redirect::read)
         .with(3, RelayHeartbeat.class, RelayHeartbeat::read)

@@ -49,7 +49,7 @@ public final class EventLoops implements AutoCloseable {
     handshakes = pool(name + "-handshakes", HANDSHAKE_THREADS);
   }
 
-  /** A driver for one more machine, on the next loop in turn. */
+  /** A runner for one more machine, on the next loop in turn. */
   public MachineRunner newRunner() {
     return new MachineRunner(group.next(), onBug);
   }
@@ -58,7 +58,7 @@ public final class EventLoops implements AutoCloseable {
     return malformedInput;
   }
 
-  /** Machines dial again and again, so only now and then is a failure worth a line. */
+  /** Machines retry several times a second, so failures are logged at a limited rate. */
   synchronized void noteFailedDial(String address, String why) {
     if (failedDialLines.tryTake(Clock.SYSTEM.monotonicUs())) {
       LOG.warn(
@@ -101,7 +101,7 @@ public final class EventLoops implements AutoCloseable {
 
   /**
    * A machine that has thrown may be halfway through a change. The cluster is built to survive a
-   * crash, but not a member that carries on in a state that nobody designed.
+   * crash, but not a process that continues with inconsistent state.
    */
   private static void halt(Throwable bug) {
     try {

@@ -8,13 +8,10 @@ import io.leeway.link.RelayHello;
 import io.leeway.link.RosterRequests;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.wire.MalformedMessageException;
-import io.leeway.protocol.wire.MessageCodec;
-import io.leeway.protocol.wire.WireReader;
 import io.leeway.security.Identity;
 import io.leeway.security.Role;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
-import java.nio.ByteBuffer;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,11 +19,11 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the other end of a link may say, going by its certificate. A coordinator judges every later
- * frame by the hello that opened the link, so it is the hello that must be true.
+ * Checks frames against the sender's certificate. A coordinator takes the sender's identity from
+ * the hello that opens a link, so the hello must match the certificate.
  */
 final class LinkAuthorization {
-  /** Null on a link without TLS, where anyone may say anything. */
+  /** Null on a link without TLS, where nothing is checked. */
   private final @Nullable Identity sender;
 
   private final MalformedInput refusals;
@@ -55,14 +52,17 @@ final class LinkAuthorization {
     }
   }
 
-  /** Returns as much of the frame as may be believed, or throws if the link must end. */
-  Frame read(ByteBuffer bytes, MessageCodec<Frame> codec) {
+  /** The most list elements that one frame from this sender may hold. */
+  int maxElements() {
     boolean fromRelay = sender != null && sender.role() == Role.RELAY;
-    int maxElements = fromRelay ? RelayQuota.MAX_FRAME_ELEMENTS : Integer.MAX_VALUE;
-    return vet(WireReader.decode(bytes, maxElements, codec::read));
+    return fromRelay ? RelayQuota.MAX_FRAME_ELEMENTS : Integer.MAX_VALUE;
   }
 
-  private Frame vet(Frame frame) {
+  /**
+   * Returns the part of the frame that the sender is allowed to send, or throws if the link must
+   * end.
+   */
+  Frame authorize(Frame frame) {
     if (sender == null) {
       return frame;
     }
@@ -72,23 +72,23 @@ final class LinkAuthorization {
       require(
           sender.role() == Role.RELAY && sender.zone().equals(hello.zone()),
           sender + " claims to be a relay of zone " + hello.zone());
-    } else if (frame instanceof RosterRequests applications) {
-      return new RosterRequests(vouchedFor(applications.joining(), sender), applications.leaving());
+    } else if (frame instanceof RosterRequests requests) {
+      return new RosterRequests(permitted(requests.joining(), sender), requests.leaving());
     }
     return frame;
   }
 
-  /** The link stays, or one server with a false label could cut off its whole zone. */
-  private List<Member> vouchedFor(List<Member> joining, Identity relay) {
-    List<Member> vouched = new ArrayList<>();
+  /** Drops members with forbidden labels. Closing the link instead would cut off the whole zone. */
+  private List<Member> permitted(List<Member> joining, Identity relay) {
+    List<Member> allowed = new ArrayList<>();
     for (Member member : joining) {
       if (relay.mayVouchFor(member.labels())) {
-        vouched.add(member);
+        allowed.add(member);
       } else {
         String problem = "%s has labels other than %s".formatted(member.id(), relay.pins());
         refusals.note(relay, new MalformedMessageException(problem));
       }
     }
-    return vouched;
+    return allowed;
   }
 }

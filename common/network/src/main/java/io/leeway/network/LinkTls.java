@@ -10,7 +10,10 @@ import io.netty.handler.ssl.SslHandler;
 import java.util.concurrent.Executor;
 import javax.net.ssl.SSLException;
 
-/** Mutual TLS for links. Only a coordinator may answer, and only it or a relay may call. */
+/**
+ * Mutual TLS for links. Only a coordinator may accept a link. A coordinator or a relay may dial
+ * one.
+ */
 final class LinkTls {
   private final SslContext dialling;
   private final SslContext accepting;

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class MachineRunner implements Executor {
   private static final long LONGEST_SLEEP_US = 1_000_000;
 
-  /** A loop would work through a second's tasks, or 64 of any length, before it read again. */
+  /** Limits a turn. Netty alone would run tasks for up to a second before reading sockets again. */
   private static final long EVENTS_PER_TURN_US = 50_000;
 
   private final IoEventLoop loop;
@@ -108,7 +108,7 @@ public final class MachineRunner implements Executor {
   /**
    * Scheduling with no delay, unlike executing, never adds to the tasks that are being run. So
    * there is a turn of reading between any two polls, and a machine that has been busy or paused
-   * hears what others said meanwhile before it judges them silent.
+   * receives the waiting heartbeats before it checks for silent peers.
    */
   private void queuePoll() {
     if (!pollQueued && !stopped) {

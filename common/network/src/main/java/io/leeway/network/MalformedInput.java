@@ -6,7 +6,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Counts what was malformed, forged or replayed, and logs too little of it for a flood to fill a
+ * Counts malformed, forged and replayed input. Logging is rate-limited, so a flood cannot fill a
  * disk.
  */
 public final class MalformedInput {
@@ -28,7 +28,7 @@ public final class MalformedInput {
     count++;
     if (lines.tryTake(Clock.SYSTEM.monotonicUs())) {
       LOG.warn(
-          "Refused a message from {} ({} refused so far): {}. Check that it is meant to use this port, runs this version of Leeway, and has the current keys.",
+          "Refused a message from {} ({} refused so far): {}. Check that it is meant to use this port, runs a compatible version of Leeway, and has the current keys.",
           sender,
           count,
           String.valueOf(problem.getMessage()).replaceAll("\\p{Cntrl}", "?"));

@@ -4,7 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.leeway.link.Frame;
 import io.leeway.link.Link;
+import io.leeway.link.VersionReply;
 import io.leeway.protocol.wire.MalformedMessageException;
+import io.leeway.protocol.wire.MessageCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -21,17 +23,18 @@ import org.slf4j.LoggerFactory;
 final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link {
   private static final Logger LOG = LoggerFactory.getLogger(TcpLink.class);
 
-  /** Several beats of the largest partials. A peer that is further behind must start afresh. */
+  /** Several beats of the largest partials. A peer that is further behind is disconnected. */
   static final int MAX_UNSENT_BYTES = 16 << 20;
 
-  /** How long a connection is kept that its machine does not know of: not yet, or no longer. */
+  /** How long a connection may stay open before its first frame, or after {@link #close}. */
   private static final long UNOWNED_TIMEOUT_MS = 10_000;
 
   private final TcpLinks links;
   private final List<byte[]> awaitingConnection = new ArrayList<>();
   private String peer;
   private @Nullable SocketChannel channel;
-  private @Nullable LinkAuthorization entitlement;
+  private @Nullable LinkAuthorization authorization;
+  private int version;
   private long unsentBytes;
   private boolean connected;
   private boolean knownToListener;
@@ -40,6 +43,7 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
 
   private TcpLink(TcpLinks links, String peer, boolean knownToListener) {
     this.links = links;
+    this.version = links.codec().versions().oldest();
     this.peer = peer;
     this.knownToListener = knownToListener;
   }
@@ -50,21 +54,21 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
 
   static TcpLink accepted(TcpLinks links) {
     TcpLink link = new TcpLink(links, "a caller", false);
-    link.after(UNOWNED_TIMEOUT_MS, () -> link.breakOffUnless(link.knownToListener, "no frame"));
+    link.after(UNOWNED_TIMEOUT_MS, () -> link.abortUnless(link.knownToListener, "no frame"));
     return link;
   }
 
   @Override
   public void send(Frame frame) {
-    if (closed || broken) {
+    if (closed || broken || frame.minVersion() > version) {
       return;
     }
     if (unsentBytes > MAX_UNSENT_BYTES) {
       LOG.warn("Breaking the link with {}, which has stopped reading", peer);
-      breakOff("too much is unsent");
+      abort("too much is unsent");
       return;
     }
-    byte[] bytes = links.encode(frame);
+    byte[] bytes = links.encode(frame, version);
     unsentBytes += bytes.length;
     if (connected && channel != null) {
       write(channel, bytes);
@@ -78,7 +82,7 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
     if (!closed) {
       closed = true;
       maybeFinish();
-      after(UNOWNED_TIMEOUT_MS, () -> breakOff("closed"));
+      after(UNOWNED_TIMEOUT_MS, () -> abort("closed"));
     }
   }
 
@@ -100,17 +104,17 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
     if (!closed && !broken) {
-      if (entitlement == null) {
-        entitlement = LinkAuthorization.of(context.channel(), links.loops().malformedInput());
+      if (authorization == null) {
+        authorization = LinkAuthorization.of(context.channel(), links.loops().malformedInput());
       }
-      LinkAuthorization sender = entitlement;
+      LinkAuthorization sender = authorization;
       links.runner().deliver(() -> receive(bytes, sender));
     }
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    breakOff("the other end closed it");
+    abort("the other end closed it");
   }
 
   @Override
@@ -118,7 +122,7 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
     if (cause instanceof DecoderException malformed && !broken) {
       links.loops().malformedInput().note(peer, malformed);
     }
-    breakOff(cause.toString());
+    abort(cause.toString());
   }
 
   @Override
@@ -131,7 +135,7 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
   }
 
   /** The listener is told in a later task, since this may be inside one of its own calls. */
-  void breakOff(String why) {
+  void abort(String why) {
     if (broken) {
       return;
     }
@@ -155,24 +159,33 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
 
   private void receive(ByteBuf bytes, LinkAuthorization sender) {
     try {
-      Frame frame = sender.read(bytes.nioBuffer(), links.codec());
-      links.tally().received(TcpLinks.LENGTH_BYTES + bytes.readableBytes(), frame.reports());
+      MessageCodec.Received<Frame> received =
+          links.codec().receive(bytes.nioBuffer(), sender.maxElements());
+      Frame frame = sender.authorize(received.message());
+      version = links.codec().versions().sharedWith(received.sendersNewest());
+      links.traffic().received(TcpLinks.LENGTH_BYTES + bytes.readableBytes(), frame.reports());
+      if (frame instanceof VersionReply) {
+        return;
+      }
+      if (!knownToListener) {
+        send(new VersionReply());
+      }
       knownToListener = true;
       links.listener().onFrame(this, frame);
     } catch (MalformedMessageException e) {
       links.loops().malformedInput().note(peer, e);
-      breakOff("it sent a malformed frame");
+      abort("it sent a malformed frame");
     }
   }
 
   private void write(SocketChannel to, byte[] bytes) {
-    links.tally().sent(bytes.length);
+    links.traffic().sent(bytes.length);
     to.writeAndFlush(Unpooled.wrappedBuffer(bytes))
         .addListener(
             written -> {
               unsentBytes -= bytes.length;
-              // Whatever the reason, no later frame may arrive in this one's place.
-              breakOffUnless(written.isSuccess(), "a write failed");
+              // A link must not skip a frame, so a failed write ends it.
+              abortUnless(written.isSuccess(), "a write failed");
               maybeFinish();
             });
   }
@@ -187,9 +200,9 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
     }
   }
 
-  private void breakOffUnless(boolean fine, String why) {
+  private void abortUnless(boolean fine, String why) {
     if (!fine) {
-      breakOff(why);
+      abort(why);
     }
   }
 

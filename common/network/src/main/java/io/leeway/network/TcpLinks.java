@@ -47,7 +47,7 @@ public final class TcpLinks implements Link.Dialer {
   private final MessageCodec<Frame> codec;
   private final EventLoops loops;
   private final MachineRunner runner;
-  private final TrafficCounter tally;
+  private final TrafficCounter traffic;
   private final @Nullable LinkTls tls;
   private final ChannelGroup channels;
 
@@ -58,6 +58,7 @@ public final class TcpLinks implements Link.Dialer {
   private Link.@Nullable Listener listener;
   private @Nullable Channel server;
   private @Nullable Frame lastEncoded;
+  private int lastVersion;
   private byte[] lastEncoding = new byte[0];
   private boolean closed;
 
@@ -66,17 +67,17 @@ public final class TcpLinks implements Link.Dialer {
       MessageCodec<Frame> codec,
       EventLoops loops,
       MachineRunner runner,
-      TrafficCounter tally,
+      TrafficCounter traffic,
       @Nullable Credentials credentials) {
     this.tls = credentials == null ? null : new LinkTls(credentials, loops.handshakes());
     this.codec = codec;
     this.loops = loops;
     this.runner = runner;
-    this.tally = tally;
+    this.traffic = traffic;
     this.channels = new DefaultChannelGroup(runner.loop(), true);
   }
 
-  /** Binds a port and returns its number. Nobody is let in until {@link #start}. */
+  /** Binds a port and returns its number. No connection is accepted until {@link #start}. */
   public int listen(InetSocketAddress address) throws IOException {
     ChannelFuture bound =
         new ServerBootstrap()
@@ -95,7 +96,10 @@ public final class TcpLinks implements Link.Dialer {
     return ((InetSocketAddress) bound.channel().localAddress()).getPort();
   }
 
-  /** Names who hears from the links. Call it on the loop, in the task that makes the machine. */
+  /**
+   * Sets the listener and starts accepting. Call it on the loop, in the task that makes the
+   * machine.
+   */
   public void start(Link.Listener started) {
     listener = started;
     if (server != null) {
@@ -114,7 +118,7 @@ public final class TcpLinks implements Link.Dialer {
         loops.resolver().execute(() -> resolve(link, target));
       }
     } catch (IllegalArgumentException | RejectedExecutionException e) {
-      link.breakOff(e.toString());
+      link.abort(e.toString());
     }
     return link;
   }
@@ -129,8 +133,8 @@ public final class TcpLinks implements Link.Dialer {
     return runner;
   }
 
-  TrafficCounter tally() {
-    return tally;
+  TrafficCounter traffic() {
+    return traffic;
   }
 
   MessageCodec<Frame> codec() {
@@ -150,9 +154,10 @@ public final class TcpLinks implements Link.Dialer {
   }
 
   /** A broadcast is one frame sent on several links in a row, so the last encoding is kept. */
-  byte[] encode(Frame frame) {
-    if (frame != lastEncoded) {
-      byte[] body = codec.encode(frame);
+  byte[] encode(Frame frame, int version) {
+    if (frame != lastEncoded || version != lastVersion) {
+      byte[] body = codec.encode(frame, version);
+      lastVersion = version;
       lastEncoded = frame;
       lastEncoding =
           ByteBuffer.allocate(LENGTH_BYTES + body.length).putInt(body.length).put(body).array();
@@ -167,7 +172,7 @@ public final class TcpLinks implements Link.Dialer {
 
   private void connect(TcpLink link, InetSocketAddress address) {
     if (address.isUnresolved()) {
-      link.breakOff("no such host");
+      link.abort("no such host");
     } else if (!closed && !link.isBroken()) {
       new Bootstrap()
           .group(runner.loop())
@@ -179,7 +184,7 @@ public final class TcpLinks implements Link.Dialer {
           .addListener(
               connected -> {
                 if (!connected.isSuccess()) {
-                  link.breakOff(String.valueOf(connected.cause().getMessage()));
+                  link.abort(String.valueOf(connected.cause().getMessage()));
                 }
               });
     }

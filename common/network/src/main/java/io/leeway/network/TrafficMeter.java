@@ -80,12 +80,12 @@ public final class TrafficMeter {
 
   /** For the sockets of a relay. */
   public TrafficCounter atRelay() {
-    return new SocketTally(false);
+    return new SocketCounter(false);
   }
 
   /** For the sockets on which a coordinator's process hears from others. */
   public TrafficCounter atCoordinator() {
-    return new SocketTally(true);
+    return new SocketCounter(true);
   }
 
   private void add(Counter counter, long amount) {
@@ -96,10 +96,10 @@ public final class TrafficMeter {
     return Math.max(1, (bytes + BYTES_PER_MESSAGE - 1) / BYTES_PER_MESSAGE);
   }
 
-  private final class SocketTally implements TrafficCounter {
+  private final class SocketCounter implements TrafficCounter {
     private final boolean atCoordinator;
 
-    SocketTally(boolean atCoordinator) {
+    SocketCounter(boolean atCoordinator) {
       this.atCoordinator = atCoordinator;
     }
 

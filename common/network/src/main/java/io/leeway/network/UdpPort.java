@@ -48,7 +48,7 @@ public final class UdpPort implements DatagramPort {
   private final DatagramChannel channel;
   private final InetSocketAddress address;
   private final MachineRunner runner;
-  private final TrafficCounter tally;
+  private final TrafficCounter traffic;
   private final MalformedInput malformedInput;
   private final ByteBuffer received = ByteBuffer.allocateDirect(2 * Datagram.MAX_BYTES);
   private BiConsumer<InetSocketAddress, Datagram> receiver = (from, datagram) -> {};
@@ -63,10 +63,10 @@ public final class UdpPort implements DatagramPort {
       @Nullable Supplier<KeyRing> zoneKeys,
       EventLoops loops,
       MachineRunner runner,
-      TrafficCounter tally)
+      TrafficCounter traffic)
       throws IOException {
     this.runner = runner;
-    this.tally = tally;
+    this.traffic = traffic;
     codec =
         zoneKeys == null
             ? PacketCodec.plain(this::transmit)
@@ -103,8 +103,8 @@ public final class UdpPort implements DatagramPort {
   }
 
   /**
-   * Delivers what has arrived. Done just before a poll, it keeps a busy loop from taking a source
-   * for silent whose report is waiting in the socket.
+   * Delivers what has arrived. Call it just before a poll, so that a source whose report is waiting
+   * in the socket is not counted as silent.
    */
   public void drain() {
     try {
@@ -133,7 +133,7 @@ public final class UdpPort implements DatagramPort {
   }
 
   private void transmit(InetSocketAddress to, byte[] packet) {
-    tally.sent(packet.length);
+    traffic.sent(packet.length);
     try {
       channel.send(ByteBuffer.wrap(packet), to);
     } catch (IOException e) {
@@ -145,7 +145,7 @@ public final class UdpPort implements DatagramPort {
     try {
       Datagram datagram = codec.receive(from, bytes);
       boolean carriesValue = datagram instanceof Report || datagram instanceof Alarm;
-      tally.received(bytes.limit(), carriesValue ? 1 : 0);
+      traffic.received(bytes.limit(), carriesValue ? 1 : 0);
       if (datagram != null) {
         receiver.accept(from, datagram);
       }

@@ -26,6 +26,7 @@ import io.leeway.model.query.Term;
 import io.leeway.model.roster.Grouping;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
+import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
@@ -35,8 +36,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The state that the log adds up to. Read it only on its coordinator's thread. */
 public final class Catalog {
-  private static final int SNAPSHOT_VERSION = 4;
-  private static final int FIRST_VERSION_WITH_LEASE_CHANGE = 3;
+  /** Durable data of every version since the first stays readable. */
+  static final int FIRST_VERSION = 1;
 
   /** A paused coordinator can wake with a write that its client has long since made elsewhere. */
   private static final int OUTCOMES_KEPT = 100_000;
@@ -52,6 +53,7 @@ public final class Catalog {
   private Settings settings;
   private @Nullable LeaseChange leaseChange;
   private long revision;
+  private int version = FIRST_VERSION;
 
   Catalog(RosterScanner scanner) {
     this(0, Settings.DEFAULT, new RosterHistory(), new Placement(), scanner);
@@ -74,6 +76,14 @@ public final class Catalog {
   /** Rises with each command that is applied. */
   public long revision() {
     return revision;
+  }
+
+  /**
+   * The protocol version in which the log and snapshots are written. It rises once every known
+   * coordinator, active or not, has announced that it reads a newer one. It never falls.
+   */
+  public int version() {
+    return version;
   }
 
   /** By id. */
@@ -131,6 +141,12 @@ public final class Catalog {
     }
     revision++;
     Outcome outcome = apply(request.command(), stampUs);
+    int readByAll =
+        placement.coordinators().stream()
+            .mapToInt(CoordinatorEntry::newestVersion)
+            .min()
+            .orElse(version);
+    version = Math.max(version, readByAll);
     if (!request.key().isEmpty()) {
       outcomes.put(request.key(), outcome.withoutProblem());
       if (outcomes.size() > OUTCOMES_KEPT) {
@@ -236,36 +252,45 @@ public final class Catalog {
 
   /** What {@link CatalogLog#compact} keeps in place of the entries so far. */
   public byte[] toSnapshot() {
-    WireWriter out = new WireWriter().octet(SNAPSHOT_VERSION).unsigned(revision);
+    return toSnapshot(Versions.SUPPORTED);
+  }
+
+  byte[] toSnapshot(Versions supported) {
+    int written = supported.sharedWith(version);
+    WireWriter out = new WireWriter(written).octet(written).unsigned(revision);
     settings.write(out);
     rosters.write(out, scanner);
     placement.write(out);
     out.list(queries().values(), StandingQuery::write);
     out.list(outcomes.entrySet(), (entry, o) -> entry.getValue().write(o.text(entry.getKey())));
     out.optional(leaseChange, LeaseChange::write);
-    return out.toBytes();
+    return out.unsigned(version).toBytes();
   }
 
   static Catalog fromSnapshot(byte[] snapshot, RosterScanner scanner) {
-    return WireReader.decode(ByteBuffer.wrap(snapshot), in -> read(in, scanner));
+    return fromSnapshot(snapshot, Versions.SUPPORTED, scanner);
   }
 
-  private static Catalog read(WireReader in, RosterScanner scanner) {
-    int version = in.octet();
-    WireReader.require(version <= SNAPSHOT_VERSION, "the catalog is from a newer Leeway");
+  static Catalog fromSnapshot(byte[] snapshot, Versions supported, RosterScanner scanner) {
+    return WireReader.decode(ByteBuffer.wrap(snapshot), in -> read(in, supported, scanner));
+  }
+
+  private static Catalog read(WireReader in, Versions supported, RosterScanner scanner) {
+    in.readVersion(FIRST_VERSION, supported.newest());
     Catalog catalog =
         new Catalog(
             in.unsigned(),
             Settings.read(in),
             RosterHistory.read(in, scanner),
-            Placement.read(in, version),
+            Placement.read(in),
             scanner);
     in.list(StandingQuery::read).forEach(catalog.queries::put);
     for (int left = in.length(); left > 0; left--) {
       catalog.outcomes.put(in.text(), Outcome.read(in).withoutProblem());
     }
-    if (version >= FIRST_VERSION_WITH_LEASE_CHANGE) {
+    if (in.version() >= Versions.BASELINE) {
       catalog.leaseChange = in.optional(LeaseChange::read);
+      catalog.version = in.index();
     }
     return catalog;
   }

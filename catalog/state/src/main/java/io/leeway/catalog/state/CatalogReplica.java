@@ -5,6 +5,7 @@ import io.leeway.catalog.state.Outcome.Kind;
 import io.leeway.model.roster.RosterScanner;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -39,6 +40,11 @@ public final class CatalogReplica implements CatalogLog.Listener {
   private static final Outcome OVERLOADED =
       Outcome.failed(Kind.UNCERTAIN, "too many writes are waiting; retry shortly");
 
+  private static final Outcome NEEDS_UPGRADE =
+      Outcome.failed(
+          Kind.CONFLICT,
+          "some coordinator is too old for this write; upgrade it, or forget it if it is gone");
+
   /** Told of each change, after it is made. */
   public interface Observer {
     void onApplied(Command command);
@@ -58,6 +64,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
   private final Clock clock;
   private final RandomGenerator random;
   private final Observer observer;
+  private final Versions supported;
   private final Deque<Write> waiting = new ArrayDeque<>();
   private final List<Write> inFlight = new ArrayList<>();
   private final Deque<Read> reads = new ArrayDeque<>();
@@ -72,6 +79,12 @@ public final class CatalogReplica implements CatalogLog.Listener {
   private long busyUntilUs = Long.MIN_VALUE;
 
   public CatalogReplica(CatalogLog log, Clock clock, RandomGenerator random, Observer observer) {
+    this(log, clock, random, observer, Versions.SUPPORTED);
+  }
+
+  CatalogReplica(
+      CatalogLog log, Clock clock, RandomGenerator random, Observer observer, Versions supported) {
+    this.supported = supported;
     this.log = log;
     this.clock = clock;
     this.random = random;
@@ -100,10 +113,12 @@ public final class CatalogReplica implements CatalogLog.Listener {
   /** Calls back once, with an outcome that is durable unless it is uncertain. */
   public void submit(String key, Command command, Consumer<Outcome> done) {
     Request request = new Request(key, command);
-    WireWriter encoded = new WireWriter();
+    WireWriter encoded = new WireWriter(supported.newest());
     request.write(encoded);
     int bytes = encoded.toBytes().length;
-    if (bytes > MAX_BATCH_BYTES) {
+    if (command.minVersion() > writtenVersion()) {
+      done.accept(NEEDS_UPGRADE);
+    } else if (bytes > MAX_BATCH_BYTES) {
       done.accept(Outcome.failed(Kind.INVALID, "the write is too large; split it"));
     } else if (waiting.size() >= MAX_WAITING) {
       done.accept(OVERLOADED);
@@ -157,8 +172,12 @@ public final class CatalogReplica implements CatalogLog.Listener {
     }
     appendedAtUs = nowUs;
     List<Request> requests = inFlight.stream().map(Write::request).toList();
-    log.append(new LogEntry(ticket, stampUs, requests).encode());
+    log.append(new LogEntry(ticket, stampUs, requests).encode(writtenVersion()));
     return nowUs + CatalogTimes.RETRY_US;
+  }
+
+  private int writtenVersion() {
+    return supported.sharedWith(catalog.version());
   }
 
   private void fillBatch() {
@@ -194,7 +213,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
 
   @Override
   public void onSnapshot(long index, byte[] snapshot) {
-    catalog = Catalog.fromSnapshot(snapshot, scanner);
+    catalog = Catalog.fromSnapshot(snapshot, supported, scanner);
     compaction.onSnapshot();
     observer.onReplaced();
   }
@@ -202,7 +221,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
   @Override
   public void onEntry(long index, byte[] bytes) {
     long beganAtUs = clock.monotonicUs();
-    LogEntry entry = LogEntry.decode(bytes);
+    LogEntry entry = LogEntry.decode(bytes, supported);
     List<Outcome> outcomes = new ArrayList<>();
     for (Request request : entry.requests()) {
       outcomes.add(catalog.apply(request, entry.stampUs()));
@@ -217,7 +236,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
       complete(outcomes);
     }
     if (compaction.onEntry(entry.ticket(), bytes.length, catalog.rosters().sources())) {
-      log.compact(index, catalog.toSnapshot());
+      log.compact(index, catalog.toSnapshot(supported));
     }
   }
 

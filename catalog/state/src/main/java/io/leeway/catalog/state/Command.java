@@ -5,20 +5,22 @@ import io.leeway.model.query.Query;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.datagram.Names;
 import io.leeway.protocol.wire.MessageCodec;
+import io.leeway.protocol.wire.Versions;
+import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
 
 /** A change to the catalog. Whether it is valid is decided when it is applied, in log order. */
 public sealed interface Command extends MessageCodec.Message {
   MessageCodec<Command> WIRE =
-      new MessageCodec<Command>(1)
+      new MessageCodec<Command>()
           .with(1, PutQuery.class, in -> new PutQuery(in.text(), Query.parse(in.text()), in.text()))
           .with(2, DeleteQuery.class, in -> new DeleteQuery(in.text()))
           .with(3, DeclareMetric.class, in -> new DeclareMetric(Metric.read(in)))
           .with(4, Enrol.class, in -> new Enrol(in.text(), in.list(Member::read)))
           .with(5, Retire.class, in -> new Retire(in.texts()))
           .with(6, Configure.class, in -> new Configure(Settings.read(in)))
-          .with(7, Announce.class, in -> new Announce(in.text(), in.text(), in.text()))
+          .with(7, Announce.class, Announce::read)
           .with(8, Activate.class, in -> new Activate(in.text()))
           .with(9, Evict.class, in -> new Evict(in.text(), in.text(), in.unsigned(), in.flag()))
           .with(10, Drain.class, in -> new Drain(in.text(), in.flag()))
@@ -133,11 +135,28 @@ public sealed interface Command extends MessageCodec.Message {
     }
   }
 
-  /** A coordinator gives its addresses, and so shows that it is alive. */
-  record Announce(String coordinator, String address, String httpAddress) implements Command {
+  /**
+   * A coordinator gives its addresses, and so shows that it is alive.
+   *
+   * @param newestVersion the newest protocol version that it can read
+   */
+  record Announce(String coordinator, String address, String httpAddress, int newestVersion)
+      implements Command {
+    public Announce(String coordinator, String address, String httpAddress) {
+      this(coordinator, address, httpAddress, Versions.SUPPORTED.newest());
+    }
+
+    static Announce read(WireReader in) {
+      return new Announce(
+          in.text(),
+          in.text(),
+          in.text(),
+          in.version() >= Versions.BASELINE ? in.index() : in.version());
+    }
+
     @Override
     public void write(WireWriter out) {
-      out.text(coordinator).text(address).text(httpAddress);
+      out.text(coordinator).text(address).text(httpAddress).unsigned(newestVersion);
     }
   }
 

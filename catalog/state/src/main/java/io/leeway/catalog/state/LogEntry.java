@@ -1,5 +1,6 @@
 package io.leeway.catalog.state;
 
+import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
@@ -15,25 +16,29 @@ record LogEntry(long ticket, long stampUs, List<Request> requests) {
   /** A command, with the key that makes a client's retries of it count once; empty for none. */
   record Request(String key, Command command) {
     void write(WireWriter out) {
-      Command.WIRE.write(command, out.text(key));
+      Command.WIRE.write(command, out.text(key).octet(out.version()));
     }
 
-    static Request read(WireReader in) {
-      return new Request(in.text(), Command.WIRE.read(in));
+    static Request read(WireReader in, Versions supported) {
+      String key = in.text();
+      in.readVersion(Catalog.FIRST_VERSION, supported.newest());
+      return new Request(key, Command.WIRE.read(in));
     }
   }
 
-  byte[] encode() {
-    return new WireWriter()
+  byte[] encode(int version) {
+    return new WireWriter(version)
         .fixed64(ticket)
         .signed(stampUs)
         .list(requests, Request::write)
         .toBytes();
   }
 
-  static LogEntry decode(byte[] bytes) {
+  static LogEntry decode(byte[] bytes, Versions supported) {
     return WireReader.decode(
         ByteBuffer.wrap(bytes),
-        in -> new LogEntry(in.fixed64(), in.signed(), in.list(Request::read)));
+        in ->
+            new LogEntry(
+                in.fixed64(), in.signed(), in.list(each -> Request.read(each, supported))));
   }
 }

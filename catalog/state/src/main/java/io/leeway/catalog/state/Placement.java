@@ -6,6 +6,7 @@ import io.leeway.catalog.state.Command.Evict;
 import io.leeway.catalog.state.Outcome.Kind;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.CatalogTimes;
+import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
@@ -86,7 +87,8 @@ public final class Placement {
             announce.httpAddress(),
             old != null && old.active(),
             old != null && old.draining(),
-            revision),
+            revision,
+            announce.newestVersion()),
         revision);
   }
 
@@ -256,14 +258,14 @@ public final class Placement {
     out.list(heapBytes.entrySet(), (heap, o) -> o.text(heap.getKey()).unsigned(heap.getValue()));
   }
 
-  static Placement read(WireReader in, int snapshotVersion) {
+  static Placement read(WireReader in) {
     Placement placement = new Placement();
     in.list(CoordinatorEntry::read).forEach(entry -> placement.coordinators.put(entry.id(), entry));
     placement.owners.addAll(in.texts());
-    for (int left = snapshotVersion > 1 ? in.length() : 0; left > 0; left--) {
+    for (int left = in.version() > 1 ? in.length() : 0; left > 0; left--) {
       placement.avoidedUntilUs.put(in.text(), in.signed());
     }
-    for (int left = snapshotVersion > 3 ? in.length() : 0; left > 0; left--) {
+    for (int left = in.version() >= Versions.BASELINE ? in.length() : 0; left > 0; left--) {
       placement.heapBytes.put(in.text(), in.unsigned());
     }
     return placement;

@@ -1,6 +1,7 @@
 package io.leeway.catalog.state;
 
 import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.wire.Versions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -11,7 +12,11 @@ public class LoneReplica implements CatalogLog, CatalogReplica.Observer {
   public final CatalogReplica replica;
 
   public LoneReplica(Clock clock) {
-    replica = new CatalogReplica(this, clock, new SplittableRandom(1), this);
+    this(clock, Versions.SUPPORTED);
+  }
+
+  LoneReplica(Clock clock, Versions supported) {
+    replica = new CatalogReplica(this, clock, new SplittableRandom(1), this, supported);
   }
 
   @Override

@@ -10,7 +10,7 @@ import java.util.List;
 /** What a reduction keeps of some members: its result for them, and what a merge needs besides. */
 public sealed interface PartialAggregate extends MessageCodec.Message {
   MessageCodec<PartialAggregate> WIRE =
-      new MessageCodec<PartialAggregate>(1)
+      new MessageCodec<PartialAggregate>()
           .with(1, Total.class, in -> new Total(Interval.read(in), in.choice(Sides.values())))
           .with(2, Peaked.class, in -> new Peaked(Interval.read(in), in.signed()))
           .with(3, Spread.class, Spread::read)

@@ -12,7 +12,7 @@ public sealed interface Datagram extends MessageCodec.Message
   int MAX_GAUGES = 32;
 
   MessageCodec<Datagram> WIRE =
-      new MessageCodec<Datagram>(1)
+      new MessageCodec<Datagram>()
           .with(1, Hello.class, Hello::read)
           .with(2, Report.class, Report::read)
           .with(3, Alarm.class, Alarm::read)

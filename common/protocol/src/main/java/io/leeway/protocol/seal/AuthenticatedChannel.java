@@ -3,6 +3,7 @@ package io.leeway.protocol.seal;
 import static io.leeway.protocol.wire.WireReader.require;
 
 import io.leeway.protocol.datagram.Datagram;
+import io.leeway.protocol.datagram.DatagramCodec;
 import io.leeway.protocol.time.Clock;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -13,12 +14,12 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One end of all that is said under one source's key.
+ * One end of the traffic that is authenticated with one source's key.
  *
- * <p>A packet counts only if it repeats a nonce that this end drew, and has a number not yet seen
- * under that nonce. So it is fresh whatever the clocks say, and whatever a restart has wiped out.
- * An authentic packet with any other nonce is answered by a challenge, which offers a new one. If
- * its sender is alive it takes up the offer and sends the packet again; a recording cannot.
+ * <p>A packet is accepted only if it carries a nonce that this end chose, and a number not yet seen
+ * with that nonce. This rejects replays without relying on clocks or on state that survives a
+ * restart. An authentic packet with any other nonce gets a challenge, which offers a new nonce. A
+ * live sender sends the packet again with that nonce. An attacker who replays packets cannot.
  *
  * <pre>
  * sender                       receiver
@@ -33,7 +34,7 @@ final class AuthenticatedChannel implements PacketCodec {
   private static final SecureRandom NONCES = new SecureRandom();
   private static final String REPEATED = "it is a repeat of an earlier one";
 
-  private final Side end;
+  private final Side side;
   private final String source;
   private final Supplier<KeyRing> keys;
   private final Clock clock;
@@ -43,14 +44,15 @@ final class AuthenticatedChannel implements PacketCodec {
   private final List<Session> sessions = new ArrayList<>(2);
 
   private final ReplayCache replayCache = new ReplayCache();
+  private final DatagramCodec codec = new DatagramCodec(Datagram.WIRE);
 
   /** This end's nonce in the next session. Nothing has been accepted under it. */
   private long offer = NONCES.nextLong();
 
   AuthenticatedChannel(
-      Side end, String source, Supplier<KeyRing> keys, Clock clock, Socket socket) {
+      Side side, String source, Supplier<KeyRing> keys, Clock clock, Socket socket) {
     this.clock = clock;
-    this.end = end;
+    this.side = side;
     this.source = source;
     this.keys = keys;
     this.socket = socket;
@@ -58,13 +60,15 @@ final class AuthenticatedChannel implements PacketCodec {
 
   @Override
   public void send(InetSocketAddress to, Datagram datagram) {
-    SentDatagram letter = new SentDatagram(Datagram.WIRE.encode(datagram), clock.monotonicUs(), 0);
-    transmit(to, sessionWith(to).next(letter));
+    codec
+        .encode(to, datagram)
+        .map(body -> new SentDatagram(body, clock.monotonicUs(), 0))
+        .ifPresent(sent -> transmit(to, sessionWith(to).next(sent)));
   }
 
   @Override
   public @Nullable Datagram receive(InetSocketAddress from, ByteBuffer bytes) {
-    Packet packet = Packet.open(bytes, end, keys.get());
+    Packet packet = Packet.open(bytes, side, keys.get());
     if (packet.isChallenge()) {
       onChallenge(packet);
       return null;
@@ -76,27 +80,26 @@ final class AuthenticatedChannel implements PacketCodec {
       return null;
     }
     session.take(packet.number());
-    Datagram datagram = Datagram.WIRE.decode(packet.body());
-    require(datagram.source().equals(source), "it speaks for another source");
+    Datagram datagram = codec.decode(from, packet.body());
+    require(datagram.source().equals(source), "it names another source");
     return datagram;
   }
 
   /** A challenge ends the session that it names, so it has an effect only once. */
   private void onChallenge(Packet challenge) {
-    Session refused = named(challenge.receiverNonce());
-    SentDatagram letter = refused == null ? null : refused.last();
-    if (refused != null && letter != null && letter.mayBeResent(clock.monotonicUs())) {
-      transmit(
-          refused.peer(), begin(challenge.senderNonce(), refused.peer()).next(letter.resent()));
+    Session refused = withOwnNonce(challenge.receiverNonce());
+    SentDatagram sent = refused == null ? null : refused.last();
+    if (refused != null && sent != null && sent.mayBeResent(clock.monotonicUs())) {
+      transmit(refused.peer(), begin(challenge.senderNonce(), refused.peer()).next(sent.resent()));
     }
   }
 
-  /** Null if the sender must show that it is alive, and at this address. */
+  /** Null if the sender must first answer a challenge at this address. */
   private @Nullable Session sessionOf(Packet packet, InetSocketAddress from) {
     if (packet.receiverNonce() == offer) {
       return begin(packet.senderNonce(), from);
     }
-    Session session = named(packet.receiverNonce());
+    Session session = withOwnNonce(packet.receiverNonce());
     if (session == null || session.peerNonce() != packet.senderNonce()) {
       return null;
     }
@@ -104,7 +107,7 @@ final class AuthenticatedChannel implements PacketCodec {
     return session.peer().equals(from) ? session : null;
   }
 
-  private @Nullable Session named(long ownNonce) {
+  private @Nullable Session withOwnNonce(long ownNonce) {
     for (Session session : sessions) {
       if (session.ownNonce() == ownNonce) {
         return session;
@@ -113,7 +116,7 @@ final class AuthenticatedChannel implements PacketCodec {
     return null;
   }
 
-  /** With a stranger, it is one that the peer cannot know and will challenge. */
+  /** For a new peer, starts a session that the peer does not know and will challenge. */
   private Session sessionWith(InetSocketAddress peer) {
     for (Session session : sessions) {
       if (session.peer().equals(peer)) {
@@ -134,7 +137,7 @@ final class AuthenticatedChannel implements PacketCodec {
         .filter(other -> other.peer().equals(session.peer()))
         .findAny()
         .ifPresent(this::retire);
-    if (sessions.size() == end.maxSessions()) {
+    if (sessions.size() == side.maxSessions()) {
       retire(sessions.get(0));
     }
     sessions.add(session);
@@ -149,6 +152,6 @@ final class AuthenticatedChannel implements PacketCodec {
   }
 
   private void transmit(InetSocketAddress to, Packet packet) {
-    socket.send(to, packet.seal(end, keys.get()));
+    socket.send(to, packet.seal(side, keys.get()));
   }
 }

@@ -74,7 +74,9 @@ public record KeyRing(List<Key> keys) {
     return new KeyRing(text.lines().filter(line -> !line.isBlank()).map(Key::parse).toList());
   }
 
-  /** From a zone's keys, those of one of its sources. They tell nothing of any other's. */
+  /**
+   * From a zone's keys, those of one of its sources. They reveal nothing about other sources' keys.
+   */
   public KeyRing forSource(String id) {
     return new KeyRing(keys.stream().map(key -> key.forSource(id)).toList());
   }

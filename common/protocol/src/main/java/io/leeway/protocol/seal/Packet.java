@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.leeway.protocol.datagram.Names;
 import io.leeway.protocol.wire.MalformedMessageException;
+import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -14,12 +15,12 @@ import java.util.Arrays;
  * A sealed datagram, or a challenge. Big-endian:
  *
  * <pre>
- * | 0x80 + end (1) | sender's nonce (8) | receiver's nonce (8) | number (8) | body | tag (16) |
+ * | 0x80 + side (1) | sender's nonce (8) | receiver's nonce (8) | number (8) | body | tag (16) |
  * </pre>
  *
  * The tag is the first half of the HMAC-SHA-256 of all that is before it. The body is an encoded
- * datagram, which begins with two bytes and then its source's id. A challenge has the number 0, and
- * a body of just that beginning, so it is never longer than the packet that it answers.
+ * datagram, which begins with a header and then its source's id. A challenge has the number 0, and
+ * a body of a zeroed header and the id, so it is never longer than the packet that it answers.
  *
  * @param number counts the sender's packets in this session, from 1
  */
@@ -30,10 +31,10 @@ record Packet(long senderNonce, long receiverNonce, long number, ByteBuffer body
   /** No version of a plain datagram has this bit. */
   private static final int SEALED = 0x80;
 
-  private static final int BYTES_BEFORE_ID = 2;
+  private static final int BYTES_BEFORE_ID = MessageCodec.HEADER_BYTES;
 
   static Packet challenge(long senderNonce, long receiverNonce, String source) {
-    byte[] body = new WireWriter().octet(0).octet(0).text(source).toBytes();
+    byte[] body = new WireWriter().octet(0).octet(0).octet(0).text(source).toBytes();
     return new Packet(senderNonce, receiverNonce, 0, ByteBuffer.wrap(body));
   }
 

@@ -3,6 +3,7 @@ package io.leeway.protocol.seal;
 import static io.leeway.protocol.wire.WireReader.require;
 
 import io.leeway.protocol.datagram.Datagram;
+import io.leeway.protocol.datagram.DatagramCodec;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.MalformedMessageException;
@@ -35,23 +36,24 @@ public interface PacketCodec extends DatagramPort {
     return new ZonePacketCodec(zoneKeys, maxSources, clock, socket);
   }
 
-  /** Seals nothing, and believes anyone. */
+  /** No authentication: accepts datagrams from anyone. */
   static PacketCodec plain(Socket socket) {
+    DatagramCodec codec = new DatagramCodec(Datagram.WIRE);
     return new PacketCodec() {
       @Override
       public void send(InetSocketAddress to, Datagram datagram) {
-        socket.send(to, Datagram.WIRE.encode(datagram));
+        codec.encode(to, datagram).ifPresent(packet -> socket.send(to, packet));
       }
 
       @Override
       public Datagram receive(InetSocketAddress from, ByteBuffer packet) {
         require(!Packet.isSealed(packet), "it is sealed, and this end was given no key");
-        return Datagram.WIRE.decode(packet);
+        return codec.decode(from, packet);
       }
     };
   }
 
-  /** Whose packet this claims to be, for a socket that several sources share. */
+  /** The source that a packet names, unverified. For a socket that several sources share. */
   static String claimedSource(ByteBuffer packet) {
     return Packet.claimedSource(packet);
   }

@@ -1,8 +1,8 @@
 package io.leeway.protocol.seal;
 
 /**
- * How far the last few sessions that are not ours had got, so that a recording of one draws no
- * second challenge. A limit on the rate would do that too, but a flood could use it up and so shut
+ * The highest packet numbers of the last few unknown or ended sessions, so that a replayed packet
+ * is not challenged twice. A rate limit would also do that, but a flood could use it up and lock
  * out an agent that has restarted.
  */
 final class ReplayCache {

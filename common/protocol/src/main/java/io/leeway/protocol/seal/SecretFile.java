@@ -14,8 +14,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What is made from a file, and made again within a second or two of a change. That is done on a
- * thread of its own, so {@link #get} never waits for a disk. A change that cannot be understood, as
+ * A value parsed from a file, and parsed again within two seconds of a change. That is done on a
+ * thread of its own, so {@link #get} never waits for a disk. A change that cannot be parsed, as
  * when a file is half written, leaves the last good value in use.
  */
 public final class SecretFile<T> implements Supplier<T> {
@@ -40,13 +40,13 @@ public final class SecretFile<T> implements Supplier<T> {
     this.path = path;
     this.parse = parse;
     this.text = read(path);
-    this.value = understand(path, text, parse);
+    this.value = parseOrThrow(path, text, parse);
   }
 
   /**
    * Reads the file now, and again for as long as the result is in use.
    *
-   * @param parse throws {@link IllegalArgumentException}, with a message that gives nothing away
+   * @param parse throws {@link IllegalArgumentException}, with a message that reveals no secret
    */
   public static <T> SecretFile<T> watch(Path path, Function<String, T> parse) throws IOException {
     SecretFile<T> file = new SecretFile<>(path, parse);
@@ -75,15 +75,15 @@ public final class SecretFile<T> implements Supplier<T> {
     try {
       String latest = read(path);
       if (!latest.equals(text)) {
-        value = understand(path, latest, parse);
+        value = parseOrThrow(path, latest, parse);
         text = latest;
-        LOG.log(Level.INFO, "Took up a change to {0}", path);
+        LOG.log(Level.INFO, "Reloaded {0}", path);
       }
       lastProblem = null;
     } catch (IOException e) {
       if (!Objects.equals(e.getMessage(), lastProblem)) {
         lastProblem = e.getMessage();
-        LOG.log(Level.WARNING, "Going on with what was read before: {0}", lastProblem);
+        LOG.log(Level.WARNING, "Keeping the previous value: {0}", lastProblem);
       }
     }
   }
@@ -97,7 +97,7 @@ public final class SecretFile<T> implements Supplier<T> {
     }
   }
 
-  private static <T> T understand(Path path, String text, Function<String, T> parse)
+  private static <T> T parseOrThrow(Path path, String text, Function<String, T> parse)
       throws IOException {
     try {
       return parse.apply(text);

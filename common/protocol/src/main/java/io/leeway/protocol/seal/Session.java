@@ -43,9 +43,9 @@ final class Session {
     return last;
   }
 
-  Packet next(SentDatagram letter) {
-    last = letter;
-    return new Packet(ownNonce, peerNonce, ++sent, ByteBuffer.wrap(letter.body()));
+  Packet next(SentDatagram datagram) {
+    last = datagram;
+    return new Packet(ownNonce, peerNonce, ++sent, ByteBuffer.wrap(datagram.body()));
   }
 
   /** False if the number has been taken, or is too far back to tell. */

@@ -1,13 +1,16 @@
 package io.leeway.protocol.seal;
 
-/** Which end sealed a packet. Both have the same key, so this is what makes a reflection fail. */
+/**
+ * Which end sealed a packet. Both have the same key, so this stops a packet from being replayed to
+ * its own sender.
+ */
 enum Side {
   /** It has a session with each of its relays. */
   SOURCE(4),
 
   /**
-   * It has one session with a source. So once an agent has restarted, nothing that its last run
-   * sent counts, while a twin can still show that it is alive.
+   * It has one session with a source. After an agent restarts, packets of its previous run are
+   * refused. A second live agent with the same id can still answer a challenge, and so is detected.
    */
   RELAY(1);
 

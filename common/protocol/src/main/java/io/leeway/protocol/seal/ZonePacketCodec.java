@@ -9,14 +9,14 @@ import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A relay's end of the correspondence with every source of its zone. */
+/** A relay's authenticated channels, one for each source of its zone. */
 final class ZonePacketCodec implements PacketCodec {
   private final Supplier<KeyRing> zoneKeys;
   private final Clock clock;
   private final Socket socket;
   private final int maxSources;
 
-  /** The least recently met first. One that is forgotten costs a challenge, and nothing worse. */
+  /** Least recently used first. Evicting one only costs that source a challenge. */
   private final Map<String, AuthenticatedChannel> bySource = new LinkedHashMap<>(16, 0.75f, true);
 
   ZonePacketCodec(Supplier<KeyRing> zoneKeys, int maxSources, Clock clock, Socket socket) {
@@ -29,7 +29,7 @@ final class ZonePacketCodec implements PacketCodec {
   @Override
   public void send(InetSocketAddress to, Datagram datagram) {
     AuthenticatedChannel known = bySource.get(datagram.source());
-    (known == null ? meet(datagram.source()) : known).send(to, datagram);
+    (known == null ? addChannel(datagram.source()) : known).send(to, datagram);
   }
 
   @Override
@@ -41,21 +41,21 @@ final class ZonePacketCodec implements PacketCodec {
     }
     // Checked before anything is kept, so that forgeries take up no room.
     Packet.open(bytes, Side.RELAY, zoneKeys.get().forSource(source));
-    return meet(source).receive(from, bytes);
+    return addChannel(source).receive(from, bytes);
   }
 
   int sourcesKnown() {
     return bySource.size();
   }
 
-  private AuthenticatedChannel meet(String source) {
+  private AuthenticatedChannel addChannel(String source) {
     if (bySource.size() == maxSources) {
       bySource.remove(bySource.keySet().iterator().next());
     }
-    AuthenticatedChannel met =
+    AuthenticatedChannel channel =
         new AuthenticatedChannel(
             Side.RELAY, source, new SourceKeys(zoneKeys, source), clock, socket);
-    bySource.put(source, met);
-    return met;
+    bySource.put(source, channel);
+    return channel;
   }
 }

@@ -1,5 +1,5 @@
 /**
- * Proof that a datagram comes from the holder of a source's key, and is not a recording. It lies
- * between a state machine and its socket, and neither knows of the other.
+ * Authenticates datagrams with a source's key, and rejects replays. This layer sits between a state
+ * machine and its socket.
  */
 package io.leeway.protocol.seal;

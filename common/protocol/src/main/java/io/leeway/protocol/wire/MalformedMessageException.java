@@ -1,6 +1,6 @@
 package io.leeway.protocol.wire;
 
-/** Bytes that are not a message of this version of the protocol. Decoders throw nothing else. */
+/** Bytes that are not a message of a supported protocol version. Decoders throw nothing else. */
 public final class MalformedMessageException extends RuntimeException {
   private static final long serialVersionUID = 1;
 

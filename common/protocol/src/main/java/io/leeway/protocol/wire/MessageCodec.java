@@ -8,21 +8,42 @@ import java.util.Map;
 import java.util.function.Function;
 
 /**
- * The kinds of message in one family, each with a tag that never changes. A message is encoded as
- * the family's version, its tag, and its own fields.
+ * The kinds of message in one family, each with a tag that never changes. Between two processes a
+ * message is:
+ *
+ * <pre>
+ * | its version (1) | the sender's newest version (1) | tag (1) | fields |
+ * </pre>
+ *
+ * Inside another format it is only the tag and the fields.
  */
 public final class MessageCodec<M extends MessageCodec.Message> {
+  /** The two versions and the tag. */
+  public static final int HEADER_BYTES = 3;
+
   /** Something that can write its own fields. */
   public interface Message {
     void write(WireWriter out);
+
+    /** The oldest version that can carry this message without changing its meaning. */
+    default int minVersion() {
+      return 0;
+    }
   }
 
-  private final int version;
+  /** A decoded message, and the newest version that its sender can read. */
+  public record Received<M>(M message, int sendersNewest) {}
+
+  private final Versions versions;
   private final Map<Class<?>, Integer> tags = new HashMap<>();
   private final Map<Integer, Function<WireReader, ? extends M>> readers = new HashMap<>();
 
-  public MessageCodec(int version) {
-    this.version = version;
+  public MessageCodec() {
+    this(Versions.SUPPORTED);
+  }
+
+  public MessageCodec(Versions versions) {
+    this.versions = versions;
   }
 
   public <K extends M> MessageCodec<M> with(int tag, Class<K> kind, Function<WireReader, K> read) {
@@ -31,16 +52,18 @@ public final class MessageCodec<M extends MessageCodec.Message> {
     return this;
   }
 
+  public Versions versions() {
+    return versions;
+  }
+
+  /** Writes the tag and the fields. */
   public void write(M message, WireWriter out) {
-    out.octet(version).octet(requireNonNull(tags.get(message.getClass())));
+    out.octet(requireNonNull(tags.get(message.getClass())));
     message.write(out);
   }
 
+  /** Reads the tag and the fields. */
   public M read(WireReader in) {
-    int theirs = in.octet();
-    if (theirs != version) {
-      throw new MalformedMessageException("version " + theirs + " where " + version + " is spoken");
-    }
     Function<WireReader, ? extends M> reader = readers.get(in.octet());
     if (reader == null) {
       throw new MalformedMessageException("an unknown kind of message");
@@ -48,8 +71,13 @@ public final class MessageCodec<M extends MessageCodec.Message> {
     return reader.apply(in);
   }
 
+  /** Encodes in the oldest version, which every supported peer can read. */
   public byte[] encode(M message) {
-    WireWriter out = new WireWriter();
+    return encode(message, versions.oldest());
+  }
+
+  public byte[] encode(M message, int version) {
+    WireWriter out = new WireWriter(version).octet(version).octet(versions.newest());
     write(message, out);
     return out.toBytes();
   }
@@ -57,9 +85,27 @@ public final class MessageCodec<M extends MessageCodec.Message> {
   /**
    * Decodes all of the remaining bytes.
    *
-   * @throws MalformedMessageException if they are not one message of this family
+   * @param maxElements in all of the message's lists together
+   * @throws MalformedMessageException if they are not one message of this family, in a version that
+   *     this build can read
    */
+  public Received<M> receive(ByteBuffer bytes, int maxElements) {
+    return WireReader.decode(
+        bytes,
+        maxElements,
+        in -> {
+          in.readVersion(versions.oldest(), versions.newest());
+          int sendersNewest = in.octet();
+          return new Received<>(read(in), sendersNewest);
+        });
+  }
+
+  public Received<M> receive(ByteBuffer bytes) {
+    return receive(bytes, Integer.MAX_VALUE);
+  }
+
+  /** As {@link #receive}, for a caller that does not reply. */
   public M decode(ByteBuffer bytes) {
-    return WireReader.decode(bytes, this::read);
+    return receive(bytes).message();
   }
 }

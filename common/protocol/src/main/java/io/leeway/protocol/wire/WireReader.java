@@ -13,11 +13,12 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads what {@link WireWriter} wrote. It trusts nothing: no length may exceed the bytes that
- * remain, so a message cannot make its reader allocate much more than its own size.
+ * Reads what {@link WireWriter} wrote. The input may be hostile. No length may exceed the bytes
+ * that remain, so a message cannot make its reader allocate much more than its own size.
  */
 public final class WireReader {
   private final ByteBuffer bytes;
+  private int version = Versions.SUPPORTED.oldest();
 
   private int elementsLeft;
 
@@ -58,6 +59,21 @@ public final class WireReader {
     if (!condition) {
       throw new MalformedMessageException(problem);
     }
+  }
+
+  /** Reads the version in which the following bytes were written. */
+  public void readVersion(int oldest, int newest) {
+    version = octet();
+    if (version < oldest || version > newest) {
+      throw new MalformedMessageException(
+          "it is in protocol version %d, and this build of Leeway reads %d to %d"
+              .formatted(version, oldest, newest));
+    }
+  }
+
+  /** The protocol version being read. A field that was added after it is absent. */
+  public int version() {
+    return version;
   }
 
   public int octet() {

@@ -88,7 +88,7 @@ class DatagramTest {
   void aReportsBytesDoNotChange() {
     Reading filtered = new Reading(2, 2, 1, 3, Float.NaN, Float.NaN);
     Report report = new Report("s1", 7, -1, 64, 3, true, false, List.of(filtered, Reading.UNKNOWN));
-    String header = "01 02 027331 0000000000000007 01 8001 03 01 00";
+    String header = "05 05 02 027331 0000000000000007 01 8001 03 01 00";
     String readings = "02 05 4000000000000000 3f800000 40400000 00";
 
     assertThat(HexFormat.of().formatHex(Datagram.WIRE.encode(report)))

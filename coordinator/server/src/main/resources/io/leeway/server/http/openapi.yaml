@@ -933,13 +933,14 @@ components:
           type: array
           items:
             type: object
-            required: [id, http, active, draining, reachable, zones, sources]
+            required: [id, http, active, draining, reachable, protocol, zones, sources]
             properties:
               id: {type: string}
               http: {type: string}
               active: {type: boolean}
               draining: {type: boolean}
               reachable: {type: boolean}
+              protocol: {type: integer, description: The newest protocol version that it supports.}
               zones: {type: integer}
               sources: {type: integer}
         zones:

@@ -45,6 +45,7 @@ record StatusJson(
       boolean active,
       boolean draining,
       boolean reachable,
+      int protocol,
       int zones,
       int sources) {}
 
@@ -86,6 +87,7 @@ record StatusJson(
         entry.active(),
         entry.draining(),
         status.reachable(),
+        entry.newestVersion(),
         owned.size(),
         owned.stream().mapToInt(ZoneJson::sources).sum());
   }

@@ -1,0 +1,108 @@
+package io.leeway.catalog.state;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.leeway.catalog.state.Command.Announce;
+import io.leeway.catalog.state.Command.DeleteQuery;
+import io.leeway.catalog.state.Command.Forget;
+import io.leeway.model.query.Query;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Progress;
+import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.RosterScanner;
+import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.wire.MalformedMessageException;
+import io.leeway.protocol.wire.Versions;
+import java.io.IOException;
+import java.io.InputStream;
+import org.junit.jupiter.api.Test;
+
+class CatalogUpgradeTest {
+  private static final int OLD = Versions.SUPPORTED.newest();
+  private static final int NEW = OLD + 1;
+
+  private final LoneReplica old = new LoneReplica(Clock.SYSTEM, new Versions(OLD, OLD));
+  private final LoneReplica upgraded = new LoneReplica(Clock.SYSTEM, new Versions(OLD, NEW));
+  private long index;
+
+  @Test
+  void aNewCoordinatorWritesWhatAnOldOneCanRead() {
+    old.replica.onEntry(1, commit(new Announce("old", "o:1", "o:2", OLD)));
+    old.replica.onEntry(2, commit(new Announce("new", "n:1", "n:2", NEW)));
+    old.replica.onEntry(3, commit(new DeleteQuery("q")));
+    old.replica.onSnapshot(4, upgraded.replica.catalog().toSnapshot(new Versions(OLD, NEW)));
+
+    assertThat(old.replica.catalog().version()).isEqualTo(OLD);
+  }
+
+  @Test
+  void theVersionRisesOnceEveryCoordinatorIsUpgradedOrForgotten() {
+    commit(new Announce("a", "a:1", "a:2", OLD));
+    commit(new Announce("gone", "g:1", "g:2", OLD));
+    commit(new Announce("a", "a:1", "a:2", NEW));
+    assertThat(upgraded.replica.catalog().version()).isEqualTo(OLD);
+
+    commit(new Forget("gone"));
+    byte[] entry = commit(new DeleteQuery("q"));
+
+    assertThat(upgraded.replica.catalog().version()).isEqualTo(NEW);
+    assertThatThrownBy(() -> old.replica.onEntry(1, entry))
+        .isInstanceOf(MalformedMessageException.class)
+        .hasMessageContaining("protocol version " + NEW);
+  }
+
+  /** The entry holds one command of each kind. Never regenerate these files. */
+  @Test
+  void readsALogWrittenByCommitFa388a0() throws IOException {
+    old.replica.onEntry(1, fixture("entry"));
+
+    assertHoldsTheFixture(old.replica.catalog());
+  }
+
+  @Test
+  void readsASnapshotWrittenByCommitFa388a0() throws IOException {
+    Catalog catalog =
+        Catalog.fromSnapshot(fixture("snapshot"), new RosterScanner(Progress.IGNORED));
+
+    assertHoldsTheFixture(catalog);
+    assertHoldsTheFixture(
+        Catalog.fromSnapshot(catalog.toSnapshot(), new RosterScanner(Progress.IGNORED)));
+  }
+
+  private static void assertHoldsTheFixture(Catalog catalog) {
+    assertThat(catalog.queries()).containsOnlyKeys("total", "lowest");
+    StandingQuery total = requireNonNull(catalog.queries().get("total"));
+    assertThat(total.query()).isEqualTo(Query.parse("sum(load{site=~'a.*'}) within 1% every 1s"));
+    assertThat(total.revision()).isEqualTo(11);
+    assertThat(total.owner()).isEqualTo("ops");
+    assertThat(catalog.revision()).isEqualTo(54);
+    assertThat(catalog.settings().timetable().leaseUs()).isEqualTo(4_000_000);
+    assertThat(catalog.settings().retireAfterUs()).isEqualTo(60_000_000);
+    assertThat(catalog.placement().coordinators())
+        .map(CoordinatorEntry::id)
+        .containsExactly("c1", "c2");
+    Roster roster = catalog.rosters().latest();
+    assertThat(roster.metrics().get(0).max()).isEqualTo(100);
+    assertThat(roster.zones().stream().flatMap(zone -> zone.members().stream()))
+        .map(Member::id)
+        .containsExactly("a1", "b1");
+  }
+
+  /** Has the upgraded coordinator write a command, and returns the entry. */
+  private byte[] commit(Command command) {
+    upgraded.replica.propose(command);
+    upgraded.replica.poll(0);
+    byte[] entry = upgraded.appended.get(upgraded.appended.size() - 1);
+    upgraded.replica.onEntry(++index, entry);
+    return entry;
+  }
+
+  private static byte[] fixture(String name) throws IOException {
+    try (InputStream in =
+        CatalogUpgradeTest.class.getResourceAsStream("/catalog-fa388a0/" + name)) {
+      return in.readAllBytes();
+    }
+  }
+}
