@@ -26,11 +26,12 @@
     <module>coordinator/core</module>
     <module>coordinator/server</module>
     <module>clients/java</module>
+    <module>cli</module>
     <module>testing/workload</module>
     <module>testing/simulation</module>
     <module>testing/bench</module>
     <module>testing/fuzz</module>
-    <module>cli</module>
+    <module>testing/commands</module>
   </modules>
 
   <properties>
@@ -148,6 +149,11 @@
       <dependency>
         <groupId>io.leeway</groupId>
         <artifactId>leeway-bench</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.leeway</groupId>
+        <artifactId>leeway-cli</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

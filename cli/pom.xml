@@ -16,10 +16,6 @@
   <dependencies>
     <dependency>
       <groupId>io.leeway</groupId>
-      <artifactId>leeway-bench</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.leeway</groupId>
       <artifactId>leeway-client</artifactId>
     </dependency>
     <dependency>
@@ -28,11 +24,11 @@
     </dependency>
     <dependency>
       <groupId>io.leeway</groupId>
-      <artifactId>leeway-server</artifactId>
+      <artifactId>leeway-relay</artifactId>
     </dependency>
     <dependency>
       <groupId>io.leeway</groupId>
-      <artifactId>leeway-simulation</artifactId>
+      <artifactId>leeway-server</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
@@ -61,7 +57,7 @@
   </dependencies>
 
   <build>
-    <!-- ./leeway runs this jar with lib/, and takes the jar's age for the age of the build. -->
+    <!-- In a checkout, ./leeway runs this jar with lib/. -->
     <finalName>leeway-cli</finalName>
     <plugins>
       <plugin>
@@ -89,17 +85,6 @@
             </manifest>
           </archive>
         </configuration>
-      </plugin>
-      <plugin>
-        <artifactId>maven-failsafe-plugin</artifactId>
-        <executions>
-          <execution>
-            <goals>
-              <goal>integration-test</goal>
-              <goal>verify</goal>
-            </goals>
-          </execution>
-        </executions>
       </plugin>
     </plugins>
   </build>

@@ -28,10 +28,6 @@
       <artifactId>leeway-network</artifactId>
     </dependency>
     <dependency>
-      <groupId>io.leeway</groupId>
-      <artifactId>leeway-relay</artifactId>
-    </dependency>
-    <dependency>
       <groupId>io.vertx</groupId>
       <artifactId>vertx-web</artifactId>
     </dependency>
@@ -55,6 +51,11 @@
     <dependency>
       <groupId>io.leeway</groupId>
       <artifactId>leeway-client</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.leeway</groupId>
+      <artifactId>leeway-relay</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -25,6 +25,10 @@
     </dependency>
     <dependency>
       <groupId>io.leeway</groupId>
+      <artifactId>leeway-relay</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.leeway</groupId>
       <artifactId>leeway-server</artifactId>
     </dependency>
     <dependency>

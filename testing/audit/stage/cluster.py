@@ -197,7 +197,7 @@ class Cluster:
         target, lib = repository / "cli" / "target", self.folder / "lib"
         shutil.copytree(target / "lib", lib)
         shutil.copy(target / "leeway-cli.jar", lib)
-        fleet = repository / "audit" / "stage" / "Fleet.java"
+        fleet = repository / "testing" / "audit" / "stage" / "Fleet.java"
         subprocess.run(["javac", "-proc:none", "-cp", f"{lib}/*", "-d", lib, fleet], check=True)
         return f"{lib}:{lib}/*"
 

@@ -1,9 +1,5 @@
 package io.leeway.cli;
 
-import io.leeway.cli.bench.BenchCommand;
-import io.leeway.cli.bench.ReplayCommand;
-import io.leeway.cli.bench.RivalsCommand;
-import io.leeway.cli.bench.UpCommand;
 import io.leeway.cli.client.ApplyCommand;
 import io.leeway.cli.client.BackupCommand;
 import io.leeway.cli.client.DrainCommand;
@@ -21,10 +17,13 @@ import io.leeway.cli.node.AgentCommand;
 import io.leeway.cli.node.CatalogCommand;
 import io.leeway.cli.node.CoordinatorCommand;
 import io.leeway.cli.node.RelayCommand;
+import io.leeway.coordinator.allocation.Allocator;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.ServiceLoader;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -46,9 +45,11 @@ import picocli.CommandLine.ScopeType;
 public final class Leeway {
   private static final int HELP_COLUMNS = 100;
 
-  private static final List<Class<?>> COMMANDS =
+  private static final List<Extension> EXTENSIONS =
+      ServiceLoader.load(Extension.class).stream().map(ServiceLoader.Provider::get).toList();
+
+  private static final List<Class<?>> BUILT_IN_COMMANDS =
       List.of(
-          UpCommand.class,
           AgentCommand.class,
           InitCommand.class,
           KeysCommand.class,
@@ -66,11 +67,13 @@ public final class Leeway {
           DrainCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
-          SimulateCommand.class,
-          ReplayCommand.class,
-          RivalsCommand.class,
-          BenchCommand.class,
           CompletionCommand.class);
+
+  private static final List<Class<?>> COMMANDS =
+      Stream.concat(
+              BUILT_IN_COMMANDS.stream(),
+              EXTENSIONS.stream().flatMap(extension -> extension.commands().stream()))
+          .toList();
 
   @Option(
       names = {"-h", "--help"},
@@ -111,6 +114,7 @@ public final class Leeway {
     commands.forEach(line::addSubcommand);
     line.registerConverter(Duration.class, new DurationConverter())
         .registerConverter(InetSocketAddress.class, new AddressConverter())
+        .registerConverter(Allocator.class, new AllocatorConverter(EXTENSIONS))
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setUsageHelpWidth(HELP_COLUMNS)
         .setParameterExceptionHandler((mistake, args) -> Failures.explainUsage(mistake))

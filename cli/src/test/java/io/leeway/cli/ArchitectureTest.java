@@ -13,6 +13,8 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.leeway.agent.Source;
+import io.leeway.coordinator.allocation.Allocator;
+import io.leeway.model.roster.Progress;
 import io.leeway.protocol.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
@@ -68,7 +70,11 @@ class ArchitectureTest {
         .resideInAPackage("io.leeway.relay..")
         .should()
         .dependOnClassesThat()
-        .resideInAnyPackage("..model.query..", "io.leeway.catalog..", "io.leeway.coordinator..")
+        .resideInAnyPackage(
+            "..model.query..",
+            "io.leeway.catalog..",
+            "io.leeway.coordinator..",
+            "io.leeway.server..")
         .check(LEEWAY);
   }
 
@@ -134,16 +140,50 @@ class ArchitectureTest {
   }
 
   @Test
-  void theJudgeSharesNoCodeWithWhatItJudges() {
+  void aCoordinatorKnowsNoRelayCode() {
     noClasses()
         .that()
-        .resideInAPackage("io.leeway.workload..")
+        .resideInAnyPackage("io.leeway.coordinator..", "io.leeway.server..")
         .should()
         .dependOnClassesThat()
-        .resideInAnyPackage(CORE)
-        .orShould()
-        .dependOnClassesThat()
-        .resideInAnyPackage("io.leeway.protocol..", "io.leeway.agent..")
+        .resideInAPackage("io.leeway.relay..")
         .check(LEEWAY);
+  }
+
+  /** This module's class path is what goes into a release. */
+  @Test
+  void aReleaseHasNothingThatOnlyTestsOrMeasures() {
+    noClasses()
+        .should()
+        .resideInAnyPackage(
+            "io.leeway.bench..",
+            "io.leeway.commands..",
+            "io.leeway.simulation..",
+            "io.leeway.workload..")
+        .check(LEEWAY);
+    classes()
+        .that()
+        .implement(Allocator.class)
+        .should()
+        .haveSimpleName("PooledAllocator")
+        .check(LEEWAY);
+  }
+
+  @Test
+  void dataStructuresReportNoProgress() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("io.leeway.model..", "io.leeway.catalog..")
+        .and()
+        .haveNameNotMatching(".*\\.(Progress|RosterScanner|CatalogReplica)(\\$.*)?")
+        .should()
+        .dependOnClassesThat()
+        .areAssignableTo(Progress.class)
+        .check(LEEWAY);
+  }
+
+  @Test
+  void theServersPackagesFormNoCycle() {
+    slices().matching("io.leeway.server.http.(*)..").should().beFreeOfCycles().check(LEEWAY);
   }
 }

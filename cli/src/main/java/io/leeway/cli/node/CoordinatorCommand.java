@@ -1,17 +1,24 @@
 package io.leeway.cli.node;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
 import io.leeway.cli.Exit;
 import io.leeway.coordinator.allocation.Allocator;
+import io.leeway.network.EventLoops;
+import io.leeway.network.TrafficMeter;
+import io.leeway.relay.RelayConfig;
+import io.leeway.relay.host.RelayHost;
 import io.leeway.security.Credentials;
 import io.leeway.security.Role;
 import io.leeway.server.CoordinatorHost;
 import io.leeway.server.CoordinatorOptions;
-import io.leeway.server.CoordinatorOptions.BuiltInRelay;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -87,7 +94,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
       defaultValue = "pooled",
       paramLabel = "NAME",
       description =
-          "How a sum's width is shared out: pooled, priced, uniform or olston. Default: ${DEFAULT-VALUE}.")
+          "For benchmarks: a rival way to share out a sum's width, if an extension has it.")
   Allocator allocator;
 
   @Option(
@@ -130,23 +137,38 @@ public final class CoordinatorCommand implements Callable<Integer> {
             clockError,
             spread,
             allocator,
-            relay(),
             credentials);
-    try (CoordinatorHost host = CoordinatorHost.start(options, traffic.open())) {
+    Credentials forRelay = openRelayCredentials(credentials);
+    TrafficMeter meter = traffic.open();
+    // The built-in relay gets the second loop, so that neither waits for the other.
+    try (EventLoops loops = new EventLoops("coordinator", relayListen == null ? 1 : 2);
+        CoordinatorHost host = CoordinatorHost.start(options, loops, meter)) {
+      if (relayListen != null) {
+        RelayConfig relay =
+            new RelayConfig(
+                relayZone,
+                id,
+                List.of(host.address()),
+                OptionalLong.of(MICROSECONDS.convert(clockError)));
+        RelayHost.startBuiltIn(relay, relayListen, forRelay, loops, meter);
+      }
       LoggerFactory.getLogger(CoordinatorCommand.class)
           .info("{}: clients on {}, relays on {}", id, host.httpAddress(), host.address());
-      // A coordinator has nothing to save, so it simply runs until the process is ended.
+      // Neither has anything to save, so they simply run until the process is ended.
       Thread.sleep(Long.MAX_VALUE);
     }
     return Exit.OK.code();
   }
 
-  private @Nullable BuiltInRelay relay() throws IOException {
+  /** Null if there is no built-in relay, or no security. */
+  private @Nullable Credentials openRelayCredentials(@Nullable Credentials own) throws IOException {
     if (relayListen == null) {
       return null;
     }
-    Credentials credentials =
-        relayCredentials == null ? null : Credentials.open(relayCredentials, Role.RELAY);
-    return new BuiltInRelay(relayZone, relayListen, credentials);
+    if ((relayCredentials == null) != (own == null)) {
+      throw new IllegalArgumentException(
+          "give both --credentials and --relay-credentials, or neither");
+    }
+    return relayCredentials == null ? null : Credentials.open(relayCredentials, Role.RELAY);
   }
 }

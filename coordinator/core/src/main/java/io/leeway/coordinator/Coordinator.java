@@ -17,7 +17,6 @@ import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.admission.Admission;
 import io.leeway.coordinator.admission.Capacity;
 import io.leeway.coordinator.admission.QueryBudget;
-import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.coordinator.allocation.Planner;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.cluster.Decisions;
@@ -401,7 +400,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
 
     @Override
     public boolean poolsSums() {
-      return config.allocator() == Allocator.POOLED;
+      return config.allocator().usesPools();
     }
   }
 }

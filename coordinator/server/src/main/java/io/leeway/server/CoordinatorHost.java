@@ -14,10 +14,7 @@ import io.leeway.network.TcpLinks;
 import io.leeway.network.TrafficMeter;
 import io.leeway.protocol.text.Notation;
 import io.leeway.protocol.time.Clock;
-import io.leeway.relay.RelayConfig;
-import io.leeway.relay.host.RelayHost;
 import io.leeway.security.Credentials;
-import io.leeway.server.CoordinatorOptions.BuiltInRelay;
 import io.leeway.server.http.HttpApi;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -26,10 +23,7 @@ import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.SplittableRandom;
-import org.jspecify.annotations.Nullable;
 
 /** A running coordinator: its thread, its links, its view of the catalog, and its HTTP API. */
 public final class CoordinatorHost implements AutoCloseable {
@@ -39,28 +33,29 @@ public final class CoordinatorHost implements AutoCloseable {
   private final HttpApi api;
   private final String httpScheme;
   private final CoordinatorConfig config;
-  private final @Nullable RelayHost relay;
 
-  private CoordinatorHost(CoordinatorOptions options, TrafficMeter meter) throws IOException {
+  private CoordinatorHost(CoordinatorOptions options, EventLoops loops, TrafficMeter meter)
+      throws IOException {
     httpScheme = options.credentials() == null ? "http" : "https";
     try {
-      // The built-in relay gets the second loop, so that neither waits for the other.
-      EventLoops loops = new EventLoops("coordinator", options.relay() == null ? 1 : 2);
-      closers.push(loops::close);
+
       api = new HttpApi(new TrafficMetrics(meter, loops.malformedInput()));
       closers.push(api::close);
       config = startCoordinator(options, loops, meter);
-      relay = options.relay() == null ? null : startRelay(options.relay(), config, loops, meter);
+
     } catch (IOException | RuntimeException e) {
       close();
       throw e;
     }
   }
 
-  /** Starts a coordinator, and returns without waiting for the catalog. */
-  public static CoordinatorHost start(CoordinatorOptions options, TrafficMeter meter)
-      throws IOException {
-    return new CoordinatorHost(options, meter);
+  /**
+   * Starts a coordinator, and returns without waiting for the catalog. It takes one of the loops,
+   * and does not close them.
+   */
+  public static CoordinatorHost start(
+      CoordinatorOptions options, EventLoops loops, TrafficMeter meter) throws IOException {
+    return new CoordinatorHost(options, loops, meter);
   }
 
   /** Where relays and other coordinators reach it, as {@code host:port}. */
@@ -71,11 +66,6 @@ public final class CoordinatorHost implements AutoCloseable {
   /** Where clients reach it. */
   public URI httpAddress() {
     return URI.create(httpScheme + "://" + config.httpAddress());
-  }
-
-  /** Where agents reach its built-in relay, which it must have. */
-  public InetSocketAddress relayAddress() {
-    return Objects.requireNonNull(relay, "this coordinator has no built-in relay").address();
   }
 
   List<String> endpoints() {
@@ -126,18 +116,6 @@ public final class CoordinatorHost implements AutoCloseable {
             });
     api.serve(coordinator.coordinatorApi(), runner, meter);
     return identity;
-  }
-
-  private RelayHost startRelay(
-      BuiltInRelay options, CoordinatorConfig own, EventLoops loops, TrafficMeter meter)
-      throws IOException {
-    RelayConfig relayConfig =
-        new RelayConfig(
-            options.zone(), own.id(), List.of(own.address()), OptionalLong.of(own.clockErrorUs()));
-    RelayHost started =
-        RelayHost.startBuiltIn(relayConfig, options.listen(), options.credentials(), loops, meter);
-    closers.push(started::close);
-    return started;
   }
 
   private static CoordinatorConfig identify(CoordinatorOptions options, int port, int httpPort) {

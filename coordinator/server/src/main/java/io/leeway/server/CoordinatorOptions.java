@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * @param externalZooKeeper they are the operator's own, and know nothing of the credentials
  * @param clockError how far this host's clock is trusted to be from true time
  * @param spread over how long after a beat the sources report
- * @param relay null for none
  * @param credentials null to run without security
  */
 public record CoordinatorOptions(
@@ -29,18 +28,10 @@ public record CoordinatorOptions(
     Duration clockError,
     Duration spread,
     Allocator allocator,
-    @Nullable BuiltInRelay relay,
     @Nullable Credentials credentials) {
 
-  /** A relay inside the coordinator's process, for an installation too small to need others. */
-  public record BuiltInRelay(
-      String zone, InetSocketAddress listen, @Nullable Credentials credentials) {}
-
   public CoordinatorOptions {
-    if (relay != null && (relay.credentials() == null) != (credentials == null)) {
-      throw new IllegalArgumentException(
-          "give both --credentials and --relay-credentials, or neither");
-    }
+
     if (advertise == null && listen.getAddress().isAnyLocalAddress()) {
       throw new IllegalArgumentException(
           "others cannot connect to %s: say where they should with --advertise HOST:PORT"

@@ -53,8 +53,8 @@ class ApiTest {
   @BeforeAll
   void start(@TempDir Path dir) throws Exception {
     cluster = new Cluster(dir);
-    first = cluster.coordinator("c1", null);
-    second = cluster.coordinator("c2", null);
+    first = cluster.coordinator("c1");
+    second = cluster.coordinator("c2");
     client = cluster.client(first, second);
     http = new Http(second.httpAddress());
     client.putMetric(Cluster.LOAD);
@@ -343,8 +343,7 @@ class ApiTest {
   void namesAPortThatIsTaken() {
     InetSocketAddress taken = new InetSocketAddress("127.0.0.1", first.httpAddress().getPort());
 
-    assertThatThrownBy(
-            () -> CoordinatorHost.start(cluster.options("c3", taken, null), cluster.meter))
+    assertThatThrownBy(() -> cluster.coordinator("c3", taken))
         .isInstanceOf(BindException.class)
         .hasMessageContaining("clients on 127.0.0.1:" + taken.getPort());
   }
@@ -357,7 +356,7 @@ class ApiTest {
   @Test
   void aValueOutsideItsRangeCountsAndIsReportedToTheOperator(@TempDir Path dir) throws Exception {
     try (Cluster own = new Cluster(dir)) {
-      CoordinatorHost only = own.coordinator("c1", null);
+      CoordinatorHost only = own.coordinator("c1");
       LeewayClient operator = own.client(only);
       operator.putMetric(Cluster.LOAD);
       own.agent("s1", own.relay("ams", only).address(), Double.POSITIVE_INFINITY);

@@ -11,7 +11,7 @@ import io.leeway.client.LeewayClient;
 import io.leeway.client.Query;
 import io.leeway.client.Restored;
 import io.leeway.client.Settings;
-import io.leeway.server.CoordinatorOptions.BuiltInRelay;
+import io.leeway.relay.host.RelayHost;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -32,14 +32,15 @@ class BackupTest {
     String backup;
     List<Query> queries;
     try (Cluster old = new Cluster(dir.resolve("old"))) {
-      CoordinatorHost host = old.coordinator("c1", new BuiltInRelay("ams", Cluster.ANY_PORT, null));
+      CoordinatorHost host = old.coordinator("c1");
+
       LeewayClient client = populate(old, host);
       backup = new Http(host.httpAddress()).get("/v1/backup").text();
       queries = client.listQueries();
     }
 
     try (Cluster fresh = new Cluster(dir.resolve("new"))) {
-      LeewayClient client = fresh.client(fresh.coordinator("other", null));
+      LeewayClient client = fresh.client(fresh.coordinator("other"));
       assertThatThrownBy(() -> client.restore(backup.substring(0, backup.length() - 2)))
           .hasMessageContaining("damaged");
       assertThat(client.listMetrics()).isEmpty();
@@ -64,7 +65,7 @@ class BackupTest {
   void oneLargerThanTheMemoryForBodiesIsRestoredWhileOthersAreServed() throws Exception {
     String backup = " ".repeat(65 << 20) + Backups.ofIdleSources(3);
     try (Cluster cluster = new Cluster(dir)) {
-      CoordinatorHost host = cluster.coordinator("c1", null);
+      CoordinatorHost host = cluster.coordinator("c1");
       Http bystander = new Http(host.httpAddress());
       await(() -> bystander.get("/readyz").status(), status -> status == 200);
       LeewayClient client = cluster.client(host);
@@ -83,8 +84,9 @@ class BackupTest {
     LeewayClient client = cluster.client(host);
     client.putSettings(SETTINGS);
     client.putMetric(Cluster.LOAD);
-    cluster.agent("s1", host.relayAddress(), 10);
-    cluster.agent("s2", host.relayAddress(), 20);
+    RelayHost relay = cluster.builtInRelay("ams", host);
+    cluster.agent("s1", relay.address(), 10);
+    cluster.agent("s2", relay.address(), 20);
     for (int number = 0; number < QUERIES; number++) {
       client.putQuery("q" + number, "sum(load{site=\"ams\"}) within " + (1 + number));
     }

@@ -11,7 +11,6 @@ import io.leeway.network.EventLoops;
 import io.leeway.network.TrafficMeter;
 import io.leeway.relay.RelayConfig;
 import io.leeway.relay.host.RelayHost;
-import io.leeway.server.CoordinatorOptions.BuiltInRelay;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -26,7 +25,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** A real catalog of one member, and whatever a test adds to it, all in this process. */
 final class Cluster implements AutoCloseable {
@@ -44,11 +42,16 @@ final class Cluster implements AutoCloseable {
     catalog = own(CatalogMember.start(catalogConfig));
   }
 
-  CoordinatorHost coordinator(String id, @Nullable BuiltInRelay relay) throws IOException {
-    return own(CoordinatorHost.start(options(id, ANY_PORT, relay), meter));
+  CoordinatorHost coordinator(String id) throws IOException {
+    return coordinator(id, ANY_PORT);
   }
 
-  CoordinatorOptions options(String id, InetSocketAddress http, @Nullable BuiltInRelay relay) {
+  CoordinatorHost coordinator(String id, InetSocketAddress http) throws IOException {
+    return own(
+        CoordinatorHost.start(options(id, http), own(new EventLoops("coordinator", 1)), meter));
+  }
+
+  private CoordinatorOptions options(String id, InetSocketAddress http) {
     return new CoordinatorOptions(
         id,
         ANY_PORT,
@@ -59,8 +62,15 @@ final class Cluster implements AutoCloseable {
         Duration.ofMillis(1),
         Duration.ofMillis(50),
         Allocator.POOLED,
-        relay,
         null);
+  }
+
+  /** As {@code leeway coordinator --relay-listen} runs one. */
+  RelayHost builtInRelay(String zone, CoordinatorHost host) throws IOException {
+    RelayConfig config =
+        new RelayConfig(zone, "r", List.of(host.address()), OptionalLong.of(1_000));
+    return own(
+        RelayHost.startBuiltIn(config, ANY_PORT, null, own(new EventLoops("relay", 1)), meter));
   }
 
   RelayHost relay(String zone, CoordinatorHost first) throws IOException {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leeway.client.LeewayClient;
 import io.leeway.client.Query;
 import io.leeway.coordinator.allocation.Allocator;
+import io.leeway.network.EventLoops;
 import io.leeway.network.TrafficMeter;
 import io.leeway.security.Credentials;
 import io.leeway.security.Role;
@@ -72,9 +73,9 @@ class ExternalZooKeeperTest {
             Duration.ofMillis(1),
             Duration.ofMillis(50),
             Allocator.POOLED,
-            null,
             Credentials.open(keys.coordinator(), Role.COORDINATOR));
-    try (CoordinatorHost host = CoordinatorHost.start(options, TrafficMeter.inMemory());
+    try (EventLoops loops = new EventLoops("coordinator", 1);
+        CoordinatorHost host = CoordinatorHost.start(options, loops, TrafficMeter.inMemory());
         LeewayClient client =
             LeewayClient.builder(List.of(host.httpAddress()))
                 .authority(keys.authorityCertificate())

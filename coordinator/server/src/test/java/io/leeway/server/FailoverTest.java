@@ -24,8 +24,8 @@ class FailoverTest {
   @Test
   void aStreamResumesElsewhereAndIsNeverWrong() throws Exception {
     try (Cluster cluster = new Cluster(dir)) {
-      CoordinatorHost one = cluster.coordinator("c1", null);
-      CoordinatorHost two = cluster.coordinator("c2", null);
+      CoordinatorHost one = cluster.coordinator("c1");
+      CoordinatorHost two = cluster.coordinator("c2");
       LeewayClient client = cluster.client(one, two);
       client.putMetric(Cluster.LOAD);
       client.putQuery("total", "sum(load) within 1");

@@ -9,9 +9,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.leeway.agent.Agent;
 import io.leeway.client.LeewayClient;
 import io.leeway.network.Addresses;
+import io.leeway.relay.host.RelayHost;
 import io.leeway.security.Access;
 import io.leeway.security.Tokens;
-import io.leeway.server.CoordinatorOptions.BuiltInRelay;
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -59,8 +59,8 @@ class PrometheusIT {
   @Test
   void bothWaysShowTheBoundsWhileTheyHoldAndThenOnlyTheStatus() throws Exception {
     try (Cluster cluster = new Cluster(dir.resolve("catalog"))) {
-      CoordinatorHost host =
-          cluster.coordinator("c1", new BuiltInRelay("ams", Cluster.ANY_PORT, null));
+      CoordinatorHost host = cluster.coordinator("c1");
+      RelayHost relay = cluster.builtInRelay("ams", host);
       String scraper = Addresses.format(Cluster.freePorts(1));
       Process prometheus =
           startPrometheus(scraper, PLAIN_CONFIG.formatted(host.httpAddress().getAuthority()));
@@ -68,7 +68,7 @@ class PrometheusIT {
         LeewayClient client = cluster.client(host);
         client.putMetric(Cluster.LOAD);
         client.putQuery(ID, "avg(load) within 1");
-        Agent agent = cluster.agent("s1", host.relayAddress(), 42);
+        Agent agent = cluster.agent("s1", relay.address(), 42);
         List<String> servers = List.of(host.httpAddress().toString(), "http://" + scraper);
         for (String server : servers) {
           await(() -> instant(server, "status"), List.of(2.0)::equals);

@@ -71,9 +71,11 @@ final class SecureCluster implements AutoCloseable {
             Duration.ofMillis(1),
             Duration.ofMillis(50),
             Allocator.POOLED,
-            null,
             Credentials.open(keys.coordinator(), Role.COORDINATOR));
-    coordinator = own(CoordinatorHost.start(options, TrafficMeter.inMemory()));
+    coordinator =
+        own(
+            CoordinatorHost.start(
+                options, own(new EventLoops("coordinator", 1)), TrafficMeter.inMemory()));
     own(relayLoops);
     relay = relay("a");
     agents = own(new AgentLoop(ANY_PORT, "agents"));

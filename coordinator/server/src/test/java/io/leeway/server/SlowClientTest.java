@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.leeway.client.LeewayClient;
-import io.leeway.server.CoordinatorOptions.BuiltInRelay;
+import io.leeway.relay.host.RelayHost;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,11 +26,11 @@ class SlowClientTest {
   @Test
   void aClientThatStopsReadingSkipsToTheNewestAndDelaysNobody() throws Exception {
     try (Cluster cluster = new Cluster(dir)) {
-      CoordinatorHost host =
-          cluster.coordinator("c1", new BuiltInRelay("ams", Cluster.ANY_PORT, null));
+      CoordinatorHost host = cluster.coordinator("c1");
+      RelayHost relay = cluster.builtInRelay("ams", host);
       LeewayClient client = cluster.client(host);
       client.putMetric(Cluster.LOAD);
-      cluster.agent("s1", host.relayAddress(), 10);
+      cluster.agent("s1", relay.address(), 10);
       IntStream.range(0, QUERIES)
           .forEach(i -> client.putQuery(id(i), "sum(load) within 1 every 250ms"));
       await(() -> client.answer(id(0)), seen -> seen.members() == 1);

@@ -26,7 +26,7 @@ class StalledClientTest {
   void oneThatAsksAndNeverReadsIsCutOff() throws Exception {
     byte[] request = "GET /v1/openapi.yaml HTTP/1.1\r\nHost: a\r\n\r\n".getBytes(US_ASCII);
     try (Cluster cluster = new Cluster(dir)) {
-      URI address = cluster.coordinator("c1", null).httpAddress();
+      URI address = cluster.coordinator("c1").httpAddress();
       Http bystander = new Http(address);
       int replyBytes = bystander.get("/v1/openapi.yaml").text().length();
 
@@ -52,7 +52,7 @@ class StalledClientTest {
     String head = "POST /v1/watch HTTP/1.1\r\nHost: a\r\nContent-Length: " + 6 * MIB + "\r\n\r\n";
     List<Socket> stalled = new ArrayList<>();
     try (Cluster cluster = new Cluster(dir)) {
-      URI address = cluster.coordinator("c1", null).httpAddress();
+      URI address = cluster.coordinator("c1").httpAddress();
       while (stalled.size() < 16) {
         Socket socket = connect(address);
         stalled.add(socket);

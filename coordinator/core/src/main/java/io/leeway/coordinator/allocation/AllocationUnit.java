@@ -6,18 +6,18 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Something that can be given part of a sum's width: a pool, or one source's filter. */
-final class AllocationUnit {
-  final ZonePlanBuilder zone;
-  final SourceSet group;
+public final class AllocationUnit {
+  public final ZonePlanBuilder zone;
+  public final SourceSet group;
   final MarginalSavings savings;
 
   /** The size of its value, in ticks. */
   final double magnitude;
 
-  final List<WidthBudget> budgets = new ArrayList<>();
+  public final List<WidthBudget> budgets = new ArrayList<>();
 
   /** How far it may stray either way, in ticks. */
-  double slack;
+  public double slack;
 
   /**
    * Whether its values cannot be negative, and every sum that it is in allows more as they grow.
@@ -38,8 +38,17 @@ final class AllocationUnit {
   }
 
   /** Slack that is large beside the value must not grow with it: one jump would take it all. */
-  HalfWidth reach(double ticksToUnits) {
+  public HalfWidth reach(double ticksToUnits) {
     return HalfWidth.of(
         slack * ticksToUnits, magnitude * ticksToUnits, relative && slack < magnitude / 2);
+  }
+
+  /** Its slack if the strictest of its budgets were shared equally. */
+  public double equalPart() {
+    double part = Double.POSITIVE_INFINITY;
+    for (WidthBudget budget : budgets) {
+      part = Math.min(part, budget.limit / budget.units.size());
+    }
+    return part;
   }
 }

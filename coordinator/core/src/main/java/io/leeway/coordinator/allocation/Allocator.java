@@ -1,16 +1,26 @@
 package io.leeway.coordinator.allocation;
 
-/** The ways in which the width of a sum can be shared out. All give right answers. */
-public enum Allocator {
-  /** By price among pools at the relays, where opposite moves cancel. The default. */
-  POOLED,
+import io.leeway.link.evidence.SourceSet;
+import java.util.List;
 
-  /** By price among the sources' own filters. */
-  PRICED,
+/**
+ * A way to share out the width of sums. Answers are right whichever is used; only traffic differs.
+ * A release has only {@link #POOLED}. The rivals that it is measured against are in the simulation.
+ */
+public interface Allocator {
+  Allocator POOLED = new PooledAllocator();
 
-  /** Equally among the sources' own filters. */
-  UNIFORM,
+  /** In lower case, as {@code --allocator} takes it. */
+  String id();
 
-  /** Among the sources' own filters, by Olston, Jiang and Widom's rule (SIGMOD 2003). */
-  OLSTON
+  /** Whether the units are pools at the relays, and not the sources' own filters. */
+  boolean usesPools();
+
+  /** Divides a sum's members in one zone into the units that are each given some width. */
+  List<SourceSet> divide(SourceSet members);
+
+  WidthPolicy newPolicy();
+
+  /** Puts into effect the widths that the policy has given to the zone's units. */
+  void grant(ZonePlanBuilder zone);
 }

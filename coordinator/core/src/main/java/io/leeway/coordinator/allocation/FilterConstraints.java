@@ -6,7 +6,7 @@ import io.leeway.protocol.datagram.FilterRule;
 import io.leeway.protocol.datagram.HalfWidth;
 
 /** What all the queries on one source's metric need of its filter, in ticks. */
-final class FilterConstraints {
+public final class FilterConstraints {
   /** A reach within these factors of what is wanted is not worth an order and its report. */
   private static final double TOO_WIDE = 1.5;
 
@@ -68,7 +68,7 @@ final class FilterConstraints {
     return direction > 0 ? above : below;
   }
 
-  void reachAtMost(HalfWidth wanted) {
+  public void reachAtMost(HalfWidth wanted) {
     reach = tighter(reach, wanted);
   }
 

@@ -14,7 +14,7 @@ import java.util.Map;
  * <p>Units and prices each take half a step at a time, on a logarithmic scale. Full steps make a
  * unit on the flat part of its curve swing between everything and nothing.
  */
-final class PricedPolicy implements WidthPolicy {
+public final class PricedPolicy implements WidthPolicy {
   private static final int ROUNDS = 20;
   private static final double LARGEST_STEP = 2;
 
@@ -26,7 +26,7 @@ final class PricedPolicy implements WidthPolicy {
 
   @Override
   public void share(List<WidthBudget> budgets, List<AllocationUnit> units, TaskQueue chores) {
-    units.forEach(unit -> unit.slack = UniformPolicy.equalPart(unit));
+    units.forEach(unit -> unit.slack = unit.equalPart());
     // A budget with one unit is only a cap on it.
     List<WidthBudget> shared = budgets.stream().filter(budget -> budget.units.size() > 1).toList();
     double[] floors = new double[shared.size()];

@@ -1,7 +1,5 @@
 package io.leeway.coordinator.allocation;
 
-import static java.util.Objects.requireNonNull;
-
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermStatistics;
@@ -10,7 +8,6 @@ import io.leeway.model.metric.Interval;
 import io.leeway.model.reduction.AllowedWidth;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.MemberSet.Slice;
-import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,21 +15,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the sums' bounds into budgets, has a policy share them, and writes down the result. */
 final class SumAllocation {
-  private final boolean pooled;
+  private final Allocator allocator;
   private final WidthPolicy policy;
 
   SumAllocation(Allocator allocator) {
-    this.pooled = allocator == Allocator.POOLED;
-    this.policy =
-        switch (allocator) {
-          case POOLED, PRICED -> new PricedPolicy();
-          case UNIFORM -> new UniformPolicy();
-          case OLSTON -> new OlstonPolicy();
-        };
+    this.allocator = allocator;
+    this.policy = allocator.newPolicy();
   }
 
   boolean isPooled() {
-    return pooled;
+    return allocator.usesPools();
   }
 
   void allocate(List<LiveTerm> sums, ZonePlanBuilders zones, TaskQueue chores) {
@@ -51,7 +43,7 @@ final class SumAllocation {
         () ->
             policy.share(
                 budgets, drafts.stream().flatMap(zone -> zone.units().stream()).toList(), chores));
-    chores.forEach(drafts, Planner.ZONES_PER_CHORE, this::grant);
+    chores.forEach(drafts, Planner.ZONES_PER_CHORE, allocator::grant);
   }
 
   private @Nullable WidthBudget budget(LiveTerm term, ZonePlanBuilders zones) {
@@ -86,20 +78,12 @@ final class SumAllocation {
   }
 
   private void addUnits(ZonePlanBuilder zone, SourceSet group, List<AllocationUnit> units) {
-    if (pooled) {
-      addUnit(zone.unit(group), units);
-      return;
-    }
-    for (int i = 0; i < group.sources().size(); i++) {
-      addUnit(
-          zone.unit(new SourceSet(group.metric(), Positions.only(group.sources().get(i)))), units);
-    }
-  }
-
-  /** There is no unit for members of which nothing is known yet. */
-  private static void addUnit(@Nullable AllocationUnit unit, List<AllocationUnit> units) {
-    if (unit != null) {
-      units.add(unit);
+    for (SourceSet part : allocator.divide(group)) {
+      // There is no unit for members of which nothing is known yet.
+      AllocationUnit unit = zone.unit(part);
+      if (unit != null) {
+        units.add(unit);
+      }
     }
   }
 
@@ -122,17 +106,5 @@ final class SumAllocation {
     statistics.demand(demand);
     double others = statistics.othersDemand();
     return Double.isNaN(others) ? memberShare : demand / (demand + others);
-  }
-
-  private void grant(ZonePlanBuilder zone) {
-    if (pooled) {
-      zone.sendPools();
-      return;
-    }
-    for (AllocationUnit unit : zone.units()) {
-      int metric = unit.group.metric();
-      requireNonNull(zone.limits(unit.group.sources().get(0), metric))
-          .reachAtMost(unit.reach(zone.relaySession().metrics().get(metric).tick()));
-    }
   }
 }

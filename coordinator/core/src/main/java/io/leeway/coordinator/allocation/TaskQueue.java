@@ -14,7 +14,7 @@ import java.util.function.Consumer;
  * <p>A chore that throws is left out. An incomplete plan costs reports and probes, and cannot make
  * an answer wrong.
  */
-final class TaskQueue {
+public final class TaskQueue {
   private final Deque<Runnable> waiting = new ArrayDeque<>();
   private final Deque<Runnable> added = new ArrayDeque<>();
 

@@ -8,15 +8,15 @@ import java.util.List;
 import java.util.Map;
 
 /** This coordinator's share of one sum's width, and the units that must fit in it together. */
-final class WidthBudget {
+public final class WidthBudget {
   final LiveTerm term;
-  final List<AllocationUnit> units;
+  public final List<AllocationUnit> units;
 
   /** The most that the units' slacks may add up to, in ticks. */
-  final double limit;
+  public final double limit;
 
   /** What a tick of slack is worth here, in reports a beat. */
-  double price;
+  public double price;
 
   WidthBudget(LiveTerm term, List<AllocationUnit> units, double limit) {
     this.term = term;
@@ -24,7 +24,7 @@ final class WidthBudget {
     this.limit = limit;
   }
 
-  double spent() {
+  public double spent() {
     double spent = 0;
     for (AllocationUnit unit : units) {
       spent += unit.slack;
@@ -33,7 +33,7 @@ final class WidthBudget {
   }
 
   /** Scales each unit by the room in its fullest budget, after which every budget fits. */
-  static void fit(List<WidthBudget> budgets, List<AllocationUnit> units, double mostGrowth) {
+  public static void fit(List<WidthBudget> budgets, List<AllocationUnit> units, double mostGrowth) {
     Map<WidthBudget, Double> room = new IdentityHashMap<>();
     for (WidthBudget budget : budgets) {
       double spent = budget.spent();

@@ -22,7 +22,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One zone's part of a plan, while it is being drawn up. */
-final class ZonePlanBuilder {
+public final class ZonePlanBuilder {
   /** Taken as a value's noise until its relay has seen it move. */
   private static final double ASSUMED_NOISE_SHARE = 0.02;
 
@@ -54,16 +54,16 @@ final class ZonePlanBuilder {
     return samples[source] == null ? null : samples[source][metric];
   }
 
-  RelaySession relaySession() {
+  public RelaySession relaySession() {
     return relaySession;
   }
 
-  Collection<AllocationUnit> units() {
+  public Collection<AllocationUnit> units() {
     return units.values();
   }
 
   /** Null if nothing is known of the value. */
-  @Nullable FilterConstraints limits(int source, int metric) {
+  public @Nullable FilterConstraints limits(int source, int metric) {
     if (limits[metric][source] == null) {
       Sample sample = sample(source, metric);
       if (sample != null) {

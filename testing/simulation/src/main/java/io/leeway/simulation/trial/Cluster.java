@@ -3,6 +3,7 @@ package io.leeway.simulation.trial;
 import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.protocol.time.ReportTimes;
+import io.leeway.simulation.allocators.PerSourceAllocator;
 import io.leeway.simulation.invariant.InvariantChecker;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
@@ -11,9 +12,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A random number of coordinators, each life of each with a witness to what it says. */
 final class Cluster {
+  private static final List<Allocator> ALLOCATORS =
+      Stream.concat(Stream.of(Allocator.POOLED), PerSourceAllocator.ALL.stream()).toList();
+
   private static final int MAX_COORDINATORS = 5;
 
   private final TrialContext stage;
@@ -25,7 +30,7 @@ final class Cluster {
   Cluster(TrialContext stage, SeededRandom chance) {
     this.stage = stage;
     this.chance = chance;
-    this.allocator = chance.of(0.5) ? Allocator.POOLED : chance.pick(List.of(Allocator.values()));
+    this.allocator = chance.of(0.5) ? Allocator.POOLED : chance.pick(ALLOCATORS);
     this.clockErrorUs = Clocks.declaredErrorUs(chance);
     IntStream.range(0, chance.pick(List.of(1, 2, 3, 3, 3, 4, 4, 5))).forEach(unused -> grow());
     if (chance.of(0.25)) {

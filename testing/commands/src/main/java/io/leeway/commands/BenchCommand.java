@@ -1,0 +1,164 @@
+package io.leeway.commands;
+
+import io.leeway.bench.Bench;
+import io.leeway.bench.local.Launcher;
+import io.leeway.bench.local.LocalCluster;
+import io.leeway.bench.local.TemporaryFolder;
+import io.leeway.workload.Network;
+import io.leeway.workload.Shard;
+import io.leeway.workload.WorkloadFolder;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "bench",
+    description = {
+      "Replay a workload against real processes, check every answer, and measure.",
+      "Its commands are the steps of a run, for use by hand on several machines: see docs/bench.md."
+    },
+    abbreviateSynopsis = true,
+    sortOptions = false,
+    footer = {
+      "%nExamples:",
+      "  leeway bench",
+      "  leeway bench --sources 6000 --seconds 150 --faults",
+      "  leeway bench --planet --seconds 90 --faults",
+      "  leeway bench --workload kestrel --record run1 --json"
+    },
+    subcommands = {
+      GenerateCommand.class,
+      IssueKeysCommand.class,
+      RelaysCommand.class,
+      FleetCommand.class,
+      ClientsCommand.class,
+      MeterCommand.class,
+      JudgeCommand.class
+    })
+public final class BenchCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+
+  @Option(
+      names = "--workload",
+      paramLabel = "DIR",
+      description = "The workload to replay. Default: a built-in one, described below.")
+  @Nullable Path workload;
+
+  @Option(
+      names = "--record",
+      paramLabel = "DIR",
+      description = "Where to keep the record and every process's log. Default: nowhere.")
+  @Nullable Path record;
+
+  @Option(names = "--coordinators", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+  int coordinators = 4;
+
+  @Option(names = "--catalog-members", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+  int catalogMembers = 3;
+
+  @Option(
+      names = "--coordinator-heap",
+      paramLabel = "MB",
+      description = "Each coordinator's heap. Default: 512, or more for a larger workload.")
+  @Nullable Integer coordinatorHeapMegabytes;
+
+  @Option(
+      names = "--allocator",
+      paramLabel = "NAME",
+      description = "As for 'leeway coordinator', and with the same default.")
+  @Nullable String allocator;
+
+  @Option(
+      names = "--java-option",
+      paramLabel = "OPTION",
+      description = "Give this to every child's JVM, for instance to profile it. May be repeated.")
+  List<String> javaOptions = new ArrayList<>();
+
+  @Option(
+      names = "--no-security",
+      description = "Run without sealed datagrams, TLS and tokens, to see what they cost.")
+  boolean noSecurity;
+
+  @Option(
+      names = "--rolling-restart",
+      description =
+          "Restart every catalog member, coordinator and relay in turn, as for an upgrade.")
+  boolean rollingRestart;
+
+  @Option(
+      names = "--cold-start",
+      description = "Launch the cluster at the first step, and time how soon all is bounded.")
+  boolean coldStart;
+
+  @Mixin FleetOptions fleet;
+  @Mixin OutputOption output;
+
+  @ArgGroup(validate = false, heading = "%nThe built-in workload:%n")
+  RecipeOptions recipe = new RecipeOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+
+    PrintWriter progress = spec.commandLine().getErr();
+    try (TemporaryFolder temporary = new TemporaryFolder()) {
+      Path recordFolder = Objects.requireNonNullElse(record, temporary.path());
+      Path workloadFolder = workloadFolder(recordFolder);
+      LocalCluster.Shape shape = shape(WorkloadFolder.readNetwork(workloadFolder));
+      Bench bench = new Bench(workloadFolder, recordFolder, shape, !noSecurity, progress::println);
+      if (rollingRestart) {
+        bench.addRollingRestart();
+      }
+      if (coldStart) {
+        bench.startFromCold();
+      }
+      return output.print(
+          bench.run(new Launcher.Program(spec.root().userObject().getClass(), javaOptions)));
+    }
+  }
+
+  private LocalCluster.Shape shape(Optional<Network> network) {
+    for (String option : List.of("--coordinators", "--catalog-members")) {
+      if (network.isPresent() && spec.commandLine().getParseResult().hasMatchedOption(option)) {
+        throw new IllegalArgumentException("the workload's network.json decides " + option);
+      }
+    }
+    return new LocalCluster.Shape(
+        network.map(n -> n.catalog().size()).orElse(catalogMembers),
+        network.map(n -> n.coordinators().size()).orElse(coordinators),
+        coordinatorHeapMegabytes == null
+            ? OptionalInt.empty()
+            : OptionalInt.of(coordinatorHeapMegabytes),
+        OptionalInt.empty(),
+        Optional.ofNullable(allocator),
+        fleet.clockErrors(network),
+        fleet.zoneSize);
+  }
+
+  private Path workloadFolder(Path recordFolder) throws IOException {
+    if (workload == null) {
+      Path generated = recordFolder.resolve("workload");
+      recipe.write(Shard.WHOLE, generated);
+      return generated;
+    }
+    for (var option : spec.commandLine().getParseResult().matchedOptions()) {
+      if (option.group() != null) {
+        throw new IllegalArgumentException(
+            option.longestName() + " describes the built-in workload: leave it or --workload out");
+      }
+    }
+    return workload;
+  }
+}

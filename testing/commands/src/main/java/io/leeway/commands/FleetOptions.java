@@ -1,0 +1,48 @@
+package io.leeway.commands;
+
+import io.leeway.bench.local.ClockErrors;
+import io.leeway.workload.Network;
+import io.leeway.workload.Zone;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** What the simulated servers and their relays must be told alike. */
+@Command
+final class FleetOptions {
+  private static final Duration USUAL_ERROR = Duration.ofNanos(100_000);
+  private static final Duration COORDINATORS_ERROR_ON_A_NETWORK = Duration.ofMillis(1);
+
+  @Option(
+      names = "--clock-error",
+      paramLabel = "DURATION",
+      description =
+          "How far from true every clock is declared to be. Default: 0.1ms. With a network.json"
+              + " only coordinators declare one, by default 1ms.")
+  @Nullable Duration clockError;
+
+  @Option(
+      names = "--undeclared-clocks",
+      description =
+          "Relays and agents declare no clock error, and coordinators only a --clock-error.")
+  boolean undeclaredClocks;
+
+  @Option(
+      names = "--zone-size",
+      paramLabel = "N",
+      description = "Sites with fewer sources share their relays. Default: ${DEFAULT-VALUE}.")
+  int zoneSize = Zone.DEFAULT_LEAST_SOURCES;
+
+  ClockErrors clockErrors(Optional<Network> network) {
+    Optional<Duration> given = Optional.ofNullable(clockError);
+    if (network.isPresent()) {
+      return new ClockErrors(
+          Optional.of(given.orElse(COORDINATORS_ERROR_ON_A_NETWORK)), Optional.empty());
+    }
+    return undeclaredClocks
+        ? new ClockErrors(given, Optional.empty())
+        : ClockErrors.everywhere(given.orElse(USUAL_ERROR));
+  }
+}

@@ -1,0 +1,58 @@
+package io.leeway.commands;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import io.leeway.bench.Outcome;
+import io.leeway.bench.role.Merger;
+import io.leeway.bench.role.Parts;
+import io.leeway.workload.Workload;
+import io.leeway.workload.judge.Judge;
+import io.leeway.workload.record.RecordFolder;
+import io.leeway.workload.record.Run;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "judge", description = "Check a record, first merging it from parts if need be.")
+final class JudgeCommand implements Callable<Integer> {
+  @Mixin WorkloadOption workloadOption;
+  @Mixin OutputOption output;
+
+  @Option(names = "--record", required = true, paramLabel = "DIR", description = "The record.")
+  Path recordFolder;
+
+  @Option(
+      names = "--parts",
+      paramLabel = "DIR",
+      description = "Write the record from the roles' parts, found anywhere under this folder.")
+  @Nullable Path partsFolder;
+
+  @Option(
+      names = "--clock-slack",
+      paramLabel = "DURATION",
+      description =
+          "Write this into the record as its slack, if you know the recorders' clocks to be closer"
+              + " than round trips could show. It can only make the judgement stricter.")
+  @Nullable Duration clockSlack;
+
+  @Override
+  public Integer call() throws IOException {
+    Workload workload = workloadOption.read();
+    if (partsFolder != null) {
+      new Merger(workload, new Parts(partsFolder), RecordFolder.create(recordFolder)).merge();
+    }
+    RecordFolder record = new RecordFolder(recordFolder);
+    if (clockSlack != null) {
+      Run run = record.readRun();
+      long slackUs = Math.min(run.clockSlackUs(), MICROSECONDS.convert(clockSlack));
+      record.writeRun(new Run(run.startUs(), run.endUs(), slackUs));
+    }
+    return output.print(Outcome.of(Judge.judge(workload, record), List.of(), null));
+  }
+}

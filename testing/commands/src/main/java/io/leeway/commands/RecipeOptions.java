@@ -1,0 +1,83 @@
+package io.leeway.commands;
+
+import io.leeway.workload.Fault;
+import io.leeway.workload.Shard;
+import io.leeway.workload.WorkloadFolder;
+import io.leeway.workload.generator.Generator;
+import io.leeway.workload.generator.Planet;
+import io.leeway.workload.generator.Profile;
+import io.leeway.workload.generator.Recipe;
+import io.leeway.workload.generator.Storm;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** What the built-in generator is to make. */
+final class RecipeOptions {
+  @Option(names = "--sources", paramLabel = "N", description = "Default: 2000.")
+  int sources = 2_000;
+
+  @Option(
+      names = "--seconds",
+      paramLabel = "N",
+      description = "A third of it, up to 40 s, is warm-up. Default: 60.")
+  int seconds = 60;
+
+  @Option(names = "--queries", paramLabel = "N", description = "Default: one for 12 sources.")
+  @Nullable Integer queries;
+
+  @Option(names = "--metrics", paramLabel = "N", description = "For each source. Default: 3.")
+  int metrics = 3;
+
+  @Option(
+      names = "--profile",
+      paramLabel = "NAME",
+      description =
+          "How values move: everyday (default), white_noise, spikes, near_zero, lockstep.")
+  Profile profile = Profile.EVERYDAY;
+
+  @Option(names = "--noise", paramLabel = "X", description = "Multiplies every move. Default: 1.")
+  double noise = 1;
+
+  @Option(
+      names = "--bound-scale",
+      paramLabel = "X",
+      description = "Multiplies every bound. Default: 1.")
+  double boundScale = 1;
+
+  @Option(names = "--churn", description = "Add, change and delete queries during the run.")
+  boolean churn;
+
+  @Option(names = "--faults", description = "A fault every 14 s; all seven kinds take 140 s.")
+  boolean faults;
+
+  @Option(
+      names = "--planet",
+      description =
+          "Six regions on long, lossy links. With --faults, a coordinator is killed and a region"
+              + " cut off, which takes 75 s.")
+  boolean planet;
+
+  @Option(names = "--seed", paramLabel = "N", description = "Default: 1.")
+  long seed = 1;
+
+  void write(Shard shard, Path folder) throws IOException {
+    Recipe usual = Recipe.of(sources, seconds);
+    Recipe recipe =
+        usual
+            .withSeed(seed)
+            .withQueries(Objects.requireNonNullElse(queries, usual.queries()), boundScale, churn)
+            .withValues(metrics, profile, noise);
+    Generator.write(recipe, faults ? faultsOf(recipe) : List.of(), shard, folder);
+    if (planet) {
+      WorkloadFolder.writeNetwork(folder, Planet.network());
+    }
+  }
+
+  private List<Fault> faultsOf(Recipe recipe) {
+    return planet ? Planet.faults(recipe) : Storm.during(recipe);
+  }
+}

@@ -1,0 +1,79 @@
+package io.leeway.commands;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import io.leeway.cli.Exit;
+import io.leeway.coordinator.allocation.Allocator;
+import io.leeway.protocol.time.Timetable;
+import io.leeway.simulation.replay.Replay;
+import io.leeway.simulation.replay.ReplayText;
+import io.leeway.workload.Workload;
+import io.leeway.workload.record.RecordFolder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "replay",
+    description = {
+      "Run a workload on a simulated cluster, faster than real time, and count its messages.",
+      "Computing is free there, so use `bench` for CPU, memory and the real age of answers."
+    })
+public final class ReplayCommand implements Callable<Integer> {
+  @Mixin WorkloadOption workloadOption;
+
+  @Option(
+      names = "--allocator",
+      defaultValue = "pooled",
+      paramLabel = "NAME",
+      description = "pooled, priced, uniform or olston. Default: ${DEFAULT-VALUE}.")
+  Allocator allocator;
+
+  @Option(
+      names = "--clock-error",
+      defaultValue = "0.1ms",
+      paramLabel = "DURATION",
+      description = "The error that every host declares. Default: ${DEFAULT-VALUE}.")
+  Duration clockError;
+
+  @Option(
+      names = "--lease",
+      defaultValue = "2s",
+      paramLabel = "DURATION",
+      description = "How long a source may be silent. Default: ${DEFAULT-VALUE}.")
+  Duration lease;
+
+  @Option(
+      names = "--rtt",
+      defaultValue = "0ms",
+      paramLabel = "DURATION",
+      description = "Added to the round trip of relays to coordinators. Default: ${DEFAULT-VALUE}.")
+  Duration roundTrip;
+
+  @Option(names = "--record", paramLabel = "DIR", description = "Keep the run's record here.")
+  @Nullable Path recordDir;
+
+  @Mixin OutputOption output;
+
+  @Override
+  public Integer call() throws IOException {
+    Replay.Setup setup =
+        new Replay.Setup(
+            allocator,
+            MICROSECONDS.convert(clockError),
+            new Timetable(MICROSECONDS.convert(lease)),
+            MICROSECONDS.convert(roundTrip));
+    Workload workload = workloadOption.read();
+    Replay.Result result =
+        recordDir == null
+            ? Replay.run(workload, setup)
+            : Replay.run(workload, setup, RecordFolder.create(recordDir));
+    output.print(result, ReplayText::of);
+    return (result.verdict().offences().isEmpty() ? Exit.OK : Exit.FAILED).code();
+  }
+}

@@ -1,0 +1,109 @@
+package io.leeway.commands;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import io.leeway.cli.CommandFailure;
+import io.leeway.cli.Exit;
+import io.leeway.simulation.trial.Campaign;
+import io.leeway.simulation.trial.CheckCounts;
+import io.leeway.simulation.trial.Trial;
+import io.leeway.simulation.trial.TrialResults;
+import io.leeway.simulation.trial.TrialResults.Failure;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "simulate",
+    description = {
+      "Check every promise on small simulated clusters while things fail.",
+      "Each seed picks a cluster, a fleet, queries and faults, and always gives the same run."
+    })
+final class SimulateCommand implements Callable<Integer> {
+  private static final int SEEDS_NAMED = 5;
+  private static final int SEEDS_PER_PROGRESS_LINE = 1_000;
+
+  @Spec CommandSpec spec;
+
+  @Option(
+      names = "--seeds",
+      paramLabel = "N",
+      description = "How many seeds to run. Default: ${DEFAULT-VALUE}.")
+  long seeds = 1;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "S",
+      description = "The first seed. Default: ${DEFAULT-VALUE}.")
+  long firstSeed = 1;
+
+  @Option(
+      names = "--threads",
+      paramLabel = "N",
+      description = "How many seeds to run at once. Default: one for each core.")
+  int threads = Runtime.getRuntime().availableProcessors();
+
+  @Option(names = "--trace", description = "Print every fault, message and answer of one seed.")
+  boolean trace;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    if (seeds < 1 || threads < 1) {
+      throw new CommandFailure(Exit.BAD_INPUT, "--seeds and --threads must be at least 1");
+    }
+    if (trace && seeds > 1) {
+      throw new CommandFailure(Exit.BAD_INPUT, "--trace follows one seed: leave out --seeds");
+    }
+    // The simulated processes would warn of every fault that is done to them.
+    ((Logger) LoggerFactory.getLogger("io.leeway")).setLevel(Level.OFF);
+    PrintWriter out = spec.commandLine().getOut();
+    TrialResults findings =
+        trace
+            ? Trial.run(firstSeed, out::println)
+            : Campaign.run(firstSeed, seeds, threads, this::showProgress);
+    CheckCounts checked = findings.checked();
+    out.printf(
+        "Through %,d faults: %,d bounded, %,d widened and %,d unavailable answers, and %,d notices.%n",
+        checked.faults(),
+        checked.bounded(),
+        checked.widened(),
+        checked.unavailable(),
+        checked.notices());
+    if (findings.failures().isEmpty()) {
+      out.printf("Seeds %d to %d kept every promise.%n", firstSeed, firstSeed + seeds - 1);
+      return Exit.OK.code();
+    }
+    describe(findings.failures(), out);
+    return Exit.FAILED.code();
+  }
+
+  private void showProgress(long finished) {
+    if (finished % SEEDS_PER_PROGRESS_LINE == 0) {
+      spec.commandLine().getErr().printf("%,d of %,d seeds%n", finished, seeds);
+    }
+  }
+
+  /** Describes the first failure of each kind, since one bug tends to fail many seeds. */
+  private void describe(List<Failure> failures, PrintWriter out) {
+    Map<String, List<Failure>> byInvariant =
+        failures.stream()
+            .collect(Collectors.groupingBy(Failure::invariant, TreeMap::new, Collectors.toList()));
+    byInvariant.forEach(
+        (invariant, all) -> {
+          Failure first = all.get(0);
+          List<Long> some = all.stream().limit(SEEDS_NAMED).map(Failure::seed).toList();
+          out.printf("%s failed in %d, among them %s.%n", invariant, all.size(), some);
+          out.printf("Seed %d, %s%n", first.seed(), first.description());
+          out.printf("To replay it: ./leeway simulate --seed %d --trace%n%n", first.seed());
+        });
+    out.printf("%,d of %,d seeds failed.%n", failures.size(), seeds);
+  }
+}
