@@ -2,18 +2,16 @@ package io.leeway.relay;
 
 import io.leeway.link.Assignment;
 import io.leeway.link.Probe;
-import io.leeway.link.evidence.Centres;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Digest.ScaleFactor;
-import io.leeway.link.evidence.Digest.Sum;
-import io.leeway.link.evidence.Digest.Update;
 import io.leeway.link.evidence.PoolPlan;
 import io.leeway.link.evidence.Sample;
+import io.leeway.link.evidence.SessionState;
 import io.leeway.link.evidence.SourceSet;
-import io.leeway.model.metric.Interval;
 import io.leeway.protocol.wire.WireReader;
+import io.leeway.relay.evidence.DigestChecker;
+import io.leeway.relay.evidence.DigestChecker.Proposal;
 import io.leeway.relay.evidence.InstantSamples;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -21,126 +19,102 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which reports reach the coordinator. It remembers what it last passed on for each source
- * in this session, and passes a source on again only if its filter has moved, it has spiked, or a
- * pool cannot be kept without it.
+ * Proposes which reports reach the coordinator: those whose filter has moved, that have spiked, or
+ * that a pool cannot be kept without. {@link DigestChecker} then decides what is claimed.
  */
 final class DigestBuilder {
   /**
-   * A source that has gone this much quieter than it was said to be is holding width for nothing.
+   * A source whose noise falls to this share of what was passed on has more width than it needs.
    */
   private static final float QUIETER = 0.25f;
 
-  private final Assignment assignment;
+  /** Noise below this share of a value takes too little width to be worth a report. */
+  private static final double NEGLIGIBLE_NOISE = 200.0;
 
-  /** By source and metric. A source's row is null until it has been passed on. */
-  private final @Nullable Sample[][] held;
-
-  private final Centres centres;
-  private UpdateSelector pools;
+  private final DigestChecker checker;
+  private final SessionState sent;
+  private PoolPlan plan = PoolPlan.NONE;
+  private UpdateSelector selector;
 
   DigestBuilder(Assignment assignment) {
-    this.assignment = assignment;
-    this.held = new Sample[assignment.sources().size()][];
-    this.centres = new Centres(held.length, assignment.metrics().size());
-    this.pools = new UpdateSelector(PoolPlan.NONE, held.length);
+    int sources = assignment.sources().size();
+    this.checker = new DigestChecker(assignment.session(), sources, assignment.metrics().size());
+    this.sent = checker.sent();
+    this.selector = new UpdateSelector(plan, sources);
   }
 
-  void follow(PoolPlan plan) {
-    plan.pools().forEach(pool -> check(pool.group()));
-    pools = new UpdateSelector(plan, held.length);
+  void follow(PoolPlan next) {
+    next.pools().forEach(pool -> check(pool.group()));
+    plan = next;
+    selector = new UpdateSelector(next, sent.sources());
   }
 
   /** The next digest for an instant, which includes whatever a probe asks for. */
-  Digest digest(InstantSamples page, Probe probe, BitSet twins, boolean complete, long nowUs) {
-    BitSet chosen = new BitSet();
-    BitSet present = page.present();
-    for (int source = present.nextSetBit(0); source >= 0; source = present.nextSetBit(source + 1)) {
-      if (!page.updated().get(source) && (probe.sources().get(source) || isNews(page, source))) {
-        chosen.set(source);
-      }
-    }
-
-    List<ScaleFactor> scaleFactors = followScaleFactors(page);
-    BitSet kept = pools.keep(page, centres, chosen);
-
-    List<Update> updates = new ArrayList<>();
-    for (int source = chosen.nextSetBit(0); source >= 0; source = chosen.nextSetBit(source + 1)) {
-      held[source] = page.samples(source);
-      Update update = new Update(source, Arrays.asList(held[source]));
-      centres.update(update);
-      updates.add(update);
-    }
-    page.updated().or(chosen);
-    return new Digest(
-        assignment.session(),
-        nowUs,
-        probe.instantUs(),
-        page.markDigested(),
-        (BitSet) present.clone(),
-        twins,
-        complete,
-        scaleFactors,
-        updates,
-        pools.planId(),
-        kept,
-        sums(page, probe.groups()));
+  Digest digest(InstantSamples samples, Probe probe, BitSet twins, boolean complete, long nowUs) {
+    probe.groups().forEach(this::check);
+    BitSet updates = new BitSet();
+    samples.present().stream()
+        .filter(source -> !samples.isUpdated(source))
+        .filter(source -> probe.sources().get(source) || hasChanged(samples, source))
+        .forEach(updates::set);
+    List<ScaleFactor> scaleFactors = findScaleFactors(samples);
+    selector.addUpdates(samples, scaledCentres(scaleFactors), updates);
+    Proposal proposal = new Proposal(scaleFactors, updates, plan, probe.groups());
+    return checker.digest(samples, proposal, twins, complete, nowUs);
   }
 
   /** Only once for an instant, and only when most of the zone is there to be compared. */
-  private List<ScaleFactor> followScaleFactors(InstantSamples page) {
-    if (2 * page.present().cardinality() < held.length || !page.takeScaleFactorsTurn()) {
+  private List<ScaleFactor> findScaleFactors(InstantSamples samples) {
+    if (2 * samples.present().cardinality() < sent.sources() || !samples.markScaled()) {
       return List.of();
     }
-    List<ScaleFactor> scaleFactors =
-        pools
-            .metrics()
-            .mapToObj(metric -> ScaleFactors.find(metric, page, centres))
-            .filter(Objects::nonNull)
-            .toList();
-    scaleFactors.forEach(centres::follow);
-    return scaleFactors;
+    return plan.pools().stream()
+        .map(pool -> pool.group().metric())
+        .distinct()
+        .map(metric -> ScaleFactors.find(metric, samples, sent))
+        .filter(Objects::nonNull)
+        .toList();
   }
 
-  private boolean isNews(InstantSamples page, int source) {
-    if (held[source] == null) {
-      return true;
+  /** By metric and source. */
+  private long[][] scaledCentres(List<ScaleFactor> scaleFactors) {
+    long[][] centres = new long[sent.metrics()][sent.sources()];
+    for (int metric = 0; metric < centres.length; metric++) {
+      for (int source = 0; source < sent.sources(); source++) {
+        centres[metric][source] = sent.centre(source, metric);
+      }
     }
-    for (int metric = 0; metric < held[source].length; metric++) {
-      Sample was = held[source][metric];
-      Sample now = page.sample(source, metric);
-      if (was == null || now == null ? (was == null) != (now == null) : differs(was, now)) {
+    for (ScaleFactor factor : scaleFactors) {
+      long[] ofMetric = centres[factor.metric()];
+      Arrays.setAll(ofMetric, source -> factor.scale(ofMetric[source]));
+    }
+    return centres;
+  }
+
+  private boolean hasChanged(InstantSamples samples, int source) {
+    for (int metric = 0; metric < sent.metrics(); metric++) {
+      if (differs(sent.last(source, metric), samples.sample(source, metric))) {
         return true;
       }
     }
-    return false;
+    return !sent.hasUpdateOf(source);
   }
 
-  private static boolean differs(Sample was, Sample now) {
-
+  private static boolean differs(@Nullable Sample was, @Nullable Sample now) {
+    if (was == null || now == null) {
+      return was != null || now != null;
+    }
     return !was.filter().equals(now.filter())
         || !now.extremes().equals(now.reading())
         || isMuchQuieter(was, now);
   }
 
-  /** An estimate that is far below the value itself has nothing left to give back. */
   private static boolean isMuchQuieter(Sample was, Sample now) {
-    return now.noise() < QUIETER * was.noise() && was.noise() > Math.abs(was.centre()) / 200.0;
-  }
-
-  private List<Sum> sums(InstantSamples page, List<SourceSet> groups) {
-    List<Sum> sums = new ArrayList<>();
-    for (SourceSet group : groups) {
-      check(group);
-      Interval sum = page.sum(group);
-      if (sum != null) {
-        sums.add(new Sum(group, sum));
-      }
-    }
-    return sums;
+    return now.noise() < QUIETER * was.noise()
+        && was.noise() > Math.abs(was.centre()) / NEGLIGIBLE_NOISE;
   }
 
   private void check(SourceSet group) {
-    WireReader.require(group.fits(held.length, assignment.metrics().size()), "an unknown group");
+    WireReader.require(group.fits(sent.sources(), sent.metrics()), "an unknown group");
   }
 }

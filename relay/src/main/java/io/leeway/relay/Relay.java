@@ -36,6 +36,7 @@ import io.leeway.protocol.time.StateMachine;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.relay.SourceState.Incarnation;
+import io.leeway.relay.evidence.SourceReport;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -191,7 +192,8 @@ public final class Relay implements StateMachine, Link.Listener {
     source.onHeard(report.sentAtUs(), nowUs);
     source.lease().forgetRenewalBefore(time.awakeSinceUs());
     boolean collected =
-        collectors.onReport(source, new SourceReport(incarnation, report.readings()), report, now);
+        collectors.onReport(
+            source, new SourceReport(report, incarnation.gauges(), incarnation.trends()), now);
     if (!collected || report.wantsTime() || report.orderId() != source.orderId(assigned)) {
       order(source, assigned, now);
     }

@@ -6,6 +6,7 @@ import io.leeway.link.Probe;
 import io.leeway.link.evidence.Digest;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.relay.evidence.InstantSamples;
+import io.leeway.relay.evidence.SourceReport;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -66,7 +67,7 @@ final class ReportCollector {
 
   private State state = State.DETACHED;
   private @Nullable Session session;
-  private InstantSamples samples = new InstantSamples(0);
+  private InstantSamples samples;
   private CollectionDeadlines deadlines = new CollectionDeadlines(NEVER, NEVER);
   private long slotsEndAtUs;
   private OptionalLong mostArrivedAtUs = OptionalLong.empty();
@@ -82,6 +83,7 @@ final class ReportCollector {
   ReportCollector(long instantUs, long atUs) {
     this.instantUs = instantUs;
     this.atUs = atUs;
+    this.samples = new InstantSamples(instantUs, List.of(), List.of());
     this.slotsEndAtUs = atUs;
   }
 
@@ -194,7 +196,9 @@ final class ReportCollector {
     if (session != current) {
       state = State.LISTENING;
       session = current;
-      samples = new InstantSamples(current.roster().size());
+      samples =
+          new InstantSamples(
+              instantUs, current.assignment().sources(), current.assignment().metrics());
       awaited.clear();
       nextBatchAtUs = nowUs;
     }
@@ -276,16 +280,15 @@ final class ReportCollector {
   private void addSamples(int position, long nowUs) {
     SourceState source = sourceAt(position);
     awaited.clear(position);
-    if (!samples.present().get(position) && !source.isTwinned(nowUs)) {
-      SourceReport report = requireNonNull(reports.get(source));
-      samples.add(position, report.samples(session().assignment().metrics()));
+    if (!samples.isPresent(position) && !source.isTwinned(nowUs)) {
+      samples.add(position, requireNonNull(reports.get(source)));
     }
   }
 
   private void sendDigest(Probe probe, long nowUs, Consumer<Digest> uplink) {
     BitSet twins = new BitSet();
     samples.expected().stream()
-        .filter(position -> !samples.present().get(position))
+        .filter(position -> !samples.isPresent(position))
         .filter(position -> sourceAt(position).isTwinned(nowUs))
         .forEach(twins::set);
     boolean complete = awaited.isEmpty();

@@ -1,5 +1,7 @@
 package io.leeway.relay;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
 import io.leeway.link.evidence.Digest;
@@ -13,6 +15,7 @@ import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.time.TokenBucket;
 import io.leeway.protocol.wire.WireReader;
+import io.leeway.relay.evidence.SourceReport;
 import java.net.InetSocketAddress;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -61,7 +64,8 @@ final class ReportCollectors implements ReportCollector.Requester {
   }
 
   /** Returns false if the report's instant is not being collected: its agent's timing is wrong. */
-  boolean onReport(SourceState source, SourceReport sourceReport, Report report, TimeFix now) {
+  boolean onReport(SourceState source, SourceReport sourceReport, TimeFix now) {
+    Report report = sourceReport.report();
     long instantUs = report.instantUs();
     if (instantUs < now.time().earliestUs() - timetable.answerLifetimeUs()) {
       // No instant so old is collected, and arithmetic on an extreme one could overflow.
@@ -77,7 +81,7 @@ final class ReportCollectors implements ReportCollector.Requester {
       collector.onLapsedReport(source);
     } else if (!collector.hasReportFrom(source)) {
       if (instantUs == beatUs) {
-        sourceReport.informTrends();
+        requireNonNull(source.incarnation()).updateTrends(report.readings());
       }
       collector.onReport(source, sourceReport, now.monotonicUs());
     }

@@ -2,8 +2,8 @@ package io.leeway.relay;
 
 import static java.util.Objects.requireNonNull;
 
-import io.leeway.link.evidence.Centres;
 import io.leeway.link.evidence.Digest.ScaleFactor;
+import io.leeway.link.evidence.SessionState;
 import io.leeway.model.metric.Interval;
 import io.leeway.relay.evidence.InstantSamples;
 import java.util.Arrays;
@@ -25,11 +25,12 @@ final class ScaleFactors {
   private ScaleFactors() {}
 
   /** The median factor by which readings have left their centres, if it is clearly not 1. */
-  static @Nullable ScaleFactor find(int metric, InstantSamples page, Centres centres) {
+  static @Nullable ScaleFactor find(int metric, InstantSamples samples, SessionState sent) {
     double[] ratios =
-        page.present().stream()
-            .filter(source -> page.sample(source, metric) != null && centres.of(source, metric) > 0)
-            .mapToDouble(source -> ratio(source, metric, page, centres))
+        samples.present().stream()
+            .filter(
+                source -> samples.sample(source, metric) != null && sent.centre(source, metric) > 0)
+            .mapToDouble(source -> ratio(source, metric, samples, sent))
             .toArray();
     if (ratios.length < FEWEST_SOURCES) {
       return null;
@@ -41,9 +42,9 @@ final class ScaleFactors {
     return clear && factor > 0 ? new ScaleFactor(metric, factor) : null;
   }
 
-  private static double ratio(int source, int metric, InstantSamples page, Centres centres) {
-    Interval reading = requireNonNull(page.sample(source, metric)).reading();
-    return reading.middle() / (double) centres.of(source, metric);
+  private static double ratio(int source, int metric, InstantSamples samples, SessionState sent) {
+    Interval reading = requireNonNull(samples.sample(source, metric)).reading();
+    return reading.middle() / (double) sent.centre(source, metric);
   }
 
   private static double median(double[] values) {

@@ -6,6 +6,7 @@ import io.leeway.model.roster.Member;
 import io.leeway.protocol.datagram.FilterRule;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.Order;
+import io.leeway.protocol.datagram.Reading;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.TimeFix;
@@ -30,6 +31,16 @@ final class SourceState {
       List<Trend> trends = Stream.generate(Trend::new).limit(hello.gauges().size()).toList();
       List<String> gauges = hello.gauges().stream().map(String::intern).toList();
       return new Incarnation(hello.incarnation(), member, member.fingerprint(), gauges, trends);
+    }
+
+    /** Takes in the readings of a beat. */
+    void updateTrends(List<Reading> readings) {
+      for (int gauge = 0; gauge < readings.size(); gauge++) {
+        Reading reading = readings.get(gauge);
+        if (Double.isFinite(reading.lo() + reading.hi())) {
+          trends.get(gauge).observe((reading.lo() + reading.hi()) / 2);
+        }
+      }
     }
   }
 

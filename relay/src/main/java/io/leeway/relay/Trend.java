@@ -1,7 +1,9 @@
 package io.leeway.relay;
 
+import io.leeway.relay.evidence.SourceReport;
+
 /** What one gauge's readings at past beats suggest about the next. */
-final class Trend {
+final class Trend implements SourceReport.Forecast {
   private static final int NOISE_BEATS = 12;
   private static final int LEVEL_BEATS = 10;
   private static final int PERSISTENCE_BEATS = 20;
@@ -41,8 +43,8 @@ final class Trend {
     last = value;
   }
 
-  /** The deviation of a move from one beat to the next, or NaN before two have been seen. */
-  double noise() {
+  @Override
+  public double noise() {
     return moves < 2 ? Double.NaN : MEAN_TO_DEVIATION * meanMove;
   }
 
@@ -50,7 +52,8 @@ final class Trend {
    * Where a value is likely to be soon. A random walk stays where it is, and white noise goes back
    * to its level; how much of a departure from the level has lately persisted tells which this is.
    */
-  double forecast(double value) {
+  @Override
+  public double forecast(double value) {
     double persistence = Math.max(0, Math.min(1, lagProduct / lagSquare));
     double forecast = level + (value - level) * Math.pow(persistence, FORECAST_BEATS);
     return Double.isFinite(forecast) ? forecast : value;

@@ -2,7 +2,6 @@ package io.leeway.relay;
 
 import static java.util.Objects.requireNonNull;
 
-import io.leeway.link.evidence.Centres;
 import io.leeway.link.evidence.PoolPlan;
 import io.leeway.link.evidence.PoolPlan.Pool;
 import io.leeway.link.evidence.Sample;
@@ -13,7 +12,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * Keeps a plan's pools within their slack by choosing few sources to pass on.
@@ -23,17 +21,17 @@ import java.util.stream.IntStream;
  * for all the strained pools that it is in goes first.
  */
 final class UpdateSelector {
-  private final PoolPlan plan;
+
   private final List<Account> smallestFirst = new ArrayList<>();
   private final List<List<Account>> bySource = new ArrayList<>();
 
   UpdateSelector(PoolPlan plan, int sources) {
-    this.plan = plan;
+
     for (int source = 0; source < sources; source++) {
       bySource.add(new ArrayList<>());
     }
-    for (int index = 0; index < plan.pools().size(); index++) {
-      Account account = new Account(index, plan.pools().get(index));
+    for (Pool pool : plan.pools()) {
+      Account account = new Account(pool);
       smallestFirst.add(account);
       for (int i = 0; i < account.sources.size(); i++) {
         bySource.get(account.sources.get(i)).add(account);
@@ -42,25 +40,15 @@ final class UpdateSelector {
     smallestFirst.sort(Comparator.comparingInt(account -> account.sources.size()));
   }
 
-  IntStream metrics() {
-    return plan.pools().stream().mapToInt(pool -> pool.group().metric()).distinct();
-  }
-
-  long planId() {
-    return plan.id();
-  }
-
   /**
    * Adds to the chosen sources until every pool of expected sources is within its slack.
    *
-   * @return the pools that are kept
+   * @param centres by metric and source
    */
-  BitSet keep(InstantSamples page, Centres centres, BitSet chosen) {
-    Drift drift = new Drift(page, centres, chosen);
-    BitSet kept = new BitSet();
+  void addUpdates(InstantSamples samples, long[][] centres, BitSet chosen) {
+    Drift drift = new Drift(samples, centres, chosen);
     for (Account account : smallestFirst) {
-      account.open(drift, account.sources.allIn(page.expected()));
-      kept.set(account.index, account.due);
+      account.open(drift, account.sources.allIn(samples.expected()));
     }
     // Passing a source on can strain a pool in which its move was cancelling another's.
     for (boolean strained = true; strained; ) {
@@ -72,7 +60,6 @@ final class UpdateSelector {
         }
       }
     }
-    return kept;
   }
 
   private void relieve(Account account, Drift drift) {
@@ -116,28 +103,28 @@ final class UpdateSelector {
   }
 
   /** How far each source's reading is from the centre that the coordinator has for it. */
-  private record Drift(InstantSamples page, Centres centres, BitSet chosen) {
+  private record Drift(InstantSamples samples, long[][] centres, BitSet chosen) {
     /** Whether the coordinator will use the source's centre, for want of its reading. */
     boolean standsIn(int source, int metric) {
-      return page.sample(source, metric) != null
+      return samples.sample(source, metric) != null
           && !chosen.get(source)
-          && !page.updated().get(source);
+          && !samples.isUpdated(source);
     }
 
     long centre(int source, int metric) {
-      return centres.of(source, metric);
+      return centres[metric][source];
     }
 
     /** The most that it may be in a direction, 1 for up or -1 for down. */
     long of(int source, int metric, int direction) {
-      Interval reading = requireNonNull(page.sample(source, metric)).reading();
+      Interval reading = requireNonNull(samples.sample(source, metric)).reading();
       return (direction > 0 ? reading.hi() : reading.lo()) - centre(source, metric);
     }
   }
 
   /** One pool's running totals while a digest is being made. */
   private static final class Account {
-    final int index;
+
     final Pool pool;
     final int metric;
     final Positions sources;
@@ -146,8 +133,8 @@ final class UpdateSelector {
     long driftLo;
     long driftHi;
 
-    Account(int index, Pool pool) {
-      this.index = index;
+    Account(Pool pool) {
+
       this.pool = pool;
       this.metric = pool.group().metric();
       this.sources = pool.group().sources();
@@ -160,7 +147,7 @@ final class UpdateSelector {
       driftHi = 0;
       for (int i = 0; due && i < sources.size(); i++) {
         int source = sources.get(i);
-        Sample sample = drift.page().sample(source, metric);
+        Sample sample = drift.samples().sample(source, metric);
         if (drift.standsIn(source, metric)) {
           total += drift.centre(source, metric);
           driftLo += drift.of(source, metric, -1);

@@ -4,13 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.link.Assignment;
 import io.leeway.link.Assignment.Enrolled;
-import io.leeway.protocol.datagram.Hello;
+import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.Timetable;
-import io.leeway.relay.SourceState.Incarnation;
+import io.leeway.relay.evidence.SourceReport;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -83,8 +82,8 @@ class LateReportsTest {
 
   private void hear(int from, int until, long nowUs) {
     for (SourceState state : sourceTable.roster().subList(from, until)) {
-      Hello hello = new Hello(state.id(), 1, 0, false, new TreeMap<>(), List.of());
-      collector.onReport(state, new SourceReport(Incarnation.of(hello), List.of()), nowUs);
+      Report report = new Report(state.id(), 1, 0, 0, 0, false, false, List.of());
+      collector.onReport(state, new SourceReport(report, List.of(), List.of()), nowUs);
     }
   }
 

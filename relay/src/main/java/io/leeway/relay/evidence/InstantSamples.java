@@ -1,23 +1,47 @@
 package io.leeway.relay.evidence;
 
+import io.leeway.link.Assignment.Enrolled;
+import io.leeway.link.evidence.Claims;
+import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Sample;
 import io.leeway.link.evidence.SourceSet;
 import io.leeway.model.metric.Interval;
+import io.leeway.model.metric.Metric;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The evidence for one instant within one session, and how much of it has been passed on. */
+/** The readings that a zone's sources gave for one instant, by their positions in one session. */
 public final class InstantSamples {
+  private final long instantUs;
+  private final List<Enrolled> sources;
+  private final List<Metric> metrics;
   private final @Nullable Sample[][] samples;
   private final BitSet expected = new BitSet();
   private final BitSet present = new BitSet();
-  private final BitSet updated = new BitSet();
-  private boolean digested;
+  private boolean scaled;
 
-  private boolean scaleFactorsTaken;
+  /** What has been passed on of them; null before the first digest. */
+  @Nullable Claims claims;
 
-  public InstantSamples(int sources) {
-    samples = new Sample[sources][];
+  public InstantSamples(long instantUs, List<Enrolled> sources, List<Metric> metrics) {
+    this.instantUs = instantUs;
+    this.sources = sources;
+    this.metrics = metrics;
+    this.samples = new Sample[sources.size()][];
+  }
+
+  /** Takes a source's first report for the instant. */
+  public void add(int source, SourceReport said) {
+    if (said.report().instantUs() != instantUs
+        || !said.report().source().equals(sources.get(source).id())
+        || samples[source] != null) {
+      throw new IllegalArgumentException("a report was filed under the wrong source or instant");
+    }
+    samples[source] = said.samples(metrics);
+    present.set(source);
   }
 
   /** The sources that the coordinator wants to hear of: all of them, at a beat. */
@@ -25,36 +49,24 @@ public final class InstantSamples {
     return expected;
   }
 
+  public boolean isPresent(int source) {
+    return present.get(source);
+  }
+
   public BitSet present() {
-    return present;
+    return (BitSet) present.clone();
   }
 
-  /** The sources whose readings the coordinator has been sent. */
-  public BitSet updated() {
-    return updated;
+  /** Whether the coordinator has been sent the source's readings. */
+  public boolean isUpdated(int source) {
+    return claims != null && claims.isUpdated(source);
   }
 
-  /** True only the first time. */
-  public boolean takeScaleFactorsTurn() {
-    boolean first = !scaleFactorsTaken;
-    scaleFactorsTaken = true;
+  /** Returns false if a scale factor has been sought for this instant before. */
+  public boolean markScaled() {
+    boolean first = !scaled;
+    scaled = true;
     return first;
-  }
-
-  /** Returns whether this is the first time. */
-  public boolean markDigested() {
-    boolean first = !digested;
-    digested = true;
-    return first;
-  }
-
-  public void add(int source, @Nullable Sample[] byMetric) {
-    samples[source] = byMetric;
-    present.set(source);
-  }
-
-  public @Nullable Sample[] samples(int source) {
-    return samples[source];
   }
 
   /** Null if the source is absent or its value unknown. */
@@ -62,15 +74,25 @@ public final class InstantSamples {
     return samples[source] == null ? null : samples[source][metric];
   }
 
-  /** Null unless every member's value is known. */
-  public @Nullable Interval sum(SourceSet group) {
+  long instantUs() {
+    return instantUs;
+  }
+
+  Digest.Update update(int source) {
+    return new Digest.Update(source, Arrays.asList(samples[source].clone()));
+  }
+
+  boolean knowsAll(SourceSet group) {
+    return IntStream.range(0, group.sources().size())
+        .allMatch(i -> sample(group.sources().get(i), group.metric()) != null);
+  }
+
+  /** Of those members whose values are known. */
+  Interval sum(SourceSet group) {
     Interval sum = Interval.ZERO;
     for (int i = 0; i < group.sources().size(); i++) {
       Sample sample = sample(group.sources().get(i), group.metric());
-      if (sample == null) {
-        return null;
-      }
-      sum = sum.plus(sample.reading());
+      sum = sample == null ? sum : sum.plus(sample.reading());
     }
     return sum;
   }

@@ -2,6 +2,7 @@ package io.leeway.link.evidence;
 
 import io.leeway.link.Frame;
 import io.leeway.model.metric.Interval;
+import io.leeway.model.metric.Ticks;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
@@ -40,6 +41,10 @@ public record Digest(
 
   /** The whole zone's values of a metric have moved by about this factor. */
   public record ScaleFactor(int metric, float factor) {
+    public long scale(long centre) {
+      return Ticks.clamp(Math.round(centre * (double) factor));
+    }
+
     void write(WireWriter out) {
       out.unsigned(metric).float32(factor);
     }

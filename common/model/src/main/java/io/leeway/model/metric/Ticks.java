@@ -14,4 +14,8 @@ public final class Ticks {
   public static final Interval ALL = new Interval(-LIMIT, LIMIT);
 
   private Ticks() {}
+
+  public static long clamp(long ticks) {
+    return Math.max(-LIMIT, Math.min(LIMIT, ticks));
+  }
 }

@@ -1,15 +1,10 @@
 package io.leeway.coordinator.aggregation;
 
-import static java.util.Objects.requireNonNull;
-
-import io.leeway.coordinator.answer.MissingMembers;
-import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermSummary;
-import io.leeway.coordinator.evidence.GroupEvidence;
+import io.leeway.coordinator.evidence.LocalEvidence;
+import io.leeway.coordinator.evidence.LocalEvidence.Request;
 import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.Partial;
-import io.leeway.coordinator.evidence.Partial.Covered;
-import io.leeway.coordinator.evidence.Partial.Entry;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.evidence.ZoneEvidence;
 import io.leeway.coordinator.failure.FailureListener;
@@ -17,15 +12,9 @@ import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.link.evidence.Digest;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.reduction.PartialAggregate;
-import io.leeway.model.reduction.Readings;
-import io.leeway.model.roster.MemberSet;
-import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.time.AnswerTimes;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -35,29 +24,25 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** This coordinator's evidence for one instant, and the partial that it has made of it so far. */
+/** Decides when this coordinator sends a partial for one instant, and which terms it summarises. */
 public final class LocalAggregator {
 
   /** A relay sends one every 40 ms at most, and one for each probe. Each may cost an amendment. */
   private static final int MAX_DIGESTS_PER_ZONE = 100;
 
-  private final long instantUs;
+  private final LocalEvidence evidence;
   private final Roster roster;
   private final OutlierRegistry outliers;
   private final FailureListener failures;
   private final Progress progress;
-  private final @Nullable ZoneEvidence[] byZone;
   private final int[] digestsByZone;
-  private final Long2ObjectMap<Entry> entries = new Long2ObjectOpenHashMap<>();
-  private final BitSet heardZones = new BitSet();
   private final BitSet awaitedZones = new BitSet();
   private final BitSet changedZones = new BitSet();
   private final BitSet sharpenedZones = new BitSet();
   private final Set<LiveTerm> probedTerms = new LinkedHashSet<>();
   private final Set<LiveTerm> addedTerms = new LinkedHashSet<>();
   private final Map<LiveTerm, Interval> focuses = new HashMap<>();
-  private List<Covered> covered = List.of();
-  private boolean published;
+
   private long dueAtUs = Long.MAX_VALUE;
   private long quietUntilUs = Long.MIN_VALUE;
   private long patientUntilUs = Long.MIN_VALUE;
@@ -68,13 +53,20 @@ public final class LocalAggregator {
       OutlierRegistry outliers,
       FailureListener failures,
       Progress progress) {
+    this(new LocalEvidence(instantUs, roster), outliers, failures, progress);
+  }
+
+  private LocalAggregator(
+      LocalEvidence evidence,
+      OutlierRegistry outliers,
+      FailureListener failures,
+      Progress progress) {
+    this.evidence = evidence;
     this.failures = failures;
     this.progress = progress;
-    this.instantUs = instantUs;
-    this.roster = roster;
+    this.roster = evidence.roster();
     this.outliers = outliers;
-    this.byZone = new ZoneEvidence[roster.zones().size()];
-    this.digestsByZone = new int[byZone.length];
+    this.digestsByZone = new int[roster.zones().size()];
   }
 
   public Roster roster() {
@@ -82,17 +74,16 @@ public final class LocalAggregator {
   }
 
   public @Nullable ZoneEvidence evidence(int zone) {
-    return zone < byZone.length ? byZone[zone] : null;
+    return evidence.zone(zone);
   }
 
   /** The same evidence, as far as it still applies, under a roster that has come to light late. */
   public LocalAggregator movedTo(Roster other) {
-    LocalAggregator moved = new LocalAggregator(instantUs, other, outliers, failures, progress);
-    for (int zone : heardZones.stream().toArray()) {
-      if (heard(zone).relaySession().matches(other)) {
-        moved.byZone[zone] = heard(zone);
+    LocalAggregator moved =
+        new LocalAggregator(evidence.movedTo(other), outliers, failures, progress);
+    for (int zone = 0; zone < moved.digestsByZone.length; zone++) {
+      if (moved.evidence(zone) != null) {
         moved.digestsByZone[zone] = digestsByZone[zone];
-        moved.heardZones.set(zone);
         moved.changedZones.set(zone);
       }
     }
@@ -107,9 +98,10 @@ public final class LocalAggregator {
    * @param delayUs how much longer than usual its sources have yet to wait for their slots
    */
   public void await(int zone, long delayUs, long nowUs) {
-    if (!heardZones.get(zone) && !awaitedZones.get(zone)) {
+    if (evidence(zone) == null && !awaitedZones.get(zone)) {
       awaitedZones.set(zone);
-      quietUntilUs = published ? quietUntilUs : nowUs + delayUs + AnswerTimes.DIGEST_WAIT_US;
+      quietUntilUs =
+          evidence.isPublished() ? quietUntilUs : nowUs + delayUs + AnswerTimes.DIGEST_WAIT_US;
       patientUntilUs = nowUs + AnswerTimes.LONGEST_DIGEST_WAIT_US;
       // After a stall, a digest is read before its round begins, and looks like the only one.
       dueAtUs = Math.max(dueAtUs, quietUntilUs);
@@ -118,7 +110,7 @@ public final class LocalAggregator {
 
   /** If no digest is expected it says so, or the others would take it for late. */
   public void awaitNoMore(long nowUs) {
-    if (!published && awaitedZones.isEmpty()) {
+    if (!evidence.isPublished() && awaitedZones.isEmpty()) {
       dueAtUs = nowUs;
     }
   }
@@ -130,26 +122,19 @@ public final class LocalAggregator {
       return;
     }
     digestsByZone[zone]++;
-    ZoneEvidence known = byZone[zone];
-    if (digest.first()) {
-      known = new ZoneEvidence(relaySession);
-      byZone[zone] = known;
-      heardZones.set(zone);
-    } else if (known == null || known.relaySession() != relaySession) {
-      // The first came when it was of no use, and the mirror may since have moved to other
-      // instants.
-      return;
-    }
-    (digest.first() || known.changesSilentSources(digest) ? changedZones : sharpenedZones)
-        .set(zone);
+    ZoneEvidence known = evidence(zone);
+    boolean changesMembers = digest.first() || known == null || known.changesSilentSources(digest);
     try {
-      known.add(digest);
+      if (!evidence.add(relaySession, digest)) {
+        return;
+      }
     } catch (RuntimeException e) {
-      discard(zone, nowUs);
+      onDiscarded(zone, nowUs);
       throw e;
     }
+    (changesMembers ? changedZones : sharpenedZones).set(zone);
     awaitedZones.clear(zone);
-    if (digest.first() && !published) {
+    if (digest.first() && !evidence.isPublished()) {
       quietUntilUs =
           Math.max(quietUntilUs, Math.min(nowUs + AnswerTimes.DIGEST_GAP_US, patientUntilUs));
     }
@@ -157,7 +142,7 @@ public final class LocalAggregator {
   }
 
   public void add(LiveTerm term, long nowUs) {
-    if (!heardZones.isEmpty() && !entries.containsKey(term.key())) {
+    if (evidence.hasZones() && !evidence.hasSummaryOf(term)) {
       addedTerms.add(term);
       changeAt(nowUs);
     }
@@ -187,28 +172,15 @@ public final class LocalAggregator {
     return dueAtUs;
   }
 
-  /**
-   * What has changed since the last call. Every term that a changed zone touches is in it, so the
-   * entries always speak for exactly the zones that are named.
-   */
+  /** What has changed since the last call. */
   public Partial amend(Collection<LiveTerm> terms, long nowUs) {
-    List<Entry> changed = new ArrayList<>();
-    for (LiveTerm term : changedZones.isEmpty() ? singledOut() : terms) {
-      int metric = term.metricIn(roster);
-      if (metric >= 0 && isStale(term)) {
-        Entry entry =
-            new Entry(
-                term.key(), summariseOrGiveUp(term, metric), (float) term.statistics().ownDemand());
-        if (!entry.summary().equals(summaryOf(term))) {
-          entries.put(term.key(), entry);
-          changed.add(entry);
-        }
-      }
-      progress.onStep();
-    }
-    covered = heardZones.stream().mapToObj(this::cover).toList();
-    Partial partial = new Partial(instantUs, roster.version(), !published, covered, changed);
-    published = true;
+    List<Request> stale =
+        (changedZones.isEmpty() ? singledOut() : terms)
+            .stream()
+                .filter(term -> term.metricIn(roster) >= 0 && isStale(term))
+                .map(this::request)
+                .toList();
+    Partial partial = evidence.amend(stale, outliers, failures, progress);
     changedZones.clear();
     addedTerms.clear();
     dueAtUs = Long.MAX_VALUE;
@@ -218,27 +190,26 @@ public final class LocalAggregator {
 
   /** All that has been published, for a coordinator that missed it; null if nothing has. */
   public @Nullable Partial whole() {
-    return published
-        ? new Partial(instantUs, roster.version(), true, covered, List.copyOf(entries.values()))
-        : null;
+    return evidence.whole();
   }
 
   public TermSummary summaryOf(LiveTerm term) {
-    Entry entry = entries.get(term.key());
-    return entry == null ? TermSummary.NOTHING : entry.summary();
+    return evidence.summaryOf(term);
   }
 
-  /** Evidence that was only half taken in proves nothing, so the zone counts as not heard. */
-  private void discard(int zone, long nowUs) {
-    byZone[zone] = null;
-    heardZones.clear(zone);
+  private Request request(LiveTerm term) {
+    Interval focus = focuses.getOrDefault(term, term.statistics().focus());
+    return new Request(term, focus, (float) term.statistics().ownDemand());
+  }
+
+  private void onDiscarded(int zone, long nowUs) {
     awaitedZones.clear(zone);
     changedZones.set(zone);
     changeAt(nowUs);
   }
 
   private void changeAt(long nowUs) {
-    boolean allIn = !published && awaitedZones.isEmpty();
+    boolean allIn = !evidence.isPublished() && awaitedZones.isEmpty();
     dueAtUs = allIn ? nowUs : Math.max(nowUs, quietUntilUs);
   }
 
@@ -248,16 +219,8 @@ public final class LocalAggregator {
     return terms;
   }
 
-  private Covered cover(int zone) {
-    return new Covered(
-        zone, heard(zone).silent(), outliers.describe(heard(zone), roster.zones().get(zone)));
-  }
-
-  private ZoneEvidence heard(int zone) {
-    return requireNonNull(byZone[zone]);
-  }
-
   private boolean isStale(LiveTerm term) {
+    progress.onStep();
     return touches(term, changedZones)
         || addedTerms.contains(term)
         || (probedTerms.contains(term) && touches(term, sharpenedZones));
@@ -265,37 +228,5 @@ public final class LocalAggregator {
 
   private boolean touches(LiveTerm term, BitSet zones) {
     return !zones.isEmpty() && term.resolveMembers(roster).touches(zones);
-  }
-
-  private TermSummary summariseOrGiveUp(LiveTerm term, int metric) {
-    try {
-      return summarise(term, metric);
-    } catch (RuntimeException e) {
-      failures.onFailure("summarising " + term.term(), e);
-      MemberSet scope = term.resolveMembers(roster);
-      int members = scope.members() - scope.membersOutside(heardZones);
-      return TermSummary.ofAbsent(new MissingMembers(members, Reason.INTERNAL_ERROR, List.of()));
-    }
-  }
-
-  private TermSummary summarise(LiveTerm term, int metric) {
-    List<Readings> known = new ArrayList<>();
-    int reporting = 0;
-    MissingMembers missingMembers = MissingMembers.NONE;
-    for (Slice slice : term.resolveMembers(roster).slicesIn(heardZones)) {
-      ZoneEvidence zone = heard(slice.zone().number());
-      GroupEvidence extract = zone.extract(metric, zone.relaySession().positionsOf(slice));
-      missingMembers = missingMembers.plus(extract.missingMembers());
-      reporting += extract.size();
-      if (extract.size() > 0) {
-        known.add(extract);
-      }
-    }
-    if (reporting == 0) {
-      return TermSummary.ofAbsent(missingMembers);
-    }
-    Interval focus = focuses.getOrDefault(term, term.statistics().focus());
-    PartialAggregate partial = term.reduction().reduce(known, roster.metrics().get(metric), focus);
-    return new TermSummary(reporting, partial, missingMembers);
   }
 }

@@ -43,15 +43,18 @@ public final class ZonePlanBuilder {
     this.ownedZone = ownedZone;
     this.relaySession = relaySession;
     this.limits = new FilterConstraints[relaySession.metrics().size()][relaySession.zone().size()];
-    this.samples = relaySession.lastSamples();
+    this.samples = new Sample[relaySession.zone().size()][limits.length];
     for (int source = 0; source < samples.length; source++) {
       rules.add(ownedZone.rulesOf(source));
+      for (int metric = 0; metric < limits.length; metric++) {
+        samples[source][metric] = relaySession.last(source, metric);
+      }
     }
   }
 
   /** The last one passed on, or null if nothing is known of the value. */
   private @Nullable Sample sample(int source, int metric) {
-    return samples[source] == null ? null : samples[source][metric];
+    return samples[source][metric];
   }
 
   public RelaySession relaySession() {

@@ -1,2 +1,2 @@
-/** What clients are told, and the one place where an answer is called bounded. */
+/** Trusted code (docs/soundness.md): what clients are told, and where it is called bounded. */
 package io.leeway.coordinator.answer;

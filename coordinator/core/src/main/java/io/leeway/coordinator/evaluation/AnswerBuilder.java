@@ -7,21 +7,20 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.answer.TermResult;
+import io.leeway.coordinator.evidence.Certifier;
 import io.leeway.coordinator.terms.LiveGroup;
 import io.leeway.coordinator.terms.LiveTerm;
-import io.leeway.model.metric.Range;
 import io.leeway.model.query.Alert;
 import io.leeway.model.query.Query;
-import io.leeway.protocol.time.Timetable;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.SortedMap;
 
-/** Drafts answers from one state of an instant's evidence, and notes which terms let them down. */
+/** Drafts answers from one state of an instant's evidence, and notes which terms are too wide. */
 final class AnswerBuilder {
   /**
    * An answer that is true, but may be worth holding back.
@@ -31,49 +30,35 @@ final class AnswerBuilder {
    */
   record Draft(Answer answer, boolean ripe, boolean narrowable) {}
 
-  private final long instantUs;
-  private final long expiresUs;
-  private final Timetable timetable;
-  private final Function<LiveTerm, TermResult> finder;
+  private final Certifier.Batch batch;
   private final Map<LiveTerm, TermResult> termResults = new LinkedHashMap<>();
   private final Set<LiveTerm> tooWide = new HashSet<>();
   private final Set<LiveTerm> undecided = new HashSet<>();
 
-  AnswerBuilder(
-      long instantUs, long expiresUs, Timetable timetable, Function<LiveTerm, TermResult> finder) {
-    this.instantUs = instantUs;
-    this.expiresUs = expiresUs;
-    this.timetable = timetable;
-    this.finder = finder;
+  AnswerBuilder(Certifier.Batch batch) {
+    this.batch = batch;
   }
 
   Draft of(StandingQuery standing, List<LiveGroup> groups) {
     Query query = standing.query();
-    List<Answer.Group> estimates = new ArrayList<>(groups.size());
+    Answer answer = batch.answer(standing, groups);
+    Map<SortedMap<String, String>, Result> values = new HashMap<>();
+    answer.groups().forEach(group -> values.put(group.labels(), group.estimate()));
     boolean ripe = true;
     boolean narrowable = false;
-    // A sum of no members is 0, but that is more likely a mistake in the selector than good news.
-    boolean hasMembers =
-        groups.stream().anyMatch(group -> find(group.terms().get(0)).members() > 0);
     for (LiveGroup group : groups) {
       // The same, unless the query is a ratio.
       TermResult first = find(group.terms().get(0));
       TermResult last = find(group.terms().get(group.terms().size() - 1));
-      Result estimate = estimate(query, group, first, last);
-      Alert alert = query.alert();
-      if (alert != null) {
-        Range evidence = hasMembers ? estimate.range() : null;
-        estimate =
-            estimate.withAlert(group.alertHistory().observe(alert, evidence, instantUs, timetable));
-      }
-      estimates.add(new Answer.Group(group.labels(), estimate));
+
       if (first.missing() > 0 || last.missing() > 0) {
         ripe &= first.isSettled() && last.isSettled();
-      } else if (estimate.reason() != Reason.NO_MEMBERS) {
-        narrowable |= blame(query, group, estimate);
+      } else {
+        Result estimate = values.getOrDefault(group.labels(), answer.estimate());
+        narrowable |= estimate.reason() != Reason.NO_MEMBERS && blame(query, group, estimate);
       }
     }
-    Answer answer = Answer.of(standing, instantUs, expiresUs, estimates);
+
     return new Draft(answer, ripe && !narrowable, narrowable);
   }
 
@@ -93,13 +78,7 @@ final class AnswerBuilder {
   }
 
   private TermResult find(LiveTerm term) {
-    return termResults.computeIfAbsent(term, finder);
-  }
-
-  private static Result estimate(Query query, LiveGroup group, TermResult first, TermResult last) {
-    return group.terms().size() > 1
-        ? first.estimateOver(last, query.bound())
-        : first.estimate(query);
+    return termResults.computeIfAbsent(term, batch::resultOf);
   }
 
   /** Returns whether the estimate falls short. */

@@ -1,6 +1,6 @@
 package io.leeway.coordinator.evaluation;
 
-import io.leeway.catalog.state.Catalog;
+import io.leeway.coordinator.evidence.Certifier;
 import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.failure.FailureListener;
@@ -8,10 +8,8 @@ import io.leeway.link.Frame;
 import io.leeway.model.roster.Progress;
 
 /** What evaluating queries needs from the rest of the coordinator. */
-public interface EvaluationContext extends FailureListener {
+public interface EvaluationContext extends FailureListener, Certifier.CatalogView {
   String self();
-
-  Catalog catalog();
 
   /** To be told of each step of long work. */
   Progress progress();

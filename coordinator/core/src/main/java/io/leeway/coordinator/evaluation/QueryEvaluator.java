@@ -6,8 +6,9 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.answer.TermResult;
-import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.delivery.LatestAnswers;
+import io.leeway.coordinator.evidence.Certifier;
+import io.leeway.coordinator.evidence.Certifier.AbsentZones;
 import io.leeway.coordinator.evidence.PartialMerger;
 import io.leeway.coordinator.probe.ProbePlanner;
 import io.leeway.coordinator.terms.LiveGroup;
@@ -15,28 +16,27 @@ import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.model.metric.Interval;
-import io.leeway.model.metric.Metric;
 import io.leeway.model.reduction.PartialAggregate;
 import io.leeway.model.reduction.Reduction;
-import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.time.TimeFix;
-import io.leeway.protocol.time.Timetable;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /**
- * Turns one instant's tally into answers, a turn at a time. A query is answered as soon as its
- * evidence is in and the catalog has been confirmed, and probed for if it comes out too wide. At a
- * beat, whatever is unanswered at the verdict is answered with what there is, and may be bettered
- * afterwards.
+ * Turns one instant's merged partials into answers, a turn at a time. A query is answered as soon
+ * as its evidence is in and the catalog has been confirmed, and probed for if it comes out too
+ * wide. At a beat, whatever is unanswered at the deadline is answered with what there is, and may
+ * be bettered afterwards.
  */
 public final class QueryEvaluator {
   private final long instantUs;
   private final RoundQueries queries;
   private final PartialMerger merger;
+  private final Certifier certifier;
   private final AnswerDeadline deadline;
   private final EvaluationContext context;
   private final TermRegistry registry;
@@ -44,9 +44,8 @@ public final class QueryEvaluator {
   private final QueryQueue queue = new QueryQueue();
   private Roster roster;
   private ProbePlanner probePlanner;
-  private long expiresUs;
+
   private long narrowAgainAtUs = Long.MAX_VALUE;
-  private boolean confirmed;
 
   public QueryEvaluator(
       RoundQueries queries,
@@ -65,21 +64,23 @@ public final class QueryEvaluator {
     this.latestAnswers = latestAnswers;
     this.roster = own.roster();
     this.probePlanner = new ProbePlanner(own, context.poolsSums());
-    this.expiresUs = timetable().expiryOf(instantUs);
+    this.certifier = new Certifier(instantUs, merger, context, context.outliers());
   }
 
   public boolean isConfirmed() {
-    return confirmed;
+    return certifier.isConfirmed();
   }
 
-  /** The catalog is now known to hold all that was committed before the instant. */
-  public void onConfirmed() {
-    confirmed = true;
-    // The lease that was known when the round opened may have been out of date too.
-    expiresUs = timetable().expiryOf(instantUs);
-    if (deadline.isGiven()) {
-      reconsiderAll();
-    }
+  /** Confirms the catalog, and if that succeeds calls back with the instant's roster. */
+  public void confirm(TimeFix now, Consumer<Roster> done) {
+    certifier.confirm(
+        now,
+        confirmed -> {
+          if (deadline.isGiven()) {
+            reconsiderAll();
+          }
+          done.accept(confirmed);
+        });
   }
 
   /** The evidence has been moved to another roster. */
@@ -89,7 +90,7 @@ public final class QueryEvaluator {
     reconsiderAll();
   }
 
-  /** The tally has a new summary of the term with this key. */
+  /** The merger has a new summary of the term with this key. */
   public void onSummary(long key) {
     LiveTerm term = registry.withKey(key);
     if (term != null && isWorthDrafting(term)) {
@@ -123,9 +124,9 @@ public final class QueryEvaluator {
     }
     boolean mayAnswer =
         context.trustsClock()
-            && now.time().latestUs() < expiresUs
+            && now.time().latestUs() < certifier.expiresUs()
             && context.catalog().leaseChange() == null;
-    if (mayAnswer && (confirmed || deadline.isGiven()) && !queue.isEmpty()) {
+    if (mayAnswer && (isConfirmed() || deadline.isGiven()) && !queue.isEmpty()) {
       conclude(nowUs);
       probePlanner.flush(instantUs, context::sendToRelay);
       if (!queue.isEmpty()) {
@@ -137,7 +138,9 @@ public final class QueryEvaluator {
 
   private void conclude(long nowUs) {
     registry.admit(roster);
-    AnswerBuilder drafts = new AnswerBuilder(instantUs, expiresUs, timetable(), this::find);
+    AnswerBuilder drafts =
+        new AnswerBuilder(
+            certifier.batch(deadline.isGiven() ? AbsentZones.SILENT : AbsentZones.AWAITED));
     for (LiveQuery query : queue.takeSome(registry)) {
       if (queries.includes(query)) {
         answerOrGiveUp(query, drafts);
@@ -168,21 +171,22 @@ public final class QueryEvaluator {
     } catch (RuntimeException e) {
       context.onFailure("answering the query " + query.standing().id(), e);
       latestAnswers.offer(
-          Answer.unavailable(query.standing(), instantUs, expiresUs, Reason.INTERNAL_ERROR));
+          Answer.unavailable(
+              query.standing(), instantUs, certifier.expiresUs(), Reason.INTERNAL_ERROR));
       queue.markFinished(query.number());
     }
   }
 
   private void answer(LiveQuery query, AnswerBuilder drafts) {
     boolean canWait = deadline.isInExtension() && !lacksASource(query);
-    if (canWait && !(confirmed && hasEveryMember(query))) {
+    if (canWait && !(isConfirmed() && hasEveryMember(query))) {
       return;
     }
     StandingQuery standing = query.standing();
     Optional<List<LiveGroup>> groups = query.groupsIn(roster);
-    if (!confirmed || groups.isEmpty()) {
-      Reason reason = confirmed ? whyNoGroups(query) : Reason.CATALOG_UNCONFIRMED;
-      latestAnswers.offer(Answer.unavailable(standing, instantUs, expiresUs, reason));
+    if (!isConfirmed() || groups.isEmpty()) {
+      Reason reason = isConfirmed() ? whyNoGroups(query) : Reason.CATALOG_UNCONFIRMED;
+      latestAnswers.offer(Answer.unavailable(standing, instantUs, certifier.expiresUs(), reason));
     } else if (isWorthDrafting(query)) {
       AnswerBuilder.Draft draft = drafts.of(standing, groups.get());
       boolean bounded = draft.answer().status() == Status.BOUNDED;
@@ -225,20 +229,6 @@ public final class QueryEvaluator {
     return deadline.isGiven() || merger.accountsFor(term) >= term.resolveMembers(roster).members();
   }
 
-  private TermResult find(LiveTerm term) {
-    Metric metric = roster.metrics().get(term.metricIn(roster));
-    MemberSet scope = term.resolveMembers(roster);
-    TermSummary summary = merger.merge(term);
-    if (deadline.isGiven() && summary.reporting() < scope.members()) {
-      summary = summary.with(TermSummary.ofAbsent(merger.uncovered(scope)), term.reduction());
-    }
-    Interval assumed =
-        summary.reporting() < scope.members()
-            ? context.outliers().assumedOfMissing(scope, metric, instantUs)
-            : metric.anyValue();
-    return new TermResult(instantUs, expiresUs, metric, scope.members(), summary, assumed);
-  }
-
   private void remember(LiveTerm term, TermResult termResult) {
     if (queries.isBeat() && termResult.isSettled()) {
       term.statistics().remember(termResult);
@@ -269,9 +259,5 @@ public final class QueryEvaluator {
   private static double allowedTicks(LiveTerm term, TermResult termResult) {
     return term.allowance(termResult.summary().value(), termResult.metric(), termResult.members())
         .ticks();
-  }
-
-  private Timetable timetable() {
-    return context.catalog().settings().timetable();
   }
 }

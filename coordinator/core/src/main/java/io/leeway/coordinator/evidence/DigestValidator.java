@@ -19,8 +19,11 @@ final class DigestValidator {
     require(
         digest.present().length() <= sources && digest.twins().length() <= sources,
         "an unknown source");
-    require(digest.scaleFactors().size() <= metrics, "more tides than metrics");
+    require(digest.scaleFactors().size() <= metrics, "more scale factors than metrics");
     require(digest.updates().size() <= sources, "more updates than sources");
+    digest
+        .scaleFactors()
+        .forEach(factor -> require(factor.metric() < metrics, "an unknown metric"));
     for (Digest.Update update : digest.updates()) {
       require(digest.present().get(update.position()), "an update of an absent source");
       require(update.samples().size() == metrics, "an update of other metrics");

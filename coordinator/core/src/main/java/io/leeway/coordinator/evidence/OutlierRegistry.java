@@ -61,13 +61,13 @@ public final class OutlierRegistry {
    *
    * @param zone the version to give positions in, which need not be that of the session
    */
-  public List<Outliers> describe(ZoneEvidence evidence, Zone zone) {
+  List<Outliers> describe(ZoneEvidence evidence, Zone zone) {
     Zone inSession = evidence.relaySession().zone();
     List<Metric> metrics = evidence.relaySession().metrics();
     List<Outliers> described = new ArrayList<>();
     for (int metric = 0; metric < metrics.size(); metric++) {
       Outliers earlier = remembered(inSession, metrics.get(metric));
-      Outliers outliers = moved(evidence.outliers(metric, earlier), inSession, zone);
+      Outliers outliers = moved(find(evidence, metric, earlier), inSession, zone);
       if (!outliers.isEmpty()) {
         described.add(outliers);
       }
@@ -87,7 +87,7 @@ public final class OutlierRegistry {
   }
 
   /** Where a scope's missing members are taken to be: in the range, but for what is known here. */
-  public Interval assumedOfMissing(MemberSet scope, Metric metric, long instantUs) {
+  Interval assumedOfMissing(MemberSet scope, Metric metric, long instantUs) {
     long lo = metric.anyValue().lo();
     long hi = metric.anyValue().hi();
     for (Entry entry : entries.values()) {
@@ -102,6 +102,24 @@ public final class OutlierRegistry {
       }
     }
     return new Interval(lo, hi);
+  }
+
+  /** Who is outside a metric's range. A source with no value stays as it was known earlier. */
+  private static Outliers find(ZoneEvidence evidence, int metric, @Nullable Outliers earlier) {
+    Interval range = evidence.relaySession().metrics().get(metric).anyValue();
+    Outliers found = new Outliers(metric, new BitSet(), new BitSet(), new BitSet());
+    for (int source = 0; source < evidence.relaySession().zone().size(); source++) {
+      Interval value = evidence.value(source, metric);
+      if (value != null) {
+        found.above().set(source, value.hi() > range.hi());
+        found.below().set(source, value.lo() < range.lo());
+      } else if (earlier != null) {
+        found.above().set(source, earlier.above().get(source));
+        found.below().set(source, earlier.below().get(source));
+        found.unheard().set(source, found.above().get(source) || found.below().get(source));
+      }
+    }
+    return found;
   }
 
   private void replace(Zone zone, long instantUs, List<Outliers> latest, List<Metric> metrics) {

@@ -61,13 +61,16 @@ public final class PartialMerger {
   }
 
   /**
-   * Picks sheets that are for this roster and share no zone, preferring the zones' present owners.
+   * Picks partials that are for this roster and share no zone, preferring the zones' present
+   * owners.
    *
-   * @return whether a sheet that counted before no longer does, or one that was set aside now does
+   * @return whether a partial that counted before no longer does, or one that was set aside now
+   *     does
    */
   public boolean choose(
       long rosterVersion, BiPredicate<String, Integer> owns, @Nullable String newcomer) {
     SortedMap<String, PeerPartial> chosen = new TreeMap<>();
+
     countedZones.clear();
     for (boolean owners : new boolean[] {true, false}) {
       partials.forEach(
@@ -87,6 +90,10 @@ public final class PartialMerger {
     counted = chosen;
     countedPartials = chosen.values().toArray(PeerPartial[]::new);
     return !chosen.equals(expected);
+  }
+
+  boolean countsOnly(Roster roster) {
+    return countedPartials.length == 0 || countedPartials[0].rosterVersion == roster.version();
   }
 
   public boolean counts(String coordinator) {
@@ -127,7 +134,7 @@ public final class PartialMerger {
    * The members that are in zones for which nobody has spoken. It must be cheap, since zones go
    * missing just when coordinators have too much to do.
    */
-  public MissingMembers uncovered(MemberSet scope) {
+  MissingMembers uncovered(MemberSet scope) {
     int count = scope.membersOutside(countedZones);
     return count == 0
         ? MissingMembers.NONE

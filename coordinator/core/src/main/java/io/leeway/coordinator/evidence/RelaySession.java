@@ -1,18 +1,16 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.link.evidence.Centres;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Digest.Update;
 import io.leeway.link.evidence.PoolPlan;
 import io.leeway.link.evidence.Sample;
-import io.leeway.model.metric.Interval;
+import io.leeway.link.evidence.SessionState;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.wire.WireReader;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -27,31 +25,23 @@ public final class RelaySession {
   /** A relay follows the last plan that it was sent, so only plans in flight need be kept. */
   private static final int PLANS_KEPT = 8;
 
-  private static final int EXTRACTS_KEPT = 10_000;
-
   private final long session;
   private final Zone zone;
   private final List<Metric> metrics;
-  private final List<Interval> declaredRanges;
 
   private final NavigableMap<Long, PoolPlan> plans = new TreeMap<>(Map.of(0L, PoolPlan.NONE));
 
-  /** By source and metric. A source's row is null until its first update. */
-  private final @Nullable Sample[][] held;
-
-  private final Centres centres;
+  private final SessionState state;
   private final int[] escapes;
-  private List<GroupEvidence> extractsAsked = new ArrayList<>();
   private @Nullable PositionMap translation;
+  private @Nullable Digest lastApplied;
 
   public RelaySession(long session, Zone zone, List<Metric> metrics) {
     this.session = session;
     this.zone = zone;
     this.metrics = metrics;
-    this.declaredRanges = metrics.stream().map(Metric::anyValue).toList();
 
-    this.held = new Sample[zone.size()][];
-    this.centres = new Centres(zone.size(), metrics.size());
+    this.state = new SessionState(zone.size(), metrics.size());
 
     this.escapes = new int[zone.size() * metrics.size()];
   }
@@ -95,19 +85,12 @@ public final class RelaySession {
 
   /** The last sample passed on, which is evidence only for instants at which it was vouched for. */
   public @Nullable Sample last(int source, int metric) {
-    return held[source] == null ? null : held[source][metric];
-  }
-
-  /**
-   * The same for every source, as of now. A row is replaced and never changed, so none is copied.
-   */
-  public @Nullable Sample[][] lastSamples() {
-    return held.clone();
+    return state.last(source, metric);
   }
 
   /** What stands in for a value in pools, and so the best guess at it. */
   public long centre(int source, int metric) {
-    return centres.of(source, metric);
+    return state.centre(source, metric);
   }
 
   /** How often a source's filter has been seen to move in this session. */
@@ -140,39 +123,20 @@ public final class RelaySession {
     DigestValidator.check(digest, zone.size(), metrics.size());
     plans.headMap(Math.min(digest.plan(), plans.lastKey())).clear();
 
-    digest.scaleFactors().forEach(centres::follow);
-    for (Update update : digest.updates()) {
-      int source = update.position();
-      for (int metric = 0; metric < metrics.size(); metric++) {
-        compare(source, metric, update.samples().get(metric));
-      }
-      held[source] = update.samples().toArray(new Sample[0]);
-      centres.update(update);
-    }
+    digest.updates().forEach(this::countEscapes);
+    state.apply(digest.scaleFactors(), digest.updates());
     WireReader.require(
-        digest.present().stream().allMatch(source -> held[source] != null),
+        digest.present().stream().allMatch(state::hasUpdateOf),
         "a source is vouched for that was never passed on");
+    lastApplied = digest;
   }
 
-  /**
-   * What one beat's terms ask of the zone, the next beat's will mostly ask again. Only one
-   * instant's are kept, since they hold on to all its evidence.
-   */
-  void noteAsked(GroupEvidence extract) {
-    boolean sameInstant = extractsAsked.isEmpty() || extractsAsked.get(0).zone() == extract.zone();
-    if (sameInstant && extractsAsked.size() < EXTRACTS_KEPT) {
-      extractsAsked.add(extract);
+  /** The state as a digest left it. That digest must be the last one applied. */
+  SessionState stateAfter(Digest digest) {
+    if (digest != lastApplied) {
+      throw new IllegalStateException("a digest was read against another state than its own");
     }
-  }
-
-  List<GroupEvidence> takeExtractsAsked() {
-    List<GroupEvidence> taken = extractsAsked;
-    extractsAsked = new ArrayList<>();
-    return taken;
-  }
-
-  Interval declaredRange(int metric) {
-    return declaredRanges.get(metric);
+    return state;
   }
 
   /** No pools, for a plan that has been forgotten. */
@@ -180,10 +144,13 @@ public final class RelaySession {
     return plans.getOrDefault(id, PoolPlan.NONE);
   }
 
-  private void compare(int source, int metric, @Nullable Sample now) {
-    Sample was = last(source, metric);
-    if (was != null && now != null && !was.filter().equals(now.filter())) {
-      escapes[source * metrics.size() + metric]++;
+  private void countEscapes(Update update) {
+    for (int metric = 0; metric < metrics.size(); metric++) {
+      Sample was = last(update.position(), metric);
+      Sample now = update.samples().get(metric);
+      if (was != null && now != null && !was.filter().equals(now.filter())) {
+        escapes[update.position() * metrics.size() + metric]++;
+      }
     }
   }
 }

@@ -1,2 +1,2 @@
-/** What relays have vouched for, and what follows from it. Nothing here knows what was intended. */
+/** Trusted code (docs/soundness.md): from digests to partials, and from partials to answers. */
 package io.leeway.coordinator.evidence;

@@ -125,8 +125,7 @@ public final class ProbePlanner {
 
   private static void addPiece(List<Piece> pieces, ZoneEvidence zone, SourceSet group) {
     if (!zone.isSharp(group)) {
-      pieces.add(
-          new Piece(zone, group, zone.extract(group.metric(), group.sources()).sum().width()));
+      pieces.add(new Piece(zone, group, zone.of(group).sum().width()));
     }
   }
 

@@ -170,7 +170,7 @@ final class Round {
     evaluator.reconsiderAll();
     // If the clock is wrong the instant may not have come, and a confirmation would prove nothing.
     if (context.trustsClock()) {
-      context.whenCurrent(this::onConfirmed);
+      evaluator.confirm(now, this::onConfirmed);
     }
     if (isBeat()) {
       evaluator.favourWatched();
@@ -187,12 +187,7 @@ final class Round {
     }
   }
 
-  private void onConfirmed(boolean current) {
-    Roster latest = context.catalog().rosters().at(instantUs);
-    if (!current || latest == null) {
-      return;
-    }
-    evaluator.onConfirmed();
+  private void onConfirmed(Roster latest) {
     if (latest.version() != roster().version()) {
       registry.admit(latest);
       own = own.movedTo(latest);

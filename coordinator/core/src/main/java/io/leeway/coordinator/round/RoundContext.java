@@ -5,12 +5,9 @@ import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.link.Frame;
 import io.leeway.model.roster.RosterScanner;
 import java.util.Map;
-import java.util.function.Consumer;
 
 /** What rounds need from the rest of their coordinator. */
 public interface RoundContext extends EvaluationContext {
-  /** Calls back with true once the catalog holds all that was committed before this call. */
-  void whenCurrent(Consumer<Boolean> done);
 
   /** Whether an evicted coordinator's zones are on their way to others. */
   boolean isHandingOver();

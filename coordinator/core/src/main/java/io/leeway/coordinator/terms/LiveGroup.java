@@ -2,6 +2,7 @@ package io.leeway.coordinator.terms;
 
 import io.leeway.coordinator.answer.AlertHistory;
 import io.leeway.coordinator.answer.TermResult;
+import io.leeway.coordinator.evidence.Certifier;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.metric.Range;
@@ -14,7 +15,7 @@ import java.util.List;
 import java.util.SortedMap;
 
 /** One value that a query keeps: a group of its members, or without {@code by} all of them. */
-public final class LiveGroup {
+public final class LiveGroup implements Certifier.Group {
   private final LiveQuery query;
   private final SortedMap<String, String> labels;
   private final List<LiveTerm> terms;
@@ -30,15 +31,18 @@ public final class LiveGroup {
     return query;
   }
 
+  @Override
   public SortedMap<String, String> labels() {
     return labels;
   }
 
   /** In the order of the expression's. */
+  @Override
   public List<LiveTerm> terms() {
     return terms;
   }
 
+  @Override
   public AlertHistory alertHistory() {
     return alertHistory;
   }

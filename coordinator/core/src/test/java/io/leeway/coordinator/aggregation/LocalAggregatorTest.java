@@ -7,6 +7,7 @@ import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.admission.Capacity;
 import io.leeway.coordinator.admission.QueryBudget;
 import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.evidence.LocalEvidence;
 import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.failure.FailureListener;
@@ -80,7 +81,6 @@ class LocalAggregatorTest {
   @Test
   void aTermThatThrowsCostsOnlyItself() {
     // The session lacks the second metric, which a round would never allow.
-    Roster wider = roster.withMetric(3, new Metric("other", "", 0, 1, 1));
     RosterScanner scanner = new RosterScanner(Progress.IGNORED);
     TermRegistry registry =
         new TermRegistry(
@@ -88,16 +88,17 @@ class LocalAggregatorTest {
     LiveTerm failing = termOf(registry, "sum(other) within 1");
     LiveTerm sound = termOf(registry, "sum(load) within 1");
     List<String> failures = new ArrayList<>();
-    LocalAggregator own =
-        new LocalAggregator(
-            BEAT_US,
-            wider,
-            new OutlierRegistry(),
-            (work, failure) -> failures.add(work),
-            Progress.IGNORED);
-    own.add(relaySession, applied(BEAT_US, true, List.of(update(100))), 0);
+    LocalEvidence own = new LocalEvidence(BEAT_US, roster);
+    own.add(relaySession, applied(BEAT_US, true, List.of(update(100))));
 
-    own.amend(registry.terms(), 0);
+    // The roster has no metric named "other".
+    own.amend(
+        List.of(
+            new LocalEvidence.Request(failing, Interval.ZERO, 0),
+            new LocalEvidence.Request(sound, Interval.ZERO, 0)),
+        new OutlierRegistry(),
+        (work, failure) -> failures.add(work),
+        Progress.IGNORED);
 
     assertThat(own.summaryOf(failing).missingMembers().reason()).isEqualTo(Reason.INTERNAL_ERROR);
     assertThat(own.summaryOf(sound).value()).isEqualTo(new Interval(100, 100));

@@ -1,6 +1,7 @@
 package io.leeway.coordinator.evidence;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.PoolPlan;
@@ -35,10 +36,30 @@ class PooledSumTest {
     Sample sample = new Sample(reading, new Interval(0, 1_000), 10, 1, reading);
     relaySession.apply(digest(plan, List.of(new Digest.Update(0, List.of(sample)))));
 
-    ZoneEvidence nextBeat = new ZoneEvidence(relaySession);
-    nextBeat.add(digest(plan, List.of()));
+    Digest unchanged = digest(plan, List.of());
+    relaySession.apply(unchanged);
+    ZoneEvidence nextBeat = new ZoneEvidence(relaySession, unchanged);
 
-    assertThat(nextBeat.extract(0, ONE).sum()).isEqualTo(new Interval(0, 210));
+    assertThat(nextBeat.of(new SourceSet(0, ONE)).sum()).isEqualTo(new Interval(0, 210));
+  }
+
+  @Test
+  void aPoolThatContradictsItsMembersFiltersIsRefused() {
+    Zone zone =
+        Roster.EMPTY.withZone(1, 0, "a", List.of(new Member("s", new TreeMap<>()))).zones().get(0);
+    RelaySession relaySession =
+        new RelaySession(1, zone, List.of(new Metric("load", "", 0, 100, 1)));
+    PoolPlan plan =
+        relaySession.record(
+            List.of(new PoolPlan.Pool(new SourceSet(0, ONE), new HalfWidth(5, false))));
+    Interval reading = new Interval(10, 10);
+    Sample sample = new Sample(reading, new Interval(0, 20), 500, 1, reading);
+    relaySession.apply(digest(plan, List.of(new Digest.Update(0, List.of(sample)))));
+    Digest unchanged = digest(plan, List.of());
+    relaySession.apply(unchanged);
+
+    assertThatThrownBy(() -> new ZoneEvidence(relaySession, unchanged))
+        .hasMessageContaining("do not overlap");
   }
 
   private static Digest digest(PoolPlan plan, List<Digest.Update> updates) {

@@ -24,13 +24,14 @@ class PlantedBugsTest {
         "Containment|Lease|Membership",
         new Patch(
             "coordinator.evidence.ZoneEvidence",
-            "BitSet vouched = digest.present();",
+            "claims.add(digest.present(), digest.updates());",
             """
             BitSet vouched = (BitSet) digest.present().clone();
             for (int source = 0; source < relaySession.zone().size(); source++) {
               boolean known = !relaySession.metrics().isEmpty() && relaySession.last(source, 0) != null;
               if (digest.complete() && known) vouched.set(source);
             }
+            claims.add(vouched, digest.updates());
             """)),
 
     /** A filter is taken to be as narrow as was ordered, though the order may never arrive. */
@@ -59,9 +60,11 @@ class PlantedBugsTest {
               }
               if (hoped.size() == relaySession.metrics().size()) {
                 try {
-                  var held = RelaySession.class.getDeclaredField("held");
+                  var state = RelaySession.class.getDeclaredField("state");
+                  var held = state.getType().getDeclaredField("samples");
+                  state.setAccessible(true);
                   held.setAccessible(true);
-                  ((Object[]) held.get(relaySession))[order.position()] =
+                  ((Object[]) held.get(state.get(relaySession)))[order.position()] =
                       hoped.toArray(new io.leeway.link.evidence.Sample[0]);
                 } catch (ReflectiveOperationException e) {
                   throw new AssertionError(e);
@@ -92,20 +95,21 @@ class PlantedBugsTest {
     A_SILENT_SOURCE_IS_FORGOTTEN_AT_FAILOVER(
         "Membership",
         new Patch(
-            "coordinator.evaluation.QueryEvaluator",
-            "return new TermResult(instantUs, expiresUs, metric, scope.members(), summary, assumed);",
+            "coordinator.evidence.Certifier",
+            "return new TermResult(instantUs, expiresUs(), metric, scope.members(), summary, assumed);",
             """
             int members = scope.members();
             for (var slice : scope.slices()) {
+              var context = (io.leeway.coordinator.round.RoundContext) view;
               var relaySession = context.relaySessions().get(slice.zone().number());
-              if (relaySession != null && deadline.isGiven() && relaySession.matches(roster)) {
+              if (relaySession != null && absentZones == AbsentZones.SILENT && relaySession.matches(roster)) {
                 for (int i = 0; i < slice.positions().size(); i++) {
                   if (relaySession.last(slice.positions().get(i), 0) == null) members--;
                 }
               }
             }
             if (members != summary.reporting()) members = scope.members();
-            return new TermResult(instantUs, expiresUs, metric, members, summary, assumed);
+            return new TermResult(instantUs, expiresUs(), metric, members, summary, assumed);
             """)),
 
     /** The partials of two coordinators that both have a zone are both added in. */
@@ -130,9 +134,9 @@ class PlantedBugsTest {
     AN_ANSWER_IS_LABELLED_BY_A_STALE_REVISION(
         "CurrentRevision",
         new Patch(
-            "coordinator.round.Round",
-            "context.whenCurrent(this::onConfirmed);",
-            "onConfirmed(true);")),
+            "coordinator.evidence.Certifier",
+            "view.whenCurrent(current -> onReply(current, done));",
+            "onReply(true, done);")),
 
     A_DELETE_IS_ACKNOWLEDGED_BEFORE_IT_IS_DURABLE(
         "Durability",
@@ -179,29 +183,13 @@ class PlantedBugsTest {
     A_GROUP_THAT_IS_ALL_SILENT_IS_LEFT_OUT(
         "TrueGroups",
         new Patch(
-            "coordinator.evaluation.AnswerBuilder",
-            "estimates.add(new Answer.Group(group.labels(), estimate));",
+            "coordinator.evidence.Certifier",
+            "values.add(new Answer.Group(group.labels(), value));",
             """
-            if (estimates.isEmpty() || estimate.range() != null) {
-              estimates.add(new Answer.Group(group.labels(), estimate));
+            if (values.isEmpty() || value.range() != null) {
+              values.add(new Answer.Group(group.labels(), value));
             }
             """)),
-
-    A_VALUE_OUTSIDE_ITS_RANGE_IS_TAKEN_TO_BE_INSIDE(
-        "Containment|TrueAlerts|TrueRanking",
-        new Patch(
-            "relay.SourceReport",
-            "Interval value = metric.ticks(reading.lo(), reading.hi());",
-            """
-            if (reading.lo() > metric.max()) {
-              float none = Float.NaN;
-              reading = new Reading(metric.max(), metric.max(), none, none, none, none);
-            }
-            Interval value = metric.ticks(reading.lo(), reading.hi());
-            """)),
-
-    A_SUM_WITH_A_SATURATED_VALUE_IS_CLOSED(
-        "Containment", new Patch("model.reduction.Sum", "open = open.or(zone.openSides());", "")),
 
     A_NOTICE_IS_DATED_BY_ITS_ARRIVAL(
         "TrueNotices",

@@ -1,39 +1,44 @@
-package io.leeway.relay;
+package io.leeway.relay.evidence;
 
 import io.leeway.link.evidence.Sample;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.metric.Ticks;
 import io.leeway.protocol.datagram.Reading;
-import io.leeway.relay.SourceState.Incarnation;
+import io.leeway.protocol.datagram.Report;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What one source said of one instant. */
-record SourceReport(Incarnation run, List<Reading> readings) {
+/**
+ * What one source said of one instant.
+ *
+ * @param gauges the names of the report's readings, from the agent's hello
+ * @param forecasts one for each gauge
+ */
+public record SourceReport(Report report, List<String> gauges, List<? extends Forecast> forecasts) {
+  /** A guess about a gauge's next values. A wrong one costs reports, and never a right answer. */
+  public interface Forecast {
+    /** The deviation of a move from one beat to the next, or NaN if it is not known yet. */
+    double noise();
+
+    /** Where a gauge that has this value now is likely to be soon. */
+    double forecast(double value);
+  }
+
   /** In ticks, rounded outwards, with null for each metric whose value is unknown. */
   @Nullable Sample[] samples(List<Metric> metrics) {
     @Nullable Sample[] samples = new Sample[metrics.size()];
     for (int index = 0; index < samples.length; index++) {
       Metric metric = metrics.get(index);
-      int gauge = run.gauges().indexOf(metric.name());
+      int gauge = gauges.indexOf(metric.name());
       if (gauge >= 0) {
-        samples[index] = sample(metric, readings.get(gauge), run.trends().get(gauge));
+        samples[index] = sample(metric, report.readings().get(gauge), forecasts.get(gauge));
       }
     }
     return samples;
   }
 
-  void informTrends() {
-    for (int gauge = 0; gauge < readings.size(); gauge++) {
-      Reading reading = readings.get(gauge);
-      if (Double.isFinite(reading.lo() + reading.hi())) {
-        run.trends().get(gauge).observe((reading.lo() + reading.hi()) / 2);
-      }
-    }
-  }
-
-  private static @Nullable Sample sample(Metric metric, Reading reading, Trend trend) {
+  private static @Nullable Sample sample(Metric metric, Reading reading, Forecast trend) {
     if (!reading.isKnown()) {
       return null;
     }
@@ -54,8 +59,8 @@ record SourceReport(Incarnation run, List<Reading> readings) {
     }
     float noise = (float) (trend.noise() / metric.tick());
     long forecast = Math.round(trend.forecast(reading.lo() / 2 + reading.hi() / 2) / metric.tick());
-    long centre = Math.max(-Ticks.LIMIT, Math.min(Ticks.LIMIT, forecast));
-    return new Sample(value, filter, centre, noise, new Interval(trough, peak));
+
+    return new Sample(value, filter, Ticks.clamp(forecast), noise, new Interval(trough, peak));
   }
 
   /**

@@ -1,0 +1,192 @@
+package io.leeway.coordinator.evidence;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.coordinator.answer.MissingMembers;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.TermSummary;
+import io.leeway.coordinator.evidence.Partial.Covered;
+import io.leeway.coordinator.evidence.Partial.Entry;
+import io.leeway.coordinator.failure.FailureListener;
+import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.Outliers;
+import io.leeway.link.evidence.SourceSet;
+import io.leeway.model.metric.Interval;
+import io.leeway.model.reduction.PartialAggregate;
+import io.leeway.model.reduction.Readings;
+import io.leeway.model.roster.MemberSet;
+import io.leeway.model.roster.MemberSet.Slice;
+import io.leeway.model.roster.Progress;
+import io.leeway.model.roster.Roster;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This coordinator's evidence for one instant, and the only maker of its partials. A summary counts
+ * only members of the zones that the partial names, and a zone once named stays named. So a summary
+ * that is out of date can lack members, but cannot count one that a peer counts too.
+ */
+public final class LocalEvidence {
+  /**
+   * A term to be summarised.
+   *
+   * @param focus where its result is expected; a wrong guess can only make it wider
+   * @param demand passed on to the peers' allocators
+   */
+  public record Request(ResolvedTerm term, Interval focus, float demand) {}
+
+  private final long instantUs;
+  private final Roster roster;
+  private final @Nullable ZoneEvidence[] byZone;
+  private final BitSet heardZones = new BitSet();
+  private final SortedMap<Integer, Covered> covered = new TreeMap<>();
+  private final Long2ObjectMap<Entry> entries = new Long2ObjectOpenHashMap<>();
+  private boolean published;
+
+  public LocalEvidence(long instantUs, Roster roster) {
+    this.instantUs = instantUs;
+    this.roster = roster;
+    this.byZone = new ZoneEvidence[roster.zones().size()];
+  }
+
+  public Roster roster() {
+    return roster;
+  }
+
+  public @Nullable ZoneEvidence zone(int number) {
+    return number < byZone.length ? byZone[number] : null;
+  }
+
+  public boolean hasZones() {
+    return !heardZones.isEmpty();
+  }
+
+  public boolean hasSummaryOf(ResolvedTerm term) {
+    return entries.containsKey(term.key());
+  }
+
+  public boolean isPublished() {
+    return published;
+  }
+
+  /** The same evidence, as far as it still applies, under a roster that has come to light late. */
+  public LocalEvidence movedTo(Roster other) {
+    LocalEvidence moved = new LocalEvidence(instantUs, other);
+    heardZones.stream()
+        .filter(zone -> heard(zone).relaySession().matches(other))
+        .forEach(zone -> moved.put(zone, heard(zone)));
+    return moved;
+  }
+
+  /**
+   * Takes in a digest that its session has just applied. If this throws, the zone has no evidence.
+   *
+   * @return false if the digest builds on one that was not taken in, and so proves nothing
+   */
+  public boolean add(RelaySession relaySession, Digest digest) {
+    if (digest.instantUs() != instantUs || !relaySession.canSpeakOf(roster)) {
+      throw new IllegalArgumentException("a digest is of another instant or of other metrics");
+    }
+    int zone = relaySession.zone().number();
+    ZoneEvidence known = byZone[zone];
+    if (!digest.first() && (known == null || known.relaySession() != relaySession)) {
+      return false;
+    }
+    put(zone, null);
+    if (known == null || digest.first()) {
+      known = new ZoneEvidence(relaySession, digest);
+    } else {
+      known.add(digest);
+    }
+    put(zone, known);
+    return true;
+  }
+
+  /** Summarises some terms anew, and returns what has changed since the last call. */
+  public Partial amend(
+      List<Request> requests,
+      OutlierRegistry outliers,
+      FailureListener failures,
+      Progress progress) {
+    for (int zone : heardZones.stream().toArray()) {
+      List<Outliers> found = outliers.describe(heard(zone), roster.zones().get(zone));
+      covered.put(zone, new Covered(zone, heard(zone).silent(), found));
+    }
+    List<Entry> changed = new ArrayList<>();
+    for (Request request : requests) {
+      TermSummary summary = summariseOrGiveUp(request, failures);
+      if (!summary.equals(summaryOf(request.term()))) {
+        Entry entry = new Entry(request.term().key(), summary, request.demand());
+        entries.put(entry.term(), entry);
+        changed.add(entry);
+      }
+      progress.onStep();
+    }
+    Partial partial =
+        new Partial(
+            instantUs, roster.version(), !published, List.copyOf(covered.values()), changed);
+    published = true;
+    return partial;
+  }
+
+  /** All that has been published, for a coordinator that missed it; null if nothing has. */
+  public @Nullable Partial whole() {
+    List<Entry> all = List.copyOf(entries.values());
+    return published
+        ? new Partial(instantUs, roster.version(), true, List.copyOf(covered.values()), all)
+        : null;
+  }
+
+  /** As last published. */
+  public TermSummary summaryOf(ResolvedTerm term) {
+    Entry entry = entries.get(term.key());
+    return entry == null ? TermSummary.NOTHING : entry.summary();
+  }
+
+  private TermSummary summariseOrGiveUp(Request request, FailureListener failures) {
+    try {
+      return summarise(request.term(), request.focus());
+    } catch (RuntimeException e) {
+      failures.onFailure("summarising " + request.term().term(), e);
+      MemberSet scope = request.term().resolveMembers(roster);
+      int members = scope.members() - scope.membersOutside(heardZones);
+      return TermSummary.ofAbsent(new MissingMembers(members, Reason.INTERNAL_ERROR, List.of()));
+    }
+  }
+
+  private TermSummary summarise(ResolvedTerm term, Interval focus) {
+    int metric = term.metricIn(roster);
+    List<Readings> known = new ArrayList<>();
+    int reporting = 0;
+    MissingMembers missingMembers = MissingMembers.NONE;
+    for (Slice slice : term.resolveMembers(roster).slicesIn(heardZones)) {
+      ZoneEvidence zone = heard(slice.zone().number());
+      GroupEvidence group = zone.of(new SourceSet(metric, zone.relaySession().positionsOf(slice)));
+      missingMembers = missingMembers.plus(group.missingMembers());
+      reporting += group.size();
+      if (group.size() > 0) {
+        known.add(group);
+      }
+    }
+    if (reporting == 0) {
+      return TermSummary.ofAbsent(missingMembers);
+    }
+    PartialAggregate partial = term.reduction().reduce(known, roster.metrics().get(metric), focus);
+    return new TermSummary(reporting, partial, missingMembers);
+  }
+
+  private void put(int zone, @Nullable ZoneEvidence evidence) {
+    byZone[zone] = evidence;
+    heardZones.set(zone, evidence != null);
+  }
+
+  private ZoneEvidence heard(int zone) {
+    return requireNonNull(byZone[zone]);
+  }
+}

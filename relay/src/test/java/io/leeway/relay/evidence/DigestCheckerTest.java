@@ -1,0 +1,124 @@
+package io.leeway.relay.evidence;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.leeway.link.Assignment.Enrolled;
+import io.leeway.link.evidence.Claims;
+import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.Digest.ScaleFactor;
+import io.leeway.link.evidence.PoolPlan;
+import io.leeway.link.evidence.PoolPlan.Pool;
+import io.leeway.link.evidence.Sample;
+import io.leeway.link.evidence.SessionState;
+import io.leeway.link.evidence.SourceSet;
+import io.leeway.model.metric.Interval;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.roster.Positions;
+import io.leeway.protocol.datagram.HalfWidth;
+import io.leeway.protocol.datagram.Reading;
+import io.leeway.protocol.datagram.Report;
+import io.leeway.relay.evidence.DigestChecker.Proposal;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class DigestCheckerTest {
+  private static final int SOURCES = 6;
+  private static final List<Metric> METRICS = List.of(new Metric("load", "", 0, 1_000, 1));
+  private static final List<Enrolled> ROSTER =
+      IntStream.range(0, SOURCES).mapToObj(source -> new Enrolled("s" + source, 0)).toList();
+
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @Test
+  void whateverIsProposedEveryClaimIsTrue() {
+    DigestChecker checker = new DigestChecker(1, SOURCES, 1);
+    SessionState coordinator = new SessionState(SOURCES, 1);
+    int kept = 0;
+    for (long instantUs = 0; instantUs < 2_000; instantUs++) {
+      InstantSamples samples = randomSamples(instantUs);
+      Proposal proposal = randomProposal();
+      Digest digest = checker.digest(samples, proposal, new BitSet(), true, 0);
+
+      coordinator.apply(digest.scaleFactors(), digest.updates());
+      Claims claims = new Claims(coordinator);
+      claims.add(digest.present(), digest.updates());
+      for (int source = 0; source < SOURCES; source++) {
+        assertHolds(claims.value(source, 0), samples.sample(source, 0));
+      }
+      Pool pool = proposal.plan().pools().get(0);
+      if (digest.kept().get(0)) {
+        kept++;
+        assertThat(claims.sumIfKept(pool).contains(samples.sum(pool.group()))).isTrue();
+      }
+    }
+    assertThat(kept).isBetween(100, 1_900);
+  }
+
+  @Test
+  void aReportCannotBeFiledUnderAnotherInstantOrSource() {
+    InstantSamples samples = new InstantSamples(5, ROSTER, METRICS);
+
+    assertThatThrownBy(() -> samples.add(0, report(0, 6)))
+        .isInstanceOf(IllegalArgumentException.class);
+    assertThatThrownBy(() -> samples.add(0, report(1, 5)))
+        .isInstanceOf(IllegalArgumentException.class);
+  }
+
+  private static void assertHolds(@Nullable Interval claim, @Nullable Sample truth) {
+    if (truth == null) {
+      assertThat(claim).isNull();
+    } else {
+      assertThat(requireNonNull(claim).contains(truth.reading())).isTrue();
+    }
+  }
+
+  private InstantSamples randomSamples(long instantUs) {
+    InstantSamples samples = new InstantSamples(instantUs, ROSTER, METRICS);
+    samples.expected().set(0, SOURCES);
+    for (int source = 0; source < SOURCES; source++) {
+      if (random.nextInt(10) > 0) {
+        samples.add(source, report(source, instantUs));
+      }
+    }
+    return samples;
+  }
+
+  private SourceReport report(int source, long instantUs) {
+    int value = 100 + random.nextInt(20);
+    Reading reading =
+        random.nextInt(20) == 0
+            ? Reading.UNKNOWN
+            : new Reading(value, value + 1, value - 15, value + 15, Float.NaN, Float.NaN);
+    Report report = new Report("s" + source, 1, 0, instantUs, 0, false, false, List.of(reading));
+    return new SourceReport(report, List.of("load"), List.of(new WildGuess()));
+  }
+
+  private Proposal randomProposal() {
+    SourceSet group = new SourceSet(0, Positions.of(someSources()));
+    Pool pool = new Pool(group, new HalfWidth(random.nextFloat(0.2f), true));
+    ScaleFactor factor = new ScaleFactor(0, random.nextFloat(0.9f, 1.1f));
+    return new Proposal(List.of(factor), someSources(), new PoolPlan(1, List.of(pool)), List.of());
+  }
+
+  private BitSet someSources() {
+    return BitSet.valueOf(new long[] {random.nextInt(1 << SOURCES)});
+  }
+
+  private final class WildGuess implements SourceReport.Forecast {
+    @Override
+    public double noise() {
+      return random.nextDouble();
+    }
+
+    @Override
+    public double forecast(double value) {
+      return value * random.nextDouble(0.8, 1.2);
+    }
+  }
+}
