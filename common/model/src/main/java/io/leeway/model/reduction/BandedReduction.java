@@ -10,5 +10,5 @@ public sealed interface BandedReduction extends SelectiveReduction permits Quant
    *
    * @param lately where the result has been at the last few beats
    */
-  ExclusionBand fence(Interval lately, AllowedWidth allowance, Metric metric);
+  ExclusionBand band(Interval lately, AllowedWidth allowance, Metric metric);
 }

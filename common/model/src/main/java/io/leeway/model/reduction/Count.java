@@ -45,11 +45,11 @@ public record Count(Threshold threshold) implements BandedReduction {
   }
 
   /**
-   * Filters end at floats, so the fence must too, or one would be rounded across it. A member that
+   * Filters end at floats, so the band must too, or one would be rounded across it. A member that
    * crosses hides nothing until it has been told of its new side.
    */
   @Override
-  public ExclusionBand fence(Interval lately, AllowedWidth allowance, Metric metric) {
+  public ExclusionBand band(Interval lately, AllowedWidth allowance, Metric metric) {
     long divide = divide(metric);
     Range gap = metric.range(new Interval(divide, divide));
     Range next = metric.range(new Interval(divide + 1, divide + 1));

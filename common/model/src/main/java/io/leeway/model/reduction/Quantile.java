@@ -19,7 +19,7 @@ public record Quantile(BigDecimal q) implements BandedReduction {
   /** Of the allowed width. Two close reaches and the grid's rounding must fit in it. */
   private static final double CLOSE = 0.42;
 
-  /** Also of the allowed width: the room to move that the fence leaves, and its tolerance. */
+  /** Also of the allowed width: the room to move that the band leaves, and its tolerance. */
   private static final double MARGIN = 0.4;
 
   private static final double TOLERANCE = 0.5;
@@ -70,7 +70,7 @@ public record Quantile(BigDecimal q) implements BandedReduction {
   }
 
   @Override
-  public ExclusionBand fence(Interval lately, AllowedWidth allowance, Metric metric) {
+  public ExclusionBand band(Interval lately, AllowedWidth allowance, Metric metric) {
     double width = allowance.ticks();
     double tick = metric.tick();
     HalfWidth close =

@@ -21,7 +21,7 @@ public sealed interface Reduction permits Sum, SelectiveReduction {
    */
   PartialAggregate reduce(List<Readings> zones, Metric metric, Interval focus);
 
-  /** The gist of both, which must be of this reduction and cover different members. */
+  /** The partial aggregate of both, which must be of this reduction and cover different members. */
   PartialAggregate merge(PartialAggregate a, PartialAggregate b);
 
   /** The result, counting some more members that may each have any value in an interval. */

@@ -6,7 +6,7 @@ import io.leeway.model.metric.Sides;
 import io.leeway.model.reduction.PartialAggregate.Total;
 import java.util.List;
 
-/** Adds the members' values. Its width is shared out as a budget, so it needs no fence. */
+/** Adds the members' values. Its width is shared out as a budget, so it needs no band. */
 record Sum() implements Reduction {
   @Override
   public PartialAggregate reduce(List<Readings> zones, Metric metric, Interval focus) {

@@ -20,7 +20,7 @@ import java.util.function.Predicate;
 public record TopK(int k, int direction) implements BandedReduction {
   public static final int MAX_K = 100;
 
-  /** Of the allowed width: a close filter's reach, and the fence's room to move and tolerance. */
+  /** Of the allowed width: a close filter's reach, and the band's room to move and tolerance. */
   private static final double CLOSE = 0.42;
 
   private static final double MARGIN = 0.5;
@@ -67,7 +67,7 @@ public record TopK(int k, int direction) implements BandedReduction {
 
   /** Nobody roams on the leaders' side, since each of them is shown with its own interval. */
   @Override
-  public ExclusionBand fence(Interval lately, AllowedWidth allowance, Metric metric) {
+  public ExclusionBand band(Interval lately, AllowedWidth allowance, Metric metric) {
     double width = allowance.ticks();
     double tick = metric.tick();
     double edge = direction * (inner(lately) - MARGIN * width);

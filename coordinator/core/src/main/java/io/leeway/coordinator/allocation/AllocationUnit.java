@@ -37,7 +37,7 @@ public final class AllocationUnit {
     this.relative = relative;
   }
 
-  /** Slack that is large beside the value must not grow with it: one jump would take it all. */
+  /** Slack that is large beside the value is fixed, since as a share one jump could multiply it. */
   public HalfWidth reach(double ticksToUnits) {
     return HalfWidth.of(
         slack * ticksToUnits, magnitude * ticksToUnits, relative && slack < magnitude / 2);

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The filters for a result that only members near it can change. The rest may roam on their own
- * side of its fence, and so stay silent however they move.
+ * side of its band, and so stay silent however they move.
  */
 final class ExclusionFilters {
   private ExclusionFilters() {}
@@ -31,14 +31,14 @@ final class ExclusionFilters {
       return;
     }
     Interval level = new Interval(lately.middle(), lately.middle());
-    ExclusionBand fence =
-        reduction.fence(lately, term.allowance(level, metric, scope.members()), metric);
+    ExclusionBand band =
+        reduction.band(lately, term.allowance(level, metric, scope.members()), metric);
     for (Slice slice : own) {
       ZonePlanBuilder zone = zones.of(slice);
       for (int i = 0; i < slice.positions().size(); i++) {
         FilterConstraints limits = zone.limits(slice.positions().get(i), index);
         if (limits != null) {
-          apply(fence, limits);
+          apply(band, limits);
         }
       }
     }
@@ -51,21 +51,21 @@ final class ExclusionFilters {
     return middles.getCount() == 0 ? null : new Interval(middles.getMin(), middles.getMax());
   }
 
-  private static void apply(ExclusionBand fence, FilterConstraints limits) {
-    if (belongsBelow(fence, limits)) {
-      limits.side(1).stopAt(fence.bottom(), fence.tolerance());
+  private static void apply(ExclusionBand band, FilterConstraints limits) {
+    if (belongsBelow(band, limits)) {
+      limits.side(1).stopAt(band.bottom(), band.tolerance());
     } else {
-      limits.side(-1).stopAt(-fence.top(), fence.tolerance());
+      limits.side(-1).stopAt(-band.top(), band.tolerance());
     }
-    limits.closeReachAtMost(fence.close());
+    limits.closeReachAtMost(band.close());
   }
 
-  /** Within the fence either side will do, so a member keeps the one that needs no order. */
-  private static boolean belongsBelow(ExclusionBand fence, FilterConstraints limits) {
+  /** Within the band either side will do, so a member keeps the one that needs no order. */
+  private static boolean belongsBelow(ExclusionBand band, FilterConstraints limits) {
     long position = limits.reading();
-    if (position <= fence.bottom() || position >= fence.top()) {
-      return position <= fence.bottom();
+    if (position <= band.bottom() || position >= band.top()) {
+      return position <= band.bottom();
     }
-    return limits.side(1).inForce() - fence.bottom() <= fence.top() + limits.side(-1).inForce();
+    return limits.side(1).inForce() - band.bottom() <= band.top() + limits.side(-1).inForce();
   }
 }

@@ -12,7 +12,7 @@ public final class FilterConstraints {
 
   private static final double TOO_NARROW = 0.5;
 
-  /** A sum's errors of allocation average out over its members, but a leader's stands alone. */
+  /** Stricter, since one close filter that is too wide makes a whole max too wide. */
   private static final double TOO_WIDE_IF_CLOSE = 1.1;
 
   /** A ceiling is put this far of the way up to its band, so the band can fall without an order. */

@@ -34,13 +34,13 @@ public final class Planner {
 
   private static final int SPARE_ORDERS = 10;
 
-  static final int TERMS_PER_CHORE = 200;
-  static final int ZONES_PER_CHORE = 16;
+  static final int TERMS_PER_TASK = 200;
+  static final int ZONES_PER_TASK = 16;
 
   private final TermRegistry registry;
   private final Progress progress;
   private final SumAllocation sums;
-  private final TaskQueue chores;
+  private final TaskQueue tasks;
   private final Map<RelaySession, TokenBucket> orderBudgets = new HashMap<>();
   private long plannedBeatUs = Long.MIN_VALUE;
   private boolean replanned;
@@ -52,7 +52,7 @@ public final class Planner {
       Allocator allocator, TermRegistry registry, FailureListener failures, Progress progress) {
     this.progress = progress;
     this.registry = registry;
-    this.chores = new TaskQueue(failures);
+    this.tasks = new TaskQueue(failures);
     this.sums = new SumAllocation(allocator);
   }
 
@@ -63,8 +63,8 @@ public final class Planner {
   /** Plans if it is time to, and returns when to be called again. */
   public long poll(
       TimeFix now, Timetable timetable, Roster roster, Collection<OwnedZone> ownedZones) {
-    if (!chores.isEmpty()) {
-      chores.doNext();
+    if (!tasks.isEmpty()) {
+      tasks.doNext();
       return now.monotonicUs() + 1;
     }
     long earliestUs = now.time().earliestUs();
@@ -81,7 +81,7 @@ public final class Planner {
         plan(roster, ownedZones, timetable, now.monotonicUs());
       }
     }
-    if (!chores.isEmpty()) {
+    if (!tasks.isEmpty()) {
       return now.monotonicUs() + 1;
     }
     if (earliestUs < firstUs) {
@@ -101,20 +101,20 @@ public final class Planner {
         registry.terms().stream()
             .filter(term -> term.metricIn(roster) >= 0)
             .collect(Collectors.partitioningBy(term -> term.reduction() == Reduction.SUM));
-    chores.forEach(
-        requireNonNull(byBeingSum.get(false)), TERMS_PER_CHORE, term -> constrain(term, zones));
+    tasks.forEach(
+        requireNonNull(byBeingSum.get(false)), TERMS_PER_TASK, term -> constrain(term, zones));
     if (!sums.isPooled()
         || plansSinceChange < POOL_PLAN_BEATS
         || plansSinceChange % POOL_PLAN_BEATS == 0) {
-      sums.allocate(requireNonNull(byBeingSum.get(true)), zones, chores);
+      sums.allocate(requireNonNull(byBeingSum.get(true)), zones, tasks);
     }
     orderBudgets
         .keySet()
         .retainAll(
             zones.all().stream().map(ZonePlanBuilder::relaySession).collect(Collectors.toSet()));
-    chores.forEach(
+    tasks.forEach(
         zones.all(),
-        ZONES_PER_CHORE,
+        ZONES_PER_TASK,
         zone ->
             zone.sendOrders(
                 orderBudgets.computeIfAbsent(
@@ -127,8 +127,8 @@ public final class Planner {
     if (term.groups().isEmpty()) {
       return;
     }
-    if (term.reduction() instanceof BandedReduction fenced) {
-      ExclusionFilters.allocate(term, fenced, zones);
+    if (term.reduction() instanceof BandedReduction banded) {
+      ExclusionFilters.allocate(term, banded, zones);
     } else {
       ExtremeFilters.allocate(term, zones);
     }

@@ -25,7 +25,7 @@ public final class PricedPolicy implements WidthPolicy {
   private Map<LiveTerm, Double> prices = Map.of();
 
   @Override
-  public void share(List<WidthBudget> budgets, List<AllocationUnit> units, TaskQueue chores) {
+  public void share(List<WidthBudget> budgets, List<AllocationUnit> units, TaskQueue tasks) {
     units.forEach(unit -> unit.slack = unit.equalPart());
     // A budget with one unit is only a cap on it.
     List<WidthBudget> shared = budgets.stream().filter(budget -> budget.units.size() > 1).toList();
@@ -37,9 +37,9 @@ public final class PricedPolicy implements WidthPolicy {
       budget.price = prices.getOrDefault(budget.term, alone);
     }
     for (int round = 0; round < ROUNDS; round++) {
-      chores.then(() -> trade(shared, floors, units));
+      tasks.then(() -> trade(shared, floors, units));
     }
-    chores.then(
+    tasks.then(
         () -> {
           prices = new HashMap<>();
           shared.forEach(budget -> prices.put(budget.term, budget.price));

@@ -27,23 +27,23 @@ final class SumAllocation {
     return allocator.usesPools();
   }
 
-  void allocate(List<LiveTerm> sums, ZonePlanBuilders zones, TaskQueue chores) {
+  void allocate(List<LiveTerm> sums, ZonePlanBuilders zones, TaskQueue tasks) {
     List<WidthBudget> budgets = new ArrayList<>();
-    List<ZonePlanBuilder> drafts = zones.all();
-    chores.forEach(
+    List<ZonePlanBuilder> builders = zones.all();
+    tasks.forEach(
         sums,
-        Planner.TERMS_PER_CHORE,
+        Planner.TERMS_PER_TASK,
         term -> {
           WidthBudget budget = term.groups().isEmpty() ? null : budget(term, zones);
           if (budget != null) {
             budgets.add(budget);
           }
         });
-    chores.then(
+    tasks.then(
         () ->
             policy.share(
-                budgets, drafts.stream().flatMap(zone -> zone.units().stream()).toList(), chores));
-    chores.forEach(drafts, Planner.ZONES_PER_CHORE, allocator::grant);
+                budgets, builders.stream().flatMap(zone -> zone.units().stream()).toList(), tasks));
+    tasks.forEach(builders, Planner.ZONES_PER_TASK, allocator::grant);
   }
 
   private @Nullable WidthBudget budget(LiveTerm term, ZonePlanBuilders zones) {

@@ -8,10 +8,10 @@ import java.util.function.Consumer;
 
 /**
  * A plan cut into pieces of a few milliseconds, so that its coordinator can acknowledge writes,
- * pass on spikes and send heartbeats in between. What a chore adds is done before the chores after
+ * pass on spikes and send heartbeats in between. What a task adds is done before the tasks after
  * it, so the code that adds them reads in the order in which it runs.
  *
- * <p>A chore that throws is left out. An incomplete plan costs reports and probes, and cannot make
+ * <p>A task that throws is left out. An incomplete plan costs reports and probes, and cannot make
  * an answer wrong.
  */
 public final class TaskQueue {
@@ -24,8 +24,8 @@ public final class TaskQueue {
     this.failures = failures;
   }
 
-  void then(Runnable chore) {
-    added.add(() -> attempt(chore));
+  void then(Runnable task) {
+    added.add(() -> attempt(task));
   }
 
   <T> void forEach(List<T> items, int atOnce, Consumer<T> action) {
@@ -46,9 +46,9 @@ public final class TaskQueue {
     waiting.remove().run();
   }
 
-  private void attempt(Runnable chore) {
+  private void attempt(Runnable task) {
     try {
-      chore.run();
+      task.run();
     } catch (RuntimeException e) {
       failures.onFailure("planning filters", e);
     }

@@ -4,6 +4,6 @@ import java.util.List;
 
 /** A way to share overlapping budgets among their units. */
 public interface WidthPolicy {
-  /** Sets every unit's slack so that every budget fits, at once or by the chores that it adds. */
-  void share(List<WidthBudget> budgets, List<AllocationUnit> units, TaskQueue chores);
+  /** Sets every unit's slack so that every budget fits, at once or by the tasks that it adds. */
+  void share(List<WidthBudget> budgets, List<AllocationUnit> units, TaskQueue tasks);
 }

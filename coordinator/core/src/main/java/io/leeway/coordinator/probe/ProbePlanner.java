@@ -28,7 +28,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
 /**
- * Chooses what to probe when a term comes out too wide. Every coordinator sees the same finding and
+ * Chooses what to probe when a term comes out too wide. Every coordinator sees the same result and
  * narrows its own part, so none has to ask another. A probe costs at most one report for each
  * source and instant, and one for each of a limited number of sums: at worst, this is sampling.
  */

@@ -80,7 +80,7 @@ class LocalAggregatorTest {
 
   @Test
   void aTermThatThrowsCostsOnlyItself() {
-    // The session lacks the second metric, which a round would never allow.
+
     RosterScanner scanner = new RosterScanner(Progress.IGNORED);
     TermRegistry registry =
         new TermRegistry(

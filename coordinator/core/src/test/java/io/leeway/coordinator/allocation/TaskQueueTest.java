@@ -6,18 +6,18 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class ChoresTest {
+class TaskQueueTest {
   @Test
   void anItemThatThrowsIsLeftOutAndTheRestAreDone() {
     List<RuntimeException> failures = new ArrayList<>();
-    TaskQueue chores = new TaskQueue((work, failure) -> failures.add(failure));
+    TaskQueue tasks = new TaskQueue((work, failure) -> failures.add(failure));
     List<Integer> done = new ArrayList<>();
-    chores.forEach(List.of("1", "not a number", "3"), 10, item -> done.add(Integer.valueOf(item)));
-    chores.then(() -> done.add(Integer.valueOf("nor this")));
-    chores.then(() -> done.add(4));
+    tasks.forEach(List.of("1", "not a number", "3"), 10, item -> done.add(Integer.valueOf(item)));
+    tasks.then(() -> done.add(Integer.valueOf("nor this")));
+    tasks.then(() -> done.add(4));
 
-    while (!chores.isEmpty()) {
-      chores.doNext();
+    while (!tasks.isEmpty()) {
+      tasks.doNext();
     }
 
     assertThat(done).containsExactly(1, 3, 4);

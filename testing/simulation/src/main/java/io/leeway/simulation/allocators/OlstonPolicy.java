@@ -46,7 +46,7 @@ final class OlstonPolicy implements WidthPolicy {
   private int beats;
 
   @Override
-  public void share(List<WidthBudget> budgets, List<AllocationUnit> units, TaskQueue chores) {
+  public void share(List<WidthBudget> budgets, List<AllocationUnit> units, TaskQueue tasks) {
     boolean periodEnds = ++beats % PERIOD_BEATS == 0;
     Map<AllocationUnit, Double> burdens = new LinkedHashMap<>();
     Map<AllocationUnit, Integer> counted = new IdentityHashMap<>();
