@@ -26,7 +26,7 @@ bounded answers to a bystander's `every 450ms` query over ten beats, of 40, in t
 | relabel with long labels | 72 MiB into the log at once | 32 MiB | a budget in bytes as well as in commands |
 | send huge frames, or very many | 64 MiB and 64 million elements each, at any rate | the link is broken | a quota for each zone, charged before a frame is buffered |
 
-    mvn -pl leeway-simulation,leeway-server -am test -Dsurefire.failIfNoSpecifiedTests=false \
+    mvn -pl testing/simulation,coordinator/server -am test -Dsurefire.failIfNoSpecifiedTests=false \
         -Dtest='Hostile*,RelayQuotaTest,ContainedFailureTest,ApplicationFloodTest'
 
 ## Containing what validation misses

@@ -3,7 +3,7 @@
 **Problem.** A review ran a coordinator out of memory with 61 `explain` calls on a read token. We then read every endpoint for
 what it keeps and what it makes the two shared threads do, and wrote each finding as an attack in `HostileClient`.
 
-    mvn -Dquick -pl leeway-server -am verify -Dit.test=HostileClientIT -Dfailsafe.failIfNoSpecifiedTests=false
+    mvn -Dquick -pl coordinator/server -am verify -Dit.test=HostileClientIT -Dfailsafe.failIfNoSpecifiedTests=false
 
 It has 8,000 sources, TLS and tokens. A bystander must get every beat bounded, and no attack may add 32 MiB to the live heap.
 

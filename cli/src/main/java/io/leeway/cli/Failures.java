@@ -17,8 +17,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
 /**
  * Turns whatever a command throws into a message and an exit code.
  *
- * <p>An {@link IllegalArgumentException} is the user's mistake and an {@link IOException} is the
- * machine's trouble, so both are shown by their message alone. Only a bug earns a stack trace.
+ * <p>An {@link IllegalArgumentException} is the user's mistake and an {@link IOException} is a
+ * problem of the machine, so both are shown by their message alone. Only a bug is shown with a
+ * stack trace.
  */
 final class Failures {
   private Failures() {}

@@ -87,7 +87,7 @@ public final class Relay implements StateMachine, Link.Listener {
   }
 
   public void onDatagram(InetSocketAddress from, Datagram datagram) {
-    TimeFix now = time.now();
+    TimeFix now = time.read();
     if (assignment != null && !assignment.active() && datagram instanceof Report) {
       // The active relay contacts only enrolled sources, so any other must be told to look for it.
       port.send(from, new StandbyReply(datagram.source()));
@@ -142,7 +142,7 @@ public final class Relay implements StateMachine, Link.Listener {
 
   @Override
   public long poll() {
-    TimeFix now = time.now();
+    TimeFix now = time.read();
     long nowUs = clock.monotonicUs();
     if (uplink.hasTimedOut(nowUs)) {
       uplink.drop(nowUs);
@@ -241,7 +241,7 @@ public final class Relay implements StateMachine, Link.Listener {
       assignedOnThisLink = true;
       sendStateToNewCoordinator(next, nowUs);
     }
-    TimeFix now = time.now();
+    TimeFix now = time.read();
     if (takingOver && now != null) {
       // They report at the next beat anyway. The request only makes them send to this relay.
       long beatUs = next.timetable().beatAfter(now.time().earliestUs());
@@ -263,7 +263,7 @@ public final class Relay implements StateMachine, Link.Listener {
   }
 
   private void onSessionFrame(Session current, Frame frame) {
-    TimeFix now = time.now();
+    TimeFix now = time.read();
     if (frame instanceof PoolPlan plan) {
       current.digestBuilder().follow(plan);
     } else if (frame instanceof Probe probe) {

@@ -34,12 +34,12 @@ public final class Rate {
     this.longestStepUs = MICROSECONDS.convert(longestStep);
   }
 
-  public double perSecond(long nowUs, double total) {
-    return perSecond(nowUs, Map.of("", total));
+  public double update(long nowUs, double total) {
+    return update(nowUs, Map.of("", total));
   }
 
-  /** Takes each counter's total, by name. Returns NaN if the rate is unknown. */
-  public double perSecond(long nowUs, Map<?, Double> totals) {
+  /** Takes each counter's total, by name. Returns the rate per second, or NaN if it is unknown. */
+  public double update(long nowUs, Map<?, Double> totals) {
     boolean known = totals.values().stream().allMatch(Double::isFinite);
     Map<?, Double> current = known ? totals : Map.of();
     addStep(nowUs, risesTo(current));

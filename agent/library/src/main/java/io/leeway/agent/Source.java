@@ -140,7 +140,7 @@ public final class Source implements StateMachine {
 
   @Override
   public long poll() {
-    TimeFix now = time.now();
+    TimeFix now = time.read();
     if (now == null) {
       return pollHello();
     }
@@ -163,7 +163,7 @@ public final class Source implements StateMachine {
 
   private void obey(Order order) {
     time.onEcho(order.echo());
-    TimeFix now = time.now();
+    TimeFix now = time.read();
     if (now != null) {
       // Spread out, so that sources which started together do not all ask together.
       long delayUs =

@@ -19,7 +19,7 @@ record Selection(String metric, String meterName, Tags tags, @Nullable Rate rate
   /** NaN if no meter is selected, or any of them has no value. */
   double sample(MeterRegistry registry, long nowUs) {
     if (rate != null) {
-      return rate.perSecond(nowUs, measure(registry, Statistic.COUNT));
+      return rate.update(nowUs, measure(registry, Statistic.COUNT));
     }
     return measure(registry, Statistic.VALUE).values().stream()
         .reduce(Double::sum)

@@ -147,7 +147,8 @@ public final class ApplyCommand implements Callable<Integer> {
         String progress =
             "stopped at %s %s, after %d of %d changes; apply the file again to make the rest"
                 .formatted(step.getKey().kind(), step.getKey().name(), made, steps.size());
-        // The exit codes of a refusal say that nothing was changed.
+        // A refusal's exit code means that nothing was changed, which is untrue after the first
+        // step.
         if (made > 0 && e.kind() != LeewayException.Kind.UNAVAILABLE) {
           throw new CommandFailure(Exit.FAILED, e.getMessage() + "\n" + progress);
         }

@@ -35,7 +35,7 @@ import picocli.CommandLine.Parameters;
       "  leeway watch eu-egress --json | jq '.answer | select(.status == \"bounded\") | .hi'"
     })
 public final class WatchCommand implements Callable<Integer> {
-  /** A registered query has an answer by then, so a query with none deserves a word. */
+  /** A registered query has an answer by then, so the user is warned of any query that has none. */
   private static final Duration PATIENCE = Duration.ofSeconds(3);
 
   /** How often the queries are read again for their warnings, which change with the fleet. */

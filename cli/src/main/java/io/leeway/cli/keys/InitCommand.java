@@ -43,7 +43,7 @@ public final class InitCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     KeyFolder folder = new KeyFolder(root.toAbsolutePath().normalize());
     StarterConfig config = new StarterConfig(folder, hosts);
-    Authority authority = Authority.found(folder, hosts);
+    Authority authority = Authority.initialise(folder, hosts);
     PrintWriter out = spec.commandLine().getOut();
     out.printf(
         "Made %s. Give each machine only the parts named for it, at the same path.%n",

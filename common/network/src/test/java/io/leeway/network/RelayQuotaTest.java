@@ -39,7 +39,7 @@ class RelayQuotaTest implements Link.Listener {
   @BeforeEach
   void startACoordinatorsPort(@TempDir Path dir) throws IOException {
     keys = new KeyFolder(dir.resolve("keys"));
-    Authority authority = Authority.found(keys, List.of("127.0.0.1"));
+    Authority authority = Authority.initialise(keys, List.of("127.0.0.1"));
     authority.issueRelay("hostile", List.of());
     authority.issueRelay("honest", List.of());
     MachineRunner runner = loops.newRunner();

@@ -33,7 +33,10 @@ public final class Credentials {
 
   public static final String PROTOCOL = "TLSv1.3";
 
-  /** A resumed session shows no certificate, so it must not outlast a rotation. */
+  /**
+   * Certificates are not checked when a TLS session is resumed, so sessions must expire during a
+   * rotation.
+   */
   private static final int SESSION_TIMEOUT_S = 60;
 
   private final Path folder;

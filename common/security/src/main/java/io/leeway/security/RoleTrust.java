@@ -81,7 +81,10 @@ final class RoleTrust extends X509ExtendedTrustManager {
     checkServerTrusted(chain, type);
   }
 
-  /** Naming none spares the peer a hint that it has no use for, and that a rotation would date. */
+  /**
+   * Empty, since the peer has only one certificate to offer, and a list would be out of date after
+   * a rotation.
+   */
   @Override
   public X509Certificate[] getAcceptedIssuers() {
     return new X509Certificate[0];

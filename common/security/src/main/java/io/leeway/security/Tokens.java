@@ -53,7 +53,8 @@ public final class Tokens {
       byHash.put(parts.group(3), new Holder(parts.group(1), access));
     }
     if (byHash.isEmpty()) {
-      // More likely a file caught while it is being copied than a wish to lock everyone out.
+      // A file with no tokens was probably read while being copied. To accept it would lock
+      // everyone out.
       throw new IllegalArgumentException("it lists no token");
     }
     return new Tokens(byHash);

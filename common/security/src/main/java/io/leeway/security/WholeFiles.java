@@ -27,10 +27,10 @@ public final class WholeFiles {
   }
 
   /** Makes the folders above a file durably, or the file could be lost along with one of them. */
-  public static void makeWayFor(Path file) throws IOException {
+  public static void createParents(Path file) throws IOException {
     Path folder = folderOf(file);
     if (!Files.isDirectory(folder)) {
-      makeWayFor(folder);
+      createParents(folder);
       Files.createDirectories(folder);
       sync(folderOf(folder));
     }

@@ -13,7 +13,7 @@ import io.leeway.protocol.time.WallClock;
  * zones and its relays. To move them would make the others busier too.
  *
  * <p>Only a step of work that has been done can send one. So a coordinator that is paused or stuck
- * falls silent at once, as it would not if another thread spoke for it.
+ * falls silent at once, which it would not if a separate thread sent the heartbeats.
  */
 final class BusyHeartbeats implements Progress {
 

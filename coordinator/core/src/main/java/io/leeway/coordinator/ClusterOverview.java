@@ -32,7 +32,7 @@ public record ClusterOverview(
   public record CoordinatorStatus(CoordinatorEntry entry, boolean reachable) {}
 
   /**
-   * A zone at the last beat that has had its verdict.
+   * A zone at the last beat that has passed its deadline.
    *
    * @param owner null if no coordinator is active
    * @param silent the positions of the members that did not report

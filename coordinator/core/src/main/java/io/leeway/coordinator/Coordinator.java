@@ -65,7 +65,7 @@ import java.util.random.RandomGenerator;
  * Owns some zones, allocates their filters, and answers every query. It keeps nothing on disk: what
  * must last is in the catalog, and the rest is told again by the relays.
  *
- * <p>Each beat has two halves. Until the verdict it turns evidence into answers ({@link Rounds}).
+ * <p>Each beat has two halves. Until the deadline it turns evidence into answers ({@link Rounds}).
  * After it come the things that could cost an answer at any other time: moving zones, replacing
  * relays, and changing filters ({@link Planner}). Clients deal with its {@link CoordinatorApi}.
  */
@@ -91,9 +91,9 @@ public final class Coordinator implements StateMachine, Link.Listener {
   private final LeaseChangeTimer leaseChangeTimer;
   private final SpikeNotifier spikeNotifier;
   private final Planner planner;
-  private final StatisticsRequests inquiries;
+  private final StatisticsRequests statisticsRequests;
   private final CoordinatorApi coordinatorApi;
-  private long tidiedBeatUs = Long.MIN_VALUE;
+  private long maintainedBeatUs = Long.MIN_VALUE;
 
   public Coordinator(
       CoordinatorConfig config,
@@ -133,7 +133,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     this.leaseChangeTimer = new LeaseChangeTimer(replica);
     this.spikeNotifier = new SpikeNotifier(registry, answerListener);
     this.planner = new Planner(config.allocator(), registry, failures, busyHeartbeats);
-    this.inquiries = new StatisticsRequests(wiring, peers, random);
+    this.statisticsRequests = new StatisticsRequests(wiring, peers, random);
     this.coordinatorApi =
         new CoordinatorApi(
             config.id(),
@@ -146,7 +146,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
             registry,
             latestAnswers,
             rounds,
-            inquiries);
+            statisticsRequests);
   }
 
   public CoordinatorApi coordinatorApi() {
@@ -168,7 +168,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
         relayManager.onFrame(link, frame, now);
       }
     } else if (frame instanceof PeerHeartbeat heartbeat) {
-      // A clock on probation agrees with anyone, and would emerge from it with their blessing.
+      // After a step our time interval is so wide that it overlaps every peer's, and agreement
+      // would prove nothing. So compare the wall clock alone.
       peers.onHeartbeat(peer, heartbeat, wallClock.wallClockOnly());
     } else if (frame instanceof Partial partial) {
       rounds.onPartial(peer, partial, now);
@@ -176,10 +177,10 @@ public final class Coordinator implements StateMachine, Link.Listener {
       rounds.onRefresh(refresh, now);
     } else if (frame instanceof PeerSpikes peerSpikes) {
       notice(peerSpikes.spikes());
-    } else if (frame instanceof StatisticsRequest inquiry) {
-      inquiries.onInquiry(peer, inquiry, rounds.rosterInFocus(now), now);
-    } else if (frame instanceof StatisticsReply census) {
-      inquiries.onCensus(peer, census);
+    } else if (frame instanceof StatisticsRequest request) {
+      statisticsRequests.onRequest(peer, request, rounds.rosterInFocus(now), now);
+    } else if (frame instanceof StatisticsReply reply) {
+      statisticsRequests.onReply(peer, reply);
     }
     busyHeartbeats.onStep();
   }
@@ -199,24 +200,24 @@ public final class Coordinator implements StateMachine, Link.Listener {
         Math.min(
             nextUs, peers.poll(now, health.mayKeepZones(now.monotonicUs()), rounds::ownPartials));
     nextUs = Math.min(nextUs, rounds.poll(now));
-    maybeTidy(now);
+    maybeDoMaintenance(now);
     failover.poll(now);
     decisions.noteProblem(coordinatorApi.problem());
     Roster roster = rounds.rosterInFocus(now);
     nextUs = Math.min(nextUs, relayManager.poll(now, roster));
     nextUs = Math.min(nextUs, planner.poll(now, timetable(), roster, relayManager.ownedZones()));
     nextUs = Math.min(nextUs, leaseChangeTimer.poll(now));
-    nextUs = Math.min(nextUs, inquiries.poll(now.monotonicUs()));
+    nextUs = Math.min(nextUs, statisticsRequests.poll(now.monotonicUs()));
     return Math.min(nextUs, replica.poll(now.time().earliestUs()));
   }
 
-  /** Once a beat, just after its verdict. */
-  private void maybeTidy(TimeFix now) {
+  /** Once a beat, just after its deadline. */
+  private void maybeDoMaintenance(TimeFix now) {
     long beatUs = timetable().beatAtOrBefore(now.time().earliestUs());
-    if (beatUs == tidiedBeatUs || !Failover.isQuiet(now, timetable())) {
+    if (beatUs == maintainedBeatUs || !Failover.isQuiet(now, timetable())) {
       return;
     }
-    tidiedBeatUs = beatUs;
+    maintainedBeatUs = beatUs;
     coordinatorApi.onQuiet();
     maybeDeclareHeap();
     if (health.isHealthy()) {
@@ -268,7 +269,9 @@ public final class Coordinator implements StateMachine, Link.Listener {
     }
   }
 
-  /** Carries each part's news to the others, so that none need know more than it uses. */
+  /**
+   * Implements the parts' listeners and contexts, so that the parts need not refer to each other.
+   */
   private final class Wiring
       implements CatalogReplica.Observer, RelayManager.Listener, RoundContext {
     @Override

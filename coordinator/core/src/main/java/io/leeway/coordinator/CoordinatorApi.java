@@ -57,8 +57,8 @@ public final class CoordinatorApi {
   private final TermRegistry registry;
   private final LatestAnswers latestAnswers;
   private final Rounds rounds;
-  private final StatisticsRequests inquiries;
-  private final RefreshBudget freshBudget;
+  private final StatisticsRequests statisticsRequests;
+  private final RefreshBudget refreshBudget;
   private final Deque<Runnable> whenQuiet = new ArrayDeque<>();
 
   CoordinatorApi(
@@ -72,7 +72,7 @@ public final class CoordinatorApi {
       TermRegistry registry,
       LatestAnswers latestAnswers,
       Rounds rounds,
-      StatisticsRequests inquiries) {
+      StatisticsRequests statisticsRequests) {
     this.id = id;
     this.wallClock = wallClock;
     this.replica = replica;
@@ -83,8 +83,8 @@ public final class CoordinatorApi {
     this.registry = registry;
     this.latestAnswers = latestAnswers;
     this.rounds = rounds;
-    this.inquiries = inquiries;
-    this.freshBudget = new RefreshBudget(wallClock.read().monotonicUs());
+    this.statisticsRequests = statisticsRequests;
+    this.refreshBudget = new RefreshBudget(wallClock.read().monotonicUs());
   }
 
   public String id() {
@@ -92,7 +92,8 @@ public final class CoordinatorApi {
   }
 
   /**
-   * As far as it has been heard of. Read it after {@link #whenCurrent} to be sure of the latest.
+   * The local copy, which may be behind. Read it after {@link #whenCurrent} to be sure of the
+   * latest.
    */
   public Catalog catalog() {
     return replica.catalog();
@@ -142,7 +143,7 @@ public final class CoordinatorApi {
   }
 
   /**
-   * Has a query answered for an instant just ahead, through the audience.
+   * Has a query answered for an instant just ahead, through the answer listener.
    *
    * @return that instant, or nothing if there is no such query or fresh answers have cost too much
    */
@@ -152,7 +153,7 @@ public final class CoordinatorApi {
     Roster roster = rounds.rosterInFocus(now);
     if (query == null
         || !health.isHealthy()
-        || !freshBudget.tryTake(query.membersIn(roster), roster, now.monotonicUs())) {
+        || !refreshBudget.tryTake(query.membersIn(roster), roster, now.monotonicUs())) {
       return OptionalLong.empty();
     }
     Refresh refresh = new Refresh(rounds.freshInstantUs(now), queryId);
@@ -165,13 +166,13 @@ public final class CoordinatorApi {
    * Gathers what it takes to explain a query, and calls back once: with nothing if it is busy. The
    * probes come out of the budget for fresh answers, and without them older readings are used.
    */
-  public void canvass(Query query, Consumer<Optional<QueryStatistics>> done) {
+  public void gatherStatistics(Query query, Consumer<Optional<QueryStatistics>> done) {
     TimeFix now = wallClock.read();
     Roster roster = rounds.rosterInFocus(now);
-    inquiries.ask(
+    statisticsRequests.ask(
         query,
         roster,
-        members -> freshBudget.tryTake(members, roster, now.monotonicUs()),
+        members -> refreshBudget.tryTake(members, roster, now.monotonicUs()),
         now,
         done);
   }

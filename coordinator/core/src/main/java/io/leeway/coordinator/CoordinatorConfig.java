@@ -5,7 +5,7 @@ import io.leeway.protocol.datagram.Names;
 import io.leeway.protocol.time.ReportTimes;
 
 /**
- * Who a coordinator is.
+ * A coordinator's identity and settings.
  *
  * @param address where relays and other coordinators reach it, as host:port
  * @param httpAddress where clients reach it

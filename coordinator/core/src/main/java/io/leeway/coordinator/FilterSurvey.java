@@ -63,13 +63,13 @@ public record FilterSurvey(
       RosterScanner scanner,
       Map<Integer, RelaySession> relaySessions) {
     Term term = query.standing().query().expression().terms().get(0);
-    MemberSet scope = scanner.findMembers(term.selector(), roster);
+    MemberSet selected = scanner.findMembers(term.selector(), roster);
     int index = roster.metricIndex(term.metric());
     if (index < 0) {
-      return new FilterSurvey(coordinator, "", scope.members(), 0, List.of(), List.of());
+      return new FilterSurvey(coordinator, "", selected.members(), 0, List.of(), List.of());
     }
     List<Owned> zones = new ArrayList<>();
-    for (Slice slice : scope.slices()) {
+    for (Slice slice : selected.slices()) {
       RelaySession relaySession = relaySessions.get(slice.zone().number());
       if (relaySession != null && relaySession.matches(roster)) {
         zones.add(new Owned(relaySession, new SourceSet(index, slice.positions())));
@@ -80,7 +80,7 @@ public record FilterSurvey(
     return new FilterSurvey(
         coordinator,
         metric.unit(),
-        scope.members(),
+        selected.members(),
         owned,
         filters(zones, 1 + (owned - 1) / MAX_LISTED, metric.tick()),
         pools(zones, summed(query, term.metric(), roster), metric.tick()));

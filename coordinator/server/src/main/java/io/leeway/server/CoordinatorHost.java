@@ -72,7 +72,7 @@ public final class CoordinatorHost implements AutoCloseable {
     return api.endpoints();
   }
 
-  /** Stops without a word to anyone, as a crash would. */
+  /** Stops without notifying anyone, as a crash would. */
   @Override
   public synchronized void close() {
     while (!closers.isEmpty()) {

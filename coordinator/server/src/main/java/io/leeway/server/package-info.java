@@ -1,5 +1,5 @@
 /**
- * Runs the core's state machines for real: {@link io.leeway.relay.host.RelayHost} and {@link
- * io.leeway.server.CoordinatorHost} give them a thread, a clock and sockets.
+ * Runs a coordinator in a real process: {@link io.leeway.server.CoordinatorHost} gives it a thread,
+ * a clock and sockets.
  */
 package io.leeway.server;

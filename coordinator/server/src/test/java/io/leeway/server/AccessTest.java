@@ -133,7 +133,7 @@ class AccessTest {
     SocketFactory relay = callerWith(Credentials.open(folder, Role.RELAY));
     SocketFactory catalog = callerWith(Credentials.open(cluster.keys.catalog(), Role.CATALOG));
     Path foreign =
-        Authority.found(new KeyFolder(dir.resolve("foreign")), List.of())
+        Authority.initialise(new KeyFolder(dir.resolve("foreign")), List.of())
             .issueRelay("lon", List.of());
     Files.writeString(
         foreign.resolve(Credentials.AUTHORITY_FILE),

@@ -37,7 +37,7 @@ class ExternalZooKeeperTest {
   @Test
   void aSecuredClusterKeepsItsCatalogUnderItsChroot() throws Exception {
     KeyFolder keys = new KeyFolder(dir.resolve("keys"));
-    Authority.found(keys, List.of("127.0.0.1"));
+    Authority.initialise(keys, List.of("127.0.0.1"));
     ServerCnxnFactory stock = ServerCnxnFactory.createFactory(ANY_PORT, 60);
     stock.startup(new ZooKeeperServer(dir.toFile(), dir.toFile(), TICK_MS));
     String address = "127.0.0.1:" + stock.getLocalPort();

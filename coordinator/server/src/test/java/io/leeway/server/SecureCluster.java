@@ -50,7 +50,7 @@ final class SecureCluster implements AutoCloseable {
 
   SecureCluster(Path dir) throws IOException {
     keys = new KeyFolder(dir.resolve("keys"));
-    authority = Authority.found(keys, List.of("127.0.0.1"));
+    authority = Authority.initialise(keys, List.of("127.0.0.1"));
     authority.issueRelay(ZONE, List.of(new Pin("site", ZONE)));
     MemberConfig catalog =
         new MemberConfig(

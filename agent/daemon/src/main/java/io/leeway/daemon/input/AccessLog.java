@@ -34,9 +34,9 @@ final class AccessLog implements AutoCloseable {
    */
   double errorPercent(long nowUs, boolean serving) throws IOException {
     tail.read(nowUs, this::count);
-    double failed = failureRate.perSecond(nowUs, failures);
-    double all = responseRate.perSecond(nowUs, responses);
-    if (recentResponseRate.perSecond(nowUs, responses) == 0 && serving) {
+    double failed = failureRate.update(nowUs, failures);
+    double all = responseRate.update(nowUs, responses);
+    if (recentResponseRate.update(nowUs, responses) == 0 && serving) {
       throw new IOException(
           "requests are not showing in "
               + path

@@ -72,8 +72,8 @@ public final class HostInput implements Input {
 
   private void readCpu(Sample sample) throws IOException {
     List<String> ticks = rows("stat", "cpu ").get(0);
-    double busyRate = busy.perSecond(sample.atUs(), sum(ticks, BUSY_COLUMNS));
-    double idleRate = idle.perSecond(sample.atUs(), sum(ticks, IDLE_COLUMNS));
+    double busyRate = busy.update(sample.atUs(), sum(ticks, BUSY_COLUMNS));
+    double idleRate = idle.update(sample.atUs(), sum(ticks, IDLE_COLUMNS));
     sample.put(CPU, 100 * (busyRate / (busyRate + idleRate)));
   }
 
@@ -98,8 +98,8 @@ public final class HostInput implements Input {
     if (!sentBytes.keySet().containsAll(interfaces)) {
       throw new IOException("not all of " + interfaces + " exist: correct host.interfaces");
     }
-    sample.put(EGRESS, MEGABITS_PER_BYTE * sent.perSecond(sample.atUs(), sentBytes));
-    sample.put(INGRESS, MEGABITS_PER_BYTE * received.perSecond(sample.atUs(), receivedBytes));
+    sample.put(EGRESS, MEGABITS_PER_BYTE * sent.update(sample.atUs(), sentBytes));
+    sample.put(INGRESS, MEGABITS_PER_BYTE * received.update(sample.atUs(), receivedBytes));
   }
 
   private List<String> defaultRoutes() throws IOException {

@@ -53,10 +53,10 @@ public final class NginxInput implements Input {
     // nginx counts the agent's own requests and connection with the rest.
     ownRequests++;
     double served = Double.parseDouble(status.group(2)) - ownRequests;
-    sample.put(REQUESTS, requests.perSecond(sample.atUs(), served));
+    sample.put(REQUESTS, requests.update(sample.atUs(), served));
     sample.put(CONNECTIONS, Double.parseDouble(status.group(1)) - 1);
     if (log != null) {
-      boolean serving = recentRequests.perSecond(sample.atUs(), served) > 0;
+      boolean serving = recentRequests.update(sample.atUs(), served) > 0;
       sample.put(ERRORS, log.errorPercent(sample.atUs(), serving));
     }
   }

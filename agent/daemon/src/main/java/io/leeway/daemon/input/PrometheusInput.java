@@ -62,7 +62,7 @@ public final class PrometheusInput implements Input {
       } else if (rate == null) {
         sample.put(choice.metric(), values.values().stream().mapToDouble(value -> value).sum());
       } else {
-        sample.put(choice.metric(), rate.perSecond(sample.atUs(), values));
+        sample.put(choice.metric(), rate.update(sample.atUs(), values));
       }
     }
     if (!missing.isEmpty()) {

@@ -101,7 +101,7 @@ public final class StatsdInput implements Input {
             silent.add(name);
           } else {
             Rate rate = rates.computeIfAbsent(metric, first -> sampling.newRate());
-            sample.put(metric, rate.perSecond(sample.atUs(), total));
+            sample.put(metric, rate.update(sample.atUs(), total));
           }
         });
     if (!silent.isEmpty()) {

@@ -34,7 +34,9 @@ import java.util.LinkedHashMap;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
-/** The state that the log adds up to. Read it only on its coordinator's thread. */
+/**
+ * The state that results from applying the log in order. Read it only on its coordinator's thread.
+ */
 public final class Catalog {
   /** Durable data of every version since the first stays readable. */
   static final int FIRST_VERSION = 1;
@@ -157,7 +159,7 @@ public final class Catalog {
   }
 
   private Outcome apply(Command command, long stampUs) {
-    Effect occasion = Effect.of(revision, stampUs, settings.timetable());
+    Effect effect = Effect.of(revision, stampUs, settings.timetable());
     if (command instanceof PutQuery put) {
       return put(put, stampUs);
     } else if (command instanceof RestoreQueries backup) {
@@ -172,11 +174,11 @@ public final class Catalog {
     } else if (command instanceof CompleteLeaseChange complete) {
       return complete(complete);
     } else if (command instanceof DeclareMetric declare) {
-      return rosters.declare(declare.metric(), occasion);
+      return rosters.declare(declare.metric(), effect);
     } else if (command instanceof Retire retire) {
-      return rosters.retire(retire.sources(), occasion);
+      return rosters.retire(retire.sources(), effect);
     } else if (command instanceof Enrol enrol) {
-      return thenPlaceOrphans(rosters.enrol(enrol.zone(), enrol.members(), occasion), stampUs);
+      return thenPlaceOrphans(rosters.enrol(enrol.zone(), enrol.members(), effect), stampUs);
     } else if (command instanceof Announce announce) {
       return placement.announce(announce, revision);
     } else if (command instanceof DeclareHeap heap) {
@@ -237,7 +239,10 @@ public final class Catalog {
     return Outcome.done(revision);
   }
 
-  /** They fitted the limits once. None is answered until the restored roster counts. */
+  /**
+   * The limits are not checked again. No restored query is answered before the restored roster
+   * takes effect.
+   */
   private Outcome reinstate(RestoreQueries backup, long stampUs) {
     long sinceUs = Math.max(stampUs, rosters.latestStartUs());
     revision = Math.max(revision, backup.revision());

@@ -1,7 +1,7 @@
 package io.leeway.catalog.state;
 
 /**
- * The durable, totally ordered log that the catalog is a fold of, as one coordinator sees it.
+ * The durable, totally ordered log from which the catalog is built, as one coordinator sees it.
  * Entries are opaque here, and indexed 1, 2, 3 and so on with no gaps.
  *
  * <p>No method blocks. Each may be called while the log is out of reach, and then has no effect, or

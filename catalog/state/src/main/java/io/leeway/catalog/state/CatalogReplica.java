@@ -100,12 +100,12 @@ public final class CatalogReplica implements CatalogLog.Listener {
     return scanner;
   }
 
-  /** As far as it has been heard of, which may be behind. */
+  /** The local copy, which may lack the latest entries. */
   public Catalog catalog() {
     return catalog;
   }
 
-  /** Whether a confirmation that is late may only be queued behind entries that it is applying. */
+  /** Whether it has just applied slow entries, which would explain a late confirmation. */
   public boolean isCatchingUp(long nowUs) {
     return nowUs < busyUntilUs;
   }

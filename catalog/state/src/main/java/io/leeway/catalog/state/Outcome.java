@@ -28,12 +28,14 @@ public record Outcome(Kind kind, long revision, long effectiveUs, String problem
     return new Outcome(kind, 0, 0, problem);
   }
 
-  /** As it is remembered for retries. A problem can quote the command, and so be as long. */
+  /**
+   * The form that is kept for retries. The text is dropped, since it can be as long as the command.
+   */
   Outcome withoutProblem() {
     return new Outcome(kind, revision, effectiveUs, "");
   }
 
-  /** As it is told to a retry. */
+  /** The form that is returned to a retry. */
   Outcome recalled() {
     return kind == Kind.DONE
         ? this

@@ -161,7 +161,7 @@ public final class Placement {
     Map<String, Integer> loads = new TreeMap<>();
     (serving().isEmpty() ? active() : serving()).forEach(id -> loads.put(id, 0));
     if (!evenOut && new HashSet<>(loads.keySet()).containsAll(owners)) {
-      // As at nearly every enrolment, of which a new fleet has thousands.
+      // The usual case, which must be cheap: a new fleet makes thousands of enrolments.
       return;
     }
     List<Zone> orphans = new ArrayList<>();
@@ -217,7 +217,7 @@ public final class Placement {
     return true;
   }
 
-  /** One that is avoided only if all are. */
+  /** The least loaded coordinator. One that is being avoided is chosen only if all are. */
   private Map.Entry<String, Integer> lightest(Map<String, Integer> loads) {
     Comparator<Map.Entry<String, Integer>> avoidedLast =
         Comparator.comparing(load -> avoidedUntilUs.containsKey(load.getKey()));

@@ -20,8 +20,8 @@ final class PollingBudget {
   /** Reports a beat, on top of one for each source, so that a small fleet is not held back. */
   private static final int SPARE_REPORTS = 20_000;
 
-  /** Only saves work: a count is the same whatever was counted before, as on every replica. */
-  private final Map<Selector, MemberSet> scopes = new HashMap<>();
+  /** A cache. Counts do not depend on what is in it, so all replicas agree. */
+  private final Map<Selector, MemberSet> membersBySelector = new HashMap<>();
 
   private final RosterScanner scanner;
 
@@ -38,7 +38,7 @@ final class PollingBudget {
       Query query, Collection<Query> others, Roster roster, Timetable timetable) {
     Map<Selector, Integer> instants = new HashMap<>();
     others.forEach(other -> addInstants(other, timetable, instants));
-    scopes.keySet().retainAll(instants.keySet());
+    membersBySelector.keySet().retainAll(instants.keySet());
     long spent = reports(instants, roster);
     addInstants(query, timetable, instants);
     long total = reports(instants, roster);
@@ -71,10 +71,10 @@ final class PollingBudget {
   }
 
   private int countMembers(Selector selector, Roster roster) {
-    MemberSet known = scopes.getOrDefault(selector, MemberSet.NONE);
-    MemberSet scope =
+    MemberSet known = membersBySelector.getOrDefault(selector, MemberSet.NONE);
+    MemberSet selected =
         known.roster() == roster ? known : scanner.findMembers(selector, roster, known);
-    scopes.put(selector, scope);
-    return scope.members();
+    membersBySelector.put(selector, selected);
+    return selected.members();
   }
 }

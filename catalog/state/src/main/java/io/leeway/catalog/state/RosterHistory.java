@@ -81,19 +81,22 @@ public final class RosterHistory {
     return number == null ? null : latest().zone(number);
   }
 
-  Outcome declare(Metric metric, Effect occasion) {
+  Outcome declare(Metric metric, Effect effect) {
     List<Metric> metrics = latest().metrics();
     if (latest().metricIndex(metric.name()) < 0 && metrics.size() >= Roster.MAX_METRICS) {
       return Outcome.failed(Kind.INVALID, "at most " + Roster.MAX_METRICS + " metrics are allowed");
     }
     if (!metrics.contains(metric)) {
-      advance(latest().withMetric(occasion.revision(), metric), occasion);
+      advance(latest().withMetric(effect.revision(), metric), effect);
     }
-    return done(occasion);
+    return done(effect);
   }
 
-  /** A source that is enrolled in another zone stays there: it may be a twin, not a move. */
-  Outcome enrol(String name, List<Member> joining, Effect occasion) {
+  /**
+   * A source that is enrolled in another zone stays there: two servers may have been given the same
+   * id.
+   */
+  Outcome enrol(String name, List<Member> joining, Effect effect) {
     Zone zone = zoneNamed(name);
     int number = zone == null ? latest().zones().size() : zone.number();
     if (number >= Roster.MAX_ZONES) {
@@ -113,12 +116,12 @@ public final class RosterHistory {
     }
     if (changed) {
       zoneByName.put(name, number);
-      advance(latest().withZone(occasion.revision(), number, name, members.values()), occasion);
+      advance(latest().withZone(effect.revision(), number, name, members.values()), effect);
     }
-    return done(occasion);
+    return done(effect);
   }
 
-  Outcome retire(List<String> sources, Effect occasion) {
+  Outcome retire(List<String> sources, Effect effect) {
     SortedSet<Integer> affected = new TreeSet<>();
     sources.stream().map(zoneBySource::remove).filter(Objects::nonNull).forEach(affected::add);
     if (affected.isEmpty()) {
@@ -128,23 +131,23 @@ public final class RosterHistory {
       Zone zone = latest().zones().get(number);
       List<Member> staying =
           zone.members().stream().filter(member -> zoneBySource.containsKey(member.id())).toList();
-      advance(latest().withZone(occasion.revision(), number, zone.name(), staying), occasion);
+      advance(latest().withZone(effect.revision(), number, zone.name(), staying), effect);
     }
-    return done(occasion);
+    return done(effect);
   }
 
-  private void advance(Roster roster, Effect occasion) {
-    byStart.put(Math.max(occasion.beatUs(), byStart.lastKey()), roster);
+  private void advance(Roster roster, Effect effect) {
+    byStart.put(Math.max(effect.beatUs(), byStart.lastKey()), roster);
     if (byStart.size() > VERSIONS_KEPT) {
       byStart.pollFirstEntry();
     }
   }
 
-  private Outcome done(Effect occasion) {
-    return new Outcome(Kind.DONE, occasion.revision(), byStart.lastKey(), "");
+  private Outcome done(Effect effect) {
+    return new Outcome(Kind.DONE, effect.revision(), byStart.lastKey(), "");
   }
 
-  /** Whoever starts from a snapshot cannot answer for instants before its latest roster. */
+  /** Only the latest roster is written, so a reader cannot answer for instants before it starts. */
   void write(WireWriter out, RosterScanner scanner) {
     scanner.write(latest(), out.signed(byStart.lastKey()));
   }

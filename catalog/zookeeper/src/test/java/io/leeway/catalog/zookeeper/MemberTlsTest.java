@@ -36,7 +36,7 @@ class MemberTlsTest {
   @Test
   void onlyMembersAndCoordinatorsGetInAndARotationNeedsNoRestart() throws Exception {
     KeyFolder keys = new KeyFolder(dir.resolve("keys"));
-    Authority authority = Authority.found(keys, List.of("127.0.0.1"));
+    Authority authority = Authority.initialise(keys, List.of("127.0.0.1"));
     Credentials member = Credentials.open(keys.catalog(), Role.CATALOG);
     Credentials coordinator = Credentials.open(keys.coordinator(), Role.COORDINATOR);
     Credentials relay = Credentials.open(authority.issueRelay("ams", List.of()), Role.RELAY);

@@ -39,7 +39,7 @@ public record Count(Threshold threshold) implements BandedReduction {
   }
 
   @Override
-  public Predicate<Interval> blurring(Interval result, double allowed, Metric metric) {
+  public Predicate<Interval> worthProbing(Interval result, double allowed, Metric metric) {
     long divide = divide(metric);
     return member -> vote(member, divide).width() > 0;
   }
@@ -49,7 +49,7 @@ public record Count(Threshold threshold) implements BandedReduction {
    * crosses hides nothing until it has been told of its new side.
    */
   @Override
-  public ExclusionBand band(Interval lately, AllowedWidth allowance, Metric metric) {
+  public ExclusionBand band(Interval recent, AllowedWidth allowance, Metric metric) {
     long divide = divide(metric);
     Range gap = metric.range(new Interval(divide, divide));
     Range next = metric.range(new Interval(divide + 1, divide + 1));

@@ -47,9 +47,11 @@ public record Extreme(int direction) implements SelectiveReduction {
     return missing == 0 ? aggregate.value() : further(aggregate.value(), assumed);
   }
 
-  /** Only a member that might lie further out than the bound allows can be to blame. */
+  /**
+   * Only a member that might lie further out than the bound allows can make the result too wide.
+   */
   @Override
-  public Predicate<Interval> blurring(Interval result, double allowed, Metric metric) {
+  public Predicate<Interval> worthProbing(Interval result, double allowed, Metric metric) {
     return member ->
         (direction > 0 ? member.hi() - result.lo() : result.hi() - member.lo()) > allowed;
   }

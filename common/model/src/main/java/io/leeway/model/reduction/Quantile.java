@@ -13,7 +13,8 @@ import java.util.function.Predicate;
  * Takes the value of nearest rank: the ceil(q n)-th smallest, and at least the first.
  *
  * <p>The k-th smallest value lies between the k-th smallest of the intervals' lower ends and the
- * k-th smallest of their upper ends. So the two are counted apart, and nobody's name is needed.
+ * k-th smallest of their upper ends. So the two sets of ends are counted separately, without the
+ * members' names.
  */
 public record Quantile(BigDecimal q) implements BandedReduction {
   /** Of the allowed width. Two close reaches and the grid's rounding must fit in it. */
@@ -61,7 +62,7 @@ public record Quantile(BigDecimal q) implements BandedReduction {
 
   /** A result is never wider than the widest of the intervals that reach into it. */
   @Override
-  public Predicate<Interval> blurring(Interval result, double allowed, Metric metric) {
+  public Predicate<Interval> worthProbing(Interval result, double allowed, Metric metric) {
     double rounding = QuantileGrid.ROUNDING * allowed;
     return member ->
         member.width() > allowed - rounding
@@ -70,13 +71,13 @@ public record Quantile(BigDecimal q) implements BandedReduction {
   }
 
   @Override
-  public ExclusionBand band(Interval lately, AllowedWidth allowance, Metric metric) {
+  public ExclusionBand band(Interval recent, AllowedWidth allowance, Metric metric) {
     double width = allowance.ticks();
     double tick = metric.tick();
     HalfWidth close =
-        HalfWidth.of(CLOSE * width * tick, lately.middle() * tick, allowance.relative());
+        HalfWidth.of(CLOSE * width * tick, recent.middle() * tick, allowance.relative());
     return new ExclusionBand(
-        lately.lo() - MARGIN * width, lately.hi() + MARGIN * width, TOLERANCE * width, close);
+        recent.lo() - MARGIN * width, recent.hi() + MARGIN * width, TOLERANCE * width, close);
   }
 
   @Override

@@ -14,7 +14,7 @@ final class QuantileGrid {
 
   private static final int CELLS_IN_FOCUS = 4 << PRECISION_BITS;
 
-  /** The most that both ends together can lose, in a focus of twice some width, of that width. */
+  /** The most that rounding adds to a result, as a share of half the width of the focus. */
   static final double ROUNDING = 4.0 / CELLS_IN_FOCUS;
 
   private final long centre;

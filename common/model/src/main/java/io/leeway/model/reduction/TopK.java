@@ -28,23 +28,23 @@ public record TopK(int k, int direction) implements BandedReduction {
 
   @Override
   public PartialAggregate reduce(List<Readings> zones, Metric metric, Interval focus) {
-    Podium podium = new Podium();
+    BestSoFar bestSoFar = new BestSoFar();
     for (Readings zone : zones) {
       for (int member = 0; member < zone.size(); member++) {
-        podium.offer(zone.id(member), zone.value(member));
+        bestSoFar.offer(zone.id(member), zone.value(member));
       }
     }
-    return podium.leaders();
+    return bestSoFar.leaders();
   }
 
   @Override
   public PartialAggregate merge(PartialAggregate a, PartialAggregate b) {
-    Podium podium = new Podium();
+    BestSoFar bestSoFar = new BestSoFar();
     for (Leaders part : List.of((Leaders) a, (Leaders) b)) {
-      part.named().forEach(leader -> podium.offer(leader.source(), leader.value()));
-      podium.rest = Math.max(podium.rest, part.rest());
+      part.named().forEach(leader -> bestSoFar.offer(leader.source(), leader.value()));
+      bestSoFar.rest = Math.max(bestSoFar.rest, part.rest());
     }
-    return podium.leaders();
+    return bestSoFar.leaders();
   }
 
   /** A missing member may be beyond them all, and if few are named it may be the k-th itself. */
@@ -61,18 +61,18 @@ public record TopK(int k, int direction) implements BandedReduction {
   }
 
   @Override
-  public Predicate<Interval> blurring(Interval result, double allowed, Metric metric) {
+  public Predicate<Interval> worthProbing(Interval result, double allowed, Metric metric) {
     return member -> outer(member) - inner(result) > allowed;
   }
 
-  /** Nobody roams on the leaders' side, since each of them is shown with its own interval. */
+  /** No filter is loose on the leaders' side, since each leader is shown with its own interval. */
   @Override
-  public ExclusionBand band(Interval lately, AllowedWidth allowance, Metric metric) {
+  public ExclusionBand band(Interval recent, AllowedWidth allowance, Metric metric) {
     double width = allowance.ticks();
     double tick = metric.tick();
-    double edge = direction * (inner(lately) - MARGIN * width);
+    double edge = direction * (inner(recent) - MARGIN * width);
     HalfWidth close =
-        HalfWidth.of(CLOSE * width * tick, lately.middle() * tick, allowance.relative());
+        HalfWidth.of(CLOSE * width * tick, recent.middle() * tick, allowance.relative());
 
     return direction > 0
         ? new ExclusionBand(edge, (double) Ticks.LIMIT, TOLERANCE * width, close)
@@ -118,7 +118,7 @@ public record TopK(int k, int direction) implements BandedReduction {
   }
 
   /** The best k so far, in order. Of equals, the one that came first stays ahead. */
-  private final class Podium {
+  private final class BestSoFar {
     private final List<Leader> named = new ArrayList<>();
     private long rest = Long.MIN_VALUE;
 

@@ -30,7 +30,7 @@ public final class Grouping {
 
   private final Expression expression;
   private final RosterScanner scanner;
-  private final Map<Selector, MemberSet> scopes = new HashMap<>();
+  private final Map<Selector, MemberSet> membersBySelector = new HashMap<>();
   private Map<Slice, Set<SortedMap<String, String>>> bySlice = Map.of();
 
   public Grouping(Expression expression, RosterScanner scanner) {
@@ -44,11 +44,13 @@ public final class Grouping {
     bySlice = new HashMap<>();
     Set<SortedMap<String, String>> groups = new HashSet<>();
     for (Term term : expression.terms()) {
-      MemberSet scope =
+      MemberSet selected =
           scanner.findMembers(
-              term.selector(), roster, scopes.getOrDefault(term.selector(), MemberSet.NONE));
-      scopes.put(term.selector(), scope);
-      for (Slice slice : scanner.scan(scope.slices())) {
+              term.selector(),
+              roster,
+              membersBySelector.getOrDefault(term.selector(), MemberSet.NONE));
+      membersBySelector.put(term.selector(), selected);
+      for (Slice slice : scanner.scan(selected.slices())) {
         Set<SortedMap<String, String>> here =
             Objects.requireNonNullElseGet(known.get(slice), () -> groupsIn(slice));
         bySlice.put(slice, here);

@@ -138,10 +138,10 @@ public final class MemberSet {
       }
     }
 
-    void copy(MemberSet scope, int from, int to) {
-      slices.addAll(scope.slices.subList(from, to));
-      zoneNumbers.addElements(zoneNumbers.size(), scope.zoneNumbers, from, to - from);
-      sizes.addElements(sizes.size(), scope.sizes, from, to - from);
+    void copy(MemberSet source, int from, int to) {
+      slices.addAll(source.slices.subList(from, to));
+      zoneNumbers.addElements(zoneNumbers.size(), source.zoneNumbers, from, to - from);
+      sizes.addElements(sizes.size(), source.sizes, from, to - from);
     }
 
     MemberSet build(Roster roster) {

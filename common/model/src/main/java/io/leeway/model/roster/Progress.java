@@ -1,8 +1,8 @@
 package io.leeway.model.roster;
 
 /**
- * Is told of each small step of work that grows with the fleet or the queries. That is how a
- * coordinator goes on sending heartbeats while it is busy, and stops when it is stuck.
+ * Receives a call for each small step of work that grows with the fleet or the queries. That is how
+ * a coordinator goes on sending heartbeats while it is busy, and stops when it is stuck.
  */
 @FunctionalInterface
 public interface Progress {

@@ -28,8 +28,11 @@ public final class ClockSync {
     this.awakeSinceUs = clock.monotonicUs();
   }
 
-  /** The time now, or null until a round trip has been made since the start or the last step. */
-  public @Nullable TimeFix now() {
+  /**
+   * Reads the clocks, and notes any step or contradiction. Returns the time now, or null until a
+   * round trip has been made since the start or the last step.
+   */
+  public @Nullable TimeFix read() {
     TimeFix own = readWall();
     if (measured == null) {
       return null;
@@ -43,7 +46,7 @@ public final class ClockSync {
 
   /**
    * The reading of the monotonic clock since which it is known not to have halted. It stands still
-   * while a host sleeps, so earlier readings may be of earlier times than {@link #now} implies.
+   * while a host sleeps, so earlier readings may be of earlier times than {@link #read} implies.
    */
   public long awakeSinceUs() {
     return awakeSinceUs;

@@ -26,7 +26,7 @@ class TimekeeperTest {
 
     for (long absurdUs : new long[] {Long.MIN_VALUE, Long.MAX_VALUE}) {
       misled.onEcho(new Echo(clock.monotonicUs(), 0, new TimeInterval(absurdUs, absurdUs)));
-      assertThat(misled.now()).isNull();
+      assertThat(misled.read()).isNull();
     }
   }
 
@@ -36,7 +36,7 @@ class TimekeeperTest {
     Random random = new Random(seed);
     DriftingClock host = new DriftingClock();
     host.wallErrorUs = random.nextLong(-DECLARED_ERROR_US, DECLARED_ERROR_US);
-    ClockSync keeper =
+    ClockSync sync =
         new ClockSync(host, declared ? OptionalLong.of(DECLARED_ERROR_US) : OptionalLong.empty());
     List<Echo> sent = new ArrayList<>();
     for (int step = 0; step < 300; step++) {
@@ -47,15 +47,12 @@ class TimekeeperTest {
             host.wallErrorUs = random.nextBoolean() ? 0 : random.nextInt(-9, 9) * 3_600 * SECOND;
         case 2, 3 -> host.driftPpm = random.nextInt(-1, 2) * MAX_DRIFT_PPM;
         case 4, 5, 6 -> sent.add(answer(host, random));
-        case 7, 8 -> keeper.onEcho(answer(host, random));
+        case 7, 8 -> sync.onEcho(answer(host, random));
         case 9, 10 ->
-            sent.stream()
-                .skip(random.nextInt(sent.size() + 1))
-                .findFirst()
-                .ifPresent(keeper::onEcho);
+            sent.stream().skip(random.nextInt(sent.size() + 1)).findFirst().ifPresent(sync::onEcho);
         default -> host.pass(duration(random, 2 * SECOND));
       }
-      TimeFix now = keeper.now();
+      TimeFix now = sync.read();
       if (now != null) {
         assertThat(host.trueUs())
             .as("step %d", step)
@@ -83,48 +80,46 @@ class TimekeeperTest {
 
   @Example
   void knowsNothingUntilARoundTripAndThenIsAsSharpAsThat() {
-    ClockSync keeper = new ClockSync(clock, OptionalLong.empty());
-    assertThat(keeper.now()).isNull();
+    ClockSync sync = new ClockSync(clock, OptionalLong.empty());
+    assertThat(sync.read()).isNull();
 
-    roundTrip(keeper, 10_000);
-    assertThat(widthUs(keeper)).isBetween(10_000L, 10_020L);
+    roundTrip(sync, 10_000);
+    assertThat(widthUs(sync)).isBetween(10_000L, 10_020L);
 
-    roundTrip(keeper, 400);
-    roundTrip(keeper, 50_000);
-    assertThat(widthUs(keeper)).as("a slow round trip does not spoil a quick one").isLessThan(450);
+    roundTrip(sync, 400);
+    roundTrip(sync, 50_000);
+    assertThat(widthUs(sync)).as("a slow round trip does not spoil a quick one").isLessThan(450);
   }
 
   @Example
   void aDeclaredErrorSharpensASlowRoundTrip() {
-    ClockSync keeper = new ClockSync(clock, OptionalLong.of(DECLARED_ERROR_US));
-    roundTrip(keeper, 80_000);
+    ClockSync sync = new ClockSync(clock, OptionalLong.of(DECLARED_ERROR_US));
+    roundTrip(sync, 80_000);
 
-    assertThat(widthUs(keeper)).isLessThan(2 * DECLARED_ERROR_US + 100);
+    assertThat(widthUs(sync)).isLessThan(2 * DECLARED_ERROR_US + 100);
   }
 
   @Example
   void aWallClockOnceProvedWrongIsNotBelievedWhenDoubtGrowsToCoverIt() {
     clock.wallErrorUs = 5_000;
-    ClockSync keeper = new ClockSync(clock, OptionalLong.of(DECLARED_ERROR_US));
-    roundTrip(keeper, 400);
-    keeper.now();
+    ClockSync sync = new ClockSync(clock, OptionalLong.of(DECLARED_ERROR_US));
+    roundTrip(sync, 400);
+    sync.read();
     clock.pass(60 * SECOND);
 
-    assertThat(requireNonNull(keeper.now()).time().earliestUs())
-        .isLessThanOrEqualTo(clock.trueUs());
+    assertThat(requireNonNull(sync.read()).time().earliestUs()).isLessThanOrEqualTo(clock.trueUs());
   }
 
   @Example
   void aStepTooSmallForARoundTripToSeeIsDoubtedThroughItsProbation() {
-    ClockSync keeper = new ClockSync(clock, OptionalLong.of(DECLARED_ERROR_US));
-    roundTrip(keeper, 80_000);
+    ClockSync sync = new ClockSync(clock, OptionalLong.of(DECLARED_ERROR_US));
+    roundTrip(sync, 80_000);
     clock.wallErrorUs = 5_000;
-    assertThat(keeper.now()).isNull();
+    assertThat(sync.read()).isNull();
 
-    roundTrip(keeper, 80_000);
+    roundTrip(sync, 80_000);
     clock.pass(WallClock.PROBATION_US - SECOND);
-    assertThat(requireNonNull(keeper.now()).time().earliestUs())
-        .isLessThanOrEqualTo(clock.trueUs());
+    assertThat(requireNonNull(sync.read()).time().earliestUs()).isLessThanOrEqualTo(clock.trueUs());
   }
 
   /** Takes a question to the tier above, whose own clock is unsure and drifts too. */
@@ -153,15 +148,15 @@ class TimekeeperTest {
         .isBetween(known.monotonicBefore(instantUs), known.monotonicAfter(instantUs));
   }
 
-  private void roundTrip(ClockSync keeper, long lengthUs) {
+  private void roundTrip(ClockSync sync, long lengthUs) {
     long askedAtUs = clock.monotonicUs();
     clock.pass(lengthUs / 2);
     Echo echo = new Echo(askedAtUs, 0, new TimeInterval(clock.trueUs(), clock.trueUs()));
     clock.pass(lengthUs / 2);
-    keeper.onEcho(echo);
+    sync.onEcho(echo);
   }
 
-  private static long widthUs(ClockSync keeper) {
-    return requireNonNull(keeper.now()).time().widthUs();
+  private static long widthUs(ClockSync sync) {
+    return requireNonNull(sync.read()).time().widthUs();
   }
 }

@@ -20,7 +20,7 @@ import java.util.List;
 public final class Authority {
   private final KeyFolder folder;
 
-  /** The one that issues comes first. */
+  /** The first is the one that signs new certificates. */
   private List<CertifiedKey> generations;
 
   private Authority(KeyFolder folder, List<CertifiedKey> generations) {
@@ -29,7 +29,7 @@ public final class Authority {
   }
 
   /** Makes all that a catalog and coordinators on these hosts, and an administrator, need. */
-  public static Authority found(KeyFolder folder, List<String> hosts) throws IOException {
+  public static Authority initialise(KeyFolder folder, List<String> hosts) throws IOException {
     if (Files.exists(folder.authorityKey())) {
       throw new IOException(
           folder.root() + " has a cluster's keys already: use 'leeway keys', or another folder");
@@ -89,7 +89,7 @@ public final class Authority {
     return Tokens.parse(Files.readString(folder.tokens()));
   }
 
-  /** Takes a step for every certificate and every zone. */
+  /** Applies one step of a rotation to every certificate and every zone key. */
   public void rotateEverything(Rotation step) throws IOException {
     rotateCertificates(step);
     for (String zone : folder.zones()) {
@@ -100,7 +100,7 @@ public final class Authority {
     }
   }
 
-  /** Takes a step for a zone's key, and so for the key of each of its sources. */
+  /** Applies one step of a rotation to a zone's key, and so to the key of each of its sources. */
   public void rotateZone(String zone, Rotation step) throws IOException {
     List<KeyRing.Key> keys =
         step.apply(zoneKeys(zone).keys(), KeyRing.Key::generation, KeyRing.Key::random);
@@ -110,7 +110,7 @@ public final class Authority {
     }
   }
 
-  /** Takes a step for the authority's own key, and so for every certificate. */
+  /** Applies one step of a rotation to the authority's own key, and so to every certificate. */
   public void rotateCertificates(Rotation step) throws IOException {
     generations = step.apply(generations, Certificates::generationOf, Certificates::newAuthority);
     save();
@@ -152,12 +152,12 @@ public final class Authority {
 
   /** For what could not be made again from the other files, and so must outlast a loss of power. */
   private static void writeDurably(Path file, String text) throws IOException {
-    WholeFiles.makeWayFor(file);
+    WholeFiles.createParents(file);
     WholeFiles.writeDurably(file, text);
   }
 
   private static void write(Path file, String text) throws IOException {
-    WholeFiles.makeWayFor(file);
+    WholeFiles.createParents(file);
     WholeFiles.write(file, text);
   }
 }

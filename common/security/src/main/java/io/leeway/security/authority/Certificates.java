@@ -89,7 +89,10 @@ final class Certificates {
     }
   }
 
-  /** A relay may only call, so no client that knows nothing of roles can take it for a server. */
+  /**
+   * A relay's certificate is for client authentication only, so that an ordinary TLS client never
+   * accepts it from a server.
+   */
   private static ExtendedKeyUsage purposesOf(Role role) {
     return role == Role.RELAY
         ? new ExtendedKeyUsage(KeyPurposeId.id_kp_clientAuth)

@@ -168,7 +168,7 @@ class AuthorityTest {
   }
 
   private Authority found(String name) throws IOException {
-    return Authority.found(folder(name), List.of("127.0.0.1", "leeway.example"));
+    return Authority.initialise(folder(name), List.of("127.0.0.1", "leeway.example"));
   }
 
   private Credentials coordinator(String name) throws IOException {

@@ -64,7 +64,7 @@ class DurableKeysTest {
   }
 
   private Authority found() throws IOException {
-    return Authority.found(new KeyFolder(dir.resolve("keys")), List.of("127.0.0.1"));
+    return Authority.initialise(new KeyFolder(dir.resolve("keys")), List.of("127.0.0.1"));
   }
 
   private List<String> syncedBy(Work work) throws IOException {

@@ -80,7 +80,7 @@ final class SumAllocation {
   private void addUnits(ZonePlanBuilder zone, SourceSet group, List<AllocationUnit> units) {
     for (SourceSet part : allocator.divide(group)) {
       // There is no unit for members of which nothing is known yet.
-      AllocationUnit unit = zone.unit(part);
+      AllocationUnit unit = zone.findOrCreateUnit(part);
       if (unit != null) {
         units.add(unit);
       }

@@ -83,7 +83,7 @@ public final class ZonePlanBuilder {
   }
 
   /** Sums with the same members here share one unit. Null if nothing is known of any member. */
-  @Nullable AllocationUnit unit(SourceSet group) {
+  @Nullable AllocationUnit findOrCreateUnit(SourceSet group) {
     return units.computeIfAbsent(group, this::measure);
   }
 

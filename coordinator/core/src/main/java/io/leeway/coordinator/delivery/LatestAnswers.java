@@ -66,7 +66,10 @@ public final class LatestAnswers {
     }
   }
 
-  /** For one instant, an answer is replaced only by one that is worth more. */
+  /**
+   * For one instant, an answer is replaced only by one with a better status, a newer revision or
+   * fewer unknowns.
+   */
   private static boolean supersedes(Answer answer, Answer last) {
     if (answer.timestampUs() != last.timestampUs()) {
       return answer.timestampUs() > last.timestampUs();

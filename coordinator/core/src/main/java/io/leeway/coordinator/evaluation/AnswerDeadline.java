@@ -7,9 +7,9 @@ import java.util.function.BooleanSupplier;
 /**
  * When a beat's queries that have no bounded answer are answered with what there is.
  *
- * <p>News of a silent source must not wait. But if the cluster itself is late, with an election in
- * the catalog or a coordinator that has failed or is slow, then the last beat's answers are good
- * for a while yet. They are left standing through an overtime, in which the new ones usually come.
+ * <p>A silent source must be flagged at once. But if the cluster itself is late, with an election
+ * in the catalog or a coordinator that has failed or is slow, then the last beat's answers are good
+ * for a while yet. So the deadline gets an extension, during which the new ones usually come.
  */
 public final class AnswerDeadline {
 

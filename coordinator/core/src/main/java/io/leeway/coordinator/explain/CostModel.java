@@ -32,21 +32,22 @@ final class CostModel {
     this.answersPerBeat = answersPerBeat;
   }
 
-  Map<MeasuredMember, Double> reportsPerBeat(Collection<MeasuredGroup> crowds, Bound bound) {
+  Map<MeasuredMember, Double> reportsPerBeat(
+      Collection<MeasuredGroup> measuredGroups, Bound bound) {
     Map<MeasuredMember, Double> rates = new LinkedHashMap<>();
-    for (MeasuredGroup crowd : crowds) {
-      Range value = crowd.value();
+    for (MeasuredGroup group : measuredGroups) {
+      Range value = group.value();
       if (value == null) {
         continue;
       }
-      Expression expression = crowd.query().expression();
+      Expression expression = group.query().expression();
       Reduction reduction = expression.terms().get(0).reduction();
-      List<MeasuredMember> members = crowd.members(0);
+      List<MeasuredMember> members = group.members(0);
       double width = bound.allowedWidth(value);
       if (expression.isRatio()) {
-        RatioWidths widths = RatioWidths.of(bound, sizeOf(members), sizeOf(crowd.members(1)));
+        RatioWidths widths = RatioWidths.of(bound, sizeOf(members), sizeOf(group.members(1)));
         priceSum(members, widths.numerator(), rates);
-        priceSum(crowd.members(1), widths.denominator(), rates);
+        priceSum(group.members(1), widths.denominator(), rates);
       } else if (reduction == Reduction.SUM) {
         priceSum(
             members, width * (expression.aggregate() == Aggregate.AVG ? members.size() : 1), rates);

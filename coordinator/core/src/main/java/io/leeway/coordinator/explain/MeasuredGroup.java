@@ -45,7 +45,7 @@ final class MeasuredGroup {
         : find(0).estimate(query).range();
   }
 
-  /** Readings are as sharp as evidence gets, so whatever width they leave is the clocks'. */
+  /** Readings involve no filters, so any width that they leave comes from clock error. */
   double clockShare() {
     Range value = value();
     if (value == null || value.width() == 0) {

@@ -26,7 +26,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Every coordinator's census for one query. Once it is handed over, any one thread may use it. */
+/**
+ * What all the coordinators have measured of one query's members. Once it is handed over, any one
+ * thread may use it.
+ */
 public final class QueryStatistics {
   private static final List<Integer> LOOSER_BY = List.of(2, 5, 10);
   private static final int COSTLIEST = 10;
@@ -55,10 +58,10 @@ public final class QueryStatistics {
     return members;
   }
 
-  /** Positions mean nothing in another roster. */
-  void add(StatisticsReply census) {
-    if (census.rosterVersion() == roster.version()) {
-      for (Row row : census.rows()) {
+  /** A reply for another roster is ignored, since its positions refer to other sources. */
+  void add(StatisticsReply reply) {
+    if (reply.rosterVersion() == roster.version()) {
+      for (Row row : reply.rows()) {
         Zone zone = roster.zone(row.zone());
         boolean known =
             row.term() < terms().size()
@@ -66,14 +69,14 @@ public final class QueryStatistics {
         WireReader.require(
             known && zone != null && row.position() < zone.size(), "an unknown member");
       }
-      rows.addAll(census.rows());
+      rows.addAll(reply.rows());
     }
   }
 
   /** Slow for a large fleet, so not for the coordinator's thread. */
   public Explanation explain() {
-    Collection<MeasuredGroup> crowds = crowds();
-    Map<MeasuredMember, Double> rates = model.reportsPerBeat(crowds, query.bound());
+    Collection<MeasuredGroup> measuredGroups = measuredGroups();
+    Map<MeasuredMember, Double> rates = model.reportsPerBeat(measuredGroups, query.bound());
     int measured = (int) rows.stream().map(this::memberOf).map(Member::id).distinct().count();
     double scale = beatsPerS * members / Math.max(1, measured);
     List<Cost> costs = new ArrayList<>();
@@ -82,18 +85,20 @@ public final class QueryStatistics {
     for (int factor : query.aggregate() == Aggregate.COUNT ? List.<Integer>of() : LOOSER_BY) {
       Bound looser = query.bound().times(factor);
       costs.add(
-          new Cost(looser.toString(), scale * model.total(model.reportsPerBeat(crowds, looser))));
+          new Cost(
+              looser.toString(),
+              scale * model.total(model.reportsPerBeat(measuredGroups, looser))));
     }
     return new Explanation(
         query.toString(),
         members,
         measured,
-        query.expression().isGrouped() ? crowds.size() : null,
+        query.expression().isGrouped() ? measuredGroups.size() : null,
         members * answersPerBeat * beatsPerS,
         members * (answersPerBeat - 1) * beatsPerS,
         costs,
         costliest(rates),
-        crowds.stream().mapToDouble(MeasuredGroup::clockShare).max().orElse(0));
+        measuredGroups.stream().mapToDouble(MeasuredGroup::clockShare).max().orElse(0));
   }
 
   private List<Costly> costliest(Map<MeasuredMember, Double> rates) {
@@ -113,7 +118,7 @@ public final class QueryStatistics {
   }
 
   /** One for each group. */
-  private Collection<MeasuredGroup> crowds() {
+  private Collection<MeasuredGroup> measuredGroups() {
     Map<List<String>, MeasuredGroup> byLabels = new LinkedHashMap<>();
     for (Row row : rows) {
       Member member = memberOf(row);

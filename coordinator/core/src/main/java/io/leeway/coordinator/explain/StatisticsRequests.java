@@ -34,8 +34,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * Gathers the facts for explanations. Each coordinator knows only its own zones, so the one that
- * was asked has them all take a census. They probe first: of a metric that no query needs, a
- * coordinator has heard nothing since the session began.
+ * was asked asks them all to measure their members. They probe first: of a metric that no query
+ * needs, a coordinator has heard nothing since the session began.
  */
 public final class StatisticsRequests {
 
@@ -45,21 +45,21 @@ public final class StatisticsRequests {
   private record Asked(
       long deadlineUs,
       Set<String> awaited,
-      QueryStatistics canvass,
+      QueryStatistics statistics,
       Consumer<Optional<QueryStatistics>> done) {}
 
-  private record Owed(long dueAtUs, String to, StatisticsRequest inquiry, Roster roster) {}
+  private record Owed(long dueAtUs, String to, StatisticsRequest request, Roster roster) {}
 
-  private record Stake(int term, RelaySession relaySession, SourceSet group) {}
+  private record ZoneMembers(int term, RelaySession relaySession, SourceSet group) {}
 
-  private final RoundContext around;
+  private final RoundContext context;
   private final Peers peers;
   private final RandomGenerator random;
   private final Map<Long, Asked> asked = new LinkedHashMap<>();
   private final Deque<Owed> owed = new ArrayDeque<>();
 
-  public StatisticsRequests(RoundContext around, Peers peers, RandomGenerator random) {
-    this.around = around;
+  public StatisticsRequests(RoundContext context, Peers peers, RandomGenerator random) {
+    this.context = context;
     this.peers = peers;
     this.random = random;
   }
@@ -79,42 +79,42 @@ public final class StatisticsRequests {
       done.accept(Optional.empty());
       return;
     }
-    QueryStatistics canvass =
-        new QueryStatistics(query, roster, around.scanner(), timetable(), around.poolsSums());
-    StatisticsRequest inquiry =
-        new StatisticsRequest(random.nextLong(), query, mayProbe.test(canvass.members()));
+    QueryStatistics statistics =
+        new QueryStatistics(query, roster, context.scanner(), timetable(), context.poolsSums());
+    StatisticsRequest request =
+        new StatisticsRequest(random.nextLong(), query, mayProbe.test(statistics.members()));
     Set<String> awaited = new HashSet<>();
-    around.catalog().placement().coordinators().stream()
+    context.catalog().placement().coordinators().stream()
         .map(CoordinatorEntry::id)
         .filter(id -> peers.isInTouch(id, now.monotonicUs()))
         .forEach(awaited::add);
     asked.put(
-        inquiry.id(),
-        new Asked(now.monotonicUs() + AnswerTimes.EXPLAIN_WAIT_US, awaited, canvass, done));
-    peers.broadcast(inquiry);
-    onInquiry(around.self(), inquiry, roster, now);
+        request.id(),
+        new Asked(now.monotonicUs() + AnswerTimes.EXPLAIN_WAIT_US, awaited, statistics, done));
+    peers.broadcast(request);
+    onRequest(context.self(), request, roster, now);
   }
 
-  public void onInquiry(String asker, StatisticsRequest inquiry, Roster roster, TimeFix now) {
+  public void onRequest(String asker, StatisticsRequest request, Roster roster, TimeFix now) {
     if (owed.size() >= MAX_OWED) {
       return;
     }
-    owed.add(new Owed(now.monotonicUs() + AnswerTimes.EXPLAIN_PROBE_US, asker, inquiry, roster));
-    if (inquiry.probe()) {
+    owed.add(new Owed(now.monotonicUs() + AnswerTimes.EXPLAIN_PROBE_US, asker, request, roster));
+    if (request.probe()) {
       long beatUs =
           timetable().beatAtOrBefore(now.time().earliestUs() - AnswerTimes.EXPLAIN_REPORTS_US);
-      for (Stake stake : stakes(inquiry.query(), roster)) {
+      for (ZoneMembers members : ownedMembers(request.query(), roster)) {
         BitSet sources = new BitSet();
-        stake.group().sources().addTo(sources);
-        around.sendToRelay(stake.relaySession(), new Probe(beatUs, sources, List.of()));
+        members.group().sources().addTo(sources);
+        context.sendToRelay(members.relaySession(), new Probe(beatUs, sources, List.of()));
       }
     }
   }
 
-  public void onCensus(String sender, StatisticsReply census) {
-    Asked inquiry = asked.get(census.inquiry());
-    if (inquiry != null && inquiry.awaited().remove(sender)) {
-      inquiry.canvass().add(census);
+  public void onReply(String sender, StatisticsReply reply) {
+    Asked request = asked.get(reply.requestId());
+    if (request != null && request.awaited().remove(sender)) {
+      request.statistics().add(reply);
     }
   }
 
@@ -125,12 +125,12 @@ public final class StatisticsRequests {
     }
     long nextUs = owed.isEmpty() ? Long.MAX_VALUE : owed.element().dueAtUs();
     for (Iterator<Asked> each = asked.values().iterator(); each.hasNext(); ) {
-      Asked inquiry = each.next();
-      if (inquiry.awaited().isEmpty() || inquiry.deadlineUs() <= nowUs) {
+      Asked request = each.next();
+      if (request.awaited().isEmpty() || request.deadlineUs() <= nowUs) {
         each.remove();
-        inquiry.done().accept(Optional.of(inquiry.canvass()));
+        request.done().accept(Optional.of(request.statistics()));
       } else {
-        nextUs = Math.min(nextUs, inquiry.deadlineUs());
+        nextUs = Math.min(nextUs, request.deadlineUs());
       }
     }
     return nextUs;
@@ -138,43 +138,43 @@ public final class StatisticsRequests {
 
   private void reply(Owed debt) {
     List<Row> rows = new ArrayList<>();
-    for (Stake stake : stakes(debt.inquiry().query(), debt.roster())) {
-      int zone = stake.relaySession().zone().number();
-      for (int i = 0; i < stake.group().sources().size(); i++) {
-        int source = stake.group().sources().get(i);
-        Sample sample = stake.relaySession().last(source, stake.group().metric());
+    for (ZoneMembers members : ownedMembers(debt.request().query(), debt.roster())) {
+      int zone = members.relaySession().zone().number();
+      for (int i = 0; i < members.group().sources().size(); i++) {
+        int source = members.group().sources().get(i);
+        Sample sample = members.relaySession().last(source, members.group().metric());
         if (sample != null && Float.isFinite(sample.noise())) {
-          rows.add(new Row(stake.term(), zone, source, sample.reading(), sample.noise()));
+          rows.add(new Row(members.term(), zone, source, sample.reading(), sample.noise()));
         }
       }
     }
-    StatisticsReply census =
-        new StatisticsReply(debt.inquiry().id(), debt.roster().version(), rows);
-    if (debt.to().equals(around.self())) {
-      onCensus(debt.to(), census);
+    StatisticsReply reply = new StatisticsReply(debt.request().id(), debt.roster().version(), rows);
+    if (debt.to().equals(context.self())) {
+      onReply(debt.to(), reply);
     } else {
-      peers.send(debt.to(), census);
+      peers.send(debt.to(), reply);
     }
   }
 
   /** The members in each of this coordinator's zones, for each term. */
-  private List<Stake> stakes(Query query, Roster roster) {
-    List<Stake> stakes = new ArrayList<>();
+  private List<ZoneMembers> ownedMembers(Query query, Roster roster) {
+    List<ZoneMembers> ownedMembers = new ArrayList<>();
     List<Term> terms = query.expression().terms();
     for (int term = 0; term < terms.size(); term++) {
       int metric = roster.metricIndex(terms.get(term).metric());
       for (Slice slice :
-          around.scanner().findMembers(terms.get(term).selector(), roster).slices()) {
-        RelaySession relaySession = around.relaySessions().get(slice.zone().number());
+          context.scanner().findMembers(terms.get(term).selector(), roster).slices()) {
+        RelaySession relaySession = context.relaySessions().get(slice.zone().number());
         if (metric >= 0 && relaySession != null && relaySession.matches(roster)) {
-          stakes.add(new Stake(term, relaySession, new SourceSet(metric, slice.positions())));
+          ownedMembers.add(
+              new ZoneMembers(term, relaySession, new SourceSet(metric, slice.positions())));
         }
       }
     }
-    return stakes;
+    return ownedMembers;
   }
 
   private Timetable timetable() {
-    return around.catalog().settings().timetable();
+    return context.catalog().settings().timetable();
   }
 }

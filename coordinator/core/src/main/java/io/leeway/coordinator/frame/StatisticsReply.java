@@ -7,7 +7,7 @@ import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
 
 /** What one coordinator last heard of the members that an {@link StatisticsRequest} asked about. */
-public record StatisticsReply(long inquiry, long rosterVersion, List<Row> rows) implements Frame {
+public record StatisticsReply(long requestId, long rosterVersion, List<Row> rows) implements Frame {
   /**
    * One member, in ticks.
    *
@@ -27,7 +27,7 @@ public record StatisticsReply(long inquiry, long rosterVersion, List<Row> rows) 
 
   @Override
   public void write(WireWriter out) {
-    out.fixed64(inquiry).unsigned(rosterVersion).list(rows, Row::write);
+    out.fixed64(requestId).unsigned(rosterVersion).list(rows, Row::write);
   }
 
   static StatisticsReply read(WireReader in) {

@@ -82,7 +82,7 @@ public final class ProbePlanner {
             / (AnswerTimes.PROBE_PASSES - 1);
     if (term.reduction() instanceof SelectiveReduction selective) {
       Metric metric = roster.metrics().get(term.metricIn(roster));
-      probeEach(term, selective.blurring(merged, aim / AIM, metric));
+      probeEach(term, selective.worthProbing(merged, aim / AIM, metric));
       own.refocus(term, merged, nowUs);
     } else {
       narrowSum(term, own.summaryOf(term).value().width() * (1 - aim / merged.width()));
@@ -140,14 +140,14 @@ public final class ProbePlanner {
     }
   }
 
-  private void probeEach(LiveTerm term, Predicate<Interval> blurring) {
+  private void probeEach(LiveTerm term, Predicate<Interval> worthProbing) {
     forEachGroup(
         term,
         (zone, group) -> {
           for (int i = 0; i < group.sources().size(); i++) {
             int source = group.sources().get(i);
             Interval value = zone.value(source, group.metric());
-            if (value != null && !zone.isSharp(source) && blurring.test(value)) {
+            if (value != null && !zone.isSharp(source) && worthProbing.test(value)) {
               requestTo(zone).sources.set(source);
             }
           }

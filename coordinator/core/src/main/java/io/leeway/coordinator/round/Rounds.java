@@ -58,7 +58,7 @@ public final class Rounds {
         .forEach(round -> round.onSession(relaySession, now.monotonicUs()));
   }
 
-  /** Between beats a relay speaks only when polled, so it cannot fill the limit on instants. */
+  /** A digest opens no round between beats, so a relay cannot use up the limit on open rounds. */
   public void onDigest(RelaySession relaySession, Digest digest, TimeFix now) {
     long instantUs = digest.instantUs();
     Round round = timetable().isBeat(instantUs) ? open(instantUs, now) : rounds.get(instantUs);
@@ -83,7 +83,7 @@ public final class Rounds {
     return rounds.values().stream().map(Round::ownPartial).filter(Objects::nonNull).toList();
   }
 
-  /** The roster that relays should have: the present beat's until its verdict, then the next's. */
+  /** The roster that relays should have: the present beat's until its deadline, then the next's. */
   public Roster rosterInFocus(TimeFix now) {
     long beatUs = timetable().beatAtOrBefore(now.time().earliestUs());
     Round round = rounds.get(beatUs);
@@ -94,7 +94,7 @@ public final class Rounds {
     return Objects.requireNonNullElse(rosters.at(timetable().beatAfter(beatUs)), rosters.latest());
   }
 
-  /** Who was silent at the last beat that has had its verdict; everyone, if none has. */
+  /** Who was silent at the last beat that has passed its deadline; everyone, if none has. */
   public SilentSources silentSources() {
     for (Round round : rounds.descendingMap().values()) {
       if (round.hasHadDeadline()) {
@@ -143,7 +143,8 @@ public final class Rounds {
 
   private @Nullable Round open(long instantUs, TimeFix now) {
     Round round = rounds.get(instantUs);
-    // One opened on a peer's word, before a change of the lease was known here, lacks a verdict.
+    // A round that a peer's frame opened before we knew of a lease change was not taken for a beat,
+    // and has no deadline.
     boolean misjudged = round != null && !round.isBeat() && timetable().isBeat(instantUs);
     if ((round == null || misjudged) && isAlive(instantUs, now)) {
       Roster roster = context.catalog().rosters().at(instantUs);

@@ -44,7 +44,7 @@ public final class LiveQuery {
     this.grouping = registry.newGrouping(expression());
   }
 
-  /** Small, and no other query's while this one is in the book. */
+  /** Small, and no other query's while this one is registered. */
   public int number() {
     return number;
   }
@@ -59,7 +59,8 @@ public final class LiveQuery {
   }
 
   /**
-   * In a roster that the book has admitted, in order; nothing if suspended or they are too many.
+   * In a roster that the registry has admitted, in order; nothing if suspended or they are too
+   * many.
    */
   public Optional<List<LiveGroup>> groupsIn(Roster roster) {
     if (suspended) {
@@ -81,7 +82,7 @@ public final class LiveQuery {
     return Math.min(members, roster.sources());
   }
 
-  /** The revision must ask the same. */
+  /** The new revision must have the same expression. */
   void revise(StandingQuery revision) {
     standing = revision;
   }

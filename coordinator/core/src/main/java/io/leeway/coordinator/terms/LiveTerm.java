@@ -46,7 +46,7 @@ public final class LiveTerm extends ResolvedTerm {
     return strictest;
   }
 
-  /** A ratio may have the same term above and below. */
+  /** A ratio may have the same term as numerator and denominator. */
   void join(LiveGroup group) {
     if (groups.isEmpty() || groups.get(groups.size() - 1) != group) {
       groups.add(group);

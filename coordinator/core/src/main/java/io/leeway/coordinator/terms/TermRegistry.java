@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The standing queries, broken into terms so that identical expressions share their work. */
 public final class TermRegistry {
-  /** Those of the few beats that are worked on at once, and one that came to light late. */
+  /** Those of the few beats that are worked on at once, and one that was learned of late. */
   private static final int ROSTERS_KEPT = 4;
 
   private final Map<Term, LiveTerm> terms = new LinkedHashMap<>();
@@ -111,7 +111,9 @@ public final class TermRegistry {
     review();
   }
 
-  /** Now, or thousands of new queries would all have their members looked up at one beat. */
+  /**
+   * Resolves a new query's members at once. Otherwise thousands of searches could fall on one beat.
+   */
   public void findMembers(LiveQuery query) {
     rosters.values().stream()
         .max(Comparator.comparingLong(Roster::version))
@@ -130,7 +132,7 @@ public final class TermRegistry {
       followBudget(query);
       queries.put(standing.id(), query);
       byNumber.set(query.number(), query);
-      // Only now, so that a term that both need keeps its experience.
+      // The old query is released last, so that a term that both need keeps its statistics.
       if (old != null) {
         old.suspend();
       }

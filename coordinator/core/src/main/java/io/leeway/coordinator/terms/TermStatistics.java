@@ -19,7 +19,7 @@ public final class TermStatistics {
   private static final double FURTHEST_FOCUS = 0x1p42;
 
   /**
-   * A ring of the recent results' ends. Whole findings would live long enough to be costly to
+   * A ring of the recent results' ends. Whole results would live long enough to be costly to
    * collect.
    */
   private final long[] ends = new long[2 * BEATS_KEPT];
@@ -42,7 +42,7 @@ public final class TermStatistics {
     return latest;
   }
 
-  /** A later finding for the same instant replaces the earlier. */
+  /** A later result for the same instant replaces the earlier. */
   public void remember(TermResult termResult) {
     if (termResult.summary().reporting() == 0
         || (latest != null && latest.instantUs() > termResult.instantUs())) {
@@ -79,8 +79,8 @@ public final class TermStatistics {
   }
 
   /**
-   * Whether a beat's evidence was sharp enough. Only the first word counts, which is before any
-   * probe.
+   * Whether a beat's evidence was sharp enough. Only the first call for a beat counts, since it
+   * comes before any probe.
    */
   public void onWidth(long beatUs, boolean fitted) {
     if (beatUs > measuredUs) {

@@ -102,7 +102,7 @@ class TermResultTest {
 
     fleet.probe(
         asked.reduction() instanceof SelectiveReduction selective
-            ? selective.blurring(result, allowed, Sampled.METRIC)
+            ? selective.worthProbing(result, allowed, Sampled.METRIC)
             : member -> true);
     for (int pass = 0; pass < PASSES; pass++) {
       termResult = fleet.find(asked.reduction(), termResult.summary().value());

@@ -100,7 +100,7 @@ public final class HttpApi implements AutoCloseable {
   private final Meters meters;
   private final AnswerFeed feed;
   private volatile @Nullable Routes routes;
-  private @Nullable Authorizer gate;
+  private @Nullable Authorizer authorizer;
 
   /**
    * Starts the API's threads.
@@ -130,7 +130,7 @@ public final class HttpApi implements AutoCloseable {
       Authorizer guarded = new Authorizer(credentials.watchTokens());
       context.runOnContext(
           ignored -> vertx.setPeriodic(Authorizer.SWEEP_MS, timer -> guarded.sweep()));
-      gate = guarded;
+      authorizer = guarded;
     }
     HttpServer server =
         vertx
@@ -151,7 +151,7 @@ public final class HttpApi implements AutoCloseable {
     }
   }
 
-  /** Whom the coordinator tells its news. */
+  /** Receives the answers and notices of the coordinator. */
   public AnswerListener answerListener() {
     return feed;
   }
@@ -165,7 +165,7 @@ public final class HttpApi implements AutoCloseable {
       CoordinatorApi coordinatorApi, Executor coordinatorThread, TrafficMeter traffic) {
     CoordinatorGateway gateway =
         new CoordinatorGateway(coordinatorApi, coordinatorThread, vertx, loop, clock);
-    Routes table = new Routes(vertx, gate, connections, new FairQueue(WORKERS, loop), clock);
+    Routes table = new Routes(vertx, authorizer, connections, new FairQueue(WORKERS, loop), clock);
     new WatchEndpoints(gateway, streams, new FairQueue(1, loop), clock).addTo(table);
     QueryWarnings warnings = new QueryWarnings(gateway, table);
     new CatalogEndpoints(gateway, warnings).addTo(table);
@@ -178,7 +178,7 @@ public final class HttpApi implements AutoCloseable {
     new ScrapeEndpoints(gateway, meters, streams, clock).addTo(table);
     new PrometheusEndpoints(history, clock).addTo(table);
     Reply description = description();
-    table.add(HttpMethod.GET, "/v1/openapi.yaml", call -> Future.succeededFuture(description));
+    table.add(HttpMethod.GET, "/v1/openapi.yaml", request -> Future.succeededFuture(description));
     routes = table;
     Heartbeats heartbeats = new Heartbeats(gateway, streams, clock);
     vertx.setPeriodic(Heartbeats.INTERVAL_MS, timer -> heartbeats.beat());

@@ -31,7 +31,7 @@ public record Secrets(Optional<KeyFolder> folder) {
   /** Fills the folder, as {@code leeway init} would. */
   public void issue(List<String> hosts, List<Zone> zones) throws IOException {
     if (folder.isPresent()) {
-      Authority authority = Authority.found(folder.get(), hosts);
+      Authority authority = Authority.initialise(folder.get(), hosts);
       for (Zone zone : zones) {
         authority.issueRelay(zone.name(), List.of());
       }

@@ -125,7 +125,7 @@ final class Users {
     stage.trace().note("asks", host, "to explain", query);
     host.request(
         coordinatorApi ->
-            coordinatorApi.canvass(
+            coordinatorApi.gatherStatistics(
                 query,
                 canvass ->
                     stage.trace().note(host, "explains", canvass.map(QueryStatistics::explain))));

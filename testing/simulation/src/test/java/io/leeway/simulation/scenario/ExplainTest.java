@@ -69,7 +69,7 @@ class ExplainTest {
         .ownerOf("a")
         .request(
             coordinatorApi ->
-                coordinatorApi.canvass(
+                coordinatorApi.gatherStatistics(
                     Query.parse(query), canvass -> explained.add(canvass.orElseThrow().explain())));
     scene.run(SECOND_US);
     return explained.get(0);

@@ -46,23 +46,23 @@ public final class AnswerEndpoints {
 
   public void addTo(Routes routes) {
     routes.add(GET, "/v1/queries/:id/answer", this::answer);
-    routes.add(GET, "/v1/queries/:id/history", call -> history(call, routes));
+    routes.add(GET, "/v1/queries/:id/history", request -> history(request, routes));
   }
 
-  private Future<Reply> history(ApiRequest call, Routes routes) {
-    String id = call.id("query id");
-    long fromUs = call.allowing("from_us", "until_us", "limit", "label").whole("from_us", 0);
-    long untilUs = call.whole("until_us", Long.MAX_VALUE);
-    int limit = (int) Math.min(call.whole("limit", DEFAULT_POINTS), MAX_POINTS);
-    Map<String, String> track = Series.trackOf(id, labels(call));
+  private Future<Reply> history(ApiRequest request, Routes routes) {
+    String id = request.id("query id");
+    long fromUs = request.allowing("from_us", "until_us", "limit", "label").whole("from_us", 0);
+    long untilUs = request.whole("until_us", Long.MAX_VALUE);
+    int limit = (int) Math.min(request.whole("limit", DEFAULT_POINTS), MAX_POINTS);
+    Map<String, String> track = Series.trackOf(id, labels(request));
     Callable<Reply> lookUp =
         () -> Reply.json(new HistoryJson(id, history.between(track, fromUs, untilUs, limit)));
-    return gateway.requireQuery(id).compose(exists -> routes.offLoop(call, lookUp));
+    return gateway.requireQuery(id).compose(exists -> routes.offLoop(request, lookUp));
   }
 
-  private static Map<String, String> labels(ApiRequest call) {
+  private static Map<String, String> labels(ApiRequest request) {
     Map<String, String> labels = new HashMap<>();
-    for (String label : call.parameters("label")) {
+    for (String label : request.parameters("label")) {
       String[] nameAndValue = label.split("=", 2);
       if (nameAndValue.length < 2) {
         throw ApiException.badRequest("give each label of the group as label=NAME=VALUE");
@@ -72,9 +72,9 @@ public final class AnswerEndpoints {
     return labels;
   }
 
-  private Future<Reply> answer(ApiRequest call) {
-    String id = call.id("query id");
-    boolean fresh = call.allowing("fresh").flag("fresh");
+  private Future<Reply> answer(ApiRequest request) {
+    String id = request.id("query id");
+    boolean fresh = request.allowing("fresh").flag("fresh");
     return gateway
         .requireQuery(id)
         .compose(exists -> fresh ? fresh(id) : current(id))
@@ -103,7 +103,7 @@ public final class AnswerEndpoints {
     return new Refresh(instantUs, Snapshot.take(coordinatorApi, Set.of(id)));
   }
 
-  /** A coordinator that is in trouble sends the client on, as another may know better. */
+  /** An unhealthy coordinator refuses the request, so that the client tries another. */
   private static Answer usable(String id, Snapshot snapshot) {
     if (snapshot.answers().isEmpty()) {
       throw ApiException.noSuchQuery(id);

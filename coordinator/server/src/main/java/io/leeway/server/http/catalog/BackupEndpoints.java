@@ -51,23 +51,23 @@ public final class BackupEndpoints {
   }
 
   public void addTo(Routes routes) {
-    routes.add(GET, "/v1/backup", call -> saves.submit(call, () -> save(call, routes)));
+    routes.add(GET, "/v1/backup", request -> saves.submit(request, () -> save(request, routes)));
     routes.add(
         PUT,
         "/v1/backup",
-        call ->
-            call.stream(MAX_BODY_BYTES)
-                .compose(text -> routes.offLoop(call, () -> Restoration.of(text)))
-                .compose(restoration -> restore(call, restoration)));
+        request ->
+            request.stream(MAX_BODY_BYTES)
+                .compose(text -> routes.offLoop(request, () -> Restoration.of(text)))
+                .compose(restoration -> restore(request, restoration)));
   }
 
-  private Future<Reply> save(ApiRequest call, Routes routes) {
+  private Future<Reply> save(ApiRequest request, Routes routes) {
     return gateway
-        .readCostly(call, Backup::of)
-        .compose(copy -> routes.offLoop(call, () -> Reply.json(copy.get())));
+        .readCostly(request, Backup::of)
+        .compose(copy -> routes.offLoop(request, () -> Reply.json(copy.get())));
   }
 
-  private Future<Reply> restore(ApiRequest call, Restoration restoration) {
+  private Future<Reply> restore(ApiRequest request, Restoration restoration) {
     Backup backup = restoration.backup();
     int sources = backup.zones().stream().mapToInt(zone -> zone.sources().size()).sum();
     return gateway
@@ -75,7 +75,7 @@ public final class BackupEndpoints {
         .compose(
             present -> {
               requireAllInBackup(present, backup);
-              return write(call, restoration.commands());
+              return write(request, restoration.commands());
             })
         .map(Reply.json(new Restored(backup.metrics().size(), sources, backup.queries().size())));
   }
@@ -96,14 +96,14 @@ public final class BackupEndpoints {
   }
 
   /** Only commands of one kind go together, so that a kind that fails is followed by no other. */
-  private Future<?> write(ApiRequest call, List<Command> commands) {
+  private Future<?> write(ApiRequest request, List<Command> commands) {
     if (commands.isEmpty()) {
       return Future.succeededFuture();
     }
     Class<?> kind = commands.get(0).getClass();
     List<Command> next =
         commands.stream().limit(COMMANDS_AT_ONCE).takeWhile(kind::isInstance).toList();
-    return Future.all(next.stream().map(command -> gateway.write(call, command)).toList())
-        .compose(done -> write(call, commands.subList(next.size(), commands.size())));
+    return Future.all(next.stream().map(command -> gateway.write(request, command)).toList())
+        .compose(done -> write(request, commands.subList(next.size(), commands.size())));
   }
 }

@@ -62,24 +62,24 @@ public final class CatalogEndpoints {
   }
 
   public void addTo(Routes routes) {
-    routes.add(GET, "/v1/queries", call -> listQueries(call, routes));
+    routes.add(GET, "/v1/queries", request -> listQueries(request, routes));
     routes.add(GET, "/v1/queries/:id", this::getQuery);
     routes.add(PUT, "/v1/queries/:id", this::putQuery);
     routes.add(DELETE, "/v1/queries/:id", this::deleteQuery);
-    routes.add(GET, "/v1/metrics", call -> listMetrics());
+    routes.add(GET, "/v1/metrics", request -> listMetrics());
     routes.add(PUT, "/v1/metrics/:id", this::putMetric);
-    routes.add(GET, "/v1/settings", call -> getSettings());
+    routes.add(GET, "/v1/settings", request -> getSettings());
     routes.add(PUT, "/v1/settings", this::putSettings);
   }
 
-  private Future<Reply> listQueries(ApiRequest call, Routes routes) {
+  private Future<Reply> listQueries(ApiRequest request, Routes routes) {
     return gateway
-        .readCostly(call, catalog -> List.copyOf(catalog.queries().values()))
+        .readCostly(request, catalog -> List.copyOf(catalog.queries().values()))
         .compose(
             queries ->
                 warnings
                     .check()
-                    .compose(check -> routes.offLoop(call, () -> listing(queries, check))));
+                    .compose(check -> routes.offLoop(request, () -> listing(queries, check))));
   }
 
   private static Reply listing(List<StandingQuery> queries, LabelWarnings.Check check) {
@@ -90,31 +90,32 @@ public final class CatalogEndpoints {
     return Reply.json(Map.of("queries", listed));
   }
 
-  private Future<Reply> getQuery(ApiRequest call) {
+  private Future<Reply> getQuery(ApiRequest request) {
     return gateway
-        .requireQuery(call.id("query id"))
+        .requireQuery(request.id("query id"))
         .compose(
             standing ->
                 warnings
-                    .of(call, standing.query())
+                    .of(request, standing.query())
                     .map(found -> Reply.json(QueryJson.of(standing, found))));
   }
 
-  private Future<Reply> putQuery(ApiRequest call) {
-    String id = call.id("query id");
-    return call.body("query")
+  private Future<Reply> putQuery(ApiRequest request) {
+    String id = request.id("query id");
+    return request
+        .body("query")
         .map(body -> Query.parse(body.text("query")))
-        .compose(query -> awaitTurn(call, query.expression()).map(query))
+        .compose(query -> awaitTurn(request, query.expression()).map(query))
         .compose(
             query ->
                 gateway
-                    .write(call, new Command.PutQuery(id, query, call.owner()))
-                    .compose(done -> acknowledge(call, id, query, done.revision())));
+                    .write(request, new Command.PutQuery(id, query, request.owner()))
+                    .compose(done -> acknowledge(request, id, query, done.revision())));
   }
 
-  private Future<Reply> acknowledge(ApiRequest call, String id, Query query, long revision) {
+  private Future<Reply> acknowledge(ApiRequest request, String id, Query query, long revision) {
     return warnings
-        .of(call, query)
+        .of(request, query)
         .map(found -> Reply.json(new QueryJson(id, query.toString(), revision, found)));
   }
 
@@ -122,14 +123,14 @@ public final class CatalogEndpoints {
    * Every coordinator stops to find a new query's members and groups. Where that may take long, the
    * search is tried first as a costly question, which spaces such puts out by what they cost.
    */
-  private Future<?> awaitTurn(ApiRequest call, Expression expression) {
+  private Future<?> awaitTurn(ApiRequest request, Expression expression) {
     boolean hasPattern =
         expression.terms().stream()
             .flatMap(term -> term.selector().matchers().stream())
             .anyMatch(matcher -> matcher.instructions() > 0);
     return hasPattern || expression.isGrouped()
         ? gateway.askCostly(
-            call, coordinatorApi -> countMembers(coordinatorApi.catalog(), expression))
+            request, coordinatorApi -> countMembers(coordinatorApi.catalog(), expression))
         : Future.succeededFuture();
   }
 
@@ -140,10 +141,10 @@ public final class CatalogEndpoints {
     return catalog.countMembers(expression);
   }
 
-  private Future<Reply> deleteQuery(ApiRequest call) {
-    String id = call.id("query id");
+  private Future<Reply> deleteQuery(ApiRequest request) {
+    String id = request.id("query id");
     return gateway
-        .write(call, new Command.DeleteQuery(id))
+        .write(request, new Command.DeleteQuery(id))
         .map(done -> Reply.json(new Deletion(id, done.revision())));
   }
 
@@ -153,9 +154,10 @@ public final class CatalogEndpoints {
         .map(metrics -> Reply.json(Map.of("metrics", metrics)));
   }
 
-  private Future<Reply> putMetric(ApiRequest call) {
-    String name = call.id("metric name");
-    return call.body("unit", "min", "max", "resolution")
+  private Future<Reply> putMetric(ApiRequest request) {
+    String name = request.id("metric name");
+    return request
+        .body("unit", "min", "max", "resolution")
         .map(
             body ->
                 new Metric(
@@ -166,15 +168,16 @@ public final class CatalogEndpoints {
                     body.number("resolution")))
         .compose(
             metric ->
-                gateway.write(call, new Command.DeclareMetric(metric)).map(Reply.json(metric)));
+                gateway.write(request, new Command.DeclareMetric(metric)).map(Reply.json(metric)));
   }
 
   private Future<Reply> getSettings() {
     return gateway.read(Catalog::settings).map(settings -> Reply.json(SettingsJson.of(settings)));
   }
 
-  private Future<Reply> putSettings(ApiRequest call) {
-    return call.body("lease_ms", "retire_after_ms")
+  private Future<Reply> putSettings(ApiRequest request) {
+    return request
+        .body("lease_ms", "retire_after_ms")
         .map(
             body ->
                 new SettingsJson(body.whole("lease_ms"), body.whole("retire_after_ms"))
@@ -182,7 +185,7 @@ public final class CatalogEndpoints {
         .compose(
             settings ->
                 gateway
-                    .write(call, new Command.Configure(settings))
+                    .write(request, new Command.Configure(settings))
                     .map(Reply.json(SettingsJson.of(settings))));
   }
 }

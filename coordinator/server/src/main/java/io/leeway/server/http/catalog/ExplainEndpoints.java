@@ -43,43 +43,48 @@ public final class ExplainEndpoints {
     routes.add(
         POST,
         "/v1/explain",
-        call ->
-            call.body("query")
+        request ->
+            request
+                .body("query")
                 .map(body -> body.text("query"))
                 .compose(
                     text ->
-                        explanations.submit(call, () -> explain(call, Query.parse(text), routes))));
+                        explanations.submit(
+                            request, () -> explain(request, Query.parse(text), routes))));
   }
 
-  private Future<Reply> explain(ApiRequest call, Query query, Routes routes) {
-    return canvass(call, query)
-        .compose(canvass -> routes.offLoop(call, canvass::explain))
+  private Future<Reply> explain(ApiRequest request, Query query, Routes routes) {
+    return gatherStatistics(request, query)
+        .compose(gatherStatistics -> routes.offLoop(request, gatherStatistics::explain))
         .compose(
             explanation ->
                 gateway
-                    .askCostly(call, coordinatorApi -> coordinatorApi.quote(query, call.owner()))
-                    .compose(quote -> reply(call, query, explanation, quote)));
+                    .askCostly(
+                        request, coordinatorApi -> coordinatorApi.quote(query, request.owner()))
+                    .compose(quote -> reply(request, query, explanation, quote)));
   }
 
-  private Future<Reply> reply(ApiRequest call, Query query, Explanation explanation, Quote quote) {
+  private Future<Reply> reply(
+      ApiRequest request, Query query, Explanation explanation, Quote quote) {
     return warnings
-        .of(call, query)
+        .of(request, query)
         .map(found -> Reply.json(new ExplanationJson(explanation, quote, found)));
   }
 
   /** What could not be registered is refused in the same words. */
-  private Future<QueryStatistics> canvass(ApiRequest call, Query query) {
+  private Future<QueryStatistics> gatherStatistics(ApiRequest request, Query query) {
     return gateway
-        .readCostly(call, catalog -> Optional.ofNullable(catalog.problemWith(query.expression())))
+        .readCostly(
+            request, catalog -> Optional.ofNullable(catalog.problemWith(query.expression())))
         .compose(
             problem ->
                 problem.isEmpty()
                     ? gateway.<Optional<QueryStatistics>>visit(
-                        (coordinatorApi, reply) -> coordinatorApi.canvass(query, reply))
+                        (coordinatorApi, reply) -> coordinatorApi.gatherStatistics(query, reply))
                     : Future.failedFuture(ApiException.badRequest(problem.get())))
         .map(
-            canvass ->
-                canvass.orElseThrow(
+            gatherStatistics ->
+                gatherStatistics.orElseThrow(
                     () -> ApiException.unavailable("too many explanations are under way")));
   }
 }

@@ -31,9 +31,9 @@ public final class QueryWarnings {
    * For a query that the catalog admits. It has none if the coordinator is too busy to check, since
    * a write that was made must not be reported as failed.
    */
-  Future<List<String>> of(ApiRequest call, Query query) {
+  Future<List<String>> of(ApiRequest request, Query query) {
     return check()
-        .compose(check -> routes.offLoop(call, () -> check.of(query.expression())))
+        .compose(check -> routes.offLoop(request, () -> check.of(query.expression())))
         .otherwise(List.of());
   }
 }

@@ -44,28 +44,28 @@ public final class ClusterEndpoints {
   }
 
   public void addTo(Routes routes) {
-    routes.add(GET, "/v1/status", call -> status());
-    routes.add(GET, "/v1/sources", call -> listSources(call, routes));
+    routes.add(GET, "/v1/status", request -> status());
+    routes.add(GET, "/v1/sources", request -> listSources(request, routes));
     routes.add(DELETE, "/v1/sources/:id", this::retire);
-    routes.add(PUT, "/v1/coordinators/:id/drain", call -> drain(call, true));
-    routes.add(DELETE, "/v1/coordinators/:id/drain", call -> drain(call, false));
+    routes.add(PUT, "/v1/coordinators/:id/drain", request -> drain(request, true));
+    routes.add(DELETE, "/v1/coordinators/:id/drain", request -> drain(request, false));
     routes.add(DELETE, "/v1/coordinators/:id", this::forget);
-    routes.add(GET, "/healthz", call -> liveness());
-    routes.add(GET, "/readyz", call -> readiness());
+    routes.add(GET, "/healthz", request -> liveness());
+    routes.add(GET, "/readyz", request -> readiness());
   }
 
   private Future<Reply> status() {
     return gateway.overview().map(overview -> Reply.json(StatusJson.of(overview, clock.nowUs())));
   }
 
-  private Future<Reply> listSources(ApiRequest call, Routes routes) {
-    boolean silentOnly = call.allowing("silent", "zone", "limit").flag("silent");
-    String zone = call.parameter("zone");
-    long limit = Math.min(call.whole("limit", DEFAULT_SOURCES), MAX_SOURCES);
+  private Future<Reply> listSources(ApiRequest request, Routes routes) {
+    boolean silentOnly = request.allowing("silent", "zone", "limit").flag("silent");
+    String zone = request.parameter("zone");
+    long limit = Math.min(request.whole("limit", DEFAULT_SOURCES), MAX_SOURCES);
     return gateway
         .overview()
         .compose(
-            seen -> routes.offLoop(call, () -> Reply.json(page(seen, silentOnly, zone, limit))));
+            seen -> routes.offLoop(request, () -> Reply.json(page(seen, silentOnly, zone, limit))));
   }
 
   private static SourcePage page(
@@ -86,23 +86,23 @@ public final class ClusterEndpoints {
     return new SourcePage(total, sources);
   }
 
-  private Future<Reply> retire(ApiRequest call) {
-    String id = call.id("source id");
+  private Future<Reply> retire(ApiRequest request) {
+    String id = request.id("source id");
     return gateway
-        .write(call, new Command.Retire(List.of(id)))
+        .write(request, new Command.Retire(List.of(id)))
         .map(done -> Reply.json(new Retirement(id, done.effectiveUs())));
   }
 
-  private Future<Reply> drain(ApiRequest call, boolean draining) {
-    String id = call.id("coordinator id");
+  private Future<Reply> drain(ApiRequest request, boolean draining) {
+    String id = request.id("coordinator id");
     return gateway
-        .write(call, new Command.Drain(id, draining))
+        .write(request, new Command.Drain(id, draining))
         .map(Reply.json(new Draining(id, draining)));
   }
 
-  private Future<Reply> forget(ApiRequest call) {
-    String id = call.id("coordinator id");
-    return gateway.write(call, new Command.Forget(id)).map(Reply.json(Map.of("id", id)));
+  private Future<Reply> forget(ApiRequest request) {
+    String id = request.id("coordinator id");
+    return gateway.write(request, new Command.Forget(id)).map(Reply.json(Map.of("id", id)));
   }
 
   /** Answered whenever both threads run. Restarting would cure no other trouble. */

@@ -39,15 +39,16 @@ public final class ConsoleEndpoints {
   }
 
   public void addTo(Routes routes) {
-    routes.add(GET, "/v1/unbounded", call -> unbounded(call, routes));
-    routes.add(GET, "/v1/traffic", call -> gateway.askCostly(call, this::traffic).map(Reply::json));
+    routes.add(GET, "/v1/unbounded", request -> unbounded(request, routes));
+    routes.add(
+        GET, "/v1/traffic", request -> gateway.askCostly(request, this::traffic).map(Reply::json));
     routes.add(GET, "/v1/queries/:id/filters", this::filters);
   }
 
-  private Future<Reply> unbounded(ApiRequest call, Routes routes) {
+  private Future<Reply> unbounded(ApiRequest request, Routes routes) {
     return gateway
         .snapshot(Set.of())
-        .compose(all -> routes.offLoop(call, () -> Reply.json(Unbounded.among(all.answers()))));
+        .compose(all -> routes.offLoop(request, () -> Reply.json(Unbounded.among(all.answers()))));
   }
 
   private static List<String> idsOf(List<Answer> answers, Status status) {
@@ -70,10 +71,10 @@ public final class ConsoleEndpoints {
         meter.total(Counter.COORDINATOR_BYTES));
   }
 
-  private Future<Reply> filters(ApiRequest call) {
-    String id = call.id("query id");
+  private Future<Reply> filters(ApiRequest request) {
+    String id = request.id("query id");
     return gateway
-        .askCostly(call, coordinatorApi -> coordinatorApi.surveyFilters(id))
+        .askCostly(request, coordinatorApi -> coordinatorApi.surveyFilters(id))
         .map(survey -> Reply.json(survey.orElseThrow(() -> ApiException.noSuchQuery(id))));
   }
 }

@@ -37,20 +37,22 @@ public final class ConsoleFiles {
   private ConsoleFiles() {}
 
   public static void addTo(Routes routes) {
-    routes.add(GET, "/", call -> serve(call, "index.html", routes));
-    routes.add(GET, "/console/:file", call -> serve(call, call.pathPart("file"), routes));
+    routes.add(GET, "/", request -> serve(request, "index.html", routes));
+    routes.add(GET, "/console/:file", request -> serve(request, request.pathPart("file"), routes));
     routes.add(
         GET,
         "/console/:folder/:file",
-        call -> serve(call, call.pathPart("folder") + "/" + call.pathPart("file"), routes));
+        request ->
+            serve(request, request.pathPart("folder") + "/" + request.pathPart("file"), routes));
   }
 
-  private static Future<Reply> serve(ApiRequest call, String name, Routes routes) {
-    call.response()
+  private static Future<Reply> serve(ApiRequest request, String name, Routes routes) {
+    request
+        .response()
         .putHeader("Content-Security-Policy", POLICY)
         .putHeader("X-Content-Type-Options", "nosniff")
         .putHeader("Referrer-Policy", "no-referrer");
-    return routes.offLoop(call, () -> read(name));
+    return routes.offLoop(request, () -> read(name));
   }
 
   private static Reply read(String name) throws IOException {

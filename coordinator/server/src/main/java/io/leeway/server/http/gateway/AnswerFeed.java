@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** Carries the coordinator's news to another thread, where the work on it is done. */
+/** Hands the coordinator's answers, notices and deletions to listeners on another thread. */
 public final class AnswerFeed implements AnswerListener {
   /** Four beats of 50,000 answers, by when the first of them have long expired. */
   public static final int MAX_BACKLOG = 200_000;
@@ -21,9 +21,9 @@ public final class AnswerFeed implements AnswerListener {
   private boolean dropping;
 
   /**
-   * Each piece of news goes to the followers in their order.
+   * Each event goes to the followers in their order.
    *
-   * @param onGap runs on the loop in place of news that was dropped because the loop fell behind
+   * @param onGap runs on the loop in place of events that were dropped because the loop fell behind
    */
   public AnswerFeed(Executor loop, List<AnswerListener> followers, Runnable onGap) {
     this.loop = loop;

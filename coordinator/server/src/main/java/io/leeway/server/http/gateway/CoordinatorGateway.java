@@ -77,11 +77,11 @@ public final class CoordinatorGateway {
    * Asks a question whose cost grows with the cluster or with the request. Such questions are put
    * one at a time, and after each the thread is left alone for a multiple of the time that it took.
    */
-  public <T> Future<T> askCostly(ApiRequest call, Function<CoordinatorApi, T> question) {
+  public <T> Future<T> askCostly(ApiRequest request, Function<CoordinatorApi, T> question) {
     Promise<T> answer = Promise.promise();
     costlyQuestions
         .submit(
-            call,
+            request,
             () ->
                 ask(coordinatorApi -> timed(coordinatorApi, question))
                     .compose(
@@ -94,10 +94,11 @@ public final class CoordinatorGateway {
   }
 
   /** Like {@link #read}, for a question that is costly. */
-  public <T> Future<T> readCostly(ApiRequest call, Function<Catalog, T> question) {
+  public <T> Future<T> readCostly(ApiRequest request, Function<Catalog, T> question) {
     return read(Catalog::revision)
         .compose(
-            current -> askCostly(call, coordinatorApi -> question.apply(coordinatorApi.catalog())));
+            current ->
+                askCostly(request, coordinatorApi -> question.apply(coordinatorApi.catalog())));
   }
 
   public Future<ClusterOverview> overview() {
@@ -136,8 +137,8 @@ public final class CoordinatorGateway {
   }
 
   /** Succeeds only if the command is done and durable. */
-  public Future<Outcome> write(ApiRequest call, Command command) {
-    String key = keyOf(call.idempotencyKey(), command);
+  public Future<Outcome> write(ApiRequest request, Command command) {
+    String key = keyOf(request.idempotencyKey(), command);
     Future<Outcome> outcome =
         visit((coordinatorApi, reply) -> coordinatorApi.submit(key, command, reply));
     return outcome.map(CoordinatorGateway::requireDone);

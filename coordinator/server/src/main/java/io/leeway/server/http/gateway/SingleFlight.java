@@ -5,8 +5,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A costly question that is put once for all who ask while it is under way. However many clients
- * ask, the coordinator's thread then has at most one such to answer between two polls.
+ * Runs a costly request once for all the callers that arrive while it is under way. However many
+ * clients ask, the coordinator's thread then has at most one such to answer between two polls.
  */
 final class SingleFlight<T> {
   private final Supplier<Future<T>> question;

@@ -28,7 +28,7 @@ import java.util.stream.LongStream;
 
 /** Leeway's measurements of itself. */
 public final class Meters implements AnswerListener {
-  /** They bracket the verdict at 550 ms, and the default shelf life. */
+  /** They bracket the deadline at 550 ms, and the default answer lifetime. */
   private static final Duration[] AGE_BUCKETS =
       LongStream.of(100, 250, 600, 1_000, 3_000)
           .mapToObj(Duration::ofMillis)

@@ -50,20 +50,21 @@ public final class PrometheusEndpoints {
     addBothWays(routes, "/api/v1/query_range", this::range);
     addBothWays(routes, "/api/v1/series", this::series);
     addBothWays(routes, "/api/v1/labels", this::labelNames);
-    routes.add(GET, "/api/v1/label/:id/values", call -> labelValues(call, routes));
-    routes.add(GET, "/api/v1/metadata", call -> serve(call, routes, form -> metadata()));
+    routes.add(GET, "/api/v1/label/:id/values", request -> labelValues(request, routes));
+    routes.add(GET, "/api/v1/metadata", request -> serve(request, routes, form -> metadata()));
   }
 
   private void addBothWays(Routes routes, String path, Function<PrometheusForm, Object> endpoint) {
-    routes.add(GET, path, call -> serve(call, routes, endpoint));
-    routes.add(POST, path, call -> serve(call, routes, endpoint));
+    routes.add(GET, path, request -> serve(request, routes, endpoint));
+    routes.add(POST, path, request -> serve(request, routes, endpoint));
   }
 
   private Future<Reply> serve(
-      ApiRequest call, Routes routes, Function<PrometheusForm, Object> endpoint) {
-    String inUrl = call.encodedParameters();
-    return call.text(MAX_BODY_BYTES)
-        .compose(body -> routes.offLoop(call, () -> envelop(body + "&" + inUrl, endpoint)));
+      ApiRequest request, Routes routes, Function<PrometheusForm, Object> endpoint) {
+    String inUrl = request.encodedParameters();
+    return request
+        .text(MAX_BODY_BYTES)
+        .compose(body -> routes.offLoop(request, () -> envelop(body + "&" + inUrl, endpoint)));
   }
 
   private static Reply envelop(String form, Function<PrometheusForm, Object> endpoint) {
@@ -135,10 +136,10 @@ public final class PrometheusEndpoints {
         .toList();
   }
 
-  private Future<Reply> labelValues(ApiRequest call, Routes routes) {
-    String name = call.id("label name");
+  private Future<Reply> labelValues(ApiRequest request, Routes routes) {
+    String name = request.id("label name");
     return serve(
-        call,
+        request,
         routes,
         form ->
             matching(form)

@@ -32,25 +32,25 @@ public final class ScrapeEndpoints {
   }
 
   public void addTo(Routes routes) {
-    routes.add(GET, "/metrics", call -> ownMetrics(call, routes));
-    routes.add(GET, "/metrics/queries", call -> answers(call, routes));
+    routes.add(GET, "/metrics", request -> ownMetrics(request, routes));
+    routes.add(GET, "/metrics/queries", request -> answers(request, routes));
   }
 
-  private Future<Reply> ownMetrics(ApiRequest call, Routes routes) {
+  private Future<Reply> ownMetrics(ApiRequest request, Routes routes) {
     int watches = streams.count();
     return gateway
         .overview()
-        .compose(overview -> render(call, routes, () -> meters.scrape(overview, watches)));
+        .compose(overview -> render(request, routes, () -> meters.scrape(overview, watches)));
   }
 
-  private Future<Reply> answers(ApiRequest call, Routes routes) {
-    Set<String> ids = Set.copyOf(call.allowing("query").parameters("query"));
+  private Future<Reply> answers(ApiRequest request, Routes routes) {
+    Set<String> ids = Set.copyOf(request.allowing("query").parameters("query"));
     return gateway
         .snapshot(ids)
-        .compose(now -> render(call, routes, () -> Exposition.of(now.answers(), clock.nowUs())));
+        .compose(now -> render(request, routes, () -> Exposition.of(now.answers(), clock.nowUs())));
   }
 
-  private static Future<Reply> render(ApiRequest call, Routes routes, Supplier<String> text) {
-    return routes.offLoop(call, () -> new Reply(200, TEXT_FORMAT, text.get().getBytes(UTF_8)));
+  private static Future<Reply> render(ApiRequest request, Routes routes, Supplier<String> text) {
+    return routes.offLoop(request, () -> new Reply(200, TEXT_FORMAT, text.get().getBytes(UTF_8)));
   }
 }

@@ -49,7 +49,7 @@ public final class ApiRequest {
     return bodyBytes;
   }
 
-  HttpServerRequest request() {
+  HttpServerRequest http() {
     return context.request();
   }
 

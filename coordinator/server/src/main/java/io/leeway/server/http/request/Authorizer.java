@@ -72,7 +72,7 @@ public final class Authorizer {
     return holder.access().includes(Access.ADMIN) ? "" : holder.name();
   }
 
-  /** Hangs up on those whose token has been revoked. */
+  /** Closes the connections whose token has been revoked. */
   public void sweep() {
     Tokens current = tokens.get();
     if (current != sweptFor) {

@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Limits the clients' connections, and the memory that they tie up with bodies half sent and
- * replies not read. When memory runs short it hangs up on whoever has kept it waiting longest:
+ * replies not read. When memory runs short it closes the connection that has held memory longest:
  * turning newcomers away instead would let one stalled client shut out all the others.
  */
 public final class Connections {

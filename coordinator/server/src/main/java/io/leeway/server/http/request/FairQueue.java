@@ -45,8 +45,8 @@ public final class FairQueue {
     this.loop = loop;
   }
 
-  public <T> Future<T> submit(ApiRequest call, Supplier<Future<T>> work) {
-    return submit(call.owner(), call.bodyBytes(), work);
+  public <T> Future<T> submit(ApiRequest request, Supplier<Future<T>> work) {
+    return submit(request.owner(), request.bodyBytes(), work);
   }
 
   /** The work has its slot until its future completes. An owner's only job may be of any size. */

@@ -46,7 +46,7 @@ public final class Routes {
   }
 
   private final Vertx vertx;
-  private final @Nullable Authorizer gate;
+  private final @Nullable Authorizer authorizer;
   private final Connections connections;
   private final Router router;
   private final ApiClock clock;
@@ -55,14 +55,14 @@ public final class Routes {
 
   public Routes(
       Vertx vertx,
-      @Nullable Authorizer gate,
+      @Nullable Authorizer authorizer,
       Connections connections,
       FairQueue workers,
       ApiClock clock) {
     this.workers = workers;
     this.connections = connections;
     this.vertx = vertx;
-    this.gate = gate;
+    this.authorizer = authorizer;
     this.clock = clock;
     router = Router.router(vertx);
     refuseWith(Code.BAD_REQUEST, "the request is malformed; check the escapes in its URL");
@@ -73,7 +73,9 @@ public final class Routes {
   /** Adds an endpoint that makes one reply. */
   public void add(HttpMethod method, String path, Function<ApiRequest, Future<Reply>> endpoint) {
     addStream(
-        method, path, call -> endpoint.apply(call).onSuccess(reply -> send(call.request(), reply)));
+        method,
+        path,
+        request -> endpoint.apply(request).onSuccess(reply -> send(request.http(), reply)));
   }
 
   /** Adds an endpoint that writes its own response, unless it fails before it begins. */
@@ -85,13 +87,13 @@ public final class Routes {
             context ->
                 Future.succeededFuture(context)
                     .map(asked -> admit(method, path, asked))
-                    .compose(call -> endpoint.apply(call).mapEmpty())
+                    .compose(request -> endpoint.apply(request).mapEmpty())
                     .onFailure(failure -> refuse(context, failure)));
   }
 
   /** Does work whose size grows with the cluster's on a worker, so that streams do not wait. */
-  public <T> Future<T> offLoop(ApiRequest call, Callable<T> work) {
-    return workers.submit(call, () -> vertx.executeBlocking(work, false));
+  public <T> Future<T> offLoop(ApiRequest request, Callable<T> work) {
+    return workers.submit(request, () -> vertx.executeBlocking(work, false));
   }
 
   /** Each as its method and path. */
@@ -104,7 +106,7 @@ public final class Routes {
   }
 
   private ApiRequest admit(HttpMethod method, String path, RoutingContext context) {
-    String owner = gate == null ? "" : gate.admit(method, path, context.request());
+    String owner = authorizer == null ? "" : authorizer.admit(method, path, context.request());
     return new ApiRequest(context, owner, connections);
   }
 

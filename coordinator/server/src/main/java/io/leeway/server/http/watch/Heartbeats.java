@@ -8,8 +8,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes the coordinator's pulse, for the streams and for the log. Each heartbeat goes by way of the
- * coordinator's thread, so none is sent while that is stuck.
+ * Checks the coordinator's health periodically, sends it to the streams as a heartbeat, and logs
+ * changes. Each heartbeat goes by way of the coordinator's thread, so none is sent while that is
+ * stuck.
  */
 public final class Heartbeats {
   public static final long INTERVAL_MS = 250;

@@ -59,57 +59,60 @@ public final class WatchEndpoints {
 
   public void addTo(Routes routes) {
     routes.addStream(GET, "/v1/watch", this::watchByParameters);
-    routes.addStream(POST, "/v1/watch", call -> watchByBody(call, routes));
+    routes.addStream(POST, "/v1/watch", request -> watchByBody(request, routes));
   }
 
-  private Future<?> watchByParameters(ApiRequest call) {
-    call.allowing("query", "after_us");
+  private Future<?> watchByParameters(ApiRequest request) {
+    request.allowing("query", "after_us");
     return watch(
-        call, Request.of(call.parameters("query"), call.whole("after_us", 0)), gateway::snapshot);
+        request,
+        Request.of(request.parameters("query"), request.whole("after_us", 0)),
+        gateway::snapshot);
   }
 
-  private Future<?> watchByBody(ApiRequest call, Routes routes) {
-    return call.allowing()
+  private Future<?> watchByBody(ApiRequest request, Routes routes) {
+    return request
+        .allowing()
         .text(MAX_BODY_BYTES)
         .compose(
             text ->
-                call.bodyBytes() <= SMALL_BODY_BYTES
-                    ? watch(call, Request.parse(text), gateway::snapshot)
-                    : largeWatches.submit(call, () -> watchMany(call, routes, text)));
+                request.bodyBytes() <= SMALL_BODY_BYTES
+                    ? watch(request, Request.parse(text), gateway::snapshot)
+                    : largeWatches.submit(request, () -> watchMany(request, routes, text)));
   }
 
-  private Future<Void> watchMany(ApiRequest call, Routes routes, String text) {
+  private Future<Void> watchMany(ApiRequest request, Routes routes, String text) {
     return routes
-        .offLoop(call, () -> Request.parse(text))
+        .offLoop(request, () -> Request.parse(text))
         .compose(
-            request ->
+            wanted ->
                 watch(
-                    call,
                     request,
+                    wanted,
                     ids ->
                         gateway.askCostly(
-                            call, coordinatorApi -> Snapshot.take(coordinatorApi, ids))));
+                            request, coordinatorApi -> Snapshot.take(coordinatorApi, ids))));
   }
 
   private Future<Void> watch(
-      ApiRequest call, Request request, Function<Set<String>, Future<Snapshot>> takeSnapshot) {
-    long resumeUs = Math.max(request.afterUs(), call.wholeHeader("Last-Event-ID", 0));
+      ApiRequest request, Request wanted, Function<Set<String>, Future<Snapshot>> takeSnapshot) {
+    long resumeUs = Math.max(wanted.afterUs(), request.wholeHeader("Last-Event-ID", 0));
     return takeSnapshot
-        .apply(request.queries())
+        .apply(wanted.queries())
         .andThen(
             taken -> {
-              if (taken.succeeded() && !call.response().closed()) {
-                open(call, request.queries(), resumeUs, taken.result());
+              if (taken.succeeded() && !request.response().closed()) {
+                open(request, wanted.queries(), resumeUs, taken.result());
               }
             })
         .mapEmpty();
   }
 
   /** The snapshot came by the same queue as the feed, so nothing is missed or seen out of order. */
-  private void open(ApiRequest call, Set<String> queries, long afterUs, Snapshot snapshot) {
-    HttpServerResponse response = call.response();
+  private void open(ApiRequest request, Set<String> queries, long afterUs, Snapshot snapshot) {
+    HttpServerResponse response = request.response();
     WatchStream stream = new WatchStream(new ResponseSocket(response), clock, afterUs);
-    streams.add(call.owner(), stream, queries);
+    streams.add(request.owner(), stream, queries);
     response
         .setChunked(true)
         .putHeader(HttpHeaders.CONTENT_TYPE, "text/event-stream")

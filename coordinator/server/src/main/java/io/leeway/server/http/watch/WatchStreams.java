@@ -17,7 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
-/** The open streams, indexed by query. News that nobody watches is not even encoded. */
+/** The open streams, indexed by query. An event that nobody watches is not even encoded. */
 public final class WatchStreams implements AnswerListener {
   private static final int MAX_STREAMS = 10_000;
 
@@ -31,7 +31,10 @@ public final class WatchStreams implements AnswerListener {
 
   private final Map<String, List<WatchStream>> byQuery = new HashMap<>();
 
-  /** The named queries that exist. The coordinator's thread reads it, and is spared made-up ids. */
+  /**
+   * The named queries that exist. The coordinator's thread reads it, so ids of queries that do not
+   * exist are left out.
+   */
   private final Set<String> answered = ConcurrentHashMap.newKeySet();
 
   private final List<WatchStream> watchingAll = new ArrayList<>();
