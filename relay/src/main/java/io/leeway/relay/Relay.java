@@ -166,7 +166,8 @@ public final class Relay implements StateMachine, Link.Listener {
     if (source == null) {
       return;
     }
-    if (!source.recognise(hello.incarnation(), nowUs, assigned.timetable())) {
+    source.detectDuplicate(hello.incarnation(), nowUs, assigned.timetable());
+    if (!source.isCurrent(hello.incarnation())) {
       source.replaceIncarnation(Incarnation.of(hello));
     }
     sourceTable.locate(source, from);
@@ -180,7 +181,10 @@ public final class Relay implements StateMachine, Link.Listener {
   private void onReport(InetSocketAddress from, Report report, Assignment assigned, TimeFix now) {
     long nowUs = now.monotonicUs();
     SourceState source = sourceTable.find(report.source());
-    if (source == null || !source.recognise(report.incarnation(), nowUs, assigned.timetable())) {
+    if (source != null) {
+      source.detectDuplicate(report.incarnation(), nowUs, assigned.timetable());
+    }
+    if (source == null || !source.isCurrent(report.incarnation())) {
       port.send(from, new ReportRequest(report.source(), report.instantUs(), true));
       return;
     }
@@ -202,9 +206,11 @@ public final class Relay implements StateMachine, Link.Listener {
 
   private void onAlarm(Alarm alarm, Assignment assigned, TimeFix now) {
     SourceState source = sourceTable.find(alarm.source());
-    if (source == null
-        || !source.recognise(alarm.incarnation(), now.monotonicUs(), assigned.timetable())
-        || source.isTwinned(now.monotonicUs())) {
+    if (source == null) {
+      return;
+    }
+    source.detectDuplicate(alarm.incarnation(), now.monotonicUs(), assigned.timetable());
+    if (!source.isCurrent(alarm.incarnation()) || source.isTwinned(now.monotonicUs())) {
       return;
     }
     List<String> gauges = requireNonNull(source.incarnation()).gauges();

@@ -101,15 +101,18 @@ final class SourceState {
   }
 
   /**
-   * Whether a message is from the incarnation that last said hello. An agent that has restarted
-   * cannot speak again as its previous incarnation. If that one does, two agents have this id, and
-   * neither counts for two leases.
+   * An agent that has restarted cannot speak again as its previous incarnation. If that one does,
+   * two agents have this id, and neither counts for two leases.
    */
-  boolean recognise(long incarnation, long nowUs, Timetable timetable) {
+  void detectDuplicate(long incarnation, long nowUs, Timetable timetable) {
     if (previous != null && previous.id() == incarnation) {
       replaceIncarnation(previous);
       twinnedUntilUs = nowUs + 2 * timetable.leaseUs();
     }
+  }
+
+  /** Whether this is the incarnation that last said hello. */
+  boolean isCurrent(long incarnation) {
     return current != null && current.id() == incarnation;
   }
 

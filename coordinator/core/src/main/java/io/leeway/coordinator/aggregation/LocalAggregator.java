@@ -77,7 +77,7 @@ public final class LocalAggregator {
     return evidence.zone(zone);
   }
 
-  /** The same evidence, as far as it still applies, under a roster that has come to light late. */
+  /** The same evidence, as far as it still applies, under a roster that was learned of late. */
   public LocalAggregator movedTo(Roster other) {
     LocalAggregator moved =
         new LocalAggregator(evidence.movedTo(other), outliers, failures, progress);

@@ -25,10 +25,10 @@ final class AnswerBuilder {
   /**
    * An answer that is true, but may be worth holding back.
    *
-   * @param ripe whether every group is as good as was asked, or as good as it will get
-   * @param narrowable whether probes could better some group
+   * @param settled whether every group is as good as was asked, or as good as it will get
+   * @param narrowable whether probes could improve some group
    */
-  record Draft(Answer answer, boolean ripe, boolean narrowable) {}
+  record Draft(Answer answer, boolean settled, boolean narrowable) {}
 
   private final Certifier.Batch batch;
   private final Map<LiveTerm, TermResult> termResults = new LinkedHashMap<>();
@@ -44,7 +44,7 @@ final class AnswerBuilder {
     Answer answer = batch.answer(standing, groups);
     Map<SortedMap<String, String>, Result> values = new HashMap<>();
     answer.groups().forEach(group -> values.put(group.labels(), group.estimate()));
-    boolean ripe = true;
+    boolean settled = true;
     boolean narrowable = false;
     for (LiveGroup group : groups) {
       // The same, unless the query is a ratio.
@@ -52,14 +52,15 @@ final class AnswerBuilder {
       TermResult last = find(group.terms().get(group.terms().size() - 1));
 
       if (first.missing() > 0 || last.missing() > 0) {
-        ripe &= first.isSettled() && last.isSettled();
+        settled &= first.isSettled() && last.isSettled();
       } else {
         Result estimate = values.getOrDefault(group.labels(), answer.estimate());
-        narrowable |= estimate.reason() != Reason.NO_MEMBERS && blame(query, group, estimate);
+        narrowable |=
+            estimate.reason() != Reason.NO_MEMBERS && noteShortfall(query, group, estimate);
       }
     }
 
-    return new Draft(answer, ripe && !narrowable, narrowable);
+    return new Draft(answer, settled && !narrowable, narrowable);
   }
 
   /** Of every term that a draft has used. */
@@ -82,7 +83,7 @@ final class AnswerBuilder {
   }
 
   /** Returns whether the estimate falls short. */
-  private boolean blame(Query query, LiveGroup group, Result estimate) {
+  private boolean noteShortfall(Query query, LiveGroup group, Result estimate) {
     Alert alert = query.alert();
     boolean isWide = estimate.status() != Status.BOUNDED;
     boolean isOpen =

@@ -30,7 +30,7 @@ import java.util.function.Consumer;
  * Turns one instant's merged partials into answers, a turn at a time. A query is answered as soon
  * as its evidence is in and the catalog has been confirmed, and probed for if it comes out too
  * wide. At a beat, whatever is unanswered at the deadline is answered with what there is, and may
- * be bettered afterwards.
+ * be improved afterwards.
  */
 public final class QueryEvaluator {
   private final long instantUs;
@@ -138,22 +138,22 @@ public final class QueryEvaluator {
 
   private void conclude(long nowUs) {
     registry.admit(roster);
-    AnswerBuilder drafts =
+    AnswerBuilder builder =
         new AnswerBuilder(
             certifier.batch(deadline.isGiven() ? AbsentZones.SILENT : AbsentZones.AWAITED));
     for (LiveQuery query : queue.takeSome(registry)) {
       if (queries.includes(query)) {
-        answerOrGiveUp(query, drafts);
+        answerOrGiveUp(query, builder);
         context.progress().onStep();
       }
     }
     // All are remembered first, since what a ratio allows one sum depends on the other.
-    forEachTermResult(drafts, this::remember);
-    forEachTermResult(drafts, (term, termResult) -> narrow(term, termResult, drafts, nowUs));
+    forEachTermResult(builder, this::remember);
+    forEachTermResult(builder, (term, termResult) -> narrow(term, termResult, builder, nowUs));
   }
 
-  private void forEachTermResult(AnswerBuilder drafts, BiConsumer<LiveTerm, TermResult> action) {
-    drafts
+  private void forEachTermResult(AnswerBuilder builder, BiConsumer<LiveTerm, TermResult> action) {
+    builder
         .termResults()
         .forEach(
             (term, termResult) -> {
@@ -165,9 +165,9 @@ public final class QueryEvaluator {
             });
   }
 
-  private void answerOrGiveUp(LiveQuery query, AnswerBuilder drafts) {
+  private void answerOrGiveUp(LiveQuery query, AnswerBuilder builder) {
     try {
-      answer(query, drafts);
+      answer(query, builder);
     } catch (RuntimeException e) {
       context.onFailure("answering the query " + query.standing().id(), e);
       latestAnswers.offer(
@@ -177,7 +177,7 @@ public final class QueryEvaluator {
     }
   }
 
-  private void answer(LiveQuery query, AnswerBuilder drafts) {
+  private void answer(LiveQuery query, AnswerBuilder builder) {
     boolean canWait = deadline.isInExtension() && !lacksASource(query);
     if (canWait && !(isConfirmed() && hasEveryMember(query))) {
       return;
@@ -188,9 +188,9 @@ public final class QueryEvaluator {
       Reason reason = isConfirmed() ? whyNoGroups(query) : Reason.CATALOG_UNCONFIRMED;
       latestAnswers.offer(Answer.unavailable(standing, instantUs, certifier.expiresUs(), reason));
     } else if (isWorthDrafting(query)) {
-      AnswerBuilder.Draft draft = drafts.of(standing, groups.get());
+      AnswerBuilder.Draft draft = builder.of(standing, groups.get());
       boolean bounded = draft.answer().status() == Status.BOUNDED;
-      if (canWait ? bounded : deadline.isGiven() || draft.ripe()) {
+      if (canWait ? bounded : deadline.isGiven() || draft.settled()) {
         latestAnswers.offer(draft.answer());
       }
       if (draft.narrowable()) {
@@ -238,7 +238,7 @@ public final class QueryEvaluator {
     }
   }
 
-  private void narrow(LiveTerm term, TermResult termResult, AnswerBuilder drafts, long nowUs) {
+  private void narrow(LiveTerm term, TermResult termResult, AnswerBuilder builder, long nowUs) {
     if (termResult.missing() > 0 || termResult.members() == 0) {
       return;
     }
@@ -247,10 +247,10 @@ public final class QueryEvaluator {
       term.statistics().expectNear(value, allowedTicks(term, termResult));
     }
     if (queries.isBeat()) {
-      term.statistics().onWidth(instantUs, !drafts.isTooWide(term));
+      term.statistics().onWidth(instantUs, !builder.isTooWide(term));
     }
-    if (drafts.isTooWide(term) || drafts.isUndecided(term)) {
-      double aim = drafts.isUndecided(term) ? 0 : allowedTicks(term, termResult);
+    if (builder.isTooWide(term) || builder.isUndecided(term)) {
+      double aim = builder.isUndecided(term) ? 0 : allowedTicks(term, termResult);
       narrowAgainAtUs = Math.min(narrowAgainAtUs, probePlanner.narrow(term, value, aim, nowUs));
       context.progress().onStep();
     }

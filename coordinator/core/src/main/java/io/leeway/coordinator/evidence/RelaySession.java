@@ -46,7 +46,7 @@ public final class RelaySession {
     this.escapes = new int[zone.size() * metrics.size()];
   }
 
-  public long session() {
+  public long id() {
     return session;
   }
 

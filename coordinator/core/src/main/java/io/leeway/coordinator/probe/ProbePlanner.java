@@ -28,13 +28,18 @@ import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
 /**
- * Chooses what to probe when a term comes out too wide. Every coordinator sees the same result and
- * narrows its own part, so none has to ask another. A probe costs at most one report for each
- * source and instant, and one for each of a limited number of sums: at worst, this is sampling.
+ * <<<<<<< HEAD Chooses what to probe when a term comes out too wide. Every coordinator sees the
+ * same result and narrows its own part, so none has to ask another. A probe costs at most one
+ * report for each source and instant, and one for each of a limited number of sums: at worst, this
+ * is sampling. ======= Chooses what to probe when a term comes out too wide. Every coordinator sees
+ * the same merged result and narrows its own part, so none has to ask another. A probe costs at
+ * most one report for each source and instant, and one for each of a limited number of sums: at
+ * worst, this is sampling. >>>>>>> ddf2780 (Split a query that changed state, and finish the plain
+ * names in rounds and evaluation)
  */
 public final class ProbePlanner {
 
-  /** A sum is cut a little further than it must be, since no piece narrows to nothing. */
+  /** Probes aim a little below the allowed width, since a probed value still has some width. */
   private static final double AIM = 0.95;
 
   private record Attempt(int passes, long nextAtUs) {}

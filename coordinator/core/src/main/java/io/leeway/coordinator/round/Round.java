@@ -25,9 +25,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The work on one instant: it gathers this coordinator's evidence and the others' partials into a
- * tally, for {@link QueryEvaluator} to draw on. An instant between beats is an extra, and has no
- * verdict.
+ * The work on one instant: it gathers this coordinator's evidence and the others' partials and
+ * merges them for {@link QueryEvaluator}. An instant between beats has no deadline.
  */
 final class Round {
   private final long instantUs;
@@ -92,7 +91,7 @@ final class Round {
   }
 
   /**
-   * A zone has a new session. If nobody has spoken for it, its relay may still have the reports.
+   * A zone has a new session. If no partial covers it yet, its relay may still have the reports.
    */
   void onSession(RelaySession relaySession, long nowUs) {
     int zone = relaySession.zone().number();
@@ -111,7 +110,8 @@ final class Round {
 
   void onDigest(RelaySession relaySession, Digest digest, long nowUs) {
     int zone = relaySession.zone().number();
-    // Claiming a zone that another has spoken for would only get a whole partial set aside.
+    // If another coordinator's partial covers the zone, covering it too would get one of the two
+    // partials ignored.
     if (accepts(relaySession) && (own.evidence(zone) != null || !merger.covers(zone))) {
       own.add(relaySession, digest, nowUs);
     }
@@ -203,7 +203,7 @@ final class Round {
   }
 
   /**
-   * After a verdict a zone's session turns to the next beat's roster, and the instants before that
+   * After a deadline a zone's session turns to the next beat's roster, and the instants before that
    * beat must be served from it. Otherwise each change to a zone would cost it those answers.
    */
   private boolean accepts(RelaySession relaySession) {

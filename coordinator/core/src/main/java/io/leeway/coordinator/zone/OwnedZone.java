@@ -85,7 +85,7 @@ public final class OwnedZone {
   public void order(List<ForSource> orders) {
     if (relaySession != null && !orders.isEmpty()) {
       orders.forEach(order -> rules.put(idOf(order.position()), order.rules()));
-      send(new FilterRules(relaySession.session(), orders));
+      send(new FilterRules(relaySession.id(), orders));
     }
   }
 
@@ -121,7 +121,7 @@ public final class OwnedZone {
 
   /** The session that a relay's frame belongs to, or null if it is from one that has ended. */
   @Nullable RelaySession sessionOf(RelayConnection relay, long session) {
-    return relay == active && relaySession != null && relaySession.session() == session
+    return relay == active && relaySession != null && relaySession.id() == session
         ? relaySession
         : null;
   }
@@ -251,7 +251,7 @@ public final class OwnedZone {
             .map(member -> new Enrolled(member.id(), member.fingerprint()))
             .toList();
     return new Assignment(
-        requireNonNull(relaySession).session(), isActive, timetable, spreadUs, metrics, sources);
+        requireNonNull(relaySession).id(), isActive, timetable, spreadUs, metrics, sources);
   }
 
   /** The relay may be new to them. It passes on only those that an agent does not have. */

@@ -39,9 +39,9 @@ class PlantedBugsTest {
         "Containment",
         new Patch(
             "coordinator.zone.OwnedZone",
-            "send(new FilterRules(relaySession.session(), orders));",
+            "send(new FilterRules(relaySession.id(), orders));",
             """
-            send(new FilterRules(relaySession.session(), orders));
+            send(new FilterRules(relaySession.id(), orders));
             for (ForSource order : orders) {
               var hoped = new ArrayList<io.leeway.link.evidence.Sample>();
               for (int m = 0; m < relaySession.metrics().size(); m++) {
