@@ -62,6 +62,7 @@ public final class ReplayCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    SimulatedLogs.turnOff();
     Replay.Setup setup =
         new Replay.Setup(
             allocator,

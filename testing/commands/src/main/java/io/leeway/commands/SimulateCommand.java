@@ -1,7 +1,5 @@
 package io.leeway.commands;
 
-import ch.qos.logback.classic.Level;
-import ch.qos.logback.classic.Logger;
 import io.leeway.cli.CommandFailure;
 import io.leeway.cli.Exit;
 import io.leeway.simulation.trial.Campaign;
@@ -15,7 +13,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
-import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -62,8 +59,7 @@ final class SimulateCommand implements Callable<Integer> {
     if (trace && seeds > 1) {
       throw new CommandFailure(Exit.BAD_INPUT, "--trace follows one seed: leave out --seeds");
     }
-    // The simulated processes would warn of every fault that is done to them.
-    ((Logger) LoggerFactory.getLogger("io.leeway")).setLevel(Level.OFF);
+    SimulatedLogs.turnOff();
     PrintWriter out = spec.commandLine().getOut();
     TrialResults findings =
         trace
