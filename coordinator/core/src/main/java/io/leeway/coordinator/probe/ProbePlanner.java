@@ -28,14 +28,9 @@ import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
 /**
- * <<<<<<< HEAD Chooses what to probe when a term comes out too wide. Every coordinator sees the
- * same result and narrows its own part, so none has to ask another. A probe costs at most one
- * report for each source and instant, and one for each of a limited number of sums: at worst, this
- * is sampling. ======= Chooses what to probe when a term comes out too wide. Every coordinator sees
- * the same merged result and narrows its own part, so none has to ask another. A probe costs at
- * most one report for each source and instant, and one for each of a limited number of sums: at
- * worst, this is sampling. >>>>>>> ddf2780 (Split a query that changed state, and finish the plain
- * names in rounds and evaluation)
+ * Chooses what to probe when a term comes out too wide. Every coordinator sees the same result and
+ * narrows its own part, so none has to ask another. A probe costs at most one report for each
+ * source and instant, and one for each of a limited number of sums: at worst, this is sampling.
  */
 public final class ProbePlanner {
 
