@@ -8,12 +8,9 @@ import io.leeway.link.Assignment;
 import io.leeway.link.FilterRules;
 import io.leeway.link.FilterRules.ForSource;
 import io.leeway.link.Frame;
-import io.leeway.link.Heartbeat;
 import io.leeway.link.Link;
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
-import io.leeway.link.Redirect;
-import io.leeway.link.RelayHeartbeat;
 import io.leeway.link.RosterRequests;
 import io.leeway.link.Spike;
 import io.leeway.link.Spikes;
@@ -29,7 +26,7 @@ import io.leeway.protocol.datagram.ReportRequest;
 import io.leeway.protocol.datagram.StandbyReply;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.ClockSync;
-import io.leeway.protocol.time.ClockTimes;
+import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.NoticeTimes;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.StateMachine;
@@ -45,11 +42,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One of a zone's relays. While its coordinator has it active, it answers agents, collects their
- * reports and digests them. Otherwise it stands by: it keeps its link and the agents' addresses,
+ * reports and digests them. Otherwise it stands by: it keeps its links and the agents' addresses,
  * and tells any agent that reports to it to find the active relay.
  */
 public final class Relay implements StateMachine, Link.Listener {
-
   private final String zone;
   private final Clock clock;
   private final DatagramPort port;
@@ -64,11 +60,10 @@ public final class Relay implements StateMachine, Link.Listener {
 
   private @Nullable Session session;
   private boolean assignedOnThisLink;
+  private boolean rulesUnsent;
   private long rosterBatchAtUs = Long.MAX_VALUE;
   private long rosterBatchSentAtUs;
   private long spikesSentAtUs;
-  private long heartbeatAtUs;
-  private long heartbeatSentAtUs;
 
   public Relay(
       RelayConfig config,
@@ -80,7 +75,7 @@ public final class Relay implements StateMachine, Link.Listener {
     this.clock = clock;
     this.port = port;
     this.time = new ClockSync(clock, config.clockErrorUs());
-    this.uplink = new Uplink(config, dialer, random);
+    this.uplink = new Uplink(config, dialer, random, new UplinkListener());
     this.collectors = new ReportCollectors(clock, port);
     this.rosterBatchSentAtUs = clock.monotonicUs();
     this.spikesSentAtUs = clock.monotonicUs() - NoticeTimes.ALARM_BATCH_US;
@@ -113,51 +108,23 @@ public final class Relay implements StateMachine, Link.Listener {
 
   @Override
   public void onFrame(Link link, Frame frame) {
-    if (!uplink.is(link)) {
-      return;
-    }
-    long nowUs = clock.monotonicUs();
-    uplink.onHeard(nowUs);
-    if (frame instanceof Heartbeat heartbeat) {
-      onHeartbeat(heartbeat);
-    } else if (frame instanceof Redirect redirect) {
-      uplink.onRedirect(redirect.address(), nowUs);
-      endSession();
-    } else if (frame instanceof Assignment next) {
-      onAssignment(next, nowUs);
-    } else if (frame instanceof AgentAddresses addresses) {
-      sourceTable.learn(addresses, nowUs);
-    } else if (session != null) {
-      onSessionFrame(session, frame);
-    }
+    uplink.onFrame(link, frame, clock.monotonicUs());
   }
 
   @Override
   public void onClosed(Link link) {
-    if (uplink.is(link)) {
-      uplink.drop(clock.monotonicUs());
-      endSession();
-    }
+    uplink.onClosed(link, clock.monotonicUs());
   }
 
   @Override
   public long poll() {
     TimeFix now = time.read();
     long nowUs = clock.monotonicUs();
-    if (uplink.hasTimedOut(nowUs)) {
-      uplink.drop(nowUs);
-      endSession();
-    }
-    if (uplink.maybeDial(nowUs, isActive())) {
-      assignedOnThisLink = false;
-      heartbeatAtUs = nowUs;
-    }
-    long nextUs =
-        Math.min(uplink.deadlineUs(), Math.min(pollRosterBatch(nowUs), pollSpikes(nowUs)));
+    long nextUs = Math.min(uplink.poll(now, nowUs), pollSpikes(nowUs));
     if (now != null && isActive()) {
       nextUs = Math.min(nextUs, collectors.poll(now, uplink::send));
     }
-    return Math.min(nextUs, pollHeartbeat(now, nowUs));
+    return Math.min(nextUs, pollRosterBatch(nowUs));
   }
 
   private void onHello(InetSocketAddress from, Hello hello, Assignment assigned, TimeFix now) {
@@ -221,19 +188,10 @@ public final class Relay implements StateMachine, Link.Listener {
     }
   }
 
-  private void onHeartbeat(Heartbeat heartbeat) {
-    if (heartbeat.echo() != null) {
-      time.onEcho(heartbeat.echo());
-    }
-    if (!heartbeat.coordinators().isEmpty()) {
-      uplink.learn(heartbeat.coordinators());
-    }
-  }
-
   private void onAssignment(Assignment next, long nowUs) {
     boolean takingOver = next.active() && !isActive();
     assignment = next;
-    uplink.onAssigned();
+
     sourceTable.assign(next.sources(), nowUs);
     if (takingOver) {
       sourceTable.roster().forEach(source -> source.await(nowUs, next.timetable()));
@@ -245,7 +203,10 @@ public final class Relay implements StateMachine, Link.Listener {
     collectors.attach(session);
     if (!assignedOnThisLink) {
       assignedOnThisLink = true;
-      sendStateToNewCoordinator(next, nowUs);
+      sourceTable.markAddressesUnsent();
+      rulesUnsent = next.active();
+      // After the first digest, which a new owner asks for at once and needs first.
+      rosterBatchAtUs = nowUs + ReportTimes.HANDOVER_STATE_US;
     }
     TimeFix now = time.read();
     if (takingOver && now != null) {
@@ -255,9 +216,8 @@ public final class Relay implements StateMachine, Link.Listener {
     }
   }
 
-  private void sendStateToNewCoordinator(Assignment assigned, long nowUs) {
-    sourceTable.markAddressesUnsent();
-    rosterBatchAtUs = nowUs;
+  /** What an earlier owner ordered, so that the new one need not work it out again. */
+  private void sendRules(Assignment assigned) {
     List<ForSource> rules =
         sourceTable.roster().stream()
             .filter(source -> !source.rules().isEmpty())
@@ -321,6 +281,10 @@ public final class Relay implements StateMachine, Link.Listener {
       return Long.MAX_VALUE;
     }
     if (nowUs >= rosterBatchAtUs) {
+      if (rulesUnsent) {
+        rulesUnsent = false;
+        sendRules(assignment);
+      }
       RosterRequests requests =
           sourceTable.rosterRequests(assignment.sources(), rosterBatchSentAtUs, nowUs);
       if (!requests.joining().isEmpty() || !requests.leaving().isEmpty()) {
@@ -346,26 +310,29 @@ public final class Relay implements StateMachine, Link.Listener {
     return spikes.isEmpty() ? Long.MAX_VALUE : spikesSentAtUs + NoticeTimes.ALARM_BATCH_US;
   }
 
-  /**
-   * A standby relay sends a heartbeat just after each beat, so that the coordinator can tell a
-   * stalled active relay from a stalled network. The active relay sends digests instead.
-   */
-  private long pollHeartbeat(@Nullable TimeFix now, long nowUs) {
-    if (now == null) {
-      heartbeatAtUs = Math.min(heartbeatAtUs, heartbeatSentAtUs + ClockTimes.RELAY_RETRY_US);
+  private final class UplinkListener implements Uplink.Listener {
+    @Override
+    public void onEcho(Echo echo) {
+      time.onEcho(echo);
     }
-    if (nowUs < heartbeatAtUs) {
-      return heartbeatAtUs;
+
+    @Override
+    public void onAssignment(Assignment next) {
+      Relay.this.onAssignment(next, clock.monotonicUs());
     }
-    if (now == null || session == null) {
-      uplink.send(new RelayHeartbeat(nowUs));
-      heartbeatSentAtUs = nowUs;
+
+    @Override
+    public void onOwnerFrame(Frame frame) {
+      if (frame instanceof AgentAddresses addresses) {
+        sourceTable.learn(addresses, clock.monotonicUs());
+      } else if (session != null) {
+        onSessionFrame(session, frame);
+      }
     }
-    if (now == null || assignment == null) {
-      heartbeatAtUs = nowUs + ClockTimes.RELAY_RETRY_US;
-    } else {
-      heartbeatAtUs = now.monotonicAfter(assignment.timetable().beatAfter(now.time().latestUs()));
+
+    @Override
+    public void onOwnerLost() {
+      endSession();
     }
-    return heartbeatAtUs;
   }
 }

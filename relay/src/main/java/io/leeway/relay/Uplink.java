@@ -1,187 +1,226 @@
 package io.leeway.relay;
 
-import static java.util.Objects.requireNonNull;
-
+import io.leeway.link.AgentAddresses;
+import io.leeway.link.Assignment;
 import io.leeway.link.Frame;
+import io.leeway.link.Heartbeat;
 import io.leeway.link.Link;
-import io.leeway.link.RelayHello;
-import io.leeway.protocol.time.LivenessTimes;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Deque;
-import java.util.List;
+import io.leeway.link.RelayHeartbeat.Status;
+import io.leeway.link.Route;
+import io.leeway.link.ShortAssignment;
+import io.leeway.protocol.time.Echo;
+import io.leeway.protocol.time.TimeFix;
+import io.leeway.relay.CoordinatorLink.State;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** A relay's one link to a coordinator, and the search for another when it fails. */
+/**
+ * A relay's side of its zone's ownership. It holds links to the owner and to the successor, takes
+ * assignments from whichever coordinator the newest route names as owner, and tells the others when
+ * it cannot reach that one. A failover is then one frame on a link that is already open.
+ */
 final class Uplink {
-  private static final Logger LOG = LoggerFactory.getLogger(Uplink.class);
+  /** The rest of the relay. */
+  interface Listener {
+    /** From any link: the nearest coordinator tells the time best. */
+    void onEcho(Echo echo);
 
-  /**
-   * After this many links have timed out, the trouble is not one dead coordinator but more likely a
-   * queue of handshakes, which giving up and dialling again would only lengthen.
-   */
-  private static final int HASTY_TIMEOUTS = 3;
+    void onAssignment(Assignment assignment);
 
-  /** So the wait for a first reply then doubles, at most this often. */
-  private static final int MAX_DOUBLINGS = 3;
+    /** Any other frame from the owner. */
+    void onOwnerFrame(Frame frame);
 
-  /** One failure to reach the owner is usual at a failover. So many in a row are reported. */
-  private static final int FAILURES_TO_REPORT = 2;
-
-  /**
-   * A relay that stands by leaves it to the active one for a while. If it were adopted first it
-   * would take over, and the reports that the other holds would be lost.
-   */
-  private static final int STANDBY_FAILURES_TO_REPORT = 5;
-
-  /** One link, from the moment it is dialled. */
-  private static final class Attempt {
-    final Link link;
-    final String address;
-    final long dialledAtUs;
-
-    /** The relay was sent on to this coordinator, or has been assigned by it. */
-    boolean toOwner;
-
-    boolean answered;
-
-    Attempt(Link link, String address, long dialledAtUs, boolean toOwner) {
-      this.link = link;
-      this.address = address;
-      this.dialledAtUs = dialledAtUs;
-      this.toOwner = toOwner;
-    }
+    /** The coordinator that gave the last assignment has been left or lost. */
+    void onOwnerLost();
   }
 
-  private final RelayConfig config;
-  private final Link.Dialer dialer;
-  private final RandomGenerator random;
-  private final Deque<String> candidates = new ArrayDeque<>();
-  private @Nullable Attempt attempt;
-  private boolean redirected;
+  private final CoordinatorLinks links;
+  private final Listener listener;
+  private @Nullable CoordinatorLink assignedBy;
+  private @Nullable Assignment assignment;
+  private String rosterHash = "";
+  private long beatAtUs = Long.MAX_VALUE;
 
-  /** The coordinator that it was last sent on to, or assigned by. */
-  private String owner = "";
+  /** Links whose coordinators believe in a session that this relay has left or never began. */
+  private final Set<CoordinatorLink> abandoned = new HashSet<>();
 
   /**
-   * Attempts that failed although the owner, or a coordinator that named it, had just been heard.
-   * So a relay that is cut off from everyone does not blame the owner.
+   * Links that were working when the owner failed to answer, and when it did. If one is heard after
+   * that, the fault is on the way to the owner and not in the relay's own network.
    */
-  private int ownerFailures;
+  private final Map<CoordinatorLink, Long> ownerFailedAtUs = new HashMap<>();
 
-  private long deadlineUs = Long.MIN_VALUE;
-  private long retryUs = LivenessTimes.SHORTEST_REDIAL_US;
-  private int timeouts;
-
-  Uplink(RelayConfig config, Link.Dialer dialer, RandomGenerator random) {
-    this.config = config;
-    this.dialer = dialer;
-    this.random = random;
-    List<String> shuffled = new ArrayList<>(config.coordinators());
-    Collections.rotate(shuffled, random.nextInt(shuffled.size()));
-    candidates.addAll(shuffled);
+  Uplink(RelayConfig config, Link.Dialer dialer, RandomGenerator random, Listener listener) {
+    this.links = new CoordinatorLinks(config, dialer, random);
+    this.listener = listener;
   }
 
-  boolean is(Link other) {
-    return attempt != null && other == attempt.link;
-  }
-
+  /** To the coordinator that gave the last assignment. Does nothing if that has been lost. */
   void send(Frame frame) {
-    if (attempt != null) {
-      attempt.link.send(frame);
+    if (assignedBy != null) {
+      assignedBy.link().send(frame);
     }
   }
 
-  void onHeard(long nowUs) {
-    Attempt heard = requireNonNull(attempt);
-    heard.answered = true;
-    deadlineUs = nowUs + LivenessTimes.UPLINK_SILENCE_US;
-    if (heard.address.equals(owner)) {
-      ownerFailures = 0;
+  void onFrame(Link from, Frame frame, long nowUs) {
+    CoordinatorLink link = links.find(from);
+    if (link == null) {
+      return;
+    }
+    if (frame instanceof Route route) {
+      onRoute(link, route);
+    }
+    link.onHeard(nowUs);
+    if (links.isToOwner(link)) {
+      ownerFailedAtUs.clear();
+    }
+    if (frame instanceof Heartbeat heartbeat) {
+      onHeartbeat(link, heartbeat, nowUs);
+    } else if (frame instanceof Assignment whole) {
+      onAssignment(link, whole);
+    } else if (frame instanceof ShortAssignment brief) {
+      onShortAssignment(link, brief);
+    } else if (link == assignedBy || (frame instanceof AgentAddresses && links.isToOwner(link))) {
+      listener.onOwnerFrame(frame);
     }
   }
 
-  /** The search has ended at the zone's owner. */
-  void onAssigned() {
-    Attempt assigned = requireNonNull(attempt);
-    assigned.toOwner = true;
-    owner = assigned.address;
-    ownerFailures = 0;
-    timeouts = 0;
-    retryUs = LivenessTimes.SHORTEST_REDIAL_US;
+  void onClosed(Link closed, long nowUs) {
+    CoordinatorLink link = links.find(closed);
+    if (link != null) {
+      onFailure(link, nowUs);
+      close(link);
+    }
   }
 
-  void learn(List<String> coordinators) {
-    candidates.removeIf(
-        address -> !coordinators.contains(address) && !config.coordinators().contains(address));
-    for (String address : coordinators) {
-      if (!candidates.contains(address)) {
-        candidates.addFirst(address);
+  /**
+   * Dials, drops and sends heartbeats, and returns when to be called again.
+   *
+   * @param now null while the relay does not know the time
+   */
+  long poll(@Nullable TimeFix now, long nowUs) {
+    for (CoordinatorLink link : links.all()) {
+      if (link.maybeTimeOut(nowUs)) {
+        onFailure(link, nowUs);
+      }
+      // Only a new link makes an owner begin a new session.
+      if (link.state() == State.DEAD || (abandoned.contains(link) && links.isToOwner(link))) {
+        close(link);
+      }
+    }
+    links.surplus().forEach(this::close);
+    long nextUs = Math.min(links.dial(nowUs), pollBeat(now, nowUs));
+    for (CoordinatorLink link : links.all()) {
+      nextUs = Math.min(nextUs, link.pollHeartbeat(statusFor(link), now == null, nowUs));
+      nextUs = Math.min(nextUs, link.timeoutAtUs());
+    }
+    return nextUs;
+  }
+
+  private void onRoute(CoordinatorLink link, Route route) {
+    String owner = links.owner();
+    links.onRoute(link, route);
+    if (!owner.equals(links.owner())) {
+      ownerFailedAtUs.clear();
+    }
+    if (!route.isFromOwner()) {
+      abandoned.remove(link);
+      leave(link);
+    }
+  }
+
+  private void onHeartbeat(CoordinatorLink link, Heartbeat heartbeat, long nowUs) {
+    if (heartbeat.echo() != null) {
+      link.onEcho(heartbeat.echo(), nowUs);
+      listener.onEcho(heartbeat.echo());
+    }
+  }
+
+  private void onShortAssignment(CoordinatorLink link, ShortAssignment brief) {
+    if (assignment != null && brief.rosterHash().equals(rosterHash)) {
+      onAssignment(link, brief.rest().withSources(assignment.sources()));
+    } else {
+      // The roster changed while the frame was on its way.
+      close(link);
+    }
+  }
+
+  private void onAssignment(CoordinatorLink link, Assignment next) {
+    if (!links.isToOwner(link)) {
+      abandoned.add(link);
+      leave(link);
+      return;
+    }
+    if (assignedBy != null && assignedBy != link) {
+      abandoned.add(assignedBy);
+      leave(assignedBy);
+    }
+    abandoned.remove(link);
+    assignedBy = link;
+    assignment = next;
+    rosterHash = ShortAssignment.hashOf(next.sources());
+    listener.onAssignment(next);
+  }
+
+  private void onFailure(CoordinatorLink failed, long nowUs) {
+    ownerFailedAtUs.remove(failed);
+    if (!links.isToOwner(failed)) {
+      return;
+    }
+    for (CoordinatorLink other : links.all()) {
+      if (other != failed
+          && other.hasBeenAliveSince(failed.heardAtUs())
+          && ownerFailedAtUs.putIfAbsent(other, nowUs) == null) {
+        other.wantHeartbeat();
       }
     }
   }
 
-  void onRedirect(String address, long nowUs) {
-    drop(nowUs);
-    redirected = true;
-    if (!address.equals(owner)) {
-      owner = address;
-      ownerFailures = 0;
-    }
-  }
-
   /**
-   * Whether the link has been silent for so long that its coordinator must be paused or cut off.
+   * Just after each beat, a relay that stands by shows the owner that it could take over, and every
+   * relay shows the candidates that their links work. An active relay's digests do the former.
    */
-  boolean hasTimedOut(long nowUs) {
-    return attempt != null && nowUs >= deadlineUs;
+  private long pollBeat(@Nullable TimeFix now, long nowUs) {
+    if (nowUs >= beatAtUs) {
+      for (CoordinatorLink link : links.all()) {
+        if (links.isToCandidate(link) || (link == assignedBy && !isActive())) {
+          link.wantHeartbeat();
+        }
+      }
+      beatAtUs = Long.MAX_VALUE;
+    }
+    if (now != null && assignment != null) {
+      long beatUs = assignment.timetable().beatAfter(now.time().earliestUs());
+      beatAtUs = Math.min(beatAtUs, now.monotonicAfter(beatUs));
+    }
+    return beatAtUs;
   }
 
-  void drop(long nowUs) {
-    Attempt ended = requireNonNull(attempt);
-    boolean timedOut = hasTimedOut(nowUs);
-    ended.link.close();
-    attempt = null;
-    if (timedOut) {
-      timeouts = Math.min(timeouts + 1, HASTY_TIMEOUTS + MAX_DOUBLINGS);
-    }
-    if (ended.toOwner && (timedOut || !ended.answered)) {
-      ownerFailures++;
-    }
-    // Only attempts that fail quickly need slowing down. A pause after others prolongs an outage.
-    if (nowUs - ended.dialledAtUs > LivenessTimes.LONGEST_REDIAL_US) {
-      retryUs = LivenessTimes.SHORTEST_REDIAL_US;
-    }
-    deadlineUs = nowUs + random.nextLong(retryUs);
-    retryUs = Math.min(2 * retryUs, LivenessTimes.LONGEST_REDIAL_US);
+  private Status statusFor(CoordinatorLink link) {
+    boolean ownerUnreachable =
+        link.heardAtUs() > ownerFailedAtUs.getOrDefault(link, Long.MAX_VALUE);
+    return new Status(isActive(), rosterHash, ownerUnreachable ? links.owner() : "");
   }
 
-  /** Dials if it is time to, and says whether it did. */
-  boolean maybeDial(long nowUs, boolean wasActive) {
-    if (attempt != null || nowUs < deadlineUs) {
-      return false;
-    }
-    String address = redirected ? owner : candidates.element();
-    // To the back of the queue: if this link fails, every other coordinator is tried first.
-    if (candidates.remove(address)) {
-      candidates.addLast(address);
-    }
-    LOG.debug("relay {} of zone {} dials {}", config.id(), config.zone(), address);
-    attempt = new Attempt(dialer.dial(address), address, nowUs, redirected);
-    redirected = false;
-    int toReport = wasActive ? FAILURES_TO_REPORT : STANDBY_FAILURES_TO_REPORT;
-    String unreachable = ownerFailures >= toReport ? owner : "";
-    send(new RelayHello(config.zone(), config.id(), wasActive, unreachable));
-
-    deadlineUs = nowUs + (LivenessTimes.FIRST_REPLY_US << Math.max(0, timeouts - HASTY_TIMEOUTS));
-    return true;
+  private boolean isActive() {
+    return assignment != null && assignment.active();
   }
 
-  long deadlineUs() {
-    return deadlineUs;
+  private void close(CoordinatorLink link) {
+    links.close(link);
+    abandoned.remove(link);
+    ownerFailedAtUs.remove(link);
+    leave(link);
+  }
+
+  private void leave(CoordinatorLink link) {
+    if (link == assignedBy) {
+      assignedBy = null;
+      listener.onOwnerLost();
+    }
   }
 }

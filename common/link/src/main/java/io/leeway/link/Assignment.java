@@ -24,7 +24,15 @@ public record Assignment(
     implements Frame {
 
   /** A source, with {@link io.leeway.model.roster.Member#fingerprint} of its labels. */
-  public record Enrolled(String id, long fingerprint) {}
+  public record Enrolled(String id, long fingerprint) {
+    void write(WireWriter out) {
+      out.text(id).unsigned(fingerprint);
+    }
+  }
+
+  public Assignment withSources(List<Enrolled> roster) {
+    return new Assignment(session, active, timetable, spreadUs, metrics, roster);
+  }
 
   @Override
   public void write(WireWriter out) {
@@ -33,7 +41,7 @@ public record Assignment(
         .unsigned(timetable.leaseUs())
         .unsigned(spreadUs)
         .list(metrics, Metric::write);
-    out.list(sources, (source, o) -> o.text(source.id()).unsigned(source.fingerprint()));
+    out.list(sources, Enrolled::write);
   }
 
   static Assignment read(WireReader in) {

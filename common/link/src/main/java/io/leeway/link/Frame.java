@@ -13,7 +13,7 @@ public interface Frame extends MessageCodec.Message {
     return new MessageCodec<Frame>()
         .with(0, VersionReply.class, in -> new VersionReply())
         .with(1, RelayHello.class, RelayHello::read)
-        .with(2, Redirect.class, Redirect::read)
+        .with(2, Route.class, Route::read)
         .with(3, RelayHeartbeat.class, RelayHeartbeat::read)
         .with(4, Heartbeat.class, Heartbeat::read)
         .with(5, Assignment.class, Assignment::read)
@@ -25,6 +25,7 @@ public interface Frame extends MessageCodec.Message {
         .with(11, Poll.class, Poll::read)
         .with(12, Probe.class, Probe::read)
         .with(13, Spikes.class, Spikes::read)
+        .with(17, ShortAssignment.class, ShortAssignment::read)
         .with(20, PeerHello.class, PeerHello::read);
   }
 

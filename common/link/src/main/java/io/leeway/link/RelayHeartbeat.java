@@ -1,16 +1,47 @@
 package io.leeway.link;
 
+import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
-/** A relay that has no digest to send shows that it is alive, and asks the time. */
-public record RelayHeartbeat(long sentAtUs) implements Frame {
+/**
+ * A relay shows that it is alive and asks the time. It also tells all that a coordinator needs to
+ * take over the zone without asking anything first.
+ *
+ * @param roundTripUs of this link; null until it is measured, and while the link is suspect
+ */
+public record RelayHeartbeat(long sentAtUs, Status status, @Nullable Long roundTripUs)
+    implements Frame {
+
+  /**
+   * A relay sends a heartbeat whenever this changes.
+   *
+   * @param active the zone's agents report to it, so keeping it active disturbs nobody
+   * @param rosterHash of the roster that it holds, or empty
+   * @param unreachable the address of the owner if the relay cannot reach it, or empty
+   */
+  public record Status(boolean active, String rosterHash, String unreachable) {
+    public static final Status NEW = new Status(false, "", "");
+
+    public Status {
+      if (Math.max(rosterHash.length(), unreachable.length()) > RelayHello.MAX_NAME_LENGTH) {
+        throw new IllegalArgumentException(
+            "a roster's hash or a coordinator's address is too long");
+      }
+    }
+  }
+
   @Override
   public void write(WireWriter out) {
-    out.signed(sentAtUs);
+    out.signed(sentAtUs).flag(status.active).text(status.rosterHash).text(status.unreachable);
+    out.optional(roundTripUs, (us, o) -> o.unsigned(us));
   }
 
   static RelayHeartbeat read(WireReader in) {
-    return new RelayHeartbeat(in.signed());
+    return new RelayHeartbeat(
+        in.signed(),
+        new Status(in.flag(), in.text(), in.text()),
+        in.optional(i -> Math.max(0, Math.min(Timetable.LONGEST_ROUND_TRIP_US, i.unsigned()))));
   }
 }

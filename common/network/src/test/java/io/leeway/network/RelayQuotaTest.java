@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leeway.link.Frame;
 import io.leeway.link.Link;
-import io.leeway.link.Redirect;
 import io.leeway.link.RelayHeartbeat;
 import io.leeway.link.RelayHello;
 import io.leeway.link.RosterRequests;
+import io.leeway.link.Route;
 import io.leeway.security.Credentials;
 import io.leeway.security.Role;
 import io.leeway.security.authority.Authority;
@@ -61,7 +61,9 @@ class RelayQuotaTest implements Link.Listener {
 
   @Test
   void aFrameThatIsTooLargeCostsTheLink() throws Exception {
-    assertOnlyTheHostileZoneIsCutOff(List.of(new Redirect("x".repeat(RelayQuota.MAX_FRAME_BYTES))));
+    assertOnlyTheHostileZoneIsCutOff(
+        List.of(
+            new Route(0, "x".repeat(RelayQuota.MAX_FRAME_BYTES), "", "", List.of(), List.of())));
   }
 
   @Test
@@ -94,8 +96,10 @@ class RelayQuotaTest implements Link.Listener {
   }
 
   private static List<Frame> pulsesThenRedirect(int pulses) {
-    List<Frame> frames = new ArrayList<>(Collections.nCopies(pulses, new RelayHeartbeat(0)));
-    frames.add(new Redirect("the last"));
+    List<Frame> frames =
+        new ArrayList<>(
+            Collections.nCopies(pulses, new RelayHeartbeat(0, RelayHeartbeat.Status.NEW, null)));
+    frames.add(new Route(0, "the last", "", "", List.of(), List.of()));
     return frames;
   }
 
@@ -112,14 +116,14 @@ class RelayQuotaTest implements Link.Listener {
         () -> {
           links.start(new Deaf());
           Link link = links.dial(address);
-          link.send(new RelayHello(zone, "r", false, ""));
+          link.send(new RelayHello(zone, "r"));
           frames.forEach(link::send);
         });
   }
 
   @Override
   public void onFrame(Link link, Frame frame) {
-    if (frame instanceof Redirect || frame instanceof RosterRequests) {
+    if (frame instanceof Route || frame instanceof RosterRequests) {
       endings.add("delivered");
     }
   }

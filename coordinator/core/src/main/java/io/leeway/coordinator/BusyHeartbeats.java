@@ -44,7 +44,7 @@ final class BusyHeartbeats implements Progress {
       peers.sendHeartbeats(wallClock.read(), health.mayKeepZones(nowUs));
     }
     if (nowUs < silentAtUs && relayManager.areHeartbeatsLate(nowUs)) {
-      relayManager.reassureRelays(wallClock.read());
+      relayManager.sendHeartbeats(wallClock.read());
     }
   }
 }

@@ -8,6 +8,7 @@ import io.leeway.catalog.state.Command.Announce;
 import io.leeway.catalog.state.Command.DeclareHeap;
 import io.leeway.catalog.state.Command.DeleteQuery;
 import io.leeway.catalog.state.Command.Evict;
+import io.leeway.catalog.state.Command.Move;
 import io.leeway.catalog.state.Command.PutQuery;
 import io.leeway.catalog.state.Command.Refuse;
 import io.leeway.catalog.state.Command.RestoreQueries;
@@ -201,7 +202,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
             nextUs, peers.poll(now, health.mayKeepZones(now.monotonicUs()), rounds::ownPartials));
     nextUs = Math.min(nextUs, rounds.poll(now));
     maybeDoMaintenance(now);
-    failover.poll(now);
+    failover.poll(now.monotonicUs());
     decisions.noteProblem(coordinatorApi.problem());
     Roster roster = rounds.rosterInFocus(now);
     nextUs = Math.min(nextUs, relayManager.poll(now, roster));
@@ -218,10 +219,9 @@ public final class Coordinator implements StateMachine, Link.Listener {
       return;
     }
     maintainedBeatUs = beatUs;
-    coordinatorApi.onQuiet();
     maybeDeclareHeap();
     if (health.isHealthy()) {
-      relayManager.afterDeadline(now.monotonicBefore(beatUs), now.monotonicUs());
+      relayManager.afterDeadline(now.monotonicBefore(beatUs), now);
       SilentSources silentSources = rounds.silentSources();
       List<Zone> owned =
           silentSources.roster().zones().stream()
@@ -289,8 +289,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
       }
       if (command instanceof Announce announce) {
         failover.onAnnounced(announce.coordinator(), clock.monotonicUs());
-      } else if (command instanceof Evict) {
-        failover.onEviction(clock.monotonicUs());
+      } else if (command instanceof Evict || command instanceof Move) {
+        failover.onZonesMoved(clock.monotonicUs());
       } else if (command instanceof Retire retire) {
         relayManager.onRetired(retire.sources());
       }

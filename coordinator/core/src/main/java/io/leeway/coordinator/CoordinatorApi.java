@@ -3,7 +3,6 @@ package io.leeway.coordinator;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
-import io.leeway.catalog.state.Command.Drain;
 import io.leeway.catalog.state.Command.PutQuery;
 import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.catalog.state.Outcome;
@@ -31,13 +30,10 @@ import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.WallClock;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -45,7 +41,6 @@ import org.jspecify.annotations.Nullable;
 
 /** All that clients and operators can ask of a coordinator. Use it on the coordinator's thread. */
 public final class CoordinatorApi {
-  private static final int MAX_DEFERRED = 100;
 
   private final String id;
   private final WallClock wallClock;
@@ -59,7 +54,6 @@ public final class CoordinatorApi {
   private final Rounds rounds;
   private final StatisticsRequests statisticsRequests;
   private final RefreshBudget refreshBudget;
-  private final Deque<Runnable> whenQuiet = new ArrayDeque<>();
 
   CoordinatorApi(
       String id,
@@ -110,11 +104,11 @@ public final class CoordinatorApi {
    * @param key the same for each retry of one write, so that it takes effect only once
    */
   public void submit(String key, Command command, Consumer<Outcome> done) {
-    if (!health.trustsClock() || (command instanceof Drain && whenQuiet.size() >= MAX_DEFERRED)) {
-      String problem = Objects.requireNonNullElse(health.problem(), "it is busy");
-      done.accept(Outcome.failed(Outcome.Kind.UNCERTAIN, "try another coordinator: " + problem));
-    } else if (command instanceof Drain) {
-      whenQuiet.add(() -> replica.submit(key, command, done));
+    if (!health.trustsClock()) {
+
+      done.accept(
+          Outcome.failed(Outcome.Kind.UNCERTAIN, "try another coordinator: " + health.problem()));
+
     } else if (command instanceof PutQuery put) {
       admission.submit(key, put, done);
     } else {
@@ -226,12 +220,5 @@ public final class CoordinatorApi {
             query ->
                 FilterSurvey.of(
                     id, query, roster, replica.scanner(), relayManager.relaySessions()));
-  }
-
-  /** Zones can move now without costing an answer, so the drains that were held back are made. */
-  void onQuiet() {
-    while (!whenQuiet.isEmpty()) {
-      whenQuiet.remove().run();
-    }
   }
 }

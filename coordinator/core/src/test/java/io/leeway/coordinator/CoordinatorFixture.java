@@ -106,7 +106,7 @@ final class CoordinatorFixture implements Clock, CatalogLog {
             this,
             new Recorder(),
             (work, failure) -> failures.add(work));
-    coordinator.onFrame(toRelay, new RelayHello("z", "r", true, ""));
+    coordinator.onFrame(toRelay, new RelayHello("z", "r"));
     run(2_000 * MS);
     submit(new DeclareMetric(new Metric("load", "", 0, 1_000, 1)));
     submit(new PutQuery("first", Query.parse("sum(load) within 1%")));
@@ -131,11 +131,12 @@ final class CoordinatorFixture implements Clock, CatalogLog {
       if (peerRuns && nowUs - peerSpokeAtUs >= HEARTBEAT_US && isKnown(PEER)) {
         peerSpokeAtUs = nowUs;
         Echo echo = new Echo(nowUs, 0, new TimeInterval(wallUs(), wallUs()));
-        coordinator.onFrame(fromPeer, new PeerHeartbeat(nowUs, echo, true));
+        coordinator.onFrame(fromPeer, new PeerHeartbeat(nowUs, echo, true, List.of()));
       }
       if (nowUs - relaySpokeAtUs >= 1_000 * MS) {
         relaySpokeAtUs = nowUs;
-        coordinator.onFrame(toRelay, new RelayHeartbeat(nowUs));
+        coordinator.onFrame(
+            toRelay, new RelayHeartbeat(nowUs, new RelayHeartbeat.Status(true, "", ""), 0L));
       }
       deliverLog();
       coordinator.poll();

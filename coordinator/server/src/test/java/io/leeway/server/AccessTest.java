@@ -138,10 +138,10 @@ class AccessTest {
     Files.writeString(
         foreign.resolve(Credentials.AUTHORITY_FILE),
         Files.readString(cluster.keys.authorityCertificate()));
-    RelayHello own = new RelayHello("lon", "r", false, "");
+    RelayHello own = new RelayHello("lon", "r");
 
     assertThat(isAnswered(relay, own)).isTrue();
-    assertThat(isAnswered(relay, new RelayHello(ZONE, "r", true, ""))).isFalse();
+    assertThat(isAnswered(relay, new RelayHello(ZONE, "r"))).isFalse();
     assertThat(isAnswered(relay, new PeerHello("c2"))).isFalse();
     assertThat(isAnswered(catalog, new PeerHello("c2"))).isFalse();
     assertThat(isAnswered(callerWith(Credentials.open(foreign, Role.RELAY)), own)).isFalse();
@@ -192,7 +192,7 @@ class AccessTest {
     try (Socket socket = caller.createSocket(address.getHostString(), address.getPort())) {
       socket.setSoTimeout(5_000);
       DataOutputStream out = new DataOutputStream(socket.getOutputStream());
-      for (Frame frame : List.of(hello, new RelayHeartbeat(0))) {
+      for (Frame frame : List.of(hello, new RelayHeartbeat(0, RelayHeartbeat.Status.NEW, null))) {
         byte[] bytes = CoordinatorFrames.WIRE.encode(frame);
         out.writeInt(bytes.length);
         out.write(bytes);

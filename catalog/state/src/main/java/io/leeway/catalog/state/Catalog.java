@@ -1,17 +1,10 @@
 package io.leeway.catalog.state;
 
-import io.leeway.catalog.state.Command.Activate;
-import io.leeway.catalog.state.Command.Adopt;
-import io.leeway.catalog.state.Command.Announce;
 import io.leeway.catalog.state.Command.CompleteLeaseChange;
 import io.leeway.catalog.state.Command.Configure;
-import io.leeway.catalog.state.Command.DeclareHeap;
 import io.leeway.catalog.state.Command.DeclareMetric;
 import io.leeway.catalog.state.Command.DeleteQuery;
-import io.leeway.catalog.state.Command.Drain;
 import io.leeway.catalog.state.Command.Enrol;
-import io.leeway.catalog.state.Command.Evict;
-import io.leeway.catalog.state.Command.Forget;
 import io.leeway.catalog.state.Command.PutQuery;
 import io.leeway.catalog.state.Command.Refuse;
 import io.leeway.catalog.state.Command.RestoreQueries;
@@ -178,21 +171,11 @@ public final class Catalog {
     } else if (command instanceof Retire retire) {
       return rosters.retire(retire.sources(), effect);
     } else if (command instanceof Enrol enrol) {
-      return thenPlaceOrphans(rosters.enrol(enrol.zone(), enrol.members(), effect), stampUs);
-    } else if (command instanceof Announce announce) {
-      return placement.announce(announce, revision);
-    } else if (command instanceof DeclareHeap heap) {
-      return placement.declareHeap(heap.coordinator(), heap.bytes(), revision);
-    } else if (command instanceof Activate activate) {
-      return thenEvenOut(placement.activate(activate.coordinator(), revision), stampUs);
-    } else if (command instanceof Evict evict) {
-      return thenPlaceOrphans(placement.evict(evict, revision), stampUs);
-    } else if (command instanceof Adopt adopt) {
-      return placement.adopt(adopt, revision, stampUs);
-    } else if (command instanceof Drain drain) {
-      return thenEvenOut(placement.drain(drain.coordinator(), drain.draining(), revision), stampUs);
+      Outcome outcome = rosters.enrol(enrol.zone(), enrol.members(), effect);
+      placement.placeNew(rosters.latest().zones(), stampUs);
+      return outcome;
     }
-    return placement.forget(((Forget) command).coordinator(), revision);
+    return placement.apply(command, rosters.latest().zones(), revision, stampUs);
   }
 
   private Outcome configure(Settings next) {
@@ -209,16 +192,6 @@ public final class Catalog {
       leaseChange = null;
     }
     return Outcome.done(revision);
-  }
-
-  private Outcome thenPlaceOrphans(Outcome outcome, long stampUs) {
-    placement.place(rosters.latest().zones(), /* evenOut= */ false, stampUs);
-    return outcome;
-  }
-
-  private Outcome thenEvenOut(Outcome outcome, long stampUs) {
-    placement.place(rosters.latest().zones(), /* evenOut= */ true, stampUs);
-    return outcome;
   }
 
   private Outcome put(PutQuery put, long stampUs) {

@@ -30,6 +30,8 @@ public sealed interface Command extends MessageCodec.Message {
               RestoreQueries.class,
               in -> new RestoreQueries(in.unsigned(), in.list(StandingQuery::read)))
           .with(13, Adopt.class, in -> new Adopt(in.text(), in.text(), in.index()))
+          .with(20, Measure.class, Measure::read)
+          .with(21, Move.class, in -> new Move(in.text(), in.list(WireReader::index)))
           .with(14, CompleteLeaseChange.class, in -> new CompleteLeaseChange(in.unsigned()))
           .with(15, Refuse.class, in -> new Refuse())
           .with(16, DeclareHeap.class, in -> new DeclareHeap(in.text(), in.unsigned()));
@@ -168,7 +170,7 @@ public sealed interface Command extends MessageCodec.Message {
     }
   }
 
-  /** Makes a coordinator active if it is not, and takes a step towards an even share of zones. */
+  /** Makes a coordinator active. */
   record Activate(String coordinator) implements Command {
     @Override
     public void write(WireWriter out) {
@@ -200,6 +202,29 @@ public sealed interface Command extends MessageCodec.Message {
     @Override
     public void write(WireWriter out) {
       out.text(by).text(from).unsigned(zone);
+    }
+  }
+
+  /** A coordinator records how far some zones are from it, as their relays have measured. */
+  record Measure(String by, List<Distance> distances) implements Command {
+    /** From one zone, by its number. */
+    public record Distance(int zone, int roundTripMs) {}
+
+    @Override
+    public void write(WireWriter out) {
+      out.text(by).list(distances, (one, o) -> o.unsigned(one.zone()).unsigned(one.roundTripMs()));
+    }
+
+    static Measure read(WireReader in) {
+      return new Measure(in.text(), in.list(i -> new Distance(i.index(), i.index())));
+    }
+  }
+
+  /** A coordinator takes zones whose relays have links to it, as far as each is worth moving. */
+  record Move(String by, List<Integer> zones) implements Command {
+    @Override
+    public void write(WireWriter out) {
+      out.text(by).list(zones, (zone, o) -> o.unsigned(zone));
     }
   }
 

@@ -1,47 +1,49 @@
 package io.leeway.catalog.state;
 
+import io.leeway.catalog.state.Command.Activate;
 import io.leeway.catalog.state.Command.Adopt;
 import io.leeway.catalog.state.Command.Announce;
+import io.leeway.catalog.state.Command.DeclareHeap;
+import io.leeway.catalog.state.Command.Drain;
 import io.leeway.catalog.state.Command.Evict;
+import io.leeway.catalog.state.Command.Forget;
+import io.leeway.catalog.state.Command.Measure;
+import io.leeway.catalog.state.Command.Move;
 import io.leeway.catalog.state.Outcome.Kind;
 import io.leeway.model.roster.Zone;
-import io.leeway.protocol.time.CatalogTimes;
+import io.leeway.protocol.time.Backoff;
 import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The coordinators, and which owns each zone. Few zones move, since a move costs a full digest. */
+/**
+ * The coordinators, and which of them owns each zone. A zone changes owner in three ways: an {@link
+ * Evict} gives it to its successor, an {@link Adopt} takes it from an owner that it cannot reach,
+ * and a {@link Move} takes it to a coordinator that the {@link Balancer} finds better.
+ */
 public final class Placement {
-  private static final String NOBODY = "";
   private static final int MAX_COORDINATORS = 128;
 
-  /** A zone costs a connection and a digest whatever its size: about as much as so many sources. */
-  private static final int ZONE_OVERHEAD = 10;
-
-  /** Zones are moved for balance while one coordinator has this much more than another. */
-  private static final double TOLERABLE_IMBALANCE = 1.15;
-
-  /**
-   * Only about one zone in this many is moved for balance at a time. A coordinator that has just
-   * started runs uncompiled code, and would miss its first deadline with a full share.
-   */
-  private static final int EVENING_STEPS = 24;
+  /** A zone's relays hold at most this many links in order to measure distances. */
+  private static final int MEASURED_AT_ONCE = 3;
 
   private final SortedMap<String, CoordinatorEntry> coordinators = new TreeMap<>();
-  private final List<String> owners = new ArrayList<>();
 
-  private final SortedMap<String, Long> avoidedUntilUs = new TreeMap<>();
+  /** By zone number. */
+  private final List<ZonePlacement> placements = new ArrayList<>();
+
+  /** A coordinator that keeps being evicted waits longer each time before it is given zones. */
+  private final SortedMap<String, Backoff> evictions = new TreeMap<>();
+
   private final SortedMap<String, Long> heapBytes = new TreeMap<>();
 
   /** By coordinator, for those that have declared it, whether or not they are active. */
@@ -57,12 +59,17 @@ public final class Placement {
     return coordinators.get(id);
   }
 
+  /** The zone must be on the latest roster. */
+  public ZonePlacement of(Zone zone) {
+    return placements.get(zone.number());
+  }
+
   public @Nullable CoordinatorEntry ownerOf(int zone) {
-    return zone < owners.size() ? coordinators.get(owners.get(zone)) : null;
+    return zone < placements.size() ? coordinators.get(placements.get(zone).owner()) : null;
   }
 
   public boolean owns(String id, int zone) {
-    return zone < owners.size() && owners.get(zone).equals(id);
+    return zone < placements.size() && placements.get(zone).owner().equals(id);
   }
 
   public boolean isActive(String id) {
@@ -72,27 +79,96 @@ public final class Placement {
 
   /** Whether it is active and not draining. */
   public boolean isServing(String id) {
-    return serving().contains(id);
+    CoordinatorEntry entry = coordinators.get(id);
+    return entry != null && entry.active() && !entry.draining();
   }
 
-  Outcome announce(Announce announce, long revision) {
-    CoordinatorEntry old = coordinators.get(announce.coordinator());
+  /** The moves that are worth making, best first, as targets by zone number. */
+  public Map<Integer, String> plannedMoves(List<Zone> zones, long nowUs) {
+    return balancer(zones, nowUs)
+        .plan(ids(id -> isServing(id) && evictions.getOrDefault(id, Backoff.UNUSED).allows(nowUs)));
+  }
+
+  /** Those of some zones that are worth moving to a coordinator now, whatever else moves. */
+  public List<Zone> worthMoving(List<Zone> some, String target, List<Zone> zones, long nowUs) {
+    Balancer balancer = balancer(zones, nowUs);
+    return some.stream().filter(zone -> balancer.isWorthMoving(zone, target)).toList();
+  }
+
+  /** The coordinators whose distance from a zone should be measured now. */
+  public List<String> toMeasure(Zone zone, long nowUs) {
+    ZonePlacement placed = of(zone);
+    return ids(id -> isServing(id) && !id.equals(placed.owner())).stream()
+        .filter(id -> placed.shouldMeasure(id, nowUs))
+        .limit(MEASURED_AT_ONCE)
+        .toList();
+  }
+
+  /** Applies any command that is about coordinators or the owners of zones. */
+  Outcome apply(Command command, List<Zone> zones, long revision, long stampUs) {
+    Outcome outcome;
+    if (command instanceof Announce announce) {
+      outcome = announce(announce, revision);
+    } else if (command instanceof DeclareHeap heap) {
+      outcome = declareHeap(heap.coordinator(), heap.bytes(), revision);
+    } else if (command instanceof Activate activate) {
+      outcome = activate(activate.coordinator(), revision);
+    } else if (command instanceof Evict evict) {
+      outcome = evict(evict, revision, stampUs);
+    } else if (command instanceof Drain drain) {
+      outcome = drain(drain.coordinator(), drain.draining(), revision);
+    } else if (command instanceof Adopt adopt) {
+      outcome = adopt(adopt, revision, stampUs);
+    } else if (command instanceof Measure measure) {
+      outcome = measure(measure, revision, stampUs);
+    } else if (command instanceof Move move) {
+      outcome = move(move, zones, revision, stampUs);
+    } else {
+      outcome = forget(((Forget) command).coordinator(), revision);
+    }
+    settle(zones, zones, stampUs);
+    return outcome;
+  }
+
+  /** Places the zones that an enrolment has opened. Nearly all enrolments open none. */
+  void placeNew(List<Zone> zones, long stampUs) {
+    List<Zone> opened = zones.subList(placements.size(), zones.size());
+    if (!opened.isEmpty()) {
+      opened.forEach(zone -> placements.add(new ZonePlacement()));
+      settle(opened, zones, stampUs);
+    }
+  }
+
+  /** Gives each of some zones an active owner and the best successor. */
+  private void settle(List<Zone> some, List<Zone> zones, long stampUs) {
+    Balancer balancer = balancer(zones, stampUs);
+    some.stream().filter(zone -> !isActive(of(zone).owner())).forEach(balancer::placeOrphan);
+    balancer.chooseSuccessors(some);
+  }
+
+  private Outcome announce(Announce announce, long revision) {
+    String id = announce.coordinator();
+    CoordinatorEntry old = coordinators.get(id);
     if (old == null && coordinators.size() >= MAX_COORDINATORS) {
       return Outcome.failed(Kind.INVALID, "too many coordinators; forget those that are gone");
     }
+    if (old == null || !old.address().equals(announce.address())) {
+      placements.forEach(zone -> zone.forgetDistance(id));
+    }
+    boolean draining = old != null && old.draining();
     return put(
         new CoordinatorEntry(
-            announce.coordinator(),
+            id,
             announce.address(),
             announce.httpAddress(),
-            old != null && old.active(),
-            old != null && old.draining(),
+            isActive(id),
+            draining,
             revision,
             announce.newestVersion()),
         revision);
   }
 
-  Outcome declareHeap(String id, long bytes, long revision) {
+  private Outcome declareHeap(String id, long bytes, long revision) {
     if (!coordinators.containsKey(id)) {
       return unknown(id);
     }
@@ -100,14 +176,14 @@ public final class Placement {
     return Outcome.done(revision);
   }
 
-  Outcome activate(String id, long revision) {
+  private Outcome activate(String id, long revision) {
     CoordinatorEntry entry = coordinators.get(id);
     return entry == null
         ? unknown(id)
         : put(entry.with(true, entry.draining(), revision), revision);
   }
 
-  Outcome evict(Evict evict, long revision) {
+  private Outcome evict(Evict evict, long revision, long stampUs) {
     CoordinatorEntry entry = coordinators.get(evict.target());
     if (entry == null
         || !entry.active()
@@ -115,131 +191,75 @@ public final class Placement {
         || !(evict.takeover() || isActive(evict.by()))) {
       return Outcome.failed(Kind.CONFLICT, "the eviction was overtaken");
     }
-    // The coordinator had failed, and not the path to it, so it may have zones when it returns.
-    avoidedUntilUs.remove(entry.id());
+    evictions.put(entry.id(), evictions.getOrDefault(entry.id(), Backoff.UNUSED).usedAt(stampUs));
+    placements.forEach(zone -> zone.stopAvoiding(entry.id()));
     return put(entry.with(false, entry.draining(), entry.seenAt()), revision);
   }
 
-  Outcome adopt(Adopt adopt, long revision, long stampUs) {
-    if (!owns(adopt.from(), adopt.zone()) || !isServing(adopt.by())) {
-      return Outcome.failed(Kind.CONFLICT, "the adoption was overtaken");
-    }
-    owners.set(adopt.zone(), adopt.by());
-    avoidedUntilUs.put(adopt.from(), stampUs + CatalogTimes.AVOIDED_US);
-    return Outcome.done(revision);
-  }
-
-  Outcome drain(String id, boolean draining, long revision) {
+  private Outcome drain(String id, boolean draining, long revision) {
     CoordinatorEntry entry = coordinators.get(id);
     if (entry == null) {
       return unknown(id);
     }
-    if (draining && serving().stream().allMatch(id::equals)) {
+    if (draining && ids(this::isServing).stream().allMatch(id::equals)) {
       return Outcome.failed(Kind.CONFLICT, "no other coordinator could take over; add one first");
     }
     return put(entry.with(entry.active(), draining, entry.seenAt()), revision);
   }
 
-  Outcome forget(String id, long revision) {
+  private Outcome adopt(Adopt adopt, long revision, long stampUs) {
+    if (!owns(adopt.from(), adopt.zone())
+        || !isServing(adopt.by())
+        || !placements.get(adopt.zone()).mayBeAdopted(stampUs)) {
+      return Outcome.failed(Kind.CONFLICT, "the adoption was overtaken");
+    }
+    placements.get(adopt.zone()).adopt(adopt.by(), stampUs);
+    return Outcome.done(revision);
+  }
+
+  private Outcome measure(Measure measure, long revision, long stampUs) {
+    if (!coordinators.containsKey(measure.by())) {
+      return unknown(measure.by());
+    }
+    for (Measure.Distance distance : measure.distances()) {
+      if (distance.zone() < placements.size()) {
+        placements.get(distance.zone()).measure(measure.by(), distance.roundTripMs(), stampUs);
+      }
+    }
+    return Outcome.done(revision);
+  }
+
+  private Outcome move(Move move, List<Zone> zones, long revision, long stampUs) {
+    Balancer balancer = balancer(zones, stampUs);
+    Outcome outcome = Outcome.failed(Kind.CONFLICT, "the move was overtaken");
+    for (int number : move.zones()) {
+      if (number < zones.size() && balancer.isWorthMoving(zones.get(number), move.by())) {
+        balancer.move(zones.get(number), move.by());
+        outcome = Outcome.done(revision);
+      }
+    }
+    return outcome;
+  }
+
+  private Outcome forget(String id, long revision) {
     if (isActive(id)) {
       return Outcome.failed(Kind.CONFLICT, id + " is active; drain it and stop it first");
     }
-    avoidedUntilUs.remove(id);
+    evictions.remove(id);
     heapBytes.remove(id);
+    placements.forEach(zone -> zone.forgetDistance(id));
     return coordinators.remove(id) == null ? unknown(id) : Outcome.done(revision);
   }
 
-  /**
-   * Gives an owner to each zone that has none able to own it, and evens the loads a little if
-   * asked.
-   */
-  void place(List<Zone> zones, boolean evenOut, long nowUs) {
-    avoidedUntilUs.values().removeIf(untilUs -> untilUs <= nowUs);
-    while (owners.size() < zones.size()) {
-      owners.add(NOBODY);
-    }
-    Map<String, Integer> loads = new TreeMap<>();
-    (serving().isEmpty() ? active() : serving()).forEach(id -> loads.put(id, 0));
-    if (!evenOut && new HashSet<>(loads.keySet()).containsAll(owners)) {
-      // The usual case, which must be cheap: a new fleet makes thousands of enrolments.
-      return;
-    }
-    List<Zone> orphans = new ArrayList<>();
-    for (Zone zone : zones) {
-      if (loads.computeIfPresent(owners.get(zone.number()), (id, n) -> n + load(zone)) == null) {
-        orphans.add(zone);
-      }
-    }
-    orphans.sort(Comparator.comparingInt(Zone::size).reversed());
-    for (Zone zone : orphans) {
-      String owner = loads.isEmpty() ? NOBODY : lightest(loads).getKey();
-      owners.set(zone.number(), owner);
-      loads.computeIfPresent(owner, (id, n) -> n + load(zone));
-    }
-    int moves = evenOut && !loads.isEmpty() ? 1 + zones.size() / EVENING_STEPS : 0;
-    while (moves > 0 && moveOneZone(zones, loads)) {
-      moves--;
-    }
+  /** Draining coordinators get zones only if there are no others. */
+  private Balancer balancer(List<Zone> zones, long nowUs) {
+    List<String> serving = ids(this::isServing);
+    return new Balancer(
+        zones, placements, serving.isEmpty() ? ids(this::isActive) : serving, nowUs);
   }
 
-  /** Whether evening out would move anything. */
-  public boolean isUneven(List<Zone> zones, long nowUs) {
-    Placement trial = new Placement();
-    trial.coordinators.putAll(coordinators);
-    trial.owners.addAll(owners);
-    trial.avoidedUntilUs.putAll(avoidedUntilUs);
-    trial.place(zones, true, nowUs);
-    return !trial.owners.equals(owners);
-  }
-
-  /** Each move narrows the gap between two loads, so no zone is moved back and forth. */
-  private boolean moveOneZone(List<Zone> zones, Map<String, Integer> loads) {
-    Map.Entry<String, Integer> from =
-        Collections.max(loads.entrySet(), Map.Entry.comparingByValue());
-    Map.Entry<String, Integer> to = lightest(loads);
-    if (from.getValue() <= TOLERABLE_IMBALANCE * to.getValue()) {
-      return false;
-    }
-    int gap = from.getValue() - to.getValue();
-    Zone best =
-        IntStream.range(0, zones.size())
-            .filter(number -> owns(from.getKey(), number))
-            .mapToObj(zones::get)
-            .filter(zone -> load(zone) < gap)
-            .min(Comparator.comparingInt(zone -> Math.abs(2 * load(zone) - gap)))
-            .orElse(null);
-    if (best == null) {
-      return false;
-    }
-    owners.set(best.number(), to.getKey());
-    from.setValue(from.getValue() - load(best));
-    to.setValue(to.getValue() + load(best));
-    return true;
-  }
-
-  /** The least loaded coordinator. One that is being avoided is chosen only if all are. */
-  private Map.Entry<String, Integer> lightest(Map<String, Integer> loads) {
-    Comparator<Map.Entry<String, Integer>> avoidedLast =
-        Comparator.comparing(load -> avoidedUntilUs.containsKey(load.getKey()));
-    return Collections.min(loads.entrySet(), avoidedLast.thenComparing(Map.Entry::getValue));
-  }
-
-  private static int load(Zone zone) {
-    return zone.size() + ZONE_OVERHEAD;
-  }
-
-  private List<String> active() {
-    return coordinators.values().stream()
-        .filter(CoordinatorEntry::active)
-        .map(CoordinatorEntry::id)
-        .toList();
-  }
-
-  private List<String> serving() {
-    return coordinators.values().stream()
-        .filter(entry -> entry.active() && !entry.draining())
-        .map(CoordinatorEntry::id)
-        .toList();
+  private List<String> ids(Predicate<String> wanted) {
+    return coordinators.keySet().stream().filter(wanted).toList();
   }
 
   private Outcome put(CoordinatorEntry entry, long revision) {
@@ -252,22 +272,30 @@ public final class Placement {
   }
 
   void write(WireWriter out) {
-    out.list(coordinators.values(), CoordinatorEntry::write).texts(owners);
-    out.list(
-        avoidedUntilUs.entrySet(), (until, o) -> o.text(until.getKey()).signed(until.getValue()));
+    out.list(coordinators.values(), CoordinatorEntry::write).list(placements, ZonePlacement::write);
+    out.list(evictions.entrySet(), (one, o) -> one.getValue().write(o.text(one.getKey())));
     out.list(heapBytes.entrySet(), (heap, o) -> o.text(heap.getKey()).unsigned(heap.getValue()));
   }
 
   static Placement read(WireReader in) {
     Placement placement = new Placement();
     in.list(CoordinatorEntry::read).forEach(entry -> placement.coordinators.put(entry.id(), entry));
-    placement.owners.addAll(in.texts());
-    for (int left = in.version() > 1 ? in.length() : 0; left > 0; left--) {
-      placement.avoidedUntilUs.put(in.text(), in.signed());
+    if (in.version() >= Versions.BASELINE) {
+      placement.placements.addAll(in.list(ZonePlacement::read));
+      for (int left = in.length(); left > 0; left--) {
+        placement.evictions.put(in.text(), Backoff.read(in));
+      }
+      for (int left = in.length(); left > 0; left--) {
+        placement.heapBytes.put(in.text(), in.unsigned());
+      }
+    } else {
+      placement.placements.addAll(in.list(ZonePlacement::readOwnerAlone));
+      if (in.version() > 1) {
+        // Coordinators that all zones avoided, and until when.
+        in.list(skipped -> Map.entry(skipped.text(), skipped.signed()));
+      }
     }
-    for (int left = in.version() >= Versions.BASELINE ? in.length() : 0; left > 0; left--) {
-      placement.heapBytes.put(in.text(), in.unsigned());
-    }
+
     return placement;
   }
 }

@@ -7,7 +7,6 @@ import io.leeway.catalog.state.Command.Activate;
 import io.leeway.catalog.state.Command.Announce;
 import io.leeway.catalog.state.Command.DeclareMetric;
 import io.leeway.catalog.state.Command.DeleteQuery;
-import io.leeway.catalog.state.Command.Drain;
 import io.leeway.catalog.state.Command.Enrol;
 import io.leeway.catalog.state.Command.Evict;
 import io.leeway.catalog.state.Command.PutQuery;
@@ -20,7 +19,6 @@ import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.RosterScanner;
 import io.leeway.protocol.time.Timetable;
-import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -107,22 +105,6 @@ class CatalogTest {
       assertThat(owners().get(zone))
           .isIn(before.get(zone).equals("c") ? List.of("a", "b") : List.of(before.get(zone)));
     }
-  }
-
-  @Test
-  void aNewcomerTakesAFairShareStepByStepAndADrainGivesItBack() {
-    join("a");
-    IntStream.range(0, 30).forEach(zone -> apply(enrol("z" + zone, 5)));
-
-    join("b");
-    assertThat(Collections.frequency(owners(), "b")).isEqualTo(2);
-    IntStream.range(0, 7).forEach(step -> apply(new Activate("a")));
-    assertThat(catalog.placement().isUneven(catalog.rosters().latest().zones(), 0)).isFalse();
-    assertThat(Collections.frequency(owners(), "b")).isBetween(13, 15);
-
-    apply(new Drain("b", true));
-    assertThat(owners()).containsOnly("a");
-    assertThat(apply(new Drain("a", true)).kind()).isEqualTo(Kind.CONFLICT);
   }
 
   @Test

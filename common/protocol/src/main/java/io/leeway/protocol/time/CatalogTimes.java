@@ -22,8 +22,13 @@ public final class CatalogTimes {
   /** A coordinator counts as catching up for this long after it applied such an entry. */
   public static final long CATCHING_UP_US = 1_000_000;
 
-  /** A coordinator that some zone could not reach is given no other zones for this long. */
+  /** An adopted zone avoids the coordinator that it could not reach for this long. */
   public static final long AVOIDED_US = 300_000_000;
+
+  /**
+   * A zone's distance from a coordinator is measured again after this. Until then it only falls.
+   */
+  public static final long DISTANCE_LASTS_US = 600_000_000;
 
   private CatalogTimes() {}
 

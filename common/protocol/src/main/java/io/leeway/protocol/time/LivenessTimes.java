@@ -2,53 +2,35 @@ package io.leeway.protocol.time;
 
 import static io.leeway.protocol.time.Inequality.require;
 
-/** The waits by which relays and coordinators detect each other's failure, and take over. */
-public final class LivenessTimes {
+/**
+ * The waits by which relays and coordinators detect each other's failure, on a path with a given
+ * round trip. Each is a fixed part, for a busy host, plus a number of round trips.
+ *
+ * <p>Silence is judged in two steps. A link that is <em>suspect</em> stays open, and nothing is
+ * done about it without other evidence. A link is <em>dropped</em> only after a silence that lost
+ * packets can hardly explain.
+ */
+public record LivenessTimes(long roundTripUs) {
+  /** For a path that has not been measured. */
+  public static final LivenessTimes UNMEASURED = new LivenessTimes(Timetable.LONGEST_ROUND_TRIP_US);
+
+  /** Between a coordinator's heartbeats to each of the others. */
+  public static final long PEER_HEARTBEAT_US = 200_000;
+
+  /** Between an owner's heartbeats to its zones' relays. */
+  public static final long OWNER_HEARTBEAT_US = 250_000;
+
+  /** Between a relay's heartbeats on a link that it only holds in reserve. */
+  public static final long IDLE_HEARTBEAT_US = 10_000_000;
+
   /** A heartbeat may be this late before it is sent from the middle of other work. */
   public static final long HEARTBEAT_SLACK_US = 50_000;
 
+  /** Between two dials of one address, or two proposals that are refused. */
+  public static final long RETRY_US = 200_000;
+
   /** A coordinator stops sending heartbeats if one piece of work keeps it busy for this long. */
   public static final long LONGEST_TURN_US = 3_000_000;
-
-  // Between a relay and its coordinator.
-
-  /** Between a coordinator's heartbeats to a relay. */
-  public static final long RELAY_HEARTBEAT_US = 250_000;
-
-  /** A relay drops a link that has been silent for this long. */
-  public static final long UPLINK_SILENCE_US = 3 * RELAY_HEARTBEAT_US + HEARTBEAT_SLACK_US;
-
-  /** For a connection, a handshake and the first reply. */
-  public static final long FIRST_REPLY_US = 700_000;
-
-  /** A relay's pause before it dials again doubles from the first of these to the second. */
-  public static final long SHORTEST_REDIAL_US = 10_000;
-
-  public static final long LONGEST_REDIAL_US = 250_000;
-
-  /** A zone's new owner waits this long for the relay that the agents already report to. */
-  public static final long ACTIVE_RELAY_WAIT_US = 300_000;
-
-  /** A relay whose owner seems dead is not redirected for this long, since its zone will move. */
-  public static final long REDIRECT_HOLD_US = 1_000_000;
-
-  /** A relay that cannot reach its owner is kept until a beat has shown that its zone is dark. */
-  public static final long COMPLAINT_US = Timetable.SHORTEST_LEASE_US;
-
-  // Between coordinators.
-
-  public static final long PEER_HEARTBEAT_US = 200_000;
-
-  /** A peer that has been silent for this long is lost. */
-  public static final long PEER_SILENCE_US = 3 * PEER_HEARTBEAT_US + 2 * HEARTBEAT_SLACK_US;
-
-  /** When a cut has made one peer lost, the others have been silent for at least this long. */
-  public static final long PEER_OVERDUE_US = 2 * PEER_HEARTBEAT_US;
-
-  public static final long PEER_REDIAL_US = PEER_HEARTBEAT_US;
-
-  /** A link over which a peer has not heard us for this long is replaced. */
-  public static final long PEER_STUCK_US = 2_000_000;
 
   /** A coordinator counts as overloaded for this long after it was a whole heartbeat late. */
   public static final long OVERLOAD_US = 2_000_000;
@@ -56,50 +38,73 @@ public final class LivenessTimes {
   /** And for this long after a new cluster's first query, while its code is being compiled. */
   public static final long FIRST_QUERIES_US = 4_000_000;
 
-  // Evicting and joining.
-
-  /** A coordinator that has lost most of its peers is probably cut off, and lets them act first. */
-  public static final long MINORITY_WAIT_US = 500_000;
-
-  /** An unhealthy coordinator keeps its zones for this long, which outlasts a catalog election. */
-  public static final long UNHEALTHY_GRACE_US = 2_000_000;
-
-  /** For a heartbeat to tell the peers of ill health, and for their eviction to be committed. */
-  public static final long EVICTION_US = 300_000;
-
-  /** A coordinator that hears no peer has been evicted by then, if any peer is alive. */
-  public static final long CUT_OFF_US = PEER_SILENCE_US + EVICTION_US;
-
   /** A coordinator that is only behind with a flood of writes keeps its zones for this long. */
   public static final long LONGEST_CATCH_UP_US = 30_000_000;
 
-  /** For an evicted coordinator's relays to find their new owners. */
-  public static final long HANDOVER_US = 1_000_000;
+  /** Between the end of a challenge that was answered and the next. */
+  public static final long CHALLENGE_RETRY_US = 3_000_000;
 
-  /** Between a coordinator's proposals to join or to evict. */
-  public static final long PROPOSAL_RETRY_US = CatalogTimes.RETRY_US;
+  /** The catalog elects a leader within this long, if its members are near each other. */
+  private static final long ELECTION_US = 2_000_000;
 
-  /** Active coordinators must answer an inactive one's announcement within this, or be evicted. */
-  public static final long CHALLENGE_US = 1_000_000;
+  /** TCP waits at least this much more than a round trip before it sends a segment again. */
+  private static final long RETRANSMIT_MARGIN_US = 200_000;
 
-  /** Between two such announcements. */
-  public static final long CHALLENGE_RETRY_US = 4_000_000;
+  public static LivenessTimes of(RoundTrip roundTrip) {
+    return new LivenessTimes(roundTrip.leastUs());
+  }
 
-  private LivenessTimes() {}
+  /** Three heartbeats, and the round trips in which TCP repairs two losses. */
+  public long suspectAfterUs(long heartbeatUs) {
+    return 3 * heartbeatUs + 2 * HEARTBEAT_SLACK_US + 2 * roundTripUs;
+  }
 
+  /** By then any coordinators that are in touch with each other have compared their suspicions. */
+  public long peerLostAfterUs() {
+    return 2 * suspectAfterUs(PEER_HEARTBEAT_US);
+  }
+
+  /** For any frame that is awaited, the first reply included. */
+  public long dropAfterUs() {
+    return LONGEST_TURN_US + 6 * roundTripUs;
+  }
+
+  /** For a peer to follow the others out of an election in the catalog, and to connect again. */
+  public long unhealthyGraceUs() {
+    return ELECTION_US + 4 * roundTripUs;
+  }
+
+  /** For active coordinators to answer a challenge. The round trip is that of a catalog write. */
+  public long challengeUs() {
+    return ELECTION_US / 2 + 2 * roundTripUs;
+  }
+
+  /** What can hold up a working relay: a handshake, a first digest in slow start, or a loss. */
+  public long lateRelayUs() {
+    return RETRANSMIT_MARGIN_US + 2 * HEARTBEAT_SLACK_US + 4 * roundTripUs;
+  }
+
+  /** The waits are linear in the round trip, so what holds at both ends holds between them. */
   static void check() {
+    new LivenessTimes(0).checkOrderings();
+    UNMEASURED.checkOrderings();
+  }
+
+  private void checkOrderings() {
+    long suspectUs = suspectAfterUs(PEER_HEARTBEAT_US);
+    long retransmitUs = roundTripUs + RETRANSMIT_MARGIN_US;
     require(
-        PEER_OVERDUE_US + PEER_HEARTBEAT_US,
-        PEER_SILENCE_US,
-        "all the peers behind a cut are overdue when the first is lost");
+        suspectUs + PEER_HEARTBEAT_US + 3 * roundTripUs,
+        peerLostAfterUs() + roundTripUs,
+        "a majority agrees, and commits its eviction, before one that is cut off acts alone");
     require(
-        PEER_SILENCE_US, UPLINK_SILENCE_US, "a paused owner is evicted before its relays leave");
+        suspectUs,
+        suspectAfterUs(OWNER_HEARTBEAT_US),
+        "peers suspect a paused owner before its relays complain of it");
+    require(peerLostAfterUs(), dropAfterUs(), "only a link to a lost peer is replaced");
     require(
-        PEER_SILENCE_US, REDIRECT_HOLD_US, "a relay is not sent back to an owner that has died");
-    require(EVICTION_US, MINORITY_WAIT_US, "a majority's eviction is committed first");
-    require(PEER_SILENCE_US, PEER_STUCK_US, "only a link to a lost peer is replaced");
-    require(CUT_OFF_US, UNHEALTHY_GRACE_US, "a coordinator that is cut off gives up first");
-    require(2 * PROPOSAL_RETRY_US, CHALLENGE_US, "an answer to a challenge can be retried");
-    require(CHALLENGE_US, CHALLENGE_RETRY_US, "a challenge ends before the next begins");
+        (1 + 2 + 4) * retransmitUs + roundTripUs,
+        dropAfterUs(),
+        "a link outlasts three retransmission timeouts in a row");
   }
 }

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.cluster;
 
-import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Command.Activate;
@@ -9,7 +8,7 @@ import io.leeway.catalog.state.Command.Evict;
 import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.catalog.state.Outcome;
 import io.leeway.catalog.state.Placement;
-import io.leeway.model.roster.Roster;
+import io.leeway.coordinator.cluster.Peer.State;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.PlanningTimes;
@@ -18,13 +17,26 @@ import io.leeway.protocol.time.Timetable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when this coordinator joins, and when it evicts another. It can be eager, because a wrong
  * decision costs only a reconfirmation: the catalog's log settles races, and answers never depend
  * on who is thought to own a zone.
+ *
+ * <p>A suspect peer is evicted as soon as half of the others have lost touch with it too. One lossy
+ * path cannot bring that about, and a coordinator that is itself cut off gets no such second
+ * opinion. Without one it waits until the peer is lost, by when the others have evicted it.
  */
 public final class Failover {
+  /**
+   * An inactive coordinator that hears no active one writes to the log, and sees if any writes
+   * back.
+   *
+   * @param revision of the catalog before it wrote
+   * @param endsAtUs by when an answer would have shown
+   */
+  private record Challenge(long revision, long endsAtUs) {}
 
   private final Announce announcement;
   private final String self;
@@ -32,13 +44,16 @@ public final class Failover {
   private final Peers peers;
   private final Health health;
   private final Decisions decisions;
-  private final Map<String, Long> suspectSinceUs = new HashMap<>();
-  private long quietUntilUs = Long.MIN_VALUE;
-  private long handoverUntilUs = Long.MIN_VALUE;
+
+  /** For each active peer that is out of touch or unhealthy. */
+  private final Map<String, Long> troubledSinceUs = new HashMap<>();
+
   private boolean announced;
-  private long challengedAtUs = Long.MIN_VALUE / 2;
-  private long challengedAtRevision;
-  private long balancedBeatUs = Long.MIN_VALUE;
+  private int proposalsInFlight;
+  private long proposeAtUs = Long.MIN_VALUE;
+  private long polledAtUs;
+  private @Nullable Challenge challenge;
+  private long handoverUntilUs = Long.MIN_VALUE;
 
   public Failover(
       Announce announcement,
@@ -62,9 +77,7 @@ public final class Failover {
     return 0 <= sinceDeadlineUs && sinceDeadlineUs < PlanningTimes.MOVE_WINDOW_US;
   }
 
-  /**
-   * Answers the challenge of an inactive coordinator that cannot hear us, or it would take over.
-   */
+  /** Answers the challenge of an inactive coordinator that cannot hear us. */
   public void onAnnounced(String other, long nowUs) {
     Placement placement = replica.catalog().placement();
     if (health.isHealthy()
@@ -75,8 +88,9 @@ public final class Failover {
     }
   }
 
-  public void onEviction(long nowUs) {
-    handoverUntilUs = nowUs + LivenessTimes.HANDOVER_US;
+  /** A zone's first digest to a new owner is its largest, and may be late for the next deadline. */
+  public void onZonesMoved(long nowUs) {
+    handoverUntilUs = nowUs + replica.catalog().settings().timetable().beatUs();
   }
 
   public boolean isHandingOver(long nowUs) {
@@ -84,124 +98,101 @@ public final class Failover {
   }
 
   /** The peers' heartbeats keep this being called often enough. */
-  public void poll(TimeFix now) {
-    long nowUs = now.monotonicUs();
-    if (!health.isLoaded() || nowUs < quietUntilUs) {
+  public void poll(long nowUs) {
+    polledAtUs = nowUs;
+    if (!health.isLoaded() || proposalsInFlight > 0 || nowUs < proposeAtUs) {
       return;
     }
     if (hasNoQueries()) {
       peers.expectStrainUntil(nowUs + LivenessTimes.FIRST_QUERIES_US);
     }
-    CoordinatorEntry entry = replica.catalog().placement().coordinator(self);
-    if (entry == null || !announced) {
-      quietUntilUs = nowUs + LivenessTimes.PROPOSAL_RETRY_US;
-      replica.submit("", announcement, done -> announced |= done.kind() == Outcome.Kind.DONE);
+    CoordinatorEntry own = replica.catalog().placement().coordinator(self);
+    if (own == null || !announced) {
+      propose(announcement, () -> announced = true);
     } else if (!health.isHealthy()) {
-      suspectSinceUs.clear();
-    } else if (entry.active()) {
-      evictSuspects(nowUs);
-      maybeRebalance(now);
+      troubledSinceUs.clear();
+    } else if (own.active()) {
+      evictFailed(nowUs);
     } else {
-      suspectSinceUs.clear();
-      tryToJoin(now, entry);
+      troubledSinceUs.clear();
+      tryToJoin(nowUs);
     }
   }
 
-  private void evictSuspects(long nowUs) {
+  private void evictFailed(long nowUs) {
     List<CoordinatorEntry> others = otherActive();
-    long fading = others.stream().filter(entry -> peers.isFading(entry.id(), nowUs)).count();
-    long shortestWaitUs = 2 * fading > others.size() + 1 ? LivenessTimes.MINORITY_WAIT_US : 0;
-    suspectSinceUs.keySet().retainAll(others.stream().map(CoordinatorEntry::id).toList());
-    for (CoordinatorEntry entry : others) {
-      boolean isLost = peers.isLost(entry.id(), nowUs);
-      if (!isLost && peers.isHealthy(entry.id())) {
-        suspectSinceUs.remove(entry.id());
-        continue;
-      }
-      long waitUs =
-          isLost && mayEvictAtOnce(entry, nowUs)
-              ? shortestWaitUs
-              : LivenessTimes.UNHEALTHY_GRACE_US;
-      if (nowUs - suspectSinceUs.computeIfAbsent(entry.id(), id -> nowUs) >= waitUs) {
-        String reason = isLost ? "its heartbeats have stopped" : "it reports that it is unhealthy";
-        decide(
-            new Evict(self, entry.id(), entry.seenAt(), false),
-            "evicted " + entry.id(),
-            reason,
-            nowUs);
+    List<String> ids = others.stream().map(CoordinatorEntry::id).toList();
+    troubledSinceUs.keySet().retainAll(ids);
+    for (CoordinatorEntry other : others) {
+      String reason = reasonToEvict(other.id(), ids, nowUs);
+      if (reason != null) {
+        propose(
+            new Evict(self, other.id(), other.seenAt(), /* takeover= */ false),
+            () -> decisions.note("evicted " + other.id(), reason));
       }
     }
   }
 
-  /** If not, a silent coordinator gets the same grace as an unhealthy one. */
-  private boolean mayEvictAtOnce(CoordinatorEntry entry, long nowUs) {
-    return !hasNoQueries() && !peers.mayOnlyBeBusy(entry.id(), nowUs);
+  private @Nullable String reasonToEvict(String id, List<String> others, long nowUs) {
+    State state = peers.state(id, nowUs);
+    if (state == State.CONNECTING || (state == State.IN_TOUCH && peers.isHealthy(id))) {
+      troubledSinceUs.remove(id);
+      return null;
+    }
+    long troubledUs = nowUs - troubledSinceUs.computeIfAbsent(id, first -> nowUs);
+    boolean graceIsOver = troubledUs >= peers.timeouts(id).unhealthyGraceUs();
+    if (state == State.IN_TOUCH) {
+      return graceIsOver ? "it reports that it is unhealthy" : null;
+    }
+    boolean mayOnlyBeBusy = hasNoQueries() || peers.mayOnlyBeBusy(id, nowUs);
+    if (mayOnlyBeBusy && !graceIsOver) {
+      return null;
+    }
+    long agreeing = others.stream().filter(other -> peers.findsSilent(other, id, nowUs)).count();
+    boolean confirmed = 2 * agreeing >= others.size() - 1;
+    return confirmed || state == State.LOST ? "its heartbeats have stopped" : null;
   }
 
-  /** One step a beat, taken by the first active coordinator alone. */
-  private void maybeRebalance(TimeFix now) {
-    Catalog catalog = replica.catalog();
-    long beatUs = catalog.settings().timetable().beatAtOrBefore(now.time().earliestUs());
-    if (beatUs == balancedBeatUs || !isQuiet(now)) {
-      return;
-    }
-    balancedBeatUs = beatUs;
-    Roster roster = catalog.rosters().latest();
-    boolean settled = catalog.rosters().at(beatUs) == roster;
-    boolean first = otherActive().stream().allMatch(entry -> entry.id().compareTo(self) > 0);
-    if (settled && first && catalog.placement().isUneven(roster.zones(), beatUs)) {
-      decide(new Activate(self), "moved zones", "the loads were uneven", now.monotonicUs());
-    }
-  }
-
-  private void tryToJoin(TimeFix now, CoordinatorEntry own) {
-    long nowUs = now.monotonicUs();
+  /** One that reaches only some of the active coordinators stays out. */
+  private void tryToJoin(long nowUs) {
     List<CoordinatorEntry> active = otherActive();
-    List<CoordinatorEntry> sound =
+    long sound =
         active.stream()
-            .filter(entry -> peers.isInTouch(entry.id(), nowUs) && peers.isHealthy(entry.id()))
-            .toList();
-    if (sound.size() == active.size()) {
-      if (active.isEmpty() || isQuiet(now) || hasNoQueries()) {
-        balancedBeatUs =
-            replica.catalog().settings().timetable().beatAtOrBefore(now.time().earliestUs());
-        propose(new Activate(self), nowUs);
-      }
-    } else if (sound.isEmpty()) {
-      challengeOrTakeOver(active, own, nowUs);
+            .filter(other -> peers.isInTouch(other.id(), nowUs) && peers.isHealthy(other.id()))
+            .count();
+    if (sound == active.size()) {
+      challenge = null;
+      propose(new Activate(self), () -> {});
+    } else if (sound > 0) {
+      challenge = null;
+    } else if (challenge == null) {
+      long revision = replica.catalog().revision();
+      propose(announcement, () -> challenge = new Challenge(revision, challengeEndsAtUs(nowUs)));
+    } else if (nowUs >= challenge.endsAtUs()) {
+      takeOverIfUnanswered(challenge, active, nowUs);
     }
   }
 
-  private void challengeOrTakeOver(
-      List<CoordinatorEntry> active, CoordinatorEntry own, long nowUs) {
-    if (nowUs - challengedAtUs > LivenessTimes.CHALLENGE_RETRY_US) {
-      challengedAtUs = nowUs;
-      challengedAtRevision = replica.catalog().revision();
-      propose(announcement, nowUs);
-    } else if (nowUs - challengedAtUs > LivenessTimes.CHALLENGE_US
-        && own.seenAt() > challengedAtRevision
-        && active.stream().allMatch(entry -> entry.seenAt() <= challengedAtRevision)) {
-      for (CoordinatorEntry entry : active) {
-        decide(
-            new Evict(self, entry.id(), entry.seenAt(), true),
-            "took over from " + entry.id(),
-            "no active coordinator answered a challenge",
-            nowUs);
+  /** An answer takes about as long to be read and written as the challenge took. */
+  private long challengeEndsAtUs(long proposedAtUs) {
+    return polledAtUs + new LivenessTimes(polledAtUs - proposedAtUs).challengeUs();
+  }
+
+  private void takeOverIfUnanswered(Challenge made, List<CoordinatorEntry> active, long nowUs) {
+    if (nowUs - made.endsAtUs() > LivenessTimes.CHALLENGE_RETRY_US) {
+      challenge = null;
+    } else if (active.stream().allMatch(other -> other.seenAt() <= made.revision())) {
+      for (CoordinatorEntry other : active) {
+        propose(
+            new Evict(self, other.id(), other.seenAt(), /* takeover= */ true),
+            () -> decisions.note("took over from " + other.id(), "it did not answer a challenge"));
       }
     }
   }
 
-  /**
-   * With no query, no answer can be lost. That is how a new cluster starts: its coordinators should
-   * all join before the zones are dealt out, and not be evicted for being slow while a whole fleet
-   * enrols.
-   */
+  /** That is how a new cluster starts. No answer can be lost, and a whole fleet is enrolling. */
   private boolean hasNoQueries() {
     return replica.catalog().queries().isEmpty();
-  }
-
-  private boolean isQuiet(TimeFix now) {
-    return isQuiet(now, replica.catalog().settings().timetable());
   }
 
   private List<CoordinatorEntry> otherActive() {
@@ -210,13 +201,19 @@ public final class Failover {
         .toList();
   }
 
-  private void decide(Command command, String action, String reason, long nowUs) {
-    quietUntilUs = nowUs + LivenessTimes.PROPOSAL_RETRY_US;
-    decisions.propose(command, action, reason);
-  }
-
-  private void propose(Command command, long nowUs) {
-    quietUntilUs = nowUs + LivenessTimes.PROPOSAL_RETRY_US;
-    replica.propose(command);
+  /** Nothing more is decided until the outcome is known. */
+  private void propose(Command command, Runnable ifAccepted) {
+    proposalsInFlight++;
+    replica.submit(
+        "",
+        command,
+        outcome -> {
+          proposalsInFlight--;
+          if (outcome.kind() == Outcome.Kind.DONE) {
+            ifAccepted.run();
+          } else {
+            proposeAtUs = polledAtUs + LivenessTimes.RETRY_US;
+          }
+        });
   }
 }

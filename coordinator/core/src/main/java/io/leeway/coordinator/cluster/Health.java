@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Whether a coordinator may answer: its clock is sound and its catalog current. */
 public final class Health {
-
   private final CatalogReplica replica;
   private final Peers peers;
   private final long clockErrorUs;
@@ -18,6 +17,10 @@ public final class Health {
   private boolean catalogCurrent;
   private boolean clockSound;
   private boolean checking;
+
+  /** Its clock has been compared with another, or there was none to compare it with. */
+  private boolean compared;
+
   private long loadedAtUs;
   private long checkedAtUs;
   private long checkedBeatUs = Long.MIN_VALUE;
@@ -63,16 +66,11 @@ public final class Health {
   }
 
   /**
-   * An unhealthy coordinator cannot learn that it was evicted, so it must let its relays go itself.
-   * Not too soon: until then they would only be sent back, and it can still vouch for their zones.
+   * Whether the others have evicted it by now, if any of them can. It may be unable to learn that,
+   * so it must stop telling relays what its own catalog says.
    */
-  public boolean shouldShedRelays(long nowUs) {
-    if (!loaded || isHealthy()) {
-      return false;
-    }
-    return peers.areAllOutOfTouch(nowUs)
-        ? nowUs - healthyAtUs > LivenessTimes.CUT_OFF_US
-        : nowUs - notEvictableAtUs > LivenessTimes.UNHEALTHY_GRACE_US + LivenessTimes.EVICTION_US;
+  public boolean isProbablyEvicted(long nowUs) {
+    return nowUs - notEvictableAtUs > LivenessTimes.UNMEASURED.unhealthyGraceUs();
   }
 
   /** Judges afresh, and returns when to be called again. */
@@ -84,7 +82,7 @@ public final class Health {
     if (!loaded || isHealthy()) {
       healthyAtUs = nowUs;
     }
-    if (!loaded || mayKeepZones(nowUs) || !peers.isAnyHealthy(nowUs)) {
+    if (!loaded || mayKeepZones(nowUs) || !peers.mayAnyBeHealthy(nowUs)) {
       notEvictableAtUs = nowUs;
     }
     clockSound = loaded && isClockSound(now);
@@ -109,7 +107,7 @@ public final class Health {
   private boolean isClockSound(TimeFix now) {
     int agreeing = peers.count(Comparison.AGREES);
     int disagreeing = peers.count(Comparison.DISAGREES);
-    boolean compared =
+    compared |=
         agreeing > 0
             || peers.isAlone()
             || now.monotonicUs() - loadedAtUs > ClockTimes.COMPARISON_WAIT_US;

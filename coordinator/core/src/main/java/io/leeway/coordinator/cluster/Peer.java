@@ -1,5 +1,7 @@
 package io.leeway.coordinator.cluster;
 
+import static io.leeway.protocol.time.LivenessTimes.PEER_HEARTBEAT_US;
+import static io.leeway.protocol.time.LivenessTimes.RETRY_US;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.frame.PeerHeartbeat;
@@ -8,13 +10,25 @@ import io.leeway.link.Link;
 import io.leeway.link.PeerHello;
 import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.LivenessTimes;
+import io.leeway.protocol.time.RoundTrip;
 import io.leeway.protocol.time.TimeFix;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Another coordinator: the link to it, and what its heartbeats have shown. */
 final class Peer {
+  /** A heartbeat that shows that each hears the other leads from any state to IN_TOUCH. */
+  enum State {
+    /** It has only just become known. */
+    CONNECTING,
+    IN_TOUCH,
+    /** Its link has closed, or one of the two has not heard the other for too long. */
+    SUSPECT,
+    /** It has been out of touch for so long that no second opinion is needed. */
+    LOST
+  }
 
   /** Whether its clock and ours could both be right, when they were last compared. */
   enum Comparison {
@@ -25,6 +39,7 @@ final class Peer {
 
   private final String address;
   private final long knownSinceUs;
+  private final RoundTrip roundTrip = new RoundTrip();
   private @Nullable Link outgoing;
   private @Nullable Link incoming;
   private @Nullable PeerHeartbeat heartbeat;
@@ -37,7 +52,7 @@ final class Peer {
   Peer(String address, long nowUs) {
     this.address = address;
     this.knownSinceUs = nowUs;
-    this.dialledAtUs = nowUs - LivenessTimes.PEER_REDIAL_US;
+    this.dialledAtUs = nowUs - RETRY_US;
     this.inTouchAtUs = nowUs;
   }
 
@@ -49,36 +64,35 @@ final class Peer {
     return comparison;
   }
 
-  /** Each hears the other. */
-  boolean isInTouch(long nowUs) {
-    return isHeard(nowUs) && requireNonNull(heartbeat).echo() != null;
+  LivenessTimes timeouts() {
+    return LivenessTimes.of(roundTrip);
   }
 
-  /** One that has only just become known gets time to connect before it is given up. */
-  boolean isLost(long nowUs) {
-    return !isInTouch(nowUs)
-        && (everInTouch || nowUs - knownSinceUs > 2 * LivenessTimes.PEER_SILENCE_US);
+  State state(long nowUs) {
+    if (isHeard(nowUs) && requireNonNull(heartbeat).echo() != null) {
+      return State.IN_TOUCH;
+    } else if (nowUs - inTouchAtUs >= timeouts().peerLostAfterUs()) {
+      return State.LOST;
+    }
+    return everInTouch ? State.SUSPECT : State.CONNECTING;
   }
 
   boolean isConnected() {
     return incoming != null;
   }
 
-  /** Lost, or on the way to it: it is overdue, or says that we are. */
-  boolean isFading(long nowUs) {
-    Echo echo = heartbeat == null ? null : heartbeat.echo();
-    return isLost(nowUs)
-        || (echo != null
-            && Math.max(nowUs - heardAtUs, echo.heldUs()) > LivenessTimes.PEER_OVERDUE_US);
-  }
-
   boolean isHealthy() {
     return heartbeat != null && heartbeat.healthy();
   }
 
+  /** Whether its last heartbeat said that it has lost touch with a third coordinator. */
+  boolean findsSilent(String other) {
+    return heartbeat != null && heartbeat.silent().contains(other);
+  }
+
   /** When it will stop counting as heard, unless it speaks. */
   long silentAtUs(long nowUs) {
-    return isHeard(nowUs) ? heardAtUs + LivenessTimes.PEER_SILENCE_US : Long.MAX_VALUE;
+    return isHeard(nowUs) ? heardAtUs + suspectAfterUs() : Long.MAX_VALUE;
   }
 
   void send(Frame frame) {
@@ -89,12 +103,12 @@ final class Peer {
 
   /** Returns whether there is a new link, on which it knows nothing yet. */
   boolean maybeDial(Link.Dialer dialer, String self, long nowUs, long listenedUntilUs) {
-    if (outgoing != null
-        && listenedUntilUs - Math.max(inTouchAtUs, dialledAtUs) > LivenessTimes.PEER_STUCK_US) {
+    long unansweredUs = listenedUntilUs - Math.max(inTouchAtUs, dialledAtUs);
+    if (outgoing != null && unansweredUs > timeouts().dropAfterUs()) {
       outgoing.close();
       outgoing = null;
     }
-    if (outgoing != null || nowUs - dialledAtUs < LivenessTimes.PEER_REDIAL_US) {
+    if (outgoing != null || nowUs - dialledAtUs < RETRY_US) {
       return false;
     }
     dialledAtUs = nowUs;
@@ -103,13 +117,13 @@ final class Peer {
     return true;
   }
 
-  void sendHeartbeat(TimeFix now, long listenedUntilUs, boolean healthy) {
+  void sendHeartbeat(TimeFix now, long listenedUntilUs, boolean healthy, List<String> silent) {
     long nowUs = now.monotonicUs();
     Echo echo =
         isHeard(listenedUntilUs)
             ? new Echo(requireNonNull(heartbeat).sentAtUs(), nowUs - heardAtUs, now.time())
             : null;
-    send(new PeerHeartbeat(nowUs, echo, healthy));
+    send(new PeerHeartbeat(nowUs, echo, healthy, silent));
   }
 
   /** Returns the link that this one replaces, now closed. */
@@ -134,6 +148,7 @@ final class Peer {
     inTouchAtUs = nowUs;
     // It may be answering an earlier run of this coordinator, whose monotonic clock was another.
     if (knownSinceUs <= echo.askedAtUs() && echo.askedAtUs() <= nowUs) {
+      roundTrip.onEcho(echo, nowUs);
       boolean agrees = echo.arrivingAt(nowUs).time().overlaps(now.time());
       comparison = agrees ? Comparison.AGREES : Comparison.DISAGREES;
     }
@@ -153,6 +168,10 @@ final class Peer {
   }
 
   private boolean isHeard(long nowUs) {
-    return heartbeat != null && nowUs - heardAtUs < LivenessTimes.PEER_SILENCE_US;
+    return heartbeat != null && nowUs - heardAtUs < suspectAfterUs();
+  }
+
+  private long suspectAfterUs() {
+    return timeouts().suspectAfterUs(PEER_HEARTBEAT_US);
   }
 }

@@ -1,10 +1,12 @@
 package io.leeway.coordinator.cluster;
 
+import static io.leeway.protocol.time.LivenessTimes.PEER_HEARTBEAT_US;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.catalog.state.Placement;
 import io.leeway.coordinator.cluster.Peer.Comparison;
+import io.leeway.coordinator.cluster.Peer.State;
 import io.leeway.coordinator.frame.PeerHeartbeat;
 import io.leeway.link.Frame;
 import io.leeway.link.Link;
@@ -26,6 +28,7 @@ public final class Peers {
   private final Link.Dialer dialer;
   private final SortedMap<String, Peer> peers = new TreeMap<>();
   private final Map<Link, String> senders = new IdentityHashMap<>();
+  private List<String> silent = List.of();
   private long heartbeatAtUs = Long.MIN_VALUE;
   private long strainedUntilUs = Long.MIN_VALUE;
   private long sentAtUs = Long.MIN_VALUE / 2;
@@ -98,11 +101,29 @@ public final class Peers {
   }
 
   public boolean isInTouch(String id, long nowUs) {
-    return id.equals(self) || (peers.containsKey(id) && peer(id).isInTouch(listenedUntil(nowUs)));
+    return id.equals(self) || state(id, nowUs) == State.IN_TOUCH;
   }
 
-  boolean isLost(String id, long nowUs) {
-    return peers.containsKey(id) && peer(id).isLost(listenedUntil(nowUs));
+  /** To the farthest coordinator that is in touch, or zero. */
+  public long longestRoundTripUs(long nowUs) {
+    return peers.keySet().stream()
+        .filter(id -> isInTouch(id, nowUs))
+        .mapToLong(id -> timeouts(id).roundTripUs())
+        .max()
+        .orElse(0);
+  }
+
+  State state(String id, long nowUs) {
+    return peers.containsKey(id) ? peer(id).state(listenedUntil(nowUs)) : State.CONNECTING;
+  }
+
+  LivenessTimes timeouts(String id) {
+    return peer(id).timeouts();
+  }
+
+  /** Whether a peer that is in touch says that it has lost touch with another. */
+  boolean findsSilent(String id, String other, long nowUs) {
+    return isInTouch(id, nowUs) && peer(id).findsSilent(other);
   }
 
   /**
@@ -118,22 +139,14 @@ public final class Peers {
     strainedUntilUs = Math.max(strainedUntilUs, untilUs);
   }
 
-  boolean isFading(String id, long nowUs) {
-    return peers.containsKey(id) && peer(id).isFading(listenedUntil(nowUs));
-  }
-
   boolean isHealthy(String id) {
     return peers.containsKey(id) && peer(id).isHealthy();
   }
 
-  boolean isAnyHealthy(long nowUs) {
-    return peers.values().stream()
-        .anyMatch(peer -> peer.isInTouch(listenedUntil(nowUs)) && peer.isHealthy());
-  }
-
-  boolean areAllOutOfTouch(long nowUs) {
-    return !isAlone()
-        && peers.values().stream().noneMatch(peer -> peer.isInTouch(listenedUntil(nowUs)));
+  /** Whether a peer in touch is healthy. If none is in touch, any may be. */
+  boolean mayAnyBeHealthy(long nowUs) {
+    List<String> inTouch = peers.keySet().stream().filter(id -> isInTouch(id, nowUs)).toList();
+    return inTouch.isEmpty() ? !isAlone() : inTouch.stream().anyMatch(this::isHealthy);
   }
 
   boolean isAlone() {
@@ -161,13 +174,15 @@ public final class Peers {
     long nowUs = now.monotonicUs();
     readUntilUs = polledAtUs;
     polledAtUs = nowUs;
-    boolean heartbeatDue = nowUs >= heartbeatAtUs;
-    if (heartbeatAtUs != Long.MIN_VALUE
-        && nowUs - heartbeatAtUs >= LivenessTimes.PEER_HEARTBEAT_US) {
+    List<String> nowSilent = peers.keySet().stream().filter(id -> isSilent(id, nowUs)).toList();
+    // The others may be waiting for this second opinion.
+    boolean heartbeatDue = nowUs >= heartbeatAtUs || !silent.containsAll(nowSilent);
+    silent = nowSilent;
+    if (heartbeatAtUs != Long.MIN_VALUE && nowUs - heartbeatAtUs >= PEER_HEARTBEAT_US) {
       expectStrainUntil(nowUs + LivenessTimes.OVERLOAD_US);
     }
     if (heartbeatDue) {
-      heartbeatAtUs = nowUs + LivenessTimes.PEER_HEARTBEAT_US;
+      heartbeatAtUs = nowUs + PEER_HEARTBEAT_US;
       sentAtUs = nowUs;
     }
     long nextUs = heartbeatAtUs;
@@ -177,7 +192,7 @@ public final class Peers {
         greeting.get().forEach(peer::send);
       }
       if (dialled || heartbeatDue) {
-        peer.sendHeartbeat(now, listenedUntil(nowUs), healthy);
+        peer.sendHeartbeat(now, listenedUntil(nowUs), healthy, silent);
       }
       nextUs = Math.min(nextUs, peer.silentAtUs(listenedUntil(nowUs)));
     }
@@ -186,13 +201,15 @@ public final class Peers {
 
   /** Whether long work is keeping the next poll from sending heartbeats. */
   public boolean areHeartbeatsLate(long nowUs) {
-    return nowUs - sentAtUs > LivenessTimes.PEER_HEARTBEAT_US + LivenessTimes.HEARTBEAT_SLACK_US;
+    return nowUs - sentAtUs > PEER_HEARTBEAT_US + LivenessTimes.HEARTBEAT_SLACK_US;
   }
 
   /** May be called in the middle of any work. */
   public void sendHeartbeats(TimeFix now, boolean healthy) {
     sentAtUs = now.monotonicUs();
-    peers.values().forEach(peer -> peer.sendHeartbeat(now, listenedUntil(sentAtUs), healthy));
+    peers
+        .values()
+        .forEach(peer -> peer.sendHeartbeat(now, listenedUntil(sentAtUs), healthy, silent));
   }
 
   /**
@@ -200,7 +217,12 @@ public final class Peers {
    * then the others' heartbeats may be waiting unread.
    */
   private long listenedUntil(long nowUs) {
-    return Math.min(nowUs, readUntilUs + LivenessTimes.PEER_HEARTBEAT_US);
+    return Math.min(nowUs, readUntilUs + PEER_HEARTBEAT_US);
+  }
+
+  private boolean isSilent(String id, long nowUs) {
+    State state = state(id, nowUs);
+    return state == State.SUSPECT || state == State.LOST;
   }
 
   private Peer peer(String id) {

@@ -4,6 +4,7 @@ import io.leeway.link.Frame;
 import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,14 +12,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param echo answers the receiver's last heartbeat, if that was recent: "I hear you too"
  * @param healthy it trusts its clock and is in touch with the catalog, or catching up with it
+ * @param silent the coordinators with which it has lost touch
  */
-public record PeerHeartbeat(long sentAtUs, @Nullable Echo echo, boolean healthy) implements Frame {
+public record PeerHeartbeat(
+    long sentAtUs, @Nullable Echo echo, boolean healthy, List<String> silent) implements Frame {
   @Override
   public void write(WireWriter out) {
-    out.signed(sentAtUs).optional(echo, Echo::write).flag(healthy);
+    out.signed(sentAtUs).optional(echo, Echo::write).flag(healthy).texts(silent);
   }
 
   static PeerHeartbeat read(WireReader in) {
-    return new PeerHeartbeat(in.signed(), in.optional(Echo::read), in.flag());
+    return new PeerHeartbeat(in.signed(), in.optional(Echo::read), in.flag(), in.texts());
   }
 }

@@ -11,6 +11,7 @@ import io.leeway.link.Assignment.Enrolled;
 import io.leeway.link.FilterRules;
 import io.leeway.link.FilterRules.ForSource;
 import io.leeway.link.Frame;
+import io.leeway.link.ShortAssignment;
 import io.leeway.link.evidence.Digest;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Zone;
@@ -19,8 +20,6 @@ import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.time.TokenBucket;
 import io.leeway.protocol.wire.WireReader;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -33,7 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One zone that this coordinator owns: its relays, and the session with the active one. */
 public final class OwnedZone {
-
   /** Each spike can make a notice for many clients, and is passed to every other coordinator. */
   private static final int SPIKES_AT_ONCE = 2_000;
 
@@ -43,8 +41,8 @@ public final class OwnedZone {
   private final TokenBucket spikeBudget;
   private final long spreadUs;
   private final LongSupplier sessionNumbers;
-  private final Decisions decisions;
-  private final List<RelayConnection> relays = new ArrayList<>();
+  private final long ownedSinceUs;
+  private final RelayChoice choice;
   private final Set<RelayConnection> assigned = new HashSet<>();
   private final Map<String, Listing> directory = new TreeMap<>();
 
@@ -55,10 +53,7 @@ public final class OwnedZone {
   private @Nullable RelaySession relaySession;
   private Timetable timetable = Timetable.DEFAULT;
 
-  private long activatedAtUs;
   private long sessionBeganAtUs;
-  private long sourcesHeardAtUs = Long.MIN_VALUE;
-  private boolean everActive;
 
   /**
    * A link can outlive this object, so session numbers come from outside and are never used twice.
@@ -69,7 +64,8 @@ public final class OwnedZone {
     this.spikeBudget = new TokenBucket(SPIKES_AT_ONCE, SPIKES_PER_SECOND, nowUs);
     this.spreadUs = spreadUs;
     this.sessionNumbers = sessionNumbers;
-    this.decisions = decisions;
+    this.choice = new RelayChoice(decisions);
+    this.ownedSinceUs = nowUs;
   }
 
   /** Null while no relay is active. */
@@ -95,23 +91,32 @@ public final class OwnedZone {
     }
   }
 
+  /** To the active relay, as that measures it. */
+  public long roundTripUs() {
+    return (active == null ? LivenessTimes.UNMEASURED : active.timeouts()).roundTripUs();
+  }
+
+  long ownedSinceUs() {
+    return ownedSinceUs;
+  }
+
   int number() {
     return number;
   }
 
   List<RelayConnection> relays() {
-    return relays;
+    return choice.relays();
   }
 
   void add(RelayConnection relay) {
-    relays.add(relay);
+    relays().add(relay);
     if (!directory.isEmpty()) {
       relay.link().send(new AgentAddresses(List.copyOf(directory.values())));
     }
   }
 
   void remove(RelayConnection relay) {
-    relays.remove(relay);
+    choice.remove(relay);
     assigned.remove(relay);
     if (relay == active) {
       active = null;
@@ -128,7 +133,7 @@ public final class OwnedZone {
 
   void onDigest(Digest digest, long nowUs) {
     if (!digest.present().isEmpty()) {
-      sourcesHeardAtUs = nowUs;
+      choice.onSourcesHeard(nowUs);
     }
   }
 
@@ -153,29 +158,12 @@ public final class OwnedZone {
         directory.put(listing.source(), listing);
       }
     }
-    relays.stream().filter(relay -> relay != from).forEach(relay -> relay.link().send(news));
+    relays().stream().filter(relay -> relay != from).forEach(relay -> relay.link().send(news));
   }
 
-  /** An active relay that heard no source at a beat is stalled or cut off: another gets a turn. */
-  void replaceIfUseless(long beatAtUs, long nowUs) {
-    if (relaySession == null
-        || relaySession.zone().size() == 0
-        || sessionBeganAtUs >= beatAtUs
-        || sourcesHeardAtUs >= beatAtUs
-        || isSettlingIn(beatAtUs)) {
-      return;
-    }
-    for (RelayConnection relay : relays) {
-      if (relay != active && relay.heardAtUs() >= beatAtUs) {
-        decisions.note(
-            "made relay %s active in zone %s"
-                .formatted(relay.hello().relay(), relay.hello().zone()),
-            "the active one passed on no report at the last beat");
-        relays.remove(active);
-        relays.add(active);
-        activate(relay, nowUs);
-        return;
-      }
+  void onDeadline(long beatAtUs, long nowUs) {
+    if (relaySession != null && relaySession.zone().size() > 0 && sessionBeganAtUs < beatAtUs) {
+      choice.onDeadline(beatAtUs, timetable.beatUs(), nowUs);
     }
   }
 
@@ -185,11 +173,10 @@ public final class OwnedZone {
    * @return whether a new session has begun
    */
   boolean assign(Zone zone, List<Metric> metrics, Timetable newTimetable, long nowUs) {
-    if (active == null) {
-      relays.stream()
-          .filter(relay -> isEligible(relay, nowUs))
-          .max(Comparator.comparing(relay -> relay.hello().wasActive()))
-          .ifPresent(relay -> activate(relay, nowUs));
+    choice.choose(nowUs);
+    if (choice.active() != active) {
+      active = choice.active();
+      relaySession = null;
     }
     if (active == null) {
       return false;
@@ -207,9 +194,10 @@ public final class OwnedZone {
       rules.keySet().removeIf(id -> zone.positionOf(id) < 0);
       assigned.clear();
     }
-    for (RelayConnection relay : relays) {
+    for (RelayConnection relay : relays()) {
       if (assigned.add(relay)) {
-        relay.link().send(assignment(zone, metrics, relay == active));
+        Assignment assignment = assignment(zone, metrics, relay == active);
+        relay.link().send(ShortAssignment.orWhole(assignment, relay.status().rosterHash()));
       }
     }
     if (begins) {
@@ -221,28 +209,6 @@ public final class OwnedZone {
   void forget(List<String> sources) {
     sources.forEach(directory::remove);
     sources.forEach(rules::remove);
-  }
-
-  private boolean isEligible(RelayConnection relay, long nowUs) {
-    return everActive
-        || relay.hello().wasActive()
-        || nowUs - relay.arrivedAtUs() > LivenessTimes.ACTIVE_RELAY_WAIT_US;
-  }
-
-  /**
-   * A relay that has just taken over cannot tell a late slot from a lapsed lease, and so may count
-   * nobody at its first beat. Its replacement would fare no better.
-   */
-  private boolean isSettlingIn(long beatAtUs) {
-    return activatedAtUs >= beatAtUs - timetable.beatUs()
-        && requireNonNull(active).heardAtUs() >= beatAtUs;
-  }
-
-  private void activate(RelayConnection relay, long nowUs) {
-    activatedAtUs = nowUs;
-    active = relay;
-    everActive = true;
-    relaySession = null;
   }
 
   private Assignment assignment(Zone zone, List<Metric> metrics, boolean isActive) {

@@ -2,20 +2,26 @@ package io.leeway.coordinator.zone;
 
 import io.leeway.link.Heartbeat;
 import io.leeway.link.Link;
+import io.leeway.link.RelayHeartbeat;
+import io.leeway.link.RelayHeartbeat.Status;
 import io.leeway.link.RelayHello;
+import io.leeway.link.Route;
 import io.leeway.protocol.time.Echo;
+import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.TimeFix;
-import java.util.List;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
-/** A relay that has connected. */
+/** A relay that has connected, whoever owns its zone. */
 final class RelayConnection {
   private final Link link;
   private final RelayHello hello;
   private final long arrivedAtUs;
   private long heardAtUs;
+  private long unreachableSinceUs;
   private OptionalLong relayClockUs = OptionalLong.empty();
-  private List<String> toldCoordinators = List.of();
+  private @Nullable RelayHeartbeat heartbeat;
+  private @Nullable Route route;
 
   RelayConnection(Link link, RelayHello hello, long nowUs) {
     this.link = link;
@@ -41,19 +47,55 @@ final class RelayConnection {
     return heardAtUs;
   }
 
+  boolean hasSentStatus() {
+    return heartbeat != null;
+  }
+
+  Status status() {
+    return heartbeat == null ? Status.NEW : heartbeat.status();
+  }
+
+  /** As the relay measures it. Null unless it has said that the link works both ways. */
+  @Nullable Long roundTripUs() {
+    return heartbeat == null ? null : heartbeat.roundTripUs();
+  }
+
+  /** Whether it has said since some time that it cannot reach a coordinator. */
+  boolean hasFoundUnreachable(String address, long sinceUs) {
+    return status().unreachable().equals(address) && unreachableSinceUs <= sinceUs;
+  }
+
+  LivenessTimes timeouts() {
+    Long roundTripUs = roundTripUs();
+    return roundTripUs == null ? LivenessTimes.UNMEASURED : new LivenessTimes(roundTripUs);
+  }
+
+  void onHeartbeat(RelayHeartbeat next, long nowUs) {
+    if (!next.status().unreachable().equals(status().unreachable())) {
+      unreachableSinceUs = nowUs;
+    }
+    heartbeat = next;
+    onStamp(next.sentAtUs(), nowUs);
+  }
+
   void onStamp(long sentAtUs, long nowUs) {
     relayClockUs = OptionalLong.of(sentAtUs);
     heardAtUs = nowUs;
   }
 
-  void sendHeartbeat(TimeFix now, boolean tellTime, List<String> coordinators) {
+  void sendRouteIfNew(Route next) {
+    if (route == null || !route.saysTheSameAs(next)) {
+      route = next;
+      link.send(next);
+    }
+  }
+
+  void sendHeartbeat(TimeFix now, boolean tellTime) {
     Echo echo = null;
     if (tellTime && relayClockUs.isPresent()) {
       echo = new Echo(relayClockUs.getAsLong(), now.monotonicUs() - heardAtUs, now.time());
       relayClockUs = OptionalLong.empty();
     }
-    link.send(
-        new Heartbeat(echo, coordinators.equals(toldCoordinators) ? List.of() : coordinators));
-    toldCoordinators = coordinators;
+    link.send(new Heartbeat(echo));
   }
 }

@@ -1,11 +1,10 @@
 package io.leeway.coordinator.zone;
 
-import static java.util.Objects.requireNonNull;
+import static io.leeway.protocol.time.LivenessTimes.IDLE_HEARTBEAT_US;
+import static io.leeway.protocol.time.LivenessTimes.OWNER_HEARTBEAT_US;
 
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
-import io.leeway.catalog.state.Command.Adopt;
-import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.catalog.state.Placement;
 import io.leeway.catalog.state.RosterHistory;
 import io.leeway.coordinator.cluster.Decisions;
@@ -17,10 +16,10 @@ import io.leeway.link.AgentAddresses;
 import io.leeway.link.FilterRules;
 import io.leeway.link.Frame;
 import io.leeway.link.Link;
-import io.leeway.link.Redirect;
 import io.leeway.link.RelayHeartbeat;
 import io.leeway.link.RelayHello;
 import io.leeway.link.RosterRequests;
+import io.leeway.link.Route;
 import io.leeway.link.Spike;
 import io.leeway.link.Spikes;
 import io.leeway.link.evidence.Digest;
@@ -30,20 +29,16 @@ import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.wire.MalformedMessageException;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** Every relay that is connected: those of this coordinator's zones, and those to be sent on. */
+/** Every relay that is connected: those of this coordinator's zones, and those held in reserve. */
 public final class RelayManager {
-
-  private static final int SILENT_LEASES = 3;
+  /** A relay is taken for dead when so many of the frames that it should send have not come. */
+  private static final int MISSED_FRAMES = 3;
 
   /** Two are enough. Each is sent the whole roster, and all that the others hear of addresses. */
   private static final int MAX_RELAYS_PER_ZONE = 16;
@@ -64,18 +59,18 @@ public final class RelayManager {
   private final String self;
   private final long spreadUs;
   private final CatalogReplica replica;
-  private final Peers peers;
+
   private final Health health;
   private final Decisions decisions;
   private final RosterUpdater rosterUpdater;
   private final Listener listener;
-  private final Map<Link, RelayConnection> connections = new LinkedHashMap<>();
-  private final Set<RelayConnection> unplaced = new LinkedHashSet<>();
+  private final RelayConnections connections = new RelayConnections();
+  private final ZoneMover mover;
   private final SortedMap<String, OwnedZone> ownedZones = new TreeMap<>();
   private final SortedMap<Integer, RelaySession> relaySessions = new TreeMap<>();
-  private final Set<String> adopting = new HashSet<>();
+
   private long heartbeatAtUs = Long.MIN_VALUE;
-  private long busyHeartbeatAtUs = Long.MIN_VALUE;
+  private long heartbeatsSentAtUs = Long.MIN_VALUE;
   private Roster assignedRoster = Roster.EMPTY;
   private boolean unsettled;
   private long sessions;
@@ -92,11 +87,12 @@ public final class RelayManager {
     this.self = self;
     this.spreadUs = spreadUs;
     this.replica = replica;
-    this.peers = peers;
+
     this.health = health;
     this.decisions = decisions;
     this.rosterUpdater = rosterUpdater;
     this.listener = listener;
+    this.mover = new ZoneMover(self, replica, peers, decisions, connections, listener::wasHeard);
   }
 
   public Collection<OwnedZone> ownedZones() {
@@ -117,38 +113,34 @@ public final class RelayManager {
 
   public void onFrame(Link link, Frame frame, TimeFix now) {
     long nowUs = now.monotonicUs();
-    RelayConnection connection = connections.get(link);
+    RelayConnection connection = connections.on(link);
     if (connection == null) {
       if (frame instanceof RelayHello hello) {
-        connection = new RelayConnection(link, hello, nowUs);
-        connections.put(link, connection);
-        unplaced.add(connection);
-        unsettled = true;
+        accept(new RelayConnection(link, hello, nowUs));
       } else {
         link.close();
       }
     } else if (frame instanceof RelayHeartbeat heartbeat) {
-      connection.onStamp(heartbeat.sentAtUs(), nowUs);
-      connection.sendHeartbeat(now, health.trustsClock(), addresses());
-    } else if (!unplaced.contains(connection)) {
-      try {
-        onOwnedZoneFrame(ownedZoneOf(connection), connection, frame, nowUs);
-      } catch (MalformedMessageException e) {
-        // The link counts it. The session ends now, since the frame may have been half applied.
-        hangUp(connection);
-        throw e;
-      } catch (RuntimeException e) {
-        hangUp(connection);
-        listener.onFailure("handling a frame of zone " + connection.hello().zone(), e);
+      unsettled |= !connection.hasSentStatus() || !connection.status().equals(heartbeat.status());
+      connection.onHeartbeat(heartbeat, nowUs);
+      connection.sendHeartbeat(now, health.trustsClock());
+    } else {
+      OwnedZone ownedZone = ownedZones.get(connection.hello().zone());
+      if (ownedZone != null && ownedZone.relays().contains(connection)) {
+        containFailure(connection, () -> onOwnedZoneFrame(ownedZone, connection, frame, nowUs));
       }
     }
   }
 
   public void onClosed(Link link) {
-    RelayConnection connection = connections.remove(link);
-    if (connection != null && !unplaced.remove(connection)) {
-      ownedZoneOf(connection).remove(connection);
-      unsettled = true;
+    RelayConnection connection = connections.on(link);
+    if (connection != null) {
+      connections.remove(connection);
+      OwnedZone ownedZone = ownedZones.get(connection.hello().zone());
+      if (ownedZone != null) {
+        ownedZone.remove(connection);
+        unsettled = true;
+      }
     }
   }
 
@@ -161,22 +153,27 @@ public final class RelayManager {
     ownedZones.values().forEach(ownedZone -> ownedZone.forget(sources));
   }
 
-  public void afterDeadline(long beatAtUs, long nowUs) {
-    ownedZones.values().forEach(ownedZone -> ownedZone.replaceIfUseless(beatAtUs, nowUs));
+  public void afterDeadline(long beatAtUs, TimeFix now) {
+    ownedZones.values().forEach(ownedZone -> ownedZone.onDeadline(beatAtUs, now.monotonicUs()));
+    mover.onQuiet(beatAtUs, now);
     unsettled = true;
   }
 
-  /** Sends heartbeats, redirects and assignments, and returns when to be called again. */
+  /** Sends heartbeats, routes and assignments, and returns when to be called again. */
   public long poll(TimeFix now, Roster roster) {
     long nowUs = now.monotonicUs();
     if (nowUs >= heartbeatAtUs) {
-      heartbeatAtUs = nowUs + LivenessTimes.RELAY_HEARTBEAT_US;
+      heartbeatAtUs = nowUs + OWNER_HEARTBEAT_US;
+      connections.all().stream().filter(relay -> isDead(relay, nowUs)).forEach(this::hangUp);
       sendHeartbeats(now);
       unsettled = true;
     }
-    if ((unsettled || roster != assignedRoster) && health.isLoaded()) {
+    if (health.isProbablyEvicted(nowUs)) {
+      connections.all().forEach(this::hangUp);
+    }
+    if ((unsettled || roster != assignedRoster) && isInCatalog()) {
       releaseZonesOfOthers();
-      List.copyOf(unplaced).forEach(connection -> place(connection, nowUs));
+      connections.zones().forEach(zone -> place(zone, now));
       assign(roster, nowUs);
       unsettled = false;
     }
@@ -188,16 +185,41 @@ public final class RelayManager {
     return nowUs
         > Math.max(
             heartbeatAtUs + LivenessTimes.HEARTBEAT_SLACK_US,
-            busyHeartbeatAtUs + LivenessTimes.RELAY_HEARTBEAT_US);
+            heartbeatsSentAtUs + OWNER_HEARTBEAT_US);
   }
 
-  /** Only sends heartbeats, so it may be called in the middle of any work. */
-  public void reassureRelays(TimeFix now) {
-    busyHeartbeatAtUs = now.monotonicUs();
-    List<String> addresses = addresses();
-    connections
-        .values()
-        .forEach(connection -> connection.sendHeartbeat(now, health.trustsClock(), addresses));
+  /** To the relays of its own zones. It may be called in the middle of any work. */
+  public void sendHeartbeats(TimeFix now) {
+    heartbeatsSentAtUs = now.monotonicUs();
+    for (OwnedZone ownedZone : ownedZones.values()) {
+      ownedZone.relays().forEach(relay -> relay.sendHeartbeat(now, health.trustsClock()));
+    }
+  }
+
+  private void accept(RelayConnection arrival) {
+    RelayHello hello = arrival.hello();
+    // A relay that lost power left its old link open.
+    List.copyOf(connections.of(hello.zone())).stream()
+        .filter(other -> other.hello().equals(hello))
+        .forEach(this::hangUp);
+    if (connections.of(hello.zone()).size() < MAX_RELAYS_PER_ZONE) {
+      connections.add(arrival);
+    } else {
+      arrival.link().close();
+    }
+  }
+
+  private void containFailure(RelayConnection connection, Runnable handling) {
+    try {
+      handling.run();
+    } catch (MalformedMessageException e) {
+      // The link counts it. The session ends now, since the frame may have been half applied.
+      hangUp(connection);
+      throw e;
+    } catch (RuntimeException e) {
+      hangUp(connection);
+      listener.onFailure("handling a frame of zone " + connection.hello().zone(), e);
+    }
   }
 
   private void onOwnedZoneFrame(
@@ -231,20 +253,17 @@ public final class RelayManager {
     }
   }
 
-  private void sendHeartbeats(TimeFix now) {
-    long nowUs = now.monotonicUs();
-    boolean shedding = health.shouldShedRelays(nowUs);
-    long silenceUs = SILENT_LEASES * replica.catalog().settings().timetable().leaseUs();
-    List<String> addresses = addresses();
-    for (RelayConnection connection : List.copyOf(connections.values())) {
-      boolean waitedTooLong =
-          !health.isLoaded() && nowUs - connection.arrivedAtUs() > LivenessTimes.REDIRECT_HOLD_US;
-      if (shedding || waitedTooLong || nowUs - connection.heardAtUs() > silenceUs) {
-        hangUp(connection);
-      } else {
-        connection.sendHeartbeat(now, health.trustsClock(), addresses);
-      }
-    }
+  /** A relay speaks to its owner at every beat, and to any other coordinator more seldom. */
+  private boolean isDead(RelayConnection relay, long nowUs) {
+    long leaseUs = replica.catalog().settings().timetable().leaseUs();
+    OwnedZone ownedZone = ownedZones.get(relay.hello().zone());
+    return ownedZone == null
+        ? nowUs - relay.heardAtUs() > MISSED_FRAMES * IDLE_HEARTBEAT_US
+        : nowUs - Math.max(relay.heardAtUs(), ownedZone.ownedSinceUs()) > MISSED_FRAMES * leaseUs;
+  }
+
+  private boolean isInCatalog() {
+    return health.isLoaded() && replica.catalog().placement().coordinator(self) != null;
   }
 
   private void releaseZonesOfOthers() {
@@ -252,57 +271,34 @@ public final class RelayManager {
     for (Iterator<OwnedZone> owned = ownedZones.values().iterator(); owned.hasNext(); ) {
       OwnedZone ownedZone = owned.next();
       if (!placement.owns(self, ownedZone.number())) {
-        unplaced.addAll(ownedZone.relays());
+
         relaySessions.remove(ownedZone.number());
         owned.remove();
       }
     }
   }
 
-  private void place(RelayConnection connection, long nowUs) {
-    String name = connection.hello().zone();
+  private void place(String name, TimeFix now) {
+    Route route = mover.route(name, now);
     Zone zone = replica.catalog().rosters().zoneNamed(name);
-    CoordinatorEntry owner =
-        zone == null ? null : replica.catalog().placement().ownerOf(zone.number());
-    if (zone == null && health.isHealthy()) {
+    connections.of(name).forEach(relay -> relay.sendRouteIfNew(route));
+    if (zone != null && replica.catalog().placement().owns(self, zone.number())) {
+      connections.of(name).forEach(relay -> attach(relay, zone, now.monotonicUs()));
+    } else if (zone != null && health.isHealthy()) {
+      mover.maybeAdopt(zone, now);
+    } else if (health.isHealthy()) {
       rosterUpdater.open(name);
-    } else if (zone != null && owner != null && owner.id().equals(self)) {
-      OwnedZone ownedZone =
-          ownedZones.computeIfAbsent(
-              name,
-              absent -> new OwnedZone(zone.number(), spreadUs, () -> ++sessions, decisions, nowUs));
-      // A relay that lost power left its old link open.
-      List.copyOf(ownedZone.relays()).stream()
-          .filter(other -> other.hello().relay().equals(connection.hello().relay()))
-          .forEach(this::hangUp);
-      if (ownedZone.relays().size() < MAX_RELAYS_PER_ZONE) {
-        unplaced.remove(connection);
-        ownedZone.add(connection);
-      } else {
-        hangUp(connection);
-      }
-    } else if (zone != null && owner != null && hearsComplaint(connection, owner, nowUs)) {
-      // Only if the zone is silent: its other relay may have no trouble with the owner.
-      if (!listener.wasHeard(zone) && adopting.add(name)) {
-        decisions.propose(
-            new Adopt(self, owner.id(), zone.number()),
-            "adopted zone " + name,
-            "its relays cannot reach " + owner.id(),
-            () -> adopting.remove(name));
-      }
-    } else if (owner != null
-        && (peers.isInTouch(owner.id(), nowUs)
-            || nowUs - connection.arrivedAtUs() > LivenessTimes.REDIRECT_HOLD_US)) {
-      connection.link().send(new Redirect(owner.address()));
-      hangUp(connection);
     }
   }
 
-  private boolean hearsComplaint(RelayConnection connection, CoordinatorEntry owner, long nowUs) {
-    return connection.hello().unreachable().equals(owner.address())
-        && nowUs - connection.arrivedAtUs() <= LivenessTimes.COMPLAINT_US
-        && health.isHealthy()
-        && replica.catalog().placement().isServing(self);
+  private void attach(RelayConnection relay, Zone zone, long nowUs) {
+    OwnedZone ownedZone =
+        ownedZones.computeIfAbsent(
+            zone.name(),
+            absent -> new OwnedZone(zone.number(), spreadUs, () -> ++sessions, decisions, nowUs));
+    if (relay.hasSentStatus() && !ownedZone.relays().contains(relay)) {
+      ownedZone.add(relay);
+    }
   }
 
   private void assign(Roster roster, long nowUs) {
@@ -325,15 +321,5 @@ public final class RelayManager {
   private void hangUp(RelayConnection connection) {
     connection.link().close();
     onClosed(connection.link());
-  }
-
-  private OwnedZone ownedZoneOf(RelayConnection connection) {
-    return requireNonNull(ownedZones.get(connection.hello().zone()));
-  }
-
-  private List<String> addresses() {
-    return replica.catalog().placement().coordinators().stream()
-        .map(CoordinatorEntry::address)
-        .toList();
   }
 }

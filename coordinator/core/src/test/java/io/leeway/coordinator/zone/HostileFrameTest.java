@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import io.leeway.catalog.state.LoneReplica;
 import io.leeway.coordinator.cluster.Decisions;
 import io.leeway.link.AgentAddresses;
+import io.leeway.link.RelayHeartbeat;
 import io.leeway.link.RelayHello;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.ReportTimes;
@@ -37,7 +38,8 @@ class HostileFrameTest {
 
     assertThatIllegalArgumentException()
         .isThrownBy(() -> new AgentAddresses.Listing(tooLong, new InetSocketAddress(1)));
-    assertThatIllegalArgumentException().isThrownBy(() -> new RelayHello("z", tooLong, true, ""));
-    assertThatIllegalArgumentException().isThrownBy(() -> new RelayHello("z", "r", true, tooLong));
+    assertThatIllegalArgumentException().isThrownBy(() -> new RelayHello("z", tooLong));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new RelayHeartbeat.Status(true, "", tooLong));
   }
 }

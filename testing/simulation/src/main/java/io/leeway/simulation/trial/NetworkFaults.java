@@ -121,7 +121,7 @@ final class NetworkFaults {
     Conditions more = Conditions.delayed(chance.between(50_000, 400_000), 0);
     for (long afterUs = 0;
         afterUs < Math.min(lengthUs, CONGESTION_BUILDS_US);
-        afterUs += LivenessTimes.RELAY_HEARTBEAT_US) {
+        afterUs += LivenessTimes.OWNER_HEARTBEAT_US) {
       stage
           .timeline()
           .after(

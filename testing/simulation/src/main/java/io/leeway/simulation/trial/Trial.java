@@ -54,6 +54,7 @@ public final class Trial {
     Users users = new Users(stage, chance.split(), writes, fleet, cluster.witnesses());
     Operator operator = new Operator(stage, chance.split(), writes, fleet, cluster);
     FaultSchedule storm = new FaultSchedule(stage, chance.split(), fleet);
+    OwnershipSettles ownership = new OwnershipSettles(stage);
     operator.start(users::start);
     storm.start();
     stage.timeline().runUntil(stage.calmFromUs());
@@ -61,6 +62,7 @@ public final class Trial {
     stage.trace().note("all is calm");
     new Recovery(stage, fleet, () -> users.isIdle() && operator.isIdle())
         .await(storm.hasCoordinatorClockJumped() ? WallClock.PROBATION_US : 0);
+    ownership.await();
     stage.world().coordinators().forEach(users::list);
     stage.timeline().runUntil(stage.nowUs() + LAST_LISTING_US);
   }

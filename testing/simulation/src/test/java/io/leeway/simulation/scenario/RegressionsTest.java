@@ -9,6 +9,7 @@ import io.leeway.catalog.state.Command;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.link.Assignment;
+import io.leeway.link.ShortAssignment;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
@@ -142,7 +143,8 @@ class RegressionsTest {
     List<String> sessions = new ArrayList<>();
     onSent(
         (from, to, message) -> {
-          if (from == owner && message instanceof Assignment assignment && assignment.active()) {
+          Object whole = message instanceof ShortAssignment brief ? brief.rest() : message;
+          if (from == owner && whole instanceof Assignment assignment && assignment.active()) {
             sessions.add(((RelayHost) to).zone() + assignment.session());
           }
         });

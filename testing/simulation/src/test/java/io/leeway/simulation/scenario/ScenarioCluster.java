@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -56,6 +57,12 @@ final class ScenarioCluster {
 
   /** Returns once everything is bounded, a second after a beat. */
   ScenarioCluster() {
+    this(world -> {});
+  }
+
+  /** The same, in a world whose network is laid out first. */
+  ScenarioCluster(Consumer<World> layOut) {
+    layOut.accept(world);
     IntStream.range(0, 3).forEach(unused -> addCoordinator());
     submit(new Command.DeclareMetric(LOAD));
     SITES.forEach(this::addSite);

@@ -301,10 +301,11 @@ class ScenariosTest {
     }
   }
 
-  @Test
-  void aSiteStaysWhileOneOfItsRelaysCanReachItsOwner() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aSiteStaysWhileOneOfItsRelaysCanReachItsOwner(int cut) {
     CoordinatorHost owner = scene.ownerOf("a");
-    cutApart(owner, scene.world.relaysOf("a").subList(1, 2));
+    cutApart(owner, scene.world.relaysOf("a").subList(cut, cut + 1));
     scene.run(2 * BEAT_US);
 
     assertAllBounded(scene.run(6 * BEAT_US));

@@ -43,7 +43,7 @@ class PlantedBugsTest {
             """
             send(new FilterRules(relaySession.id(), orders));
             for (ForSource order : orders) {
-              var hoped = new ArrayList<io.leeway.link.evidence.Sample>();
+              var hoped = new java.util.ArrayList<io.leeway.link.evidence.Sample>();
               for (int m = 0; m < relaySession.metrics().size(); m++) {
                 var was = relaySession.last(order.position(), m);
                 if (was == null || m >= order.rules().size()) break;
@@ -190,6 +190,14 @@ class PlantedBugsTest {
               values.add(new Answer.Group(group.labels(), value));
             }
             """)),
+
+    /** A zone's own load counts against its owner alone, so it looks cheaper wherever it is not. */
+    A_ZONE_IS_MOVED_BACK_AND_FORTH(
+        "OwnershipSettles",
+        new Patch(
+            "catalog.state.Balancer",
+            "coordinator.equals(of(zone).owner()) ? load(zone) : 0",
+            "0")),
 
     A_NOTICE_IS_DATED_BY_ITS_ARRIVAL(
         "TrueNotices",

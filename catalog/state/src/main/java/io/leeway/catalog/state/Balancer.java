@@ -1,0 +1,159 @@
+package io.leeway.catalog.state;
+
+import static io.leeway.catalog.state.ZonePlacement.NOBODY;
+import static io.leeway.catalog.state.ZonePlacement.TOLERANCE_MS;
+
+import io.leeway.model.roster.Zone;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * Chooses owners and successors by one cost: the round trip from the zone to a coordinator, plus a
+ * charge for the load that the coordinator has already.
+ *
+ * <p>A zone moves only if that lowers its cost by more than a tolerance. Each such move lowers the
+ * sum of load times distance over all zones, plus the charge on the square of each coordinator's
+ * load. So while distances, sizes and membership stay as they are, moves come to an end, and no
+ * series of them can lead back to where it began.
+ */
+final class Balancer {
+  /** A coordinator that has one more fair share of the load counts as this much farther. */
+  private static final double MS_PER_SHARE = 60;
+
+  /** A zone costs a connection and a digest whatever its size: about as much as so many sources. */
+  private static final int ZONE_OVERHEAD = 10;
+
+  private final List<Zone> zones;
+  private final List<ZonePlacement> placements;
+  private final List<String> eligible;
+  private final long nowUs;
+  private final Map<String, Integer> loads = new HashMap<>();
+  private final double fairShare;
+
+  /**
+   * Works on the placements, which are by zone number.
+   *
+   * @param eligible the coordinators that may own zones
+   */
+  Balancer(List<Zone> zones, List<ZonePlacement> placements, List<String> eligible, long nowUs) {
+    this.zones = zones;
+    this.placements = placements;
+    this.eligible = eligible;
+    this.nowUs = nowUs;
+    zones.forEach(zone -> loads.merge(of(zone).owner(), load(zone), Integer::sum));
+    double total = zones.stream().mapToInt(Balancer::load).sum();
+    this.fairShare = total / Math.max(1, eligible.size());
+  }
+
+  /** Gives a zone whose owner has gone to its successor or, if it has none, to the cheapest. */
+  void placeOrphan(Zone zone) {
+    String successor = of(zone).successor();
+    move(zone, eligible.contains(successor) ? successor : cheapest(eligible, id -> cost(zone, id)));
+  }
+
+  /** Whether a planned move of the zone is worth making. From a draining owner, any is. */
+  boolean isWorthMoving(Zone zone, String target) {
+    String owner = of(zone).owner();
+    if (!eligible.contains(target) || !eligible.contains(owner)) {
+      return eligible.contains(target);
+    }
+    return !of(zone).avoids(target, nowUs) && cost(zone, target) + TOLERANCE_MS < cost(zone, owner);
+  }
+
+  void move(Zone zone, String target) {
+    shiftLoad(zone, target);
+    of(zone).moveTo(target);
+  }
+
+  /**
+   * The moves that are worth making, best first, as targets by zone number. No zone is moved, but
+   * the loads are changed, so the balancer is of no further use.
+   */
+  Map<Integer, String> plan(List<String> targets) {
+    double[] savedMs = zones.stream().mapToDouble(this::distanceToSaveMs).toArray();
+    List<Zone> bestFirst = new ArrayList<>(zones);
+    bestFirst.sort(
+        Comparator.<Zone>comparingDouble(zone -> savedMs[zone.number()])
+            .thenComparingInt(Zone::size)
+            .reversed());
+    Map<Integer, String> plan = new LinkedHashMap<>();
+    for (Zone zone : bestFirst) {
+      List<String> choices = eligible.contains(of(zone).owner()) ? targets : eligible;
+      List<String> better = choices.stream().filter(id -> isWorthMoving(zone, id)).toList();
+      if (!better.isEmpty()) {
+        String target = cheapest(better, id -> cost(zone, id));
+        shiftLoad(zone, target);
+        plan.put(zone.number(), target);
+      }
+    }
+    return plan;
+  }
+
+  /**
+   * Gives each of some zones the successor that would cost least if its owner failed. One that is
+   * nearly as good is kept, since a change has the relays open new links.
+   */
+  void chooseSuccessors(List<Zone> some) {
+    Map<String, Map<String, Integer>> inheritedByOwner = new HashMap<>();
+    for (Zone zone : zones) {
+      inheritedByOwner
+          .computeIfAbsent(of(zone).owner(), owner -> new HashMap<>())
+          .merge(of(zone).successor(), load(zone), Integer::sum);
+    }
+    for (Zone zone : some) {
+      ZonePlacement placed = of(zone);
+      Map<String, Integer> inherited = inheritedByOwner.getOrDefault(placed.owner(), Map.of());
+      inherited.merge(placed.successor(), -load(zone), Integer::sum);
+      List<String> choices =
+          eligible.stream()
+              .filter(id -> !id.equals(placed.owner()) && !placed.avoids(id, nowUs))
+              .toList();
+      placed.succeedWith(
+          cheapest(
+              choices,
+              id ->
+                  cost(zone, id)
+                      + chargeMs(inherited.getOrDefault(id, 0))
+                      - (id.equals(placed.successor()) ? TOLERANCE_MS : 0)));
+      inherited.merge(placed.successor(), load(zone), Integer::sum);
+    }
+  }
+
+  /** In steps of the tolerance, so that noise in the measurements does not decide the order. */
+  private int distanceToSaveMs(Zone zone) {
+    int nearestMs = eligible.stream().mapToInt(of(zone)::distanceMs).min().orElse(0);
+    int savedMs = of(zone).distanceMs(of(zone).owner()) - nearestMs;
+    return savedMs - savedMs % TOLERANCE_MS;
+  }
+
+  private double cost(Zone zone, String coordinator) {
+    int own = coordinator.equals(of(zone).owner()) ? load(zone) : 0;
+    return of(zone).distanceMs(coordinator) + chargeMs(loads.getOrDefault(coordinator, 0) - own);
+  }
+
+  private double chargeMs(int load) {
+    return MS_PER_SHARE * load / fairShare;
+  }
+
+  private void shiftLoad(Zone zone, String target) {
+    loads.merge(of(zone).owner(), -load(zone), Integer::sum);
+    loads.merge(target, load(zone), Integer::sum);
+  }
+
+  private ZonePlacement of(Zone zone) {
+    return placements.get(zone.number());
+  }
+
+  private static String cheapest(List<String> coordinators, ToDoubleFunction<String> cost) {
+    return coordinators.stream().min(Comparator.comparingDouble(cost)).orElse(NOBODY);
+  }
+
+  private static int load(Zone zone) {
+    return zone.size() + ZONE_OVERHEAD;
+  }
+}

@@ -1,0 +1,133 @@
+package io.leeway.catalog.state;
+
+import io.leeway.protocol.time.Backoff;
+import io.leeway.protocol.time.CatalogTimes;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** One zone's owner and successor, and how far it is from each coordinator. */
+public final class ZonePlacement {
+  static final String NOBODY = "";
+
+  /** Round trips that differ by less than this are as good as each other. */
+  static final int TOLERANCE_MS = 10;
+
+  private record Measurement(int roundTripMs, long atUs) {}
+
+  private final SortedMap<String, Measurement> measurements = new TreeMap<>();
+  private String owner = NOBODY;
+  private String successor = NOBODY;
+  private String adoptedFrom = NOBODY;
+  private Backoff adoptions = Backoff.UNUSED;
+
+  /** Empty if no coordinator is active. */
+  public String owner() {
+    return owner;
+  }
+
+  /** The coordinator that gets the zone if its owner is evicted, or empty. */
+  public String successor() {
+    return successor;
+  }
+
+  public boolean mayBeAdopted(long nowUs) {
+    return adoptions.allows(nowUs);
+  }
+
+  /** Whether a coordinator's new measurement should replace its last. */
+  public boolean isNews(String coordinator, int roundTripMs, long nowUs) {
+    Measurement last = measurements.get(coordinator);
+    return last == null
+        || roundTripMs + TOLERANCE_MS <= last.roundTripMs()
+        || (isOld(last, nowUs) && Math.max(roundTripMs, last.roundTripMs()) >= TOLERANCE_MS);
+  }
+
+  /** A zone whose owner and successor are both next to it need not look for nearer ones. */
+  boolean shouldMeasure(String coordinator, long nowUs) {
+    Measurement last = measurements.get(coordinator);
+    return last == null
+        ? Math.max(distanceMs(owner), distanceMs(successor)) >= TOLERANCE_MS
+        : isOld(last, nowUs) && last.roundTripMs() >= TOLERANCE_MS;
+  }
+
+  /** A coordinator that has not been measured is taken to be as far as the farthest that has. */
+  int distanceMs(String coordinator) {
+    Measurement measured = measurements.get(coordinator);
+    if (measured != null) {
+      return measured.roundTripMs();
+    }
+    int farthestMs = 0;
+    for (Measurement other : measurements.values()) {
+      farthestMs = Math.max(farthestMs, other.roundTripMs());
+    }
+    return farthestMs;
+  }
+
+  boolean avoids(String coordinator, long nowUs) {
+    return adoptedFrom.equals(coordinator)
+        && Math.abs(nowUs - adoptions.lastUsedUs()) < CatalogTimes.AVOIDED_US;
+  }
+
+  void measure(String coordinator, int roundTripMs, long nowUs) {
+    measurements.put(coordinator, new Measurement(roundTripMs, nowUs));
+  }
+
+  /** The old owner succeeds the new, for now, since the relays have links to it. */
+  void moveTo(String coordinator) {
+    if (successor.equals(coordinator)) {
+      successor = owner;
+    }
+    owner = coordinator;
+  }
+
+  void succeedWith(String coordinator) {
+    successor = coordinator;
+  }
+
+  void adopt(String by, long nowUs) {
+    adoptedFrom = owner;
+    adoptions = adoptions.usedAt(nowUs);
+    moveTo(by);
+  }
+
+  /** The coordinator itself had failed, and not the path to it. */
+  void stopAvoiding(String coordinator) {
+    if (adoptedFrom.equals(coordinator)) {
+      adoptedFrom = NOBODY;
+    }
+  }
+
+  void forgetDistance(String coordinator) {
+    measurements.remove(coordinator);
+  }
+
+  private static boolean isOld(Measurement measurement, long nowUs) {
+    return Math.abs(nowUs - measurement.atUs()) > CatalogTimes.DISTANCE_LASTS_US;
+  }
+
+  void write(WireWriter out) {
+    adoptions.write(out.text(owner).text(successor).text(adoptedFrom));
+    out.unsigned(measurements.size());
+    measurements.forEach((id, one) -> out.text(id).unsigned(one.roundTripMs()).signed(one.atUs()));
+  }
+
+  /** All that older snapshots hold. */
+  static ZonePlacement readOwnerAlone(WireReader in) {
+    ZonePlacement zone = new ZonePlacement();
+    zone.owner = in.text();
+    return zone;
+  }
+
+  static ZonePlacement read(WireReader in) {
+    ZonePlacement zone = readOwnerAlone(in);
+    zone.successor = in.text();
+    zone.adoptedFrom = in.text();
+    zone.adoptions = Backoff.read(in);
+    for (int left = in.length(); left > 0; left--) {
+      zone.measurements.put(in.text(), new Measurement(in.index(), in.signed()));
+    }
+    return zone;
+  }
+}

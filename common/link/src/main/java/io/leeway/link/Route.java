@@ -1,0 +1,45 @@
+package io.leeway.link;
+
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.List;
+
+/**
+ * Tells a relay which coordinators to hold links to. It is a coordinator's first frame to a relay,
+ * and is sent again whenever it changes. Coordinators are named by their addresses.
+ *
+ * @param revision of the sender's catalog. A relay follows the route with the highest
+ * @param owner of the relay's zone, or empty if there is none
+ * @param successor gets the zone if the owner fails; empty if there is none
+ * @param candidates those that are to measure their distance, or are about to take the zone
+ * @param coordinators all that there are, to turn to if neither owner nor successor answers
+ */
+public record Route(
+    long revision,
+    String sender,
+    String owner,
+    String successor,
+    List<String> candidates,
+    List<String> coordinators)
+    implements Frame {
+
+  public boolean isFromOwner() {
+    return sender.equals(owner);
+  }
+
+  /** Whether the two differ in nothing but their revisions. */
+  public boolean saysTheSameAs(Route other) {
+    return other.equals(
+        new Route(other.revision, sender, owner, successor, candidates, coordinators));
+  }
+
+  @Override
+  public void write(WireWriter out) {
+    out.unsigned(revision).text(sender).text(owner).text(successor);
+    out.texts(candidates).texts(coordinators);
+  }
+
+  static Route read(WireReader in) {
+    return new Route(in.unsigned(), in.text(), in.text(), in.text(), in.texts(), in.texts());
+  }
+}

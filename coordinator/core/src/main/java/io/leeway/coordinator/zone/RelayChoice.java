@@ -1,0 +1,111 @@
+package io.leeway.coordinator.zone;
+
+import io.leeway.coordinator.cluster.Decisions;
+import io.leeway.protocol.time.Backoff;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses which of a zone's relays is active. */
+final class RelayChoice {
+  /**
+   * A beat of which the active relay has passed on no report.
+   *
+   * @param replaceAtUs when a lost packet or a large digest no longer explains it
+   */
+  private record SilentBeat(long atUs, long replaceAtUs) {}
+
+  private final Decisions decisions;
+
+  /** The one that was replaced longest ago comes first. */
+  private final List<RelayConnection> relays = new ArrayList<>();
+
+  private @Nullable RelayConnection active;
+  private boolean everActive;
+  private long activatedAtUs;
+  private long sourcesHeardAtUs = Long.MIN_VALUE;
+  private @Nullable SilentBeat silentBeat;
+  private Backoff replacements = Backoff.UNUSED;
+
+  RelayChoice(Decisions decisions) {
+    this.decisions = decisions;
+  }
+
+  List<RelayConnection> relays() {
+    return relays;
+  }
+
+  @Nullable RelayConnection active() {
+    return active;
+  }
+
+  void remove(RelayConnection relay) {
+    relays.remove(relay);
+    if (relay == active) {
+      active = null;
+    }
+  }
+
+  void onSourcesHeard(long nowUs) {
+    sourcesHeardAtUs = nowUs;
+    silentBeat = null;
+  }
+
+  /** At the deadline of a beat at which the active relay should have heard sources. */
+  void onDeadline(long beatAtUs, long beatLengthUs, long nowUs) {
+    if (active == null || silentBeat != null || sourcesHeardAtUs >= beatAtUs) {
+      return;
+    }
+    // One that has just taken over cannot tell a late slot from a lapsed lease, and so may count
+    // nobody at its first beat. Its replacement would fare no better.
+    boolean isNew = activatedAtUs >= beatAtUs - beatLengthUs && active.heardAtUs() >= beatAtUs;
+    if (!isNew) {
+      silentBeat = new SilentBeat(beatAtUs, nowUs + active.timeouts().lateRelayUs());
+    }
+  }
+
+  /** Makes a relay active if none is, and replaces one that is stalled or cut off. */
+  void choose(long nowUs) {
+    if (active == null) {
+      // Of two that say they are active, the one that spoke last was made so more recently.
+      relays.stream()
+          .filter(relay -> relay.status().active())
+          .max(Comparator.comparing(RelayConnection::heardAtUs))
+          .or(() -> relays.stream().filter(relay -> isEligible(relay, nowUs)).findFirst())
+          .ifPresent(relay -> activate(relay, nowUs));
+    } else if (silentBeat != null && nowUs >= silentBeat.replaceAtUs()) {
+      maybeReplace(active, silentBeat.atUs(), nowUs);
+      silentBeat = null;
+    }
+  }
+
+  private void maybeReplace(RelayConnection silent, long beatAtUs, long nowUs) {
+    RelayConnection next =
+        relays.stream()
+            .filter(relay -> relay != silent && relay.heardAtUs() >= beatAtUs)
+            .findFirst()
+            .orElse(null);
+    if (next != null && replacements.allows(nowUs)) {
+      replacements = replacements.usedAt(nowUs);
+      decisions.note(
+          "made relay %s active in zone %s".formatted(next.hello().relay(), next.hello().zone()),
+          silent.hello().relay() + " passed on no report at the last beat");
+      relays.remove(silent);
+      relays.add(silent);
+      activate(next, nowUs);
+    }
+  }
+
+  /** A new owner waits a little for the relay that the agents already report to. */
+  private boolean isEligible(RelayConnection relay, long nowUs) {
+    return everActive || nowUs - relay.arrivedAtUs() > relay.timeouts().lateRelayUs();
+  }
+
+  private void activate(RelayConnection relay, long nowUs) {
+    active = relay;
+    activatedAtUs = nowUs;
+    everActive = true;
+    silentBeat = null;
+  }
+}

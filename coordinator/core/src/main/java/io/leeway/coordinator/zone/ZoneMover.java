@@ -1,0 +1,193 @@
+package io.leeway.coordinator.zone;
+
+import io.leeway.catalog.state.Catalog;
+import io.leeway.catalog.state.CatalogReplica;
+import io.leeway.catalog.state.Command.Adopt;
+import io.leeway.catalog.state.Command.Measure;
+import io.leeway.catalog.state.Command.Measure.Distance;
+import io.leeway.catalog.state.Command.Move;
+import io.leeway.catalog.state.CoordinatorEntry;
+import io.leeway.catalog.state.Placement;
+import io.leeway.catalog.state.ZonePlacement;
+import io.leeway.coordinator.cluster.Decisions;
+import io.leeway.coordinator.cluster.Peers;
+import io.leeway.link.Route;
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.time.TimeFix;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Moves zones between coordinators that are both running. A zone is always taken by a coordinator
+ * to which its relays have just shown a working link, and never handed to one.
+ *
+ * <p>Every coordinator derives the same plan from the catalog. The owner names the target in the
+ * zone's route, the relays dial it, and the target takes the zone in the quiet part of a beat.
+ */
+final class ZoneMover {
+  /**
+   * A coordinator takes only about one zone in this many at a beat. One that has just started runs
+   * uncompiled code, and would miss its first deadline with a full share.
+   */
+  private static final int STEPS = 24;
+
+  private final String self;
+  private final CatalogReplica replica;
+  private final Peers peers;
+  private final Decisions decisions;
+  private final RelayConnections connections;
+  private final Predicate<Zone> wasHeard;
+  private final Set<String> adopting = new HashSet<>();
+  private Map<Integer, String> plan = Map.of();
+
+  /**
+   * Starts with no plan.
+   *
+   * @param wasHeard whether any coordinator had a digest of a zone at the last deadline
+   */
+  ZoneMover(
+      String self,
+      CatalogReplica replica,
+      Peers peers,
+      Decisions decisions,
+      RelayConnections connections,
+      Predicate<Zone> wasHeard) {
+    this.self = self;
+    this.replica = replica;
+    this.peers = peers;
+    this.decisions = decisions;
+    this.connections = connections;
+    this.wasHeard = wasHeard;
+  }
+
+  /** What to tell a zone's relays. */
+  Route route(String name, TimeFix now) {
+    Catalog catalog = replica.catalog();
+    Zone zone = catalog.rosters().zoneNamed(name);
+    List<String> all = placement().coordinators().stream().map(CoordinatorEntry::address).toList();
+    if (zone == null) {
+      return new Route(catalog.revision(), addressOf(self), "", "", List.of(), all);
+    }
+    ZonePlacement placed = placement().of(zone);
+    return new Route(
+        catalog.revision(),
+        addressOf(self),
+        addressOf(placed.owner()),
+        addressOf(placed.successor()),
+        placed.owner().equals(self) ? candidates(zone, now) : List.of(),
+        all);
+  }
+
+  /** Once a beat, when zones can move without costing an answer. */
+  void onQuiet(long beatAtUs, TimeFix now) {
+    if (placement().isServing(self)) {
+      recordDistances(now);
+    }
+    plan = placement().plannedMoves(zones(), now.time().earliestUs());
+    takePlannedZones(beatAtUs, now);
+  }
+
+  /** Adopts a zone that is silent because its relays cannot reach an owner that is running. */
+  void maybeAdopt(Zone zone, TimeFix now) {
+    String owner = placement().of(zone).owner();
+    if (cannotReach(zone, addressOf(owner), now.monotonicUs())
+        && !wasHeard.test(zone)
+        && placement().isServing(self)
+        && peers.isInTouch(owner, now.monotonicUs())
+        && placement().of(zone).mayBeAdopted(now.time().earliestUs())
+        && adopting.add(zone.name())) {
+      decisions.propose(
+          new Adopt(self, owner, zone.number()),
+          "adopted zone " + zone.name(),
+          "its relays cannot reach " + owner,
+          () -> adopting.remove(zone.name()));
+    }
+  }
+
+  /** If only some of the relays say so, the owner first has two beats to turn to another. */
+  private boolean cannotReach(Zone zone, String address, long nowUs) {
+    long longAgoUs = nowUs - 2 * replica.catalog().settings().timetable().beatUs();
+    List<RelayConnection> relays = connections.of(zone.name());
+    return relays.stream().allMatch(relay -> relay.hasFoundUnreachable(address, nowUs))
+        || relays.stream().anyMatch(relay -> relay.hasFoundUnreachable(address, longAgoUs));
+  }
+
+  private List<String> candidates(Zone zone, TimeFix now) {
+    return Stream.concat(
+            Stream.ofNullable(plan.get(zone.number())),
+            placement().toMeasure(zone, now.time().earliestUs()).stream())
+        .filter(id -> !id.equals(self) && placement().isServing(id))
+        .distinct()
+        .map(this::addressOf)
+        .toList();
+  }
+
+  private void recordDistances(TimeFix now) {
+    List<Distance> news = new ArrayList<>();
+    for (Zone zone : zones()) {
+      connections.of(zone.name()).stream()
+          .map(RelayConnection::roundTripUs)
+          .filter(Objects::nonNull)
+          .map(roundTripUs -> (int) (roundTripUs / 1_000))
+          .min(Integer::compare)
+          .filter(ms -> placement().of(zone).isNews(self, ms, now.time().earliestUs()))
+          .ifPresent(ms -> news.add(new Distance(zone.number(), ms)));
+    }
+    if (!news.isEmpty()) {
+      replica.propose(new Measure(self, news));
+    }
+  }
+
+  private void takePlannedZones(long beatAtUs, TimeFix now) {
+    List<Zone> ready =
+        plan.keySet().stream()
+            .filter(number -> self.equals(plan.get(number)))
+            .map(zones()::get)
+            .filter(zone -> isLinked(zone, beatAtUs) || (isDraining(zone) && !wasHeard.test(zone)))
+            .toList();
+    List<Zone> taken = placement().worthMoving(ready, self, zones(), now.time().earliestUs());
+    boolean draining = taken.stream().anyMatch(this::isDraining);
+    if (!draining && !replica.catalog().queries().isEmpty()) {
+      taken = taken.stream().limit(1 + zones().size() / STEPS).toList();
+    }
+    if (!taken.isEmpty()) {
+      decisions.propose(
+          new Move(self, taken.stream().map(Zone::number).toList()),
+          "took zones " + taken.stream().map(Zone::name).toList(),
+          draining ? "their owner is draining" : "it is nearer to them or has less load");
+    }
+  }
+
+  /** Whether the zone's active relay has said since the beat that its link here works. */
+  private boolean isLinked(Zone zone, long beatAtUs) {
+    return connections.of(zone.name()).stream()
+        .anyMatch(
+            relay ->
+                relay.status().active()
+                    && relay.roundTripUs() != null
+                    && relay.heardAtUs() >= beatAtUs);
+  }
+
+  private boolean isDraining(Zone zone) {
+    return !placement().isServing(placement().of(zone).owner());
+  }
+
+  private String addressOf(String id) {
+    CoordinatorEntry entry = placement().coordinator(id);
+    return entry == null ? "" : entry.address();
+  }
+
+  private Placement placement() {
+    return replica.catalog().placement();
+  }
+
+  private List<Zone> zones() {
+    return replica.catalog().rosters().latest().zones();
+  }
+}

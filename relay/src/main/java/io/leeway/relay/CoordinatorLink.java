@@ -1,0 +1,157 @@
+package io.leeway.relay;
+
+import static io.leeway.protocol.time.LivenessTimes.IDLE_HEARTBEAT_US;
+import static io.leeway.protocol.time.LivenessTimes.OWNER_HEARTBEAT_US;
+
+import io.leeway.link.Link;
+import io.leeway.link.RelayHeartbeat;
+import io.leeway.link.RelayHeartbeat.Status;
+import io.leeway.link.Route;
+import io.leeway.protocol.time.ClockTimes;
+import io.leeway.protocol.time.Echo;
+import io.leeway.protocol.time.LivenessTimes;
+import io.leeway.protocol.time.RoundTrip;
+import org.jspecify.annotations.Nullable;
+
+/** One connection from a relay to a coordinator: whether it works, and how long its path is. */
+final class CoordinatorLink {
+  /** The least of so many round trips is taken as the distance. */
+  private static final int SAMPLES_NEEDED = 3;
+
+  private static final long NEVER = Long.MAX_VALUE;
+
+  /**
+   * A link starts as CONNECTING. Any frame after its first route makes it ALIVE. It is SUSPECT, and
+   * then DEAD, when a frame that it waits for is overdue.
+   */
+  enum State {
+    CONNECTING,
+    ALIVE,
+    SUSPECT,
+    DEAD
+  }
+
+  private final Link link;
+  private final String dialled;
+
+  private final RoundTrip roundTrip = new RoundTrip();
+  private State state = State.CONNECTING;
+  private @Nullable Route route;
+  private long heardAtUs;
+  private long aliveSinceUs;
+
+  /** Since when it has waited for a reply, or for the owner's next heartbeat. */
+  private long waitingSinceUs;
+
+  private @Nullable RelayHeartbeat lastSent;
+  private int heartbeatsSent;
+  private boolean heartbeatWanted;
+
+  CoordinatorLink(Link link, String dialled, long nowUs) {
+    this.link = link;
+    this.dialled = dialled;
+
+    this.heardAtUs = nowUs;
+    this.waitingSinceUs = nowUs;
+  }
+
+  Link link() {
+    return link;
+  }
+
+  String dialled() {
+    return dialled;
+  }
+
+  /** A coordinator's own name for itself may differ from the one in the relay's configuration. */
+  String address() {
+    return route == null ? dialled : route.sender();
+  }
+
+  State state() {
+    return state;
+  }
+
+  /** The last that its coordinator sent. */
+  @Nullable Route route() {
+    return route;
+  }
+
+  /** When it was dialled, if it has not been heard. */
+  long heardAtUs() {
+    return heardAtUs;
+  }
+
+  boolean hasBeenAliveSince(long sinceUs) {
+    return state == State.ALIVE && aliveSinceUs <= sinceUs;
+  }
+
+  void onRoute(Route next) {
+    route = next;
+  }
+
+  void onEcho(Echo echo, long nowUs) {
+    roundTrip.onEcho(echo, nowUs);
+  }
+
+  void onHeard(long nowUs) {
+    if (route == null) {
+      return;
+    }
+    if (state != State.ALIVE) {
+      state = State.ALIVE;
+      aliveSinceUs = nowUs;
+    }
+    heardAtUs = nowUs;
+    waitingSinceUs = route.isFromOwner() ? nowUs : NEVER;
+  }
+
+  /** Moves on to SUSPECT or DEAD if it is time to, and returns whether it did. */
+  boolean maybeTimeOut(long nowUs) {
+    if (nowUs < timeoutAtUs()) {
+      return false;
+    }
+    state = state == State.SUSPECT ? State.DEAD : State.SUSPECT;
+    return true;
+  }
+
+  long timeoutAtUs() {
+    if (waitingSinceUs == NEVER) {
+      return NEVER;
+    }
+    LivenessTimes timeouts = LivenessTimes.of(roundTrip);
+    return waitingSinceUs
+        + (state == State.SUSPECT
+            ? timeouts.dropAfterUs()
+            : timeouts.suspectAfterUs(OWNER_HEARTBEAT_US));
+  }
+
+  /** Has the next poll send a heartbeat. */
+  void wantHeartbeat() {
+    heartbeatWanted = true;
+  }
+
+  /** Sends a heartbeat if one is due or there is news, and returns when the next is due. */
+  long pollHeartbeat(Status status, boolean needsTime, long nowUs) {
+    boolean measured = state == State.ALIVE && roundTrip.samples() >= SAMPLES_NEEDED;
+    if (lastSent == null
+        || !lastSent.status().equals(status)
+        || (measured && lastSent.roundTripUs() == null)
+        || heartbeatWanted
+        || nowUs >= heartbeatAtUs(lastSent, needsTime)) {
+      lastSent = new RelayHeartbeat(nowUs, status, measured ? roundTrip.leastUs() : null);
+      link.send(lastSent);
+      heartbeatsSent++;
+      heartbeatWanted = false;
+      waitingSinceUs = Math.min(waitingSinceUs, nowUs);
+    }
+    return heartbeatAtUs(lastSent, needsTime);
+  }
+
+  private long heartbeatAtUs(RelayHeartbeat last, boolean needsTime) {
+    // One more than is needed, since the first reply has waited for the handshake.
+    boolean measuring = roundTrip.samples() < SAMPLES_NEEDED && heartbeatsSent <= SAMPLES_NEEDED;
+    boolean soon = state == State.ALIVE && (measuring || needsTime);
+    return last.sentAtUs() + (soon ? ClockTimes.RELAY_RETRY_US : IDLE_HEARTBEAT_US);
+  }
+}

@@ -1,0 +1,177 @@
+package io.leeway.relay;
+
+import static io.leeway.protocol.time.LivenessTimes.RETRY_US;
+
+import io.leeway.link.Link;
+import io.leeway.link.RelayHello;
+import io.leeway.link.Route;
+import io.leeway.relay.CoordinatorLink.State;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a relay's links to the coordinators that its route names. While neither the owner nor the
+ * successor answers, it also dials the others in turn, until one does and tells it the route.
+ */
+final class CoordinatorLinks {
+  private static final Logger LOG = LoggerFactory.getLogger(CoordinatorLinks.class);
+
+  private final RelayConfig config;
+  private final Link.Dialer dialer;
+  private final RandomGenerator random;
+  private final List<CoordinatorLink> links = new ArrayList<>();
+  private final Deque<String> searchOrder = new ArrayDeque<>();
+  private final Map<String, Long> redialAtUs = new HashMap<>();
+  private long searchAtUs = Long.MIN_VALUE;
+
+  /** The newest on any link, or the last that was known. */
+  private Route route = new Route(0, "", "", "", List.of(), List.of());
+
+  CoordinatorLinks(RelayConfig config, Link.Dialer dialer, RandomGenerator random) {
+    this.config = config;
+    this.dialer = dialer;
+    this.random = random;
+    List<String> shuffled = new ArrayList<>(config.coordinators());
+    Collections.rotate(shuffled, random.nextInt(shuffled.size()));
+    searchOrder.addAll(shuffled);
+  }
+
+  List<CoordinatorLink> all() {
+    return List.copyOf(links);
+  }
+
+  @Nullable CoordinatorLink find(Link link) {
+    return links.stream().filter(one -> one.link() == link).findAny().orElse(null);
+  }
+
+  /** Empty if it is not known. */
+  String owner() {
+    return route.owner();
+  }
+
+  boolean isToOwner(CoordinatorLink link) {
+    return link.address().equals(route.owner());
+  }
+
+  boolean isToCandidate(CoordinatorLink link) {
+    return candidates().contains(link.address());
+  }
+
+  void onRoute(CoordinatorLink link, Route next) {
+    link.onRoute(next);
+    route = next;
+    for (CoordinatorLink other : links) {
+      Route told = other.route();
+      if (told != null && told.revision() > route.revision()) {
+        route = told;
+      }
+    }
+    searchOrder.removeIf(
+        address ->
+            !route.coordinators().contains(address) && !config.coordinators().contains(address));
+    route.coordinators().stream()
+        .filter(address -> !searchOrder.contains(address))
+        .forEach(searchOrder::addFirst);
+  }
+
+  void close(CoordinatorLink link) {
+    link.link().close();
+    links.remove(link);
+  }
+
+  /** The links that are no longer needed. */
+  List<CoordinatorLink> surplus() {
+    Set<String> wanted = wanted();
+    return isSearching()
+        ? List.of()
+        : links.stream().filter(link -> !wanted.contains(link.address())).toList();
+  }
+
+  /** Dials what is missing, and returns when to be called again. */
+  long dial(long nowUs) {
+    redialAtUs.values().removeIf(atUs -> atUs <= nowUs);
+    Set<String> wanted = wanted();
+    long nextUs = Long.MAX_VALUE;
+    for (String address : wanted) {
+      if (isLinkedTo(address)) {
+        continue;
+      }
+      Long atUs = redialAtUs.get(address);
+      if (atUs == null) {
+        redialAtUs.put(address, dial(address, nowUs));
+      } else {
+        nextUs = Math.min(nextUs, atUs);
+      }
+    }
+    return Math.min(nextUs, search(wanted, nowUs));
+  }
+
+  private long search(Set<String> wanted, long nowUs) {
+    boolean promising =
+        links.stream()
+            .anyMatch(link -> !wanted.contains(link.address()) && link.state() != State.SUSPECT);
+    if (!isSearching() || promising) {
+      return Long.MAX_VALUE;
+    } else if (nowUs < searchAtUs) {
+      return searchAtUs;
+    }
+    for (String address : List.copyOf(searchOrder)) {
+      if (!wanted.contains(address) && !isLinkedTo(address)) {
+        searchOrder.remove(address);
+        searchOrder.addLast(address);
+        searchAtUs = dial(address, nowUs);
+        break;
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
+  /** Returns the earliest time for the next attempt, which differs from relay to relay. */
+  private long dial(String address, long nowUs) {
+    LOG.debug("relay {} of zone {} dials {}", config.id(), config.zone(), address);
+    Link link = dialer.dial(address);
+    link.send(new RelayHello(config.zone(), config.id()));
+    links.add(new CoordinatorLink(link, address, nowUs));
+    return nowUs + random.nextLong(RETRY_US / 2, RETRY_US);
+  }
+
+  private boolean isSearching() {
+    return links.stream()
+        .filter(link -> link.state() == State.ALIVE)
+        .noneMatch(link -> isToOwner(link) || link.address().equals(route.successor()));
+  }
+
+  private boolean isLinkedTo(String address) {
+    return links.stream()
+        .anyMatch(link -> link.address().equals(address) || link.dialled().equals(address));
+  }
+
+  private Set<String> wanted() {
+    Set<String> wanted = new LinkedHashSet<>(List.of(route.owner(), route.successor()));
+    wanted.addAll(candidates());
+    wanted.remove("");
+    return wanted;
+  }
+
+  /** Only the owner names any. */
+  private List<String> candidates() {
+    for (CoordinatorLink link : links) {
+      Route told = link.route();
+      if (told != null && isToOwner(link)) {
+        return told.candidates();
+      }
+    }
+    return List.of();
+  }
+}
