@@ -7,8 +7,6 @@ import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Command.Announce;
 import io.leeway.catalog.state.Command.DeclareHeap;
 import io.leeway.catalog.state.Command.DeleteQuery;
-import io.leeway.catalog.state.Command.Evict;
-import io.leeway.catalog.state.Command.Move;
 import io.leeway.catalog.state.Command.PutQuery;
 import io.leeway.catalog.state.Command.Refuse;
 import io.leeway.catalog.state.Command.RestoreQueries;
@@ -30,6 +28,7 @@ import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.explain.StatisticsRequests;
 import io.leeway.coordinator.failure.FailureListener;
+import io.leeway.coordinator.frame.DarkZones;
 import io.leeway.coordinator.frame.PeerHeartbeat;
 import io.leeway.coordinator.frame.PeerSpikes;
 import io.leeway.coordinator.frame.Refresh;
@@ -52,7 +51,9 @@ import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.time.PlanningTimes;
 import io.leeway.protocol.time.StateMachine;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
@@ -112,7 +113,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     this.wallClock = new WallClock(clock, config.clockErrorUs());
     this.replica = new CatalogReplica(log, clock, random, wiring);
     this.peers = new Peers(config.id(), dialer);
-    this.health = new Health(replica, peers, config.clockErrorUs());
+    this.health = new Health(clock, replica, peers, config.clockErrorUs());
     this.decisions = new Decisions(config.id(), replica);
     this.failover = new Failover(announcement, replica, peers, health, decisions);
     this.rosterUpdater = new RosterUpdater(replica, decisions, clock.monotonicUs());
@@ -174,6 +175,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
       peers.onHeartbeat(peer, heartbeat, wallClock.wallClockOnly());
     } else if (frame instanceof Partial partial) {
       rounds.onPartial(peer, partial, now);
+    } else if (frame instanceof DarkZones dark) {
+      rounds.onDarkZones(dark);
     } else if (frame instanceof Refresh refresh) {
       rounds.onRefresh(refresh, now);
     } else if (frame instanceof PeerSpikes peerSpikes) {
@@ -212,13 +215,18 @@ public final class Coordinator implements StateMachine, Link.Listener {
     return Math.min(nextUs, replica.poll(now.time().earliestUs()));
   }
 
-  /** Once a beat, just after its deadline. */
+  /** Once a beat, when it has closed. */
   private void maybeDoMaintenance(TimeFix now) {
     long beatUs = timetable().beatAtOrBefore(now.time().earliestUs());
-    if (beatUs == maintainedBeatUs || !Failover.isQuiet(now, timetable())) {
+    if (beatUs == maintainedBeatUs || !rounds.hasBeatClosed(now)) {
       return;
     }
     maintainedBeatUs = beatUs;
+    planner.onBeatClosed(beatUs);
+    if (now.time().earliestUs() - beatUs > PlanningTimes.LAST_MOVE_US) {
+      return;
+    }
+
     maybeDeclareHeap();
     if (health.isHealthy()) {
       relayManager.afterDeadline(now.monotonicBefore(beatUs), now);
@@ -289,8 +297,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
       }
       if (command instanceof Announce announce) {
         failover.onAnnounced(announce.coordinator(), clock.monotonicUs());
-      } else if (command instanceof Evict || command instanceof Move) {
-        failover.onZonesMoved(clock.monotonicUs());
+
       } else if (command instanceof Retire retire) {
         relayManager.onRetired(retire.sources());
       }
@@ -377,8 +384,14 @@ public final class Coordinator implements StateMachine, Link.Listener {
     }
 
     @Override
-    public boolean isHandingOver() {
-      return failover.isHandingOver(clock.monotonicUs());
+    public AnswerTimes answerTimes() {
+      return new AnswerTimes(
+          relayManager.longestRoundTripUs(), peers.longestRoundTripUs(clock.monotonicUs()));
+    }
+
+    @Override
+    public long roundTripUs(RelaySession relaySession) {
+      return relayManager.roundTripUs(relaySession);
     }
 
     @Override

@@ -5,41 +5,48 @@ import static io.leeway.protocol.time.Timetable.GRACE_US;
 import static io.leeway.protocol.time.Timetable.LONGEST_ROUND_TRIP_US;
 import static io.leeway.protocol.time.Timetable.PREVIOUS_EXPIRY_US;
 
-/** A coordinator's waits while it turns the digests of one instant into answers. */
-public final class AnswerTimes {
-  /**
-   * A beat's queries that have no bounded answer by then get a widened one. It is when the lease of
-   * a source in the latest possible slot ends.
-   */
-  public static final long DEADLINE_US = ReportTimes.WIDEST_SPREAD_US + GRACE_US;
+/**
+ * A coordinator's waits while it turns the digests of one instant into answers. They follow from
+ * the round trips that it has measured, each taken as at most the longest that is designed for.
+ *
+ * <p>A zone's digest takes a whole round trip to arrive, and not half of one. Its relay learns the
+ * time from the coordinator, so it is sure that an instant has passed only after a one-way delay.
+ *
+ * @param relayRoundTripUs to the farthest of its active relays
+ * @param peerRoundTripUs to the farthest other coordinator
+ */
+public record AnswerTimes(long relayRoundTripUs, long peerRoundTripUs) {
+  /** All of a beat's evidence is due by then if every link is short: the last lease has ended. */
+  public static final long LOCAL_DUE_US = ReportTimes.WIDEST_SPREAD_US + GRACE_US;
 
   /** For making answers and writing them to clients. */
   private static final long DELIVERY_US = 100_000;
 
-  /** If the cluster itself is late, a query keeps its previous answer until then. */
-  public static final long EXTENSION_US = PREVIOUS_EXPIRY_US - DELIVERY_US;
+  /** The deadline if every link is short. Longer links make it earlier. */
+  public static final long LATEST_DEADLINE_US = PREVIOUS_EXPIRY_US - DELIVERY_US;
 
-  /** After this long, the zones that have sent digests are summarised without the rest. */
-  public static final long DIGEST_WAIT_US =
+  /** A partial waits this long for a zone's first digest, and for the zone's round trip. */
+  private static final long DIGEST_WAIT_US =
       ReportTimes.FIRST_DIGEST_US + 2 * ReportTimes.SITE_ROUND_TRIP_US;
 
   /** That wait is prolonged while digests arrive this close together, to summarise only once. */
   public static final long DIGEST_GAP_US = 40_000;
 
-  /** It is never prolonged beyond this. */
-  public static final long LONGEST_DIGEST_WAIT_US = DEADLINE_US - DIGEST_WAIT_US;
+  /** It is prolonged by at most this much, which leaves as long again for a second partial. */
+  public static final long LONGEST_PROLONGATION_US = LOCAL_DUE_US - 2 * DIGEST_WAIT_US;
 
-  /** Evidence that arrives after the first partial is gathered for this long into one amendment. */
+  /** Partials of one instant are at least this far apart. */
   public static final long AMENDMENT_US = 15_000;
 
-  /** How often a term that is too wide may be probed at one instant. */
+  /** How often a term that is too wide may be probed at one instant, if there is time. */
   public static final int PROBE_PASSES = 3;
 
-  /** Long enough for the other coordinators' probes to have shown their effect. */
-  public static final long PROBE_PASS_US = 130_000;
+  /** For busy coordinators to probe their relays and publish the result, without the network. */
+  private static final long PROBE_WORK_US = 130_000;
 
-  /** An instant between beats is worked on for this long. */
-  public static final long EXTRA_INSTANT_US = 1_000_000;
+  /** An instant between beats is worked on for as long as the longest links can need. */
+  public static final long EXTRA_INSTANT_US =
+      ReportTimes.GIVE_UP_US + PROBE_WORK_US + 3 * LONGEST_ROUND_TRIP_US;
 
   /** Requests for fresh answers share an instant if they come within this of each other. */
   public static final long FRESH_GRID_US = ReportTimes.SPREAD_US;
@@ -50,27 +57,90 @@ public final class AnswerTimes {
   /** An explanation probes the previous beat until the present beat's reports are in. */
   public static final long EXPLAIN_REPORTS_US = 2 * ReportTimes.SPREAD_US;
 
-  /** For its probe to reach a distant relay, and the digest to come back. */
-  public static final long EXPLAIN_PROBE_US = 250_000;
+  public AnswerTimes {
+    relayRoundTripUs = designedFor(relayRoundTripUs);
+    peerRoundTripUs = designedFor(peerRoundTripUs);
+  }
 
-  /** After this long it is made from the statistics of the coordinators that have replied. */
-  public static final long EXPLAIN_WAIT_US = 600_000;
+  /** How long a partial waits for the first digest of a zone at this distance. */
+  public static long digestWaitUs(long roundTripUs) {
+    return DIGEST_WAIT_US + designedFor(roundTripUs);
+  }
 
-  private AnswerTimes() {}
+  /** The round trip of the farthest zone that is summarised together with one at this distance. */
+  public static long batchReachUs(long roundTripUs) {
+    return roundTripUs * 3 / 2 + DIGEST_GAP_US;
+  }
 
+  /** A zone with no digest for this long is dark. The second round trip is to resend a packet. */
+  public static long zoneOverdueUs(long roundTripUs) {
+    return LOCAL_DUE_US + 2 * designedFor(roundTripUs);
+  }
+
+  /** A confirmation of the catalog is overdue after this long, given how long the last one took. */
+  public static long confirmationOverdueUs(long lastTookUs) {
+    return Math.min(LOCAL_DUE_US + lastTookUs, LATEST_DEADLINE_US);
+  }
+
+  /** How long after a beat all its evidence has arrived, unless something is lost or has failed. */
+  public long dueUs() {
+    return Math.min(LOCAL_DUE_US + relayRoundTripUs + peerRoundTripUs / 2, deadlineUs());
+  }
+
+  /**
+   * How long after a beat every query must be answered, for clients to hear before the previous
+   * answers expire. Clients are taken to be no farther than the farthest relay or peer.
+   */
+  public long deadlineUs() {
+    return LATEST_DEADLINE_US - Math.max(relayRoundTripUs, peerRoundTripUs) / 2;
+  }
+
+  /** From a probe until its effect, and that of the other coordinators' probes, is seen. */
+  public long probePassUs() {
+    return PROBE_WORK_US + relayRoundTripUs + peerRoundTripUs;
+  }
+
+  /** How long a coordinator waits for its relays before it replies with statistics. */
+  public long explainProbeUs() {
+    return PROBE_WORK_US + relayRoundTripUs;
+  }
+
+  /** How long an explanation waits for the others' statistics, whose relays may be anywhere. */
+  public long explainWaitUs() {
+    return peerRoundTripUs + PROBE_WORK_US + LONGEST_ROUND_TRIP_US + DELIVERY_US;
+  }
+
+  /** The waits are linear in the round trips, so the extremes are enough to check. */
   static void check() {
-    require(DEADLINE_US, EXTENSION_US, "the deadline comes while the last answers are current");
-    require(DIGEST_WAIT_US, LONGEST_DIGEST_WAIT_US, "the wait for digests can be prolonged");
+    new AnswerTimes(0, 0).checkOrder();
+    new AnswerTimes(LONGEST_ROUND_TRIP_US, LONGEST_ROUND_TRIP_US).checkOrder();
     require(
-        DIGEST_WAIT_US + PROBE_PASSES * PROBE_PASS_US,
-        DEADLINE_US,
-        "every pass of probes is answered before the deadline");
-    require(AMENDMENT_US, PROBE_PASS_US, "a probe's effect is published before the next pass");
-    require(
-        LONGEST_ROUND_TRIP_US + ReportTimes.GIVE_UP_US,
-        EXTRA_INSTANT_US,
-        "the farthest relay can answer a poll");
+        DIGEST_WAIT_US + PROBE_PASSES * PROBE_WORK_US,
+        LOCAL_DUE_US,
+        "over short links every pass of probes is answered when evidence is due");
+    require(AMENDMENT_US, PROBE_WORK_US, "a probe's effect is published before the next pass");
     require(EXPLAIN_REPORTS_US, GRACE_US, "a relay still has the beat that is probed");
-    require(EXPLAIN_PROBE_US, EXPLAIN_WAIT_US, "an explanation waits for its probes");
+  }
+
+  void checkOrder() {
+    long partialArrivesUs = digestWaitUs(relayRoundTripUs) + peerRoundTripUs / 2;
+    require(partialArrivesUs, dueUs(), "a peer's partial arrives before it is due");
+    require(
+        ReportTimes.SPREAD_US + GRACE_US + relayRoundTripUs + peerRoundTripUs / 2,
+        dueUs(),
+        "the news of a silent source arrives before it is due");
+    require(
+        deadlineUs() + Math.max(relayRoundTripUs, peerRoundTripUs) / 2,
+        PREVIOUS_EXPIRY_US,
+        "clients hear of a beat before the previous answers expire");
+    require(
+        partialArrivesUs + probePassUs(),
+        EXTRA_INSTANT_US + 1,
+        "an instant between beats can be polled and probed");
+    require(explainProbeUs() + peerRoundTripUs, explainWaitUs(), "statistics arrive in time");
+  }
+
+  private static long designedFor(long roundTripUs) {
+    return Math.max(0, Math.min(roundTripUs, LONGEST_ROUND_TRIP_US));
   }
 }

@@ -5,8 +5,8 @@ import static io.leeway.protocol.time.Timetable.LONGEST_ONE_WAY_US;
 import static io.leeway.protocol.time.Timetable.LONGEST_ROUND_TRIP_US;
 
 /**
- * The quiet part of a beat, from its deadline to the next beat. Filters and pools are planned then,
- * and zones and relays are moved, since at any other time that could cost an answer.
+ * The quiet part of a beat, from when it closes to the next beat. Filters and pools are planned
+ * then, and zones and relays are moved, since at any other time that could cost an answer.
  */
 public final class PlanningTimes {
   /** For a coordinator to plan the filters of a large share of the fleet. */
@@ -15,19 +15,21 @@ public final class PlanningTimes {
   /** If queries or sessions have changed, a second plan is made this long before the next beat. */
   public static final long LAST_PLAN_US = PLANNING_US + LONGEST_ONE_WAY_US;
 
-  /** A zone's move may be proposed until this long after the deadline. */
-  public static final long MOVE_WINDOW_US = 400_000;
+  /** No move is proposed later than this after a beat, as by a coordinator that has stalled. */
+  public static final long LAST_MOVE_US = Timetable.PREVIOUS_EXPIRY_US;
 
   private PlanningTimes() {}
 
   static void check(long beatUs) {
     require(
-        AnswerTimes.DEADLINE_US + PLANNING_US,
+        AnswerTimes.LATEST_DEADLINE_US + PLANNING_US,
         beatUs - LAST_PLAN_US,
         "the first plan is finished before the second");
+    require(AnswerTimes.LATEST_DEADLINE_US, LAST_MOVE_US, "every beat has time for moves");
+    AnswerTimes farthest = new AnswerTimes(LONGEST_ROUND_TRIP_US, LONGEST_ROUND_TRIP_US);
     require(
-        AnswerTimes.DEADLINE_US + MOVE_WINDOW_US + LONGEST_ROUND_TRIP_US + LONGEST_ONE_WAY_US,
+        farthest.deadlineUs() + CatalogTimes.COMMIT_US,
         beatUs,
-        "a move is committed, and its relay told, before the next beat");
+        "a move is committed before the next beat");
   }
 }

@@ -35,8 +35,8 @@ public final class ReportTimes {
   /** Reports that arrive after the first digest are passed on in batches this far apart. */
   public static final long SUPPLEMENT_US = 40_000;
 
-  /** The relay stops asking in time for the news of a missing source to meet the deadline. */
-  public static final long GIVE_UP_US = AnswerTimes.DEADLINE_US - LONGEST_ONE_WAY_US;
+  /** The relay stops asking in time for the news of a missing source to arrive when it is due. */
+  public static final long GIVE_UP_US = AnswerTimes.LOCAL_DUE_US - LONGEST_ONE_WAY_US;
 
   /** A zone whose slots are late in a wide spread is still asked for this long after them. */
   public static final long SHORTEST_ASKING_US = 130_000;
@@ -61,7 +61,7 @@ public final class ReportTimes {
         SITE_ROUND_TRIP_US + 4 * RETRY_US, SHORTEST_ASKING_US, "the latest slot gets four retries");
     require(
         WIDEST_SPREAD_US + SHORTEST_ASKING_US,
-        AnswerTimes.DEADLINE_US,
-        "the latest slot is digested before the deadline");
+        AnswerTimes.LOCAL_DUE_US,
+        "the latest slot is digested before it is due");
   }
 }

@@ -10,16 +10,22 @@ package io.leeway.protocol.time;
  *
  * <pre>
  * ms after a beat, with the default lease
- *
- * 0  50     200          550             1,100  1,200       1,450        1,800
- * |--|-------|------------|----------------|------|-----------|------------|
- * reports    |            |                |      |           |            next beat
- *    retries |            |                |      |           |
- *            leases end   |                |      |           |       {@link ReportTimes}
- * digests, partials and   deadline         |      the last    |
- * probes become answers   extension ......end     answers end |       {@link AnswerTimes}
- *                         plans and moves ................... last plan  {@link PlanningTimes}
+ * 0   50    200          550         1,100 1,200      1,450        1,800
+ * |---|------|------------|-------------|----|-----------|------------|
+ * beat                    |             |    |           |            next beat
+ * [===] reports           |             |    |           |
+ *     [======] retries, until the leases end |           |         {@link ReportTimes}
+ *                         |             |    |           |
+ * [=======================] digests, partials, probes    |         {@link AnswerTimes}
+ *                        due            |    |           |
+ *                         [=============] waiting for what is still on its way
+ *                                deadline    |           |
+ *                                            the previous answers expire
+ *                         [..............................] plans and moves, once the beat has closed
+ *                                                last plan         {@link PlanningTimes}
  * </pre>
+ *
+ * <p>That is with short links. Long ones make evidence due later, and the deadline earlier.
  *
  * <p>{@link LivenessTimes}, {@link ClockTimes}, {@link CatalogTimes} and {@link NoticeTimes} hold
  * the waits that run at any point of a beat.

@@ -29,7 +29,7 @@ class TimetableTest {
 
     assertThat(timetable.beatUs()).isEqualTo(1_800_000);
     assertThat(timetable.answerLifetimeUs()).isEqualTo(3_000_000);
-    assertThat(timetable.beatUs() + AnswerTimes.DEADLINE_US)
+    assertThat(timetable.beatUs() + AnswerTimes.LOCAL_DUE_US)
         .as("the next answer comes before this one expires")
         .isLessThan(timetable.answerLifetimeUs());
   }
@@ -53,7 +53,7 @@ class TimetableTest {
     long nextBeatUs = timetable.beatAfter(instantUs);
 
     assertThat(timetable.expiryOf(instantUs))
-        .isStrictlyBetween(nextBeatUs + AnswerTimes.DEADLINE_US, nextBeatUs + timetable.beatUs());
+        .isStrictlyBetween(nextBeatUs + AnswerTimes.LOCAL_DUE_US, nextBeatUs + timetable.beatUs());
   }
 
   @Property(tries = 200)
@@ -89,6 +89,16 @@ class TimetableTest {
       @ForAll @LongRange(min = Timetable.SHORTEST_LEASE_US, max = Timetable.LONGEST_LEASE_US)
           long leaseUs) {
     assertThatNoException().isThrownBy(() -> new Timetable(leaseUs));
+  }
+
+  @Property
+  void everyPairOfRoundTripsKeepsTheInequalities(
+      @ForAll @LongRange(min = -1, max = 1_000_000) long relayRoundTripUs,
+      @ForAll @LongRange(min = -1, max = 1_000_000) long peerRoundTripUs) {
+    AnswerTimes times = new AnswerTimes(relayRoundTripUs, peerRoundTripUs);
+
+    assertThatNoException().isThrownBy(times::checkOrder);
+    assertThat(times.dueUs()).isBetween(AnswerTimes.LOCAL_DUE_US, times.deadlineUs());
   }
 
   @Example

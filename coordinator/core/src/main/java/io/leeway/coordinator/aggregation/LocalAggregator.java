@@ -14,7 +14,6 @@ import io.leeway.model.metric.Interval;
 import io.leeway.model.reduction.PartialAggregate;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
-import io.leeway.protocol.time.AnswerTimes;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -24,7 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Decides when this coordinator sends a partial for one instant, and which terms it summarises. */
+/** Makes this coordinator's partials for one instant, and decides which terms each summarises. */
 public final class LocalAggregator {
 
   /** A relay sends one every 40 ms at most, and one for each probe. Each may cost an amendment. */
@@ -36,16 +35,12 @@ public final class LocalAggregator {
   private final FailureListener failures;
   private final Progress progress;
   private final int[] digestsByZone;
-  private final BitSet awaitedZones = new BitSet();
+  private final PartialSchedule schedule;
   private final BitSet changedZones = new BitSet();
   private final BitSet sharpenedZones = new BitSet();
   private final Set<LiveTerm> probedTerms = new LinkedHashSet<>();
   private final Set<LiveTerm> addedTerms = new LinkedHashSet<>();
   private final Map<LiveTerm, Interval> focuses = new HashMap<>();
-
-  private long dueAtUs = Long.MAX_VALUE;
-  private long quietUntilUs = Long.MIN_VALUE;
-  private long patientUntilUs = Long.MIN_VALUE;
 
   public LocalAggregator(
       long instantUs,
@@ -67,6 +62,7 @@ public final class LocalAggregator {
     this.roster = evidence.roster();
     this.outliers = outliers;
     this.digestsByZone = new int[roster.zones().size()];
+    this.schedule = new PartialSchedule(roster.zones().size());
   }
 
   public Roster roster() {
@@ -87,31 +83,18 @@ public final class LocalAggregator {
         moved.changedZones.set(zone);
       }
     }
-    moved.dueAtUs = Long.MIN_VALUE;
+    moved.schedule.onChange(Long.MIN_VALUE);
     return moved;
   }
 
   /**
-   * A digest is on its way, and is worth a short wait. Each zone gets one, or a relay that kept
-   * reconnecting could hold up the others for ever.
+   * A zone's digest is on its way.
    *
-   * @param delayUs how much longer than usual its sources have yet to wait for their slots
+   * @param fromUs when the zone's collection starts
    */
-  public void await(int zone, long delayUs, long nowUs) {
-    if (evidence(zone) == null && !awaitedZones.get(zone)) {
-      awaitedZones.set(zone);
-      quietUntilUs =
-          evidence.isPublished() ? quietUntilUs : nowUs + delayUs + AnswerTimes.DIGEST_WAIT_US;
-      patientUntilUs = nowUs + AnswerTimes.LONGEST_DIGEST_WAIT_US;
-      // After a stall, a digest is read before its round begins, and looks like the only one.
-      dueAtUs = Math.max(dueAtUs, quietUntilUs);
-    }
-  }
-
-  /** If no digest is expected it says so, or the others would take it for late. */
-  public void awaitNoMore(long nowUs) {
-    if (!evidence.isPublished() && awaitedZones.isEmpty()) {
-      dueAtUs = nowUs;
+  public void await(int zone, long roundTripUs, long fromUs) {
+    if (evidence(zone) == null) {
+      schedule.await(zone, roundTripUs, fromUs);
     }
   }
 
@@ -133,18 +116,13 @@ public final class LocalAggregator {
       throw e;
     }
     (changesMembers ? changedZones : sharpenedZones).set(zone);
-    awaitedZones.clear(zone);
-    if (digest.first() && !evidence.isPublished()) {
-      quietUntilUs =
-          Math.max(quietUntilUs, Math.min(nowUs + AnswerTimes.DIGEST_GAP_US, patientUntilUs));
-    }
-    changeAt(nowUs);
+    schedule.onDigest(zone, nowUs);
   }
 
   public void add(LiveTerm term, long nowUs) {
     if (evidence.hasZones() && !evidence.hasSummaryOf(term)) {
       addedTerms.add(term);
-      changeAt(nowUs);
+      schedule.onChange(nowUs);
     }
   }
 
@@ -155,7 +133,7 @@ public final class LocalAggregator {
   public void onProbed(LiveTerm term, long nowUs) {
     if (probedTerms.add(term) && touches(term, sharpenedZones)) {
       addedTerms.add(term);
-      changeAt(nowUs);
+      schedule.onChange(nowUs);
     }
   }
 
@@ -164,12 +142,12 @@ public final class LocalAggregator {
     if (summaryOf(term).partial() instanceof PartialAggregate.Spread) {
       focuses.put(term, focus);
       addedTerms.add(term);
-      changeAt(nowUs);
+      schedule.onChange(nowUs);
     }
   }
 
   public long dueAtUs() {
-    return dueAtUs;
+    return schedule.dueAtUs();
   }
 
   /** What has changed since the last call. */
@@ -183,8 +161,7 @@ public final class LocalAggregator {
     Partial partial = evidence.amend(stale, outliers, failures, progress);
     changedZones.clear();
     addedTerms.clear();
-    dueAtUs = Long.MAX_VALUE;
-    quietUntilUs = nowUs + AnswerTimes.AMENDMENT_US;
+    schedule.onPublished(nowUs);
     return partial;
   }
 
@@ -203,14 +180,8 @@ public final class LocalAggregator {
   }
 
   private void onDiscarded(int zone, long nowUs) {
-    awaitedZones.clear(zone);
     changedZones.set(zone);
-    changeAt(nowUs);
-  }
-
-  private void changeAt(long nowUs) {
-    boolean allIn = !evidence.isPublished() && awaitedZones.isEmpty();
-    dueAtUs = allIn ? nowUs : Math.max(nowUs, quietUntilUs);
+    schedule.onDigest(zone, nowUs);
   }
 
   private Set<LiveTerm> singledOut() {

@@ -12,7 +12,6 @@ import io.leeway.model.reduction.Reduction;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
-import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.PlanningTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
@@ -42,6 +41,7 @@ public final class Planner {
   private final SumAllocation sums;
   private final TaskQueue tasks;
   private final Map<RelaySession, TokenBucket> orderBudgets = new HashMap<>();
+  private long closedBeatUs = Long.MIN_VALUE;
   private long plannedBeatUs = Long.MIN_VALUE;
   private boolean replanned;
   private long plannedVersion;
@@ -54,6 +54,11 @@ public final class Planner {
     this.registry = registry;
     this.tasks = new TaskQueue(failures);
     this.sums = new SumAllocation(allocator);
+  }
+
+  /** Plans wait for this, since a new filter or pool could disturb the answers of an open beat. */
+  public void onBeatClosed(long beatUs) {
+    closedBeatUs = beatUs;
   }
 
   public void onSession() {
@@ -69,9 +74,8 @@ public final class Planner {
     }
     long earliestUs = now.time().earliestUs();
     long beatUs = timetable.beatAtOrBefore(earliestUs);
-    long firstUs = beatUs + AnswerTimes.DEADLINE_US;
     long secondUs = beatUs + timetable.beatUs() - PlanningTimes.LAST_PLAN_US;
-    if (beatUs != plannedBeatUs && earliestUs >= firstUs) {
+    if (beatUs != plannedBeatUs && beatUs == closedBeatUs) {
       plannedBeatUs = beatUs;
       replanned = false;
       plan(roster, ownedZones, timetable, now.monotonicUs());
@@ -84,10 +88,7 @@ public final class Planner {
     if (!tasks.isEmpty()) {
       return now.monotonicUs() + 1;
     }
-    if (earliestUs < firstUs) {
-      return now.monotonicAfter(firstUs);
-    }
-    return now.monotonicAfter(earliestUs < secondUs ? secondUs : firstUs + timetable.beatUs());
+    return earliestUs < secondUs ? now.monotonicAfter(secondUs) : Long.MAX_VALUE;
   }
 
   private void plan(

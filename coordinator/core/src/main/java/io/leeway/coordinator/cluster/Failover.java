@@ -9,11 +9,7 @@ import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.catalog.state.Outcome;
 import io.leeway.catalog.state.Placement;
 import io.leeway.coordinator.cluster.Peer.State;
-import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.LivenessTimes;
-import io.leeway.protocol.time.PlanningTimes;
-import io.leeway.protocol.time.TimeFix;
-import io.leeway.protocol.time.Timetable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +49,6 @@ public final class Failover {
   private long proposeAtUs = Long.MIN_VALUE;
   private long polledAtUs;
   private @Nullable Challenge challenge;
-  private long handoverUntilUs = Long.MIN_VALUE;
 
   public Failover(
       Announce announcement,
@@ -69,14 +64,6 @@ public final class Failover {
     this.decisions = decisions;
   }
 
-  /** Whether zones can move now without costing an answer. */
-  public static boolean isQuiet(TimeFix now, Timetable timetable) {
-    long earliestUs = now.time().earliestUs();
-    long sinceDeadlineUs =
-        earliestUs - timetable.beatAtOrBefore(earliestUs) - AnswerTimes.DEADLINE_US;
-    return 0 <= sinceDeadlineUs && sinceDeadlineUs < PlanningTimes.MOVE_WINDOW_US;
-  }
-
   /** Answers the challenge of an inactive coordinator that cannot hear us. */
   public void onAnnounced(String other, long nowUs) {
     Placement placement = replica.catalog().placement();
@@ -86,15 +73,6 @@ public final class Failover {
         && !peers.isInTouch(other, nowUs)) {
       replica.propose(announcement);
     }
-  }
-
-  /** A zone's first digest to a new owner is its largest, and may be late for the next deadline. */
-  public void onZonesMoved(long nowUs) {
-    handoverUntilUs = nowUs + replica.catalog().settings().timetable().beatUs();
-  }
-
-  public boolean isHandingOver(long nowUs) {
-    return nowUs < handoverUntilUs;
   }
 
   /** The peers' heartbeats keep this being called often enough. */

@@ -3,6 +3,7 @@ package io.leeway.coordinator.cluster;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.coordinator.cluster.Peer.Comparison;
 import io.leeway.protocol.time.AnswerTimes;
+import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.ClockTimes;
 import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.TimeFix;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Whether a coordinator may answer: its clock is sound and its catalog current. */
 public final class Health {
+  private final Clock clock;
   private final CatalogReplica replica;
   private final Peers peers;
   private final long clockErrorUs;
@@ -23,11 +25,14 @@ public final class Health {
 
   private long loadedAtUs;
   private long checkedAtUs;
+  private long lastCheckTookUs;
+
   private long checkedBeatUs = Long.MIN_VALUE;
   private long healthyAtUs;
   private long notEvictableAtUs;
 
-  public Health(CatalogReplica replica, Peers peers, long clockErrorUs) {
+  public Health(Clock clock, CatalogReplica replica, Peers peers, long clockErrorUs) {
+    this.clock = clock;
     this.replica = replica;
     this.peers = peers;
     this.clockErrorUs = clockErrorUs;
@@ -93,13 +98,14 @@ public final class Health {
       checkedBeatUs = beatUs;
       replica.whenCurrent(this::onChecked);
     }
-    long overdueAtUs = checkedAtUs + AnswerTimes.DEADLINE_US;
+    long overdueAtUs = checkedAtUs + AnswerTimes.confirmationOverdueUs(lastCheckTookUs);
     catalogCurrent &= !(checking && nowUs >= overdueAtUs);
     return checking && catalogCurrent ? overdueAtUs : Long.MAX_VALUE;
   }
 
   private void onChecked(boolean current) {
     checking = false;
+    lastCheckTookUs = clock.monotonicUs() - checkedAtUs;
     catalogCurrent = current;
     loaded |= current;
   }

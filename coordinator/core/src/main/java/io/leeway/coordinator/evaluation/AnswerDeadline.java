@@ -5,55 +5,67 @@ import io.leeway.protocol.time.TimeFix;
 import java.util.function.BooleanSupplier;
 
 /**
- * When a beat's queries that have no bounded answer are answered with what there is.
+ * How long a beat's queries may go without an answer. Until one is answered, its clients keep the
+ * previous beat's answer, which is still current.
  *
- * <p>A silent source must be flagged at once. But if the cluster itself is late, with an election
- * in the catalog or a coordinator that has failed or is slow, then the last beat's answers are good
- * for a while yet. So the deadline gets an extension, during which the new ones usually come.
+ * <p>A query waits for as long as something on its way could make it bounded: a digest, a partial,
+ * the reply to a probe, or the catalog's confirmation. The wait ends at the deadline, which is the
+ * last moment at which clients can be told before the previous answer expires. A query that cannot
+ * become bounded waits only until the beat's evidence is due.
  */
 public final class AnswerDeadline {
-
   private enum Stage {
-    PENDING,
-    EXTENSION,
-    FINAL
+    /** Evidence is not yet due. Only answers that are as good as they will get are given. */
+    GATHERING,
+    /** Evidence is overdue. Only queries that can still become bounded wait. */
+    OVERDUE,
+    /** Nothing is waited for. Late evidence can still improve an answer. */
+    CLOSED
   }
 
   private final long beatUs;
-  private Stage stage = Stage.PENDING;
+  private Stage stage = Stage.GATHERING;
 
   public AnswerDeadline(long beatUs) {
     this.beatUs = beatUs;
   }
 
-  public boolean isGiven() {
-    return stage != Stage.PENDING;
+  public boolean isClosed() {
+    return stage == Stage.CLOSED;
   }
 
-  boolean isInExtension() {
-    return stage == Stage.EXTENSION;
+  boolean isEvidenceDue() {
+    return stage != Stage.GATHERING;
   }
 
-  /** Returns whether it has moved on, so that every query must be looked at again. */
-  public boolean advance(TimeFix now, BooleanSupplier clusterIsLate) {
-    long earliestUs = now.time().earliestUs();
-    if (stage == Stage.FINAL || earliestUs < stageEndsUs()) {
+  /** Whether only the queries that can still become bounded are waiting. */
+  boolean isOverdue() {
+    return stage == Stage.OVERDUE;
+  }
+
+  /** Returns whether a wait has just ended, so that every query must be looked at again. */
+  public boolean advance(TimeFix now, AnswerTimes times) {
+    long sinceBeatUs = now.time().earliestUs() - beatUs;
+    if (isClosed() || sinceBeatUs < stageEndsUs(times)) {
       return false;
     }
-    boolean extension =
-        earliestUs < beatUs + AnswerTimes.EXTENSION_US && clusterIsLate.getAsBoolean();
-    stage = extension ? Stage.EXTENSION : Stage.FINAL;
+    stage = sinceBeatUs < times.deadlineUs() ? Stage.OVERDUE : Stage.CLOSED;
     return true;
   }
 
-  /** On the monotonic clock. */
-  public long nextStageAtUs(TimeFix now) {
-    return stage == Stage.FINAL ? Long.MAX_VALUE : now.monotonicAfter(stageEndsUs());
+  /** Closes the beat before its deadline, if its evidence is due and nothing is waited for. */
+  public void maybeClose(BooleanSupplier isWaiting) {
+    if (isOverdue() && !isWaiting.getAsBoolean()) {
+      stage = Stage.CLOSED;
+    }
   }
 
-  private long stageEndsUs() {
-    return stage == Stage.PENDING
-        ? beatUs + AnswerTimes.DEADLINE_US
-        : beatUs + AnswerTimes.EXTENSION_US;
+  /** On the monotonic clock. */
+  public long nextStageAtUs(TimeFix now, AnswerTimes times) {
+    return isClosed() ? Long.MAX_VALUE : now.monotonicAfter(beatUs + stageEndsUs(times));
+  }
+
+  private long stageEndsUs(AnswerTimes times) {
+    return stage == Stage.GATHERING ? times.dueUs() : times.deadlineUs();
   }
 }

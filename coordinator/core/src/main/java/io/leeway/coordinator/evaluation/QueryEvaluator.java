@@ -11,6 +11,7 @@ import io.leeway.coordinator.evidence.Certifier;
 import io.leeway.coordinator.evidence.Certifier.AbsentZones;
 import io.leeway.coordinator.evidence.PartialMerger;
 import io.leeway.coordinator.probe.ProbePlanner;
+import io.leeway.coordinator.probe.ProbePlanner.Pacing;
 import io.leeway.coordinator.terms.LiveGroup;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
@@ -19,7 +20,9 @@ import io.leeway.model.metric.Interval;
 import io.leeway.model.reduction.PartialAggregate;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.model.roster.Roster;
+import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.TimeFix;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -29,8 +32,8 @@ import java.util.function.Consumer;
 /**
  * Turns one instant's merged partials into answers, a turn at a time. A query is answered as soon
  * as its evidence is in and the catalog has been confirmed, and probed for if it comes out too
- * wide. At a beat, whatever is unanswered at the deadline is answered with what there is, and may
- * be improved afterwards.
+ * wide. At a beat, a query that has waited as long as {@link AnswerDeadline} allows is answered
+ * with what there is, and may be improved afterwards.
  */
 public final class QueryEvaluator {
   private final long instantUs;
@@ -42,6 +45,7 @@ public final class QueryEvaluator {
   private final TermRegistry registry;
   private final LatestAnswers latestAnswers;
   private final QueryQueue queue = new QueryQueue();
+  private final AwaitedMembers members;
   private Roster roster;
   private ProbePlanner probePlanner;
 
@@ -58,6 +62,7 @@ public final class QueryEvaluator {
     this.instantUs = queries.instantUs();
     this.queries = queries;
     this.merger = merger;
+    this.members = new AwaitedMembers(merger);
     this.deadline = deadline;
     this.context = context;
     this.registry = registry;
@@ -76,7 +81,7 @@ public final class QueryEvaluator {
     certifier.confirm(
         now,
         confirmed -> {
-          if (deadline.isGiven()) {
+          if (deadline.isEvidenceDue()) {
             reconsiderAll();
           }
           done.accept(confirmed);
@@ -98,6 +103,19 @@ public final class QueryEvaluator {
     }
   }
 
+  /** Their owner has stopped waiting for these zones. */
+  public void onDark(BitSet zones) {
+    members.onDark(zones);
+    if (deadline.isOverdue()) {
+      reconsiderAll();
+    }
+  }
+
+  /** Whether any query is still to be looked at, or is waiting for something on its way. */
+  public boolean isWaiting() {
+    return !queue.isEmpty() || queue.isAnyHeld();
+  }
+
   public void onQueryChanged(LiveQuery query) {
     queue.reopen(query.number());
     queue.add(query.number());
@@ -116,7 +134,7 @@ public final class QueryEvaluator {
   }
 
   /** Takes one turn if it may, and returns when to be called again. */
-  public long advance(TimeFix now) {
+  public long advance(TimeFix now, AnswerTimes times) {
     long nowUs = now.monotonicUs();
     if (nowUs >= narrowAgainAtUs) {
       narrowAgainAtUs = Long.MAX_VALUE;
@@ -126,8 +144,9 @@ public final class QueryEvaluator {
         context.trustsClock()
             && now.time().latestUs() < certifier.expiresUs()
             && context.catalog().leaseChange() == null;
-    if (mayAnswer && (isConfirmed() || deadline.isGiven()) && !queue.isEmpty()) {
-      conclude(nowUs);
+    if (mayAnswer && (isConfirmed() || deadline.isEvidenceDue()) && !queue.isEmpty()) {
+      long deadlineAtUs = now.monotonicAfter(instantUs + times.deadlineUs());
+      conclude(new Pacing(nowUs, times.probePassUs(), deadlineAtUs));
       probePlanner.flush(instantUs, context::sendToRelay);
       if (!queue.isEmpty()) {
         return nowUs + 1;
@@ -136,20 +155,20 @@ public final class QueryEvaluator {
     return narrowAgainAtUs;
   }
 
-  private void conclude(long nowUs) {
+  private void conclude(Pacing pacing) {
     registry.admit(roster);
     AnswerBuilder builder =
         new AnswerBuilder(
-            certifier.batch(deadline.isGiven() ? AbsentZones.SILENT : AbsentZones.AWAITED));
+            certifier.batch(deadline.isEvidenceDue() ? AbsentZones.SILENT : AbsentZones.AWAITED));
     for (LiveQuery query : queue.takeSome(registry)) {
       if (queries.includes(query)) {
-        answerOrGiveUp(query, builder);
+        answerOrGiveUp(query, builder, pacing.nowUs());
         context.progress().onStep();
       }
     }
     // All are remembered first, since what a ratio allows one sum depends on the other.
     forEachTermResult(builder, this::remember);
-    forEachTermResult(builder, (term, termResult) -> narrow(term, termResult, builder, nowUs));
+    forEachTermResult(builder, (term, termResult) -> narrow(term, termResult, builder, pacing));
   }
 
   private void forEachTermResult(AnswerBuilder builder, BiConsumer<LiveTerm, TermResult> action) {
@@ -165,9 +184,9 @@ public final class QueryEvaluator {
             });
   }
 
-  private void answerOrGiveUp(LiveQuery query, AnswerBuilder builder) {
+  private void answerOrGiveUp(LiveQuery query, AnswerBuilder builder, long nowUs) {
     try {
-      answer(query, builder);
+      answer(query, builder, nowUs);
     } catch (RuntimeException e) {
       context.onFailure("answering the query " + query.standing().id(), e);
       latestAnswers.offer(
@@ -177,9 +196,10 @@ public final class QueryEvaluator {
     }
   }
 
-  private void answer(LiveQuery query, AnswerBuilder builder) {
-    boolean canWait = deadline.isInExtension() && !lacksASource(query);
-    if (canWait && !(isConfirmed() && hasEveryMember(query))) {
+  private void answer(LiveQuery query, AnswerBuilder builder, long nowUs) {
+    boolean mayWait = deadline.isOverdue() && !members.isAnyMissing(query, roster);
+    if (mayWait && (!isConfirmed() || members.isAnyAwaited(query, roster))) {
+      queue.markHeld(query.number());
       return;
     }
     StandingQuery standing = query.standing();
@@ -190,7 +210,9 @@ public final class QueryEvaluator {
     } else if (isWorthDrafting(query)) {
       AnswerBuilder.Draft draft = builder.of(standing, groups.get());
       boolean bounded = draft.answer().status() == Status.BOUNDED;
-      if (canWait ? bounded : deadline.isGiven() || draft.settled()) {
+      if (mayWait && !bounded && awaitsAProbe(query, builder, nowUs)) {
+        queue.markHeld(query.number());
+      } else if (draft.settled() || deadline.isEvidenceDue()) {
         latestAnswers.offer(draft.answer());
       }
       if (draft.narrowable()) {
@@ -205,13 +227,9 @@ public final class QueryEvaluator {
     return query.isSuspended() ? Reason.OVER_CAPACITY : Reason.TOO_MANY_GROUPS;
   }
 
-  private boolean lacksASource(LiveQuery query) {
-    return query.terms().stream().anyMatch(term -> merger.merge(term).missingMembers().count() > 0);
-  }
-
-  private boolean hasEveryMember(LiveQuery query) {
+  private boolean awaitsAProbe(LiveQuery query, AnswerBuilder builder, long nowUs) {
     return query.terms().stream()
-        .allMatch(term -> merger.accountsFor(term) >= term.resolveMembers(roster).members());
+        .anyMatch(term -> builder.isTooWide(term) && probePlanner.mayYetNarrow(term, nowUs));
   }
 
   private boolean isWorthDrafting(LiveQuery query) {
@@ -226,7 +244,7 @@ public final class QueryEvaluator {
   }
 
   private boolean isWorthDrafting(LiveTerm term) {
-    return deadline.isGiven() || merger.accountsFor(term) >= term.resolveMembers(roster).members();
+    return deadline.isEvidenceDue() || members.areAllAccountedFor(term, roster);
   }
 
   private void remember(LiveTerm term, TermResult termResult) {
@@ -238,7 +256,7 @@ public final class QueryEvaluator {
     }
   }
 
-  private void narrow(LiveTerm term, TermResult termResult, AnswerBuilder builder, long nowUs) {
+  private void narrow(LiveTerm term, TermResult termResult, AnswerBuilder builder, Pacing pacing) {
     if (termResult.missing() > 0 || termResult.members() == 0) {
       return;
     }
@@ -251,7 +269,7 @@ public final class QueryEvaluator {
     }
     if (builder.isTooWide(term) || builder.isUndecided(term)) {
       double aim = builder.isUndecided(term) ? 0 : allowedTicks(term, termResult);
-      narrowAgainAtUs = Math.min(narrowAgainAtUs, probePlanner.narrow(term, value, aim, nowUs));
+      narrowAgainAtUs = Math.min(narrowAgainAtUs, probePlanner.narrow(term, value, aim, pacing));
       context.progress().onStep();
     }
   }

@@ -20,6 +20,7 @@ final class QueryQueue {
   private final BitSet waiting = new BitSet();
   private final BitSet watched = new BitSet();
   private final BitSet tooWide = new BitSet();
+  private final BitSet held = new BitSet();
   private final BitSet finished = new BitSet();
 
   /** Where the last turn left off, so that a query that is put back does not jump the queue. */
@@ -83,6 +84,15 @@ final class QueryQueue {
     tooWide.set(query);
   }
 
+  /** The query's answer is held back, until it is next taken. */
+  void markHeld(int query) {
+    held.set(query);
+  }
+
+  boolean isAnyHeld() {
+    return !held.isEmpty();
+  }
+
   void markFinished(int query) {
     finished.set(query);
   }
@@ -99,6 +109,7 @@ final class QueryQueue {
     candidates.clear(query);
     waiting.clear(query);
     tooWide.clear(query);
+    held.clear(query);
     return true;
   }
 }

@@ -71,10 +71,6 @@ public final class LocalEvidence {
     return entries.containsKey(term.key());
   }
 
-  public boolean isPublished() {
-    return published;
-  }
-
   /** The same evidence, as far as it still applies, under a roster that has come to light late. */
   public LocalEvidence movedTo(Roster other) {
     LocalEvidence moved = new LocalEvidence(instantUs, other);

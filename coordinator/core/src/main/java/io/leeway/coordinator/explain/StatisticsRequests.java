@@ -90,7 +90,8 @@ public final class StatisticsRequests {
         .forEach(awaited::add);
     asked.put(
         request.id(),
-        new Asked(now.monotonicUs() + AnswerTimes.EXPLAIN_WAIT_US, awaited, statistics, done));
+        new Asked(
+            now.monotonicUs() + context.answerTimes().explainWaitUs(), awaited, statistics, done));
     peers.broadcast(request);
     onRequest(context.self(), request, roster, now);
   }
@@ -99,7 +100,9 @@ public final class StatisticsRequests {
     if (owed.size() >= MAX_OWED) {
       return;
     }
-    owed.add(new Owed(now.monotonicUs() + AnswerTimes.EXPLAIN_PROBE_US, asker, request, roster));
+    owed.add(
+        new Owed(
+            now.monotonicUs() + context.answerTimes().explainProbeUs(), asker, request, roster));
     if (request.probe()) {
       long beatUs =
           timetable().beatAtOrBefore(now.time().earliestUs() - AnswerTimes.EXPLAIN_REPORTS_US);

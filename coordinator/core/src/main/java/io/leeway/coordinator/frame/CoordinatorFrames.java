@@ -13,7 +13,8 @@ public final class CoordinatorFrames {
           .with(23, Refresh.class, Refresh::read)
           .with(24, PeerSpikes.class, PeerSpikes::read)
           .with(25, StatisticsRequest.class, StatisticsRequest::read)
-          .with(26, StatisticsReply.class, StatisticsReply::read);
+          .with(26, StatisticsReply.class, StatisticsReply::read)
+          .with(31, DarkZones.class, DarkZones::read);
 
   private CoordinatorFrames() {}
 }

@@ -37,6 +37,17 @@ public final class ProbePlanner {
   /** Probes aim a little below the allowed width, since a probed value still has some width. */
   private static final double AIM = 0.95;
 
+  /**
+   * The time that there is for probes, on the monotonic clock.
+   *
+   * @param passUs how long one pass takes to show its effect
+   */
+  public record Pacing(long nowUs, long passUs, long deadlineAtUs) {
+    boolean hasTimeForTwoPasses() {
+      return nowUs + 2 * passUs <= deadlineAtUs;
+    }
+  }
+
   private record Attempt(int passes, long nextAtUs) {}
 
   /** A source, or a group, that accounts for some of a sum's width. */
@@ -65,21 +76,25 @@ public final class ProbePlanner {
     this.bySums = bySums;
   }
 
+  /** Whether the term can be probed again, or the effect of its last probe is still to come. */
+  public boolean mayYetNarrow(LiveTerm term, long nowUs) {
+    Attempt last = attempts.get(term);
+    return last == null || last.passes() < AnswerTimes.PROBE_PASSES || nowUs < last.nextAtUs();
+  }
+
   /** Returns when it is worth looking at the term again, if it is still too wide by then. */
-  public long narrow(LiveTerm term, Interval merged, double allowed, long nowUs) {
+  public long narrow(LiveTerm term, Interval merged, double allowed, Pacing pacing) {
+    long nowUs = pacing.nowUs();
     Attempt last = attempts.getOrDefault(term, new Attempt(0, nowUs));
-    if (last.passes() == AnswerTimes.PROBE_PASSES) {
-      return Long.MAX_VALUE;
-    } else if (nowUs < last.nextAtUs()) {
+    if (nowUs < last.nextAtUs()) {
       return last.nextAtUs();
+    } else if (last.passes() == AnswerTimes.PROBE_PASSES) {
+      return Long.MAX_VALUE;
     }
     own.onProbed(term, nowUs);
     // Each pass aims lower, and the last asks for everything that could help.
-    double aim =
-        allowed
-            * AIM
-            * (AnswerTimes.PROBE_PASSES - 1 - last.passes())
-            / (AnswerTimes.PROBE_PASSES - 1);
+    int pass = pacing.hasTimeForTwoPasses() ? last.passes() + 1 : AnswerTimes.PROBE_PASSES;
+    double aim = allowed * AIM * (AnswerTimes.PROBE_PASSES - pass) / (AnswerTimes.PROBE_PASSES - 1);
     if (term.reduction() instanceof SelectiveReduction selective) {
       Metric metric = roster.metrics().get(term.metricIn(roster));
       probeEach(term, selective.worthProbing(merged, aim / AIM, metric));
@@ -87,8 +102,8 @@ public final class ProbePlanner {
     } else {
       narrowSum(term, own.summaryOf(term).value().width() * (1 - aim / merged.width()));
     }
-    attempts.put(term, new Attempt(last.passes() + 1, nowUs + AnswerTimes.PROBE_PASS_US));
-    return nowUs + AnswerTimes.PROBE_PASS_US;
+    attempts.put(term, new Attempt(pass, nowUs + pacing.passUs()));
+    return nowUs + pacing.passUs();
   }
 
   /** Sends what has been chosen since the last call, as one probe for each zone. */

@@ -8,6 +8,7 @@ import io.leeway.coordinator.evaluation.RoundQueries;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.PartialMerger;
 import io.leeway.coordinator.evidence.RelaySession;
+import io.leeway.coordinator.frame.DarkZones;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
@@ -15,6 +16,8 @@ import io.leeway.link.Poll;
 import io.leeway.link.evidence.Digest;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
@@ -36,7 +39,9 @@ final class Round {
   private final AnswerDeadline deadline;
   private final PartialMerger merger = new PartialMerger();
   private final QueryEvaluator evaluator;
+  private final ZoneTimeouts zoneTimeouts = new ZoneTimeouts();
   private LocalAggregator own;
+  private final AnswerTimes times;
   private boolean begun;
 
   Round(
@@ -50,6 +55,7 @@ final class Round {
     this.registry = registry;
     this.queries = new RoundQueries(instantUs, timetable().isBeat(instantUs), registry);
     this.deadline = new AnswerDeadline(instantUs);
+    this.times = context.answerTimes();
     this.own =
         new LocalAggregator(instantUs, roster, context.outliers(), context, context.progress());
     this.evaluator =
@@ -69,8 +75,8 @@ final class Round {
     return own.roster();
   }
 
-  boolean hasHadDeadline() {
-    return deadline.isGiven();
+  boolean isClosed() {
+    return deadline.isClosed();
   }
 
   Map<Integer, BitSet> silentByZone() {
@@ -102,7 +108,7 @@ final class Round {
       BitSet all = new BitSet();
       all.set(0, relaySession.zone().size());
       context.sendToRelay(relaySession, new Poll(instantUs, all));
-      own.await(zone, 0, nowUs);
+      await(relaySession, nowUs, nowUs);
     } else {
       poll(queries.terms(), Map.of(zone, relaySession), nowUs);
     }
@@ -115,6 +121,9 @@ final class Round {
     if (accepts(relaySession) && (own.evidence(zone) != null || !merger.covers(zone))) {
       own.add(relaySession, digest, nowUs);
     }
+    if (own.evidence(zone) != null || merger.covers(zone)) {
+      zoneTimeouts.cancel(zone);
+    }
   }
 
   void onPartial(String sender, Partial partial) {
@@ -126,8 +135,12 @@ final class Round {
     partial.entries().forEach(entry -> evaluator.onSummary(entry.term()));
   }
 
+  void onDark(BitSet zones) {
+    evaluator.onDark(zones);
+  }
+
   void onQueryChanged(LiveQuery query, long nowUs) {
-    if (!deadline.isGiven() && (isBeat() || queries.includes(query))) {
+    if (!deadline.isClosed() && (isBeat() || queries.includes(query))) {
       query.terms().forEach(term -> own.add(term, nowUs));
       evaluator.onQueryChanged(query);
     }
@@ -147,20 +160,59 @@ final class Round {
       context.sendToPeers(partial);
       onPartial(context.self(), partial);
     }
-    if (isBeat() && deadline.advance(now, this::isClusterLate)) {
-      evaluator.reconsiderAll();
+    if (isBeat()) {
+      reportDarkZones(nowUs);
+      if (deadline.advance(now, times)) {
+        evaluator.reconsiderAll();
+      }
     }
-    long answerAtUs = evaluator.advance(now);
+    long answerAtUs = evaluator.advance(now, times);
     // Only now, since a probe can make an amendment due.
     long nextUs = Math.min(answerAtUs, own.dueAtUs());
-    return isBeat() ? Math.min(nextUs, deadline.nextStageAtUs(now)) : nextUs;
+    if (!isBeat()) {
+      return nextUs;
+    }
+    deadline.maybeClose(() -> evaluator.isWaiting() || zoneTimeouts.isWaiting());
+    return Math.min(nextUs, Math.min(zoneTimeouts.checkAtUs(), deadline.nextStageAtUs(now, times)));
   }
 
-  private boolean isClusterLate() {
-    return !evaluator.isConfirmed()
-        || context.isHandingOver()
-        || context.catalog().placement().coordinators().stream()
-            .anyMatch(entry -> entry.active() && !merger.counts(entry.id()));
+  private void reportDarkZones(long nowUs) {
+    BitSet dark = new BitSet();
+    zoneTimeouts.takeOverdue(nowUs).stream().filter(this::owns).forEach(dark::set);
+
+    if (!dark.isEmpty()) {
+      context.sendToPeers(new DarkZones(instantUs, dark));
+      onDark(dark);
+    }
+  }
+
+  private boolean owns(int zone) {
+    return context.catalog().placement().owns(context.self(), zone);
+  }
+
+  /** At a beat every zone sends a digest unasked. One without a relay may yet get one in time. */
+  private void awaitOwnZones(TimeFix now) {
+    long nowUs = now.monotonicUs();
+    long spreadFromUs = instantUs + context.spreadUs() - ReportTimes.SPREAD_US;
+    long fromUs = Math.max(nowUs, now.monotonicAfter(spreadFromUs));
+    for (Zone zone : roster().zones()) {
+      if (!owns(zone.number()) || own.evidence(zone.number()) != null) {
+        continue;
+      }
+      RelaySession relaySession = context.relaySessions().get(zone.number());
+      if (relaySession != null && accepts(relaySession)) {
+        await(relaySession, fromUs, nowUs);
+      } else {
+        zoneTimeouts.await(zone.number(), 0, nowUs);
+      }
+    }
+  }
+
+  private void await(RelaySession relaySession, long fromUs, long nowUs) {
+    int zone = relaySession.zone().number();
+    long roundTripUs = context.roundTripUs(relaySession);
+    own.await(zone, roundTripUs, fromUs);
+    zoneTimeouts.await(zone, roundTripUs, nowUs);
   }
 
   private void begin(TimeFix now) {
@@ -174,14 +226,7 @@ final class Round {
     }
     if (isBeat()) {
       evaluator.favourWatched();
-      long delayUs =
-          Math.max(
-              0,
-              now.monotonicAfter(instantUs + context.spreadUs() - ReportTimes.SPREAD_US) - nowUs);
-      context.relaySessions().values().stream()
-          .filter(relaySession -> relaySession.matches(roster()))
-          .forEach(relaySession -> own.await(relaySession.zone().number(), delayUs, nowUs));
-      own.awaitNoMore(nowUs);
+      awaitOwnZones(now);
     } else {
       poll(queries.terms(), context.relaySessions(), nowUs);
     }
@@ -220,7 +265,7 @@ final class Round {
           relaySession
               .positionsOf(slice)
               .addTo(polls.computeIfAbsent(relaySession, absent -> new BitSet()));
-          own.await(slice.zone().number(), 0, nowUs);
+          own.await(slice.zone().number(), context.roundTripUs(relaySession), nowUs);
         }
       }
     }

@@ -4,13 +4,17 @@ import io.leeway.coordinator.evaluation.EvaluationContext;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.link.Frame;
 import io.leeway.model.roster.RosterScanner;
+import io.leeway.protocol.time.AnswerTimes;
 import java.util.Map;
 
 /** What rounds need from the rest of their coordinator. */
 public interface RoundContext extends EvaluationContext {
 
-  /** Whether an evicted coordinator's zones are on their way to others. */
-  boolean isHandingOver();
+  /** The waits that follow from its longest round trips as they are now. */
+  AnswerTimes answerTimes();
+
+  /** To the active relay of one of its zones. */
+  long roundTripUs(RelaySession relaySession);
 
   /** The sessions with the active relays of its zones, by zone number. */
   Map<Integer, RelaySession> relaySessions();

@@ -6,6 +6,7 @@ import io.leeway.coordinator.delivery.LatestAnswers;
 import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.RelaySession;
+import io.leeway.coordinator.frame.DarkZones;
 import io.leeway.coordinator.frame.Refresh;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.TermRegistry;
@@ -14,6 +15,7 @@ import io.leeway.model.roster.Roster;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.wire.WireReader;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -74,6 +76,22 @@ public final class Rounds {
     }
   }
 
+  public void onDarkZones(DarkZones dark) {
+    Round round = rounds.get(dark.beatUs());
+    if (round != null) {
+      WireReader.require(dark.zones().length() <= Roster.MAX_ZONES, "an unknown zone");
+      round.onDark(dark.zones());
+    }
+  }
+
+  /** Whether the present beat's answers are no longer waiting for anything. */
+  public boolean hasBeatClosed(TimeFix now) {
+    long earliestUs = now.time().earliestUs();
+    long beatUs = timetable().beatAtOrBefore(earliestUs);
+    Round round = rounds.get(beatUs);
+    return round == null ? earliestUs - beatUs >= AnswerTimes.LATEST_DEADLINE_US : round.isClosed();
+  }
+
   public void onQueryChanged(LiveQuery query, long nowUs) {
     rounds.values().forEach(round -> round.onQueryChanged(query, nowUs));
   }
@@ -87,7 +105,7 @@ public final class Rounds {
   public Roster rosterInFocus(TimeFix now) {
     long beatUs = timetable().beatAtOrBefore(now.time().earliestUs());
     Round round = rounds.get(beatUs);
-    if (round != null && !round.hasHadDeadline()) {
+    if (round != null && !round.isClosed()) {
       return round.roster();
     }
     RosterHistory rosters = context.catalog().rosters();
@@ -97,7 +115,7 @@ public final class Rounds {
   /** Who was silent at the last beat that has passed its deadline; everyone, if none has. */
   public SilentSources silentSources() {
     for (Round round : rounds.descendingMap().values()) {
-      if (round.hasHadDeadline()) {
+      if (round.isClosed()) {
         return new SilentSources(round.roster(), round.silentByZone());
       }
     }

@@ -104,6 +104,17 @@ public final class RelayManager {
     return relaySessions;
   }
 
+  /** To the relay of a session, or zero if its zone has been given up. */
+  public long roundTripUs(RelaySession relaySession) {
+    OwnedZone ownedZone = ownedZones.get(relaySession.zone().name());
+    return ownedZone == null ? 0 : ownedZone.roundTripUs();
+  }
+
+  /** To the farthest active relay, or zero. */
+  public long longestRoundTripUs() {
+    return relaySessions.values().stream().mapToLong(this::roundTripUs).max().orElse(0);
+  }
+
   public void send(RelaySession relaySession, Frame frame) {
     OwnedZone ownedZone = ownedZones.get(relaySession.zone().name());
     if (ownedZone != null && ownedZone.relaySession() == relaySession) {

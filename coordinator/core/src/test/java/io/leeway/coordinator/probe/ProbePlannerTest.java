@@ -8,6 +8,7 @@ import io.leeway.coordinator.aggregation.LocalAggregator;
 import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.failure.FailureListener;
+import io.leeway.coordinator.probe.ProbePlanner.Pacing;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.link.Probe;
@@ -29,6 +30,8 @@ import org.junit.jupiter.api.Test;
 /** Three zones of two sources each, whose filters are 10, 100 and 40 ticks wide. */
 class ProbePlannerTest {
   private static final long BEAT_US = 1_800_000;
+  private static final long PASS_US = 200_000;
+  private static final long DEADLINE_US = 1_000_000;
   private static final long[] FILTER_WIDTHS = {10, 100, 40};
 
   private final TermRegistry registry = Fixtures.registry();
@@ -83,10 +86,18 @@ class ProbePlannerTest {
     assertThat(probes).containsOnlyKeys(1, 2);
   }
 
+  @Test
+  void withTimeForOnlyOnePassItAsksForEverything() {
+    narrow(new ProbePlanner(own, true), "sum(load) within 1", 150, DEADLINE_US - PASS_US);
+
+    assertThat(probes).containsOnlyKeys(0, 1, 2);
+  }
+
   private long narrow(ProbePlanner planner, String query, double allowedTicks, long nowUs) {
     LiveTerm term = Fixtures.termOf(registry, query);
     own.amend(registry.terms(), nowUs);
-    long againAtUs = planner.narrow(term, own.summaryOf(term).value(), allowedTicks, nowUs);
+    Pacing pacing = new Pacing(nowUs, PASS_US, DEADLINE_US);
+    long againAtUs = planner.narrow(term, own.summaryOf(term).value(), allowedTicks, pacing);
     probes.clear();
     planner.flush(BEAT_US, (session, probe) -> probes.put(session.zone().number(), (Probe) probe));
     return againAtUs;

@@ -51,7 +51,7 @@ final class FaultSchedule {
       case 0 -> chance.spreadUs(SHORTEST_US, LONGEST_US);
       case 1 -> chance.between(SHORTEST_US, LONGEST_US / 2);
       default ->
-          stage.timetable().beatAfter(nowUs) + chance.between(0, AnswerTimes.DEADLINE_US) - nowUs;
+          stage.timetable().beatAfter(nowUs) + chance.between(0, AnswerTimes.LOCAL_DUE_US) - nowUs;
     };
   }
 

@@ -35,7 +35,7 @@ final class Recovery {
   private static final int BEATS_TO_PROVE_IT = 3;
 
   /** Past the verdict, and the slowest clock's idea of it. */
-  private static final long LOOK_AFTER_US = AnswerTimes.DEADLINE_US + 150_000;
+  private static final long LOOK_AFTER_US = AnswerTimes.LOCAL_DUE_US + 150_000;
 
   private final TrialContext stage;
   private final Fleet fleet;

@@ -45,7 +45,7 @@ record TrialContext(World world, Truth truth, Trace trace, long calmFromUs) {
 
   /** A time within the next beat or two that is close to a beat, where the races are. */
   long nearBeatUs(SeededRandom chance) {
-    long beatUs = timetable().beatAfter(nowUs() + AnswerTimes.DEADLINE_US);
-    return beatUs + chance.sign() * chance.spreadUs(10, AnswerTimes.DEADLINE_US);
+    long beatUs = timetable().beatAfter(nowUs() + AnswerTimes.LOCAL_DUE_US);
+    return beatUs + chance.sign() * chance.spreadUs(10, AnswerTimes.LOCAL_DUE_US);
   }
 }

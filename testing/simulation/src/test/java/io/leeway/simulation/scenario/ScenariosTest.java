@@ -144,7 +144,7 @@ class ScenariosTest {
     CoordinatorHost late = scene.ownerOf("a");
     scene.runPastBeat(BEAT_US - 10_000);
     Runnable wake = late.pause();
-    List<Told> told = new ArrayList<>(scene.run(AnswerTimes.DEADLINE_US + 20_000));
+    List<Told> told = new ArrayList<>(scene.run(AnswerTimes.LOCAL_DUE_US + 20_000));
     wake.run();
     told.addAll(scene.run(BEAT_US));
 
@@ -158,7 +158,7 @@ class ScenariosTest {
         .filter(site -> scene.ownerOf(site) == owner)
         .forEach(site -> scene.world.relaysOf(site).forEach(Host::kill));
 
-    assertThat(scene.runPastBeat(AnswerTimes.DEADLINE_US + 50_000))
+    assertThat(scene.runPastBeat(AnswerTimes.LOCAL_DUE_US + 50_000))
         .anyMatch(one -> isOf(one, "a") && !isBounded(one));
   }
 
@@ -173,7 +173,7 @@ class ScenariosTest {
     scene.ownerOf("a").pause();
     scene.source(elsewhere + "1").kill();
 
-    assertThat(scene.run(AnswerTimes.DEADLINE_US + 50_000))
+    assertThat(scene.run(AnswerTimes.LOCAL_DUE_US + 50_000))
         .anyMatch(one -> isOf(one, "all") && !isBounded(one));
   }
 
@@ -336,7 +336,7 @@ class ScenariosTest {
   void aSlowCatalogDoesNotDelayTheNewsOfASilentSource() {
     scene.world.log().impair((host, way) -> true, Conditions.delayed(400_000, 0));
     scene.source("a1").kill();
-    long deadlineUs = Timetable.DEFAULT.beatAfter(scene.nowUs()) + AnswerTimes.DEADLINE_US;
+    long deadlineUs = Timetable.DEFAULT.beatAfter(scene.nowUs()) + AnswerTimes.LOCAL_DUE_US;
 
     assertThat(scene.run(2 * BEAT_US))
         .filteredOn(one -> isOf(one, "a") && !isBounded(one))

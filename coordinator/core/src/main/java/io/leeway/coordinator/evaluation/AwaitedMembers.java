@@ -1,0 +1,51 @@
+package io.leeway.coordinator.evaluation;
+
+import io.leeway.coordinator.evidence.PartialMerger;
+import io.leeway.coordinator.terms.LiveQuery;
+import io.leeway.coordinator.terms.LiveTerm;
+import io.leeway.model.roster.Roster;
+import java.util.BitSet;
+
+/**
+ * Whether a query's members have been heard at one instant, are known to be missing, or are still
+ * awaited. It decides only when to answer, and never what the answer says.
+ */
+final class AwaitedMembers {
+  private final PartialMerger merger;
+  private final BitSet darkZones = new BitSet();
+
+  AwaitedMembers(PartialMerger merger) {
+    this.merger = merger;
+  }
+
+  /** Their owner has stopped waiting for these zones. */
+  void onDark(BitSet zones) {
+    darkZones.or(zones);
+  }
+
+  /** Whether each member has either reported or been named as missing by its relay. */
+  boolean areAllAccountedFor(LiveTerm term, Roster roster) {
+    return merger.accountsFor(term) >= term.resolveMembers(roster).members();
+  }
+
+  boolean isAnyAwaited(LiveQuery query, Roster roster) {
+    return query.terms().stream()
+        .anyMatch(term -> term.metricIn(roster) >= 0 && !areAllAccountedFor(term, roster));
+  }
+
+  /** Whether a member is known not to be coming, so that the query cannot become bounded. */
+  boolean isAnyMissing(LiveQuery query, Roster roster) {
+    return query.terms().stream()
+        .anyMatch(
+            term -> merger.merge(term).missingMembers().count() > 0 || isAnyDark(term, roster));
+  }
+
+  private boolean isAnyDark(LiveTerm term, Roster roster) {
+    if (darkZones.isEmpty()) {
+      return false;
+    }
+    BitSet stillDark = new BitSet();
+    darkZones.stream().filter(zone -> !merger.covers(zone)).forEach(stillDark::set);
+    return term.resolveMembers(roster).touches(stillDark);
+  }
+}

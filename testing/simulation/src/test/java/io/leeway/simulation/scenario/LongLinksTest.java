@@ -1,0 +1,157 @@
+package io.leeway.simulation.scenario;
+
+import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
+import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.Settings;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.protocol.time.Timetable;
+import io.leeway.simulation.scenario.ScenarioCluster.Told;
+import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.CoordinatorHost;
+import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.RelayHost;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A beat's own waits, when each coordinator is equally far from every relay, peer and catalog. */
+class LongLinksTest {
+  private static final long MS = 1_000;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 150, 340})
+  void aDigestThatIsOnlyLateCostsNoAnswer(int roundTripMs) {
+    ScenarioCluster scene = farApart(roundTripMs);
+    scene.runPastBeat(BEAT_US - 10 * MS);
+
+    List<RelayHost> relays = scene.world.relaysOf("a");
+    Runnable lift =
+        scene
+            .world
+            .network()
+            .impair(
+                (from, to) -> relays.contains(from) && to instanceof CoordinatorHost,
+                Conditions.delayed(400 * MS, 0));
+    List<Told> told = new ArrayList<>(scene.run(300 * MS));
+    lift.run();
+    told.addAll(scene.run(BEAT_US));
+
+    assertAllBounded(told);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 150, 340})
+  void theNewsOfADarkZoneReachesFarClientsInTime(int roundTripMs) {
+    ScenarioCluster scene = farApart(roundTripMs);
+    scene.runPastBeat((roundTripMs / 2 + 60) * MS);
+    long cutAtUs = scene.nowUs();
+
+    List<RelayHost> relays = scene.world.relaysOf("a");
+    scene.world.network().impair((from, to) -> relays.contains(from), Conditions.CUT);
+
+    long latestUs = cutAtUs + 2_900 * MS - roundTripMs * MS / 2;
+    assertThat(scene.run(latestUs - cutAtUs))
+        .filteredOn(told -> isOf(told, "all") && !isBounded(told))
+        .extracting(Told::by)
+        .containsAll(scene.world.coordinators());
+  }
+
+  @Test
+  void aTightBoundIsMetByProbesWithNoWidenedAnswer() {
+    ScenarioCluster scene = farApart(340);
+    scene.runPastBeat(BEAT_US - 600 * MS);
+
+    // Too late for a new plan to reach the relays.
+    scene.put("all", "sum(load) within 0.1%");
+
+    assertAllBounded(scene.run(3 * BEAT_US));
+  }
+
+  @Test
+  void aChangeOfTheRosterWidensNothing() {
+    ScenarioCluster scene = farApart(340);
+
+    for (long afterBeatUs = 0; afterBeatUs < BEAT_US; afterBeatUs += 200 * MS) {
+      assertAllBounded(scene.runPastBeat(afterBeatUs));
+      scene.startRun("new" + afterBeatUs, "a", 1);
+      assertAllBounded(scene.run(2 * BEAT_US));
+    }
+    assertThat(scene.catalog().rosters().latest().sources()).isEqualTo(17);
+  }
+
+  @Test
+  void aFreshReadIsAnswered() {
+    ScenarioCluster scene = farApart(340);
+    CoordinatorHost asked = scene.world.coordinators().get(0);
+    scene.runPastBeat(200 * MS);
+
+    long instantUs = asked.coordinatorApi().refresh("all").orElseThrow();
+
+    assertThat(scene.run(BEAT_US))
+        .anyMatch(
+            told ->
+                told.by() == asked && told.answer().timestampUs() == instantUs && isBounded(told));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 60})
+  void aFrequentQueryIsAnsweredBetweenBeats(int leaseSeconds) {
+    ScenarioCluster scene = farApart(340);
+    Timetable timetable = new Timetable(leaseSeconds * SECOND_US);
+    scene.submit(new Command.Configure(new Settings(timetable, 0)));
+    scene.put("often", "sum(load) within 10% every 300ms");
+    scene.run(3 * timetable.beatUs() + 5 * SECOND_US);
+    Host watched = scene.world.coordinators().get(0);
+
+    assertThat(scene.run(60 * SECOND_US))
+        .filteredOn(told -> told.by() == watched && isOf(told, "often") && isBounded(told))
+        .hasSizeGreaterThan(200);
+  }
+
+  @Test
+  void aRelayThatTakesOverBetweenBeatsCostsNoAnswer() {
+    ScenarioCluster scene = farApart(340);
+
+    for (RelayHost relay : scene.world.relaysOf("a")) {
+      scene.runPastBeat(900 * MS);
+      relay.kill();
+      assertAllBounded(scene.run(3 * BEAT_US));
+      relay.start();
+      assertAllBounded(scene.run(3 * BEAT_US));
+    }
+  }
+
+  private static ScenarioCluster farApart(int roundTripMs) {
+    Conditions oneWay = Conditions.delayed(roundTripMs * MS / 2, 0);
+    ScenarioCluster scene =
+        new ScenarioCluster(
+            world -> {
+              world
+                  .network()
+                  .impair(
+                      (from, to) ->
+                          from instanceof CoordinatorHost || to instanceof CoordinatorHost,
+                      oneWay);
+              world.log().impair((host, way) -> true, oneWay);
+            });
+    scene.run(10 * BEAT_US);
+    return scene;
+  }
+
+  private static void assertAllBounded(List<Told> told) {
+    assertThat(told).allMatch(LongLinksTest::isBounded);
+  }
+
+  private static boolean isOf(Told told, String query) {
+    return told.answer().query().equals(query);
+  }
+
+  private static boolean isBounded(Told told) {
+    return told.answer().status() == Status.BOUNDED;
+  }
+}
