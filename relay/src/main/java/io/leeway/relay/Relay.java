@@ -141,6 +141,8 @@ public final class Relay implements StateMachine, Link.Listener {
     source.onHeard(hello.sentAtUs(), nowUs);
     source.noteLeaving(hello.leaving());
     source.await(nowUs, assigned.timetable());
+    source.lease().forgetRenewalBefore(time.awakeSinceUs());
+    source.lease().renew(now, assigned.timetable());
     order(source, assigned, now);
     scheduleRosterBatch(nowUs);
   }
@@ -210,9 +212,9 @@ public final class Relay implements StateMachine, Link.Listener {
     }
     TimeFix now = time.read();
     if (takingOver && now != null) {
-      // They report at the next beat anyway. The request only makes them send to this relay.
+      // They report at the next beat anyway. This makes them send here, and starts their leases.
       long beatUs = next.timetable().beatAfter(now.time().earliestUs());
-      sourceTable.all().forEach(source -> collectors.ask(source, beatUs));
+      sourceTable.all().forEach(source -> collectors.askToIntroduce(source, beatUs));
     }
   }
 

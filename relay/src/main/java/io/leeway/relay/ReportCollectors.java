@@ -58,7 +58,7 @@ final class ReportCollectors implements ReportCollector.Requester {
     int perBeat = next.roster().size() + SPARE_ASKS;
     askBudget = new TokenBucket(2.0 * perBeat, perBeat * 1e6 / timetable.beatUs(), nowUs);
     ReportCollector beat = byInstant.get(beatUs);
-    if (beat != null && nowUs < beat.atUs() + AnswerTimes.DEADLINE_US) {
+    if (beat != null && nowUs < beat.atUs() + AnswerTimes.LOCAL_DUE_US) {
       beat.expectAll(next, lagUs, nowUs);
     }
   }
@@ -123,8 +123,8 @@ final class ReportCollectors implements ReportCollector.Requester {
       nextUs = Math.min(nextUs, collector.advance(nowUs, this, uplink));
     }
     byInstant
-        .values()
-        .removeIf(collector -> Math.abs(nowUs - collector.atUs()) > timetable.leaseUs());
+        .entrySet()
+        .removeIf(entry -> Math.abs(nowUs - entry.getValue().atUs()) > keptUs(entry.getKey()));
     return nextUs;
   }
 
@@ -146,6 +146,19 @@ final class ReportCollectors implements ReportCollector.Requester {
     }
   }
 
+  /** Asks for a hello now, as well as the report. */
+  void askToIntroduce(SourceState source, long instantUs) {
+    InetSocketAddress address = source.address();
+    if (address != null) {
+      port.send(address, new ReportRequest(source.id(), instantUs, true));
+    }
+  }
+
+  /** A beat's reports may be probed until the next beat's are in, and other instants' briefly. */
+  private long keptUs(long instantUs) {
+    return timetable.isBeat(instantUs) ? timetable.leaseUs() : AnswerTimes.EXTRA_INSTANT_US;
+  }
+
   private void openBeat(long passedUs, TimeFix now) {
     long latestBeatUs = timetable.beatAtOrBefore(passedUs);
     boolean timeWasWrong = beatUs > now.time().latestUs() + timetable.beatUs();
@@ -154,7 +167,7 @@ final class ReportCollectors implements ReportCollector.Requester {
       lagUs = last == null ? 0 : last.lagUs();
       beatUs = latestBeatUs;
       ReportCollector collector = collectorFor(beatUs, now);
-      if (session != null && now.monotonicUs() < collector.atUs() + AnswerTimes.DEADLINE_US) {
+      if (session != null && now.monotonicUs() < collector.atUs() + AnswerTimes.LOCAL_DUE_US) {
         collector.expectAll(session, lagUs, now.monotonicUs());
       }
     }

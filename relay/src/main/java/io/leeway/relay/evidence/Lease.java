@@ -19,10 +19,20 @@ public final class Lease {
   public boolean renew(long instantUs, TimeFix now, Timetable timetable) {
     long beatUs = timetable.beatAtOrBefore(instantUs);
     noteIfMissed(beatUs, now, timetable);
-    // A late report for an earlier beat renews the lease too, and must not hide a lapse from this.
-    noteIfMissed(timetable.beatAtOrBefore(now.time().earliestUs()), now, timetable);
-    renewedAtUs = now.monotonicUs();
+    renew(now, timetable);
     return beatUs > missedBeatUs;
+  }
+
+  /**
+   * Renews it with any message. A hello gives a relay that is new to the source a start for the
+   * lease. Otherwise it must assume the previous beat, and its uncertainty about that can be more
+   * than the lease's grace.
+   */
+  public void renew(TimeFix now, Timetable timetable) {
+    // The renewal must not hide a lapse from the present beat, whichever that is.
+    noteIfMissed(timetable.beatAtOrBefore(now.time().earliestUs()), now, timetable);
+    noteIfMissed(timetable.beatAtOrBefore(now.time().latestUs()), now, timetable);
+    renewedAtUs = now.monotonicUs();
   }
 
   /** The relay's host may have slept since then, so the renewal may be older than it seems. */
