@@ -2,6 +2,7 @@ package io.leeway.link;
 
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.PoolPlan;
+import io.leeway.link.transport.TransportFrame;
 import io.leeway.protocol.wire.MessageCodec;
 
 /** A message on a link. */
@@ -10,8 +11,7 @@ public interface Frame extends MessageCodec.Message {
 
   /** A new codec for the frames that a relay knows, and the hello that opens any other link. */
   static MessageCodec<Frame> relayCodec() {
-    return new MessageCodec<Frame>()
-        .with(0, VersionReply.class, in -> new VersionReply())
+    return TransportFrame.addTo(new MessageCodec<>())
         .with(1, RelayHello.class, RelayHello::read)
         .with(2, Route.class, Route::read)
         .with(3, RelayHeartbeat.class, RelayHeartbeat::read)

@@ -7,6 +7,7 @@ import io.leeway.link.PeerHello;
 import io.leeway.link.RelayHello;
 import io.leeway.link.RosterRequests;
 import io.leeway.model.roster.Member;
+import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.MalformedMessageException;
 import io.leeway.security.Identity;
 import io.leeway.security.Role;
@@ -26,16 +27,16 @@ final class LinkAuthorization {
   /** Null on a link without TLS, where nothing is checked. */
   private final @Nullable Identity sender;
 
-  private final MalformedInput refusals;
+  private final TcpLinks links;
 
-  private LinkAuthorization(@Nullable Identity sender, MalformedInput refusals) {
+  private LinkAuthorization(@Nullable Identity sender, TcpLinks links) {
     this.sender = sender;
-    this.refusals = refusals;
+    this.links = links;
   }
 
   /** Call it once something has been read, and so after any handshake. */
-  static LinkAuthorization of(Channel channel, MalformedInput refusals) {
-    return new LinkAuthorization(senderOn(channel), refusals);
+  static LinkAuthorization of(Channel channel, TcpLinks links) {
+    return new LinkAuthorization(senderOn(channel), links);
   }
 
   /** Null on a link without TLS. */
@@ -49,6 +50,13 @@ final class LinkAuthorization {
       return Identity.of(shown);
     } catch (SSLPeerUnverifiedException e) {
       throw new IllegalStateException("a link was read before its peer had shown a certificate", e);
+    }
+  }
+
+  /** A relay's datagrams count against its zone's quota, as its frames on the stream do. */
+  void chargeDatagram(int bytes) {
+    if (sender != null && sender.role() == Role.RELAY) {
+      links.quotaOf(sender.zone()).chargeFrame(bytes, Clock.SYSTEM.monotonicUs());
     }
   }
 
@@ -86,7 +94,7 @@ final class LinkAuthorization {
         allowed.add(member);
       } else {
         String problem = "%s has labels other than %s".formatted(member.id(), relay.pins());
-        refusals.note(relay, new MalformedMessageException(problem));
+        links.loops().malformedInput().note(relay, new MalformedMessageException(problem));
       }
     }
     return allowed;

@@ -1,128 +1,141 @@
 package io.leeway.network;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.link.Frame;
 import io.leeway.link.Link;
-import io.leeway.link.VersionReply;
+import io.leeway.link.transport.DatagramCipher;
+import io.leeway.link.transport.LinkAccepted;
+import io.leeway.link.transport.LinkEndpoint;
+import io.leeway.link.transport.LinkEndpoint.Role;
+import io.leeway.link.transport.LinkSockets;
+import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.MalformedMessageException;
 import io.leeway.protocol.wire.MessageCodec;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.DecoderException;
-import java.util.ArrayList;
-import java.util.List;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One end of one connection. It belongs to its machine's loop. */
-final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link {
+/**
+ * One end of a link: a {@link LinkEndpoint} joined to a TCP connection and to the machine's UDP
+ * socket. It belongs to its machine's loop.
+ */
+final class TcpLink implements Link, TcpConnection.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(TcpLink.class);
 
   /** Several beats of the largest partials. A peer that is further behind is disconnected. */
   static final int MAX_UNSENT_BYTES = 16 << 20;
 
   /** How long a connection may stay open before its first frame, or after {@link #close}. */
-  private static final long UNOWNED_TIMEOUT_MS = 10_000;
+  private static final long UNOWNED_TIMEOUT_US = 10_000_000;
 
   private final TcpLinks links;
-  private final List<byte[]> awaitingConnection = new ArrayList<>();
-  private String peer;
-  private @Nullable SocketChannel channel;
+  private final Role role;
+  private final TcpConnection connection = new TcpConnection(this);
+  private final LinkEndpoint endpoint;
+  private final String peer;
+
+  // Known once the first message has arrived, and so after any TLS handshake.
   private @Nullable LinkAuthorization authorization;
-  private int version;
-  private long unsentBytes;
-  private boolean connected;
+  private @Nullable InetSocketAddress peerAddress;
+
+  private @Nullable DatagramRoute datagrams;
   private boolean knownToListener;
   private boolean closed;
   private boolean broken;
 
-  private TcpLink(TcpLinks links, String peer, boolean knownToListener) {
+  private TcpLink(TcpLinks links, Role role, String peer) {
     this.links = links;
-    this.version = links.codec().versions().oldest();
+    this.role = role;
     this.peer = peer;
-    this.knownToListener = knownToListener;
+    this.knownToListener = role == Role.DIALLING;
+    this.endpoint = new LinkEndpoint(role, links.encoder(), Clock.SYSTEM, new Sockets());
   }
 
   static TcpLink dialled(TcpLinks links, String peer) {
-    return new TcpLink(links, peer, true);
+    return new TcpLink(links, Role.DIALLING, peer);
   }
 
-  static TcpLink accepted(TcpLinks links) {
-    TcpLink link = new TcpLink(links, "a caller", false);
-    link.after(UNOWNED_TIMEOUT_MS, () -> link.abortUnless(link.knownToListener, "no frame"));
+  static TcpLink accepted(TcpLinks links, String peer) {
+    TcpLink link = new TcpLink(links, Role.ACCEPTING, peer);
+    link.after(UNOWNED_TIMEOUT_US, link::abortIfUnused);
     return link;
+  }
+
+  ChannelHandler handler() {
+    return connection;
+  }
+
+  void onConnected(long handshakeUs) {
+    endpoint.onConnected(handshakeUs);
+  }
+
+  boolean isBroken() {
+    return broken;
   }
 
   @Override
   public void send(Frame frame) {
-    if (closed || broken || frame.minVersion() > version) {
+    if (closed || broken) {
       return;
     }
-    if (unsentBytes > MAX_UNSENT_BYTES) {
+    if (connection.unsentBytes() > MAX_UNSENT_BYTES) {
       LOG.warn("Breaking the link with {}, which has stopped reading", peer);
-      abort("too much is unsent");
-      return;
-    }
-    byte[] bytes = links.encode(frame, version);
-    unsentBytes += bytes.length;
-    if (connected && channel != null) {
-      write(channel, bytes);
+      onEnded("too much is unsent");
     } else {
-      awaitingConnection.add(bytes);
+      endpoint.send(frame);
     }
   }
 
   @Override
   public void close() {
-    if (!closed) {
-      closed = true;
-      maybeFinish();
-      after(UNOWNED_TIMEOUT_MS, () -> abort("closed"));
-    }
-  }
-
-  @Override
-  public void handlerAdded(ChannelHandlerContext context) {
-    channel = (SocketChannel) context.channel();
-  }
-
-  @Override
-  public void channelActive(ChannelHandlerContext context) {
-    SocketChannel active = (SocketChannel) context.channel();
-    peer = Addresses.format(active.remoteAddress());
-    connected = true;
-    awaitingConnection.forEach(bytes -> write(active, bytes));
-    awaitingConnection.clear();
-    maybeFinish();
-  }
-
-  @Override
-  protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
     if (!closed && !broken) {
-      if (authorization == null) {
-        authorization = LinkAuthorization.of(context.channel(), links.loops().malformedInput());
-      }
-      LinkAuthorization sender = authorization;
-      links.runner().deliver(() -> receive(bytes, sender));
+      endpoint.flush();
+      connection.finish();
+      after(UNOWNED_TIMEOUT_US, () -> onEnded("closed"));
     }
+    closed = true;
   }
 
   @Override
-  public void channelInactive(ChannelHandlerContext context) {
-    abort("the other end closed it");
+  public void onMessage(SocketChannel channel, ByteBuffer bytes) {
+    if (authorization == null) {
+      authorization = LinkAuthorization.of(channel, links);
+      peerAddress = channel.remoteAddress();
+    }
+    links.runner().deliver(() -> handle(() -> endpoint.onStream(bytes)));
   }
 
   @Override
-  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+  public void onError(Throwable cause) {
     if (cause instanceof DecoderException malformed && !broken) {
       links.loops().malformedInput().note(peer, malformed);
     }
-    abort(cause.toString());
+    onEnded(cause.toString());
+  }
+
+  /** The listener is told in a later task, since this may be inside one of its own calls. */
+  @Override
+  public void onEnded(String why) {
+    if (broken) {
+      return;
+    }
+    LOG.debug("The link with {} has ended: {}", peer, why);
+    if (!connection.isConnected() && !closed) {
+      links.loops().noteFailedDial(peer, why);
+    }
+    broken = true;
+    connection.abort();
+    if (datagrams != null) {
+      datagrams.close();
+    }
+    links.runner().execute(this::maybeTellListener);
   }
 
   @Override
@@ -130,25 +143,10 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
     return peer;
   }
 
-  boolean isBroken() {
-    return broken;
-  }
-
-  /** The listener is told in a later task, since this may be inside one of its own calls. */
-  void abort(String why) {
-    if (broken) {
-      return;
+  private void abortIfUnused() {
+    if (!knownToListener) {
+      onEnded("no frame");
     }
-    LOG.debug("The link with {} has ended: {}", peer, why);
-    if (!connected && !closed) {
-      links.loops().noteFailedDial(peer, why);
-    }
-    broken = true;
-    awaitingConnection.clear();
-    if (channel != null) {
-      channel.close();
-    }
-    links.runner().execute(this::maybeTellListener);
   }
 
   private void maybeTellListener() {
@@ -157,56 +155,83 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
     }
   }
 
-  private void receive(ByteBuf bytes, LinkAuthorization sender) {
+  private void onDatagram(DatagramCipher.Opened datagram) {
+    handle(() -> endpoint.onDatagram(datagram.packetNumber(), datagram.body()));
+  }
+
+  private void handle(Runnable event) {
     try {
-      MessageCodec.Received<Frame> received =
-          links.codec().receive(bytes.nioBuffer(), sender.maxElements());
-      Frame frame = sender.authorize(received.message());
-      version = links.codec().versions().sharedWith(received.sendersNewest());
-      links.traffic().received(TcpLinks.LENGTH_BYTES + bytes.readableBytes(), frame.reports());
-      if (frame instanceof VersionReply) {
-        return;
+      if (!closed && !broken) {
+        event.run();
       }
-      if (!knownToListener) {
-        send(new VersionReply());
-      }
-      knownToListener = true;
-      links.listener().onFrame(this, frame);
     } catch (MalformedMessageException e) {
       links.loops().malformedInput().note(peer, e);
-      abort("it sent a malformed frame");
+      onEnded("it sent a malformed frame");
     }
   }
 
-  private void write(SocketChannel to, byte[] bytes) {
-    links.traffic().sent(bytes.length);
-    to.writeAndFlush(Unpooled.wrappedBuffer(bytes))
-        .addListener(
-            written -> {
-              unsentBytes -= bytes.length;
-              // A link must not skip a frame, so a failed write ends it.
-              abortUnless(written.isSuccess(), "a write failed");
-              maybeFinish();
-            });
+  private void after(long delayUs, Runnable task) {
+    links.runner().loop().schedule(task, delayUs, MICROSECONDS);
   }
 
-  /**
-   * Closes only the sending half, and leaves the rest to the peer. Closing with input unread would
-   * reset the connection, and the peer might never read the last frames.
-   */
-  private void maybeFinish() {
-    if (closed && connected && !broken && unsentBytes == 0 && channel != null) {
-      channel.shutdownOutput();
+  private final class Sockets implements LinkSockets {
+    @Override
+    public void writeToStream(Frame frame, byte[] bytes) {
+      links.traffic().sent(TcpLinks.LENGTH_BYTES + bytes.length);
+      connection.write(bytes);
     }
-  }
 
-  private void abortUnless(boolean fine, String why) {
-    if (!fine) {
-      abort(why);
+    @Override
+    public void sendDatagram(long packetNumber, Frame frame, byte[] bytes) {
+      links.traffic().sent(DatagramCipher.OVERHEAD_BYTES + bytes.length);
+      requireNonNull(datagrams).send(packetNumber, bytes);
     }
-  }
 
-  private void after(long delayMs, Runnable task) {
-    links.runner().loop().schedule(task, delayMs, MILLISECONDS);
+    @Override
+    public MessageCodec.Received<Frame> decode(ByteBuffer bytes) {
+      return links.encoder().codec().receive(bytes, requireNonNull(authorization).maxElements());
+    }
+
+    @Override
+    public void onStreamArrival(Frame frame, int bytes) {
+      links.traffic().received(TcpLinks.LENGTH_BYTES + bytes, frame.reports());
+    }
+
+    @Override
+    public void onDatagramArrival(Frame frame, int bytes) {
+      links.traffic().received(DatagramCipher.OVERHEAD_BYTES + bytes, frame.reports());
+      requireNonNull(authorization).chargeDatagram(bytes);
+    }
+
+    @Override
+    public void deliver(Frame frame) {
+      if (closed || broken) {
+        return;
+      }
+      Frame authorized = requireNonNull(authorization).authorize(frame);
+      if (!knownToListener) {
+        knownToListener = true;
+        endpoint.accept(links.datagrams().newOffer());
+      }
+      links.listener().onFrame(TcpLink.this, authorized);
+    }
+
+    @Override
+    public void openDatagrams(LinkAccepted accepted) {
+      datagrams =
+          new DatagramRoute(
+              links.datagrams(),
+              accepted,
+              role,
+              requireNonNull(peerAddress),
+              TcpLink.this::onDatagram);
+    }
+
+    /** Waits a turn after the timer, so that acknowledgements in the socket are read first. */
+    @Override
+    public void setTimer(long dueUs) {
+      Runnable timer = () -> links.runner().deliver(() -> handle(endpoint::onTimer));
+      after(dueUs - Clock.SYSTEM.monotonicUs() + 1, () -> after(0, timer));
+    }
   }
 }

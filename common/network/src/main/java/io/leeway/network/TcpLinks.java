@@ -2,11 +2,11 @@ package io.leeway.network;
 
 import io.leeway.link.Frame;
 import io.leeway.link.Link;
+import io.leeway.link.transport.FrameEncoder;
 import io.leeway.protocol.text.Notation;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.security.Credentials;
-import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -16,21 +16,18 @@ import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One machine's links, over TCP. On the wire a frame is its length, in four big-endian bytes, and
- * then its encoding by the codec.
+ * One machine's links. Each is a TCP connection, which on a long path is helped by datagrams. On
+ * the stream a frame is its length, in four big-endian bytes, and then its encoding by the codec.
  */
 public final class TcpLinks implements Link.Dialer {
   static final int LENGTH_BYTES = Integer.BYTES;
@@ -38,13 +35,8 @@ public final class TcpLinks implements Link.Dialer {
   /** Every relay of a coordinator that has died dials the next at the same moment. */
   private static final int ACCEPT_BACKLOG = 4_096;
 
-  /**
-   * Longer than any round trip that beats allow. The kernel would wait a second before it repeated
-   * a lost SYN, which is that much more silence after a cut has healed.
-   */
-  private static final int CONNECT_TIMEOUT_MS = 500;
-
-  private final MessageCodec<Frame> codec;
+  private final FrameEncoder encoder;
+  private final LinkDatagrams datagrams;
   private final EventLoops loops;
   private final MachineRunner runner;
   private final TrafficCounter traffic;
@@ -57,9 +49,6 @@ public final class TcpLinks implements Link.Dialer {
 
   private Link.@Nullable Listener listener;
   private @Nullable Channel server;
-  private @Nullable Frame lastEncoded;
-  private int lastVersion;
-  private byte[] lastEncoding = new byte[0];
   private boolean closed;
 
   /** With no credentials, the links have no TLS. */
@@ -70,14 +59,18 @@ public final class TcpLinks implements Link.Dialer {
       TrafficCounter traffic,
       @Nullable Credentials credentials) {
     this.tls = credentials == null ? null : new LinkTls(credentials, loops.handshakes());
-    this.codec = codec;
+    this.encoder = new FrameEncoder(codec);
+    this.datagrams = new LinkDatagrams(runner, loops.malformedInput());
     this.loops = loops;
     this.runner = runner;
     this.traffic = traffic;
     this.channels = new DefaultChannelGroup(runner.loop(), true);
   }
 
-  /** Binds a port and returns its number. No connection is accepted until {@link #start}. */
+  /**
+   * Binds a port, for TCP and for UDP, and returns its number. No connection is accepted until
+   * {@link #start}.
+   */
   public int listen(InetSocketAddress address) throws IOException {
     ChannelFuture bound =
         new ServerBootstrap()
@@ -85,7 +78,7 @@ public final class TcpLinks implements Link.Dialer {
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
             .option(ChannelOption.AUTO_READ, false)
-            .childHandler(initializer(() -> TcpLink.accepted(this)))
+            .childHandler(acceptor())
             .bind(address)
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
@@ -93,7 +86,9 @@ public final class TcpLinks implements Link.Dialer {
     }
     server = bound.channel();
     channels.add(server);
-    return ((InetSocketAddress) bound.channel().localAddress()).getPort();
+    int port = ((InetSocketAddress) bound.channel().localAddress()).getPort();
+    datagrams.bind(new InetSocketAddress(address.getAddress(), port));
+    return port;
   }
 
   /**
@@ -102,6 +97,7 @@ public final class TcpLinks implements Link.Dialer {
    */
   public void start(Link.Listener started) {
     listener = started;
+    datagrams.start();
     if (server != null) {
       server.config().setAutoRead(true);
     }
@@ -118,7 +114,7 @@ public final class TcpLinks implements Link.Dialer {
         loops.resolver().execute(() -> resolve(link, target));
       }
     } catch (IllegalArgumentException | RejectedExecutionException e) {
-      link.abort(e.toString());
+      link.onEnded(e.toString());
     }
     return link;
   }
@@ -127,6 +123,7 @@ public final class TcpLinks implements Link.Dialer {
   public void close() {
     closed = true;
     channels.close();
+    datagrams.close();
   }
 
   MachineRunner runner() {
@@ -137,8 +134,12 @@ public final class TcpLinks implements Link.Dialer {
     return traffic;
   }
 
-  MessageCodec<Frame> codec() {
-    return codec;
+  FrameEncoder encoder() {
+    return encoder;
+  }
+
+  LinkDatagrams datagrams() {
+    return datagrams;
   }
 
   EventLoops loops() {
@@ -153,18 +154,6 @@ public final class TcpLinks implements Link.Dialer {
     return Objects.requireNonNull(listener);
   }
 
-  /** A broadcast is one frame sent on several links in a row, so the last encoding is kept. */
-  byte[] encode(Frame frame, int version) {
-    if (frame != lastEncoded || version != lastVersion) {
-      byte[] body = codec.encode(frame, version);
-      lastVersion = version;
-      lastEncoded = frame;
-      lastEncoding =
-          ByteBuffer.allocate(LENGTH_BYTES + body.length).putInt(body.length).put(body).array();
-    }
-    return lastEncoding;
-  }
-
   private void resolve(TcpLink link, InetSocketAddress target) {
     InetSocketAddress address = new InetSocketAddress(target.getHostString(), target.getPort());
     runner.execute(() -> connect(link, address));
@@ -172,36 +161,46 @@ public final class TcpLinks implements Link.Dialer {
 
   private void connect(TcpLink link, InetSocketAddress address) {
     if (address.isUnresolved()) {
-      link.abort("no such host");
+      link.onEnded("no such host");
     } else if (!closed && !link.isBroken()) {
-      new Bootstrap()
-          .group(runner.loop())
-          .channel(NioSocketChannel.class)
-          .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
-          .disableResolver()
-          .handler(initializer(() -> link))
-          .connect(address)
-          .addListener(
-              connected -> {
-                if (!connected.isSuccess()) {
-                  link.abort(String.valueOf(connected.cause().getMessage()));
-                }
-              });
+      ConnectionRace.start(
+          runner.loop(),
+          address,
+          new ConnectionRace.Listener() {
+            @Override
+            public void onConnected(SocketChannel channel, long handshakeUs) {
+              link.onConnected(handshakeUs);
+              setUp(channel, link);
+            }
+
+            @Override
+            public void onFailed(String why) {
+              link.onEnded(why);
+            }
+          });
     }
   }
 
-  /** The one place where a link's channel is set up, whichever end it is. */
-  private ChannelInitializer<SocketChannel> initializer(Supplier<TcpLink> link) {
+  private ChannelInitializer<SocketChannel> acceptor() {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(SocketChannel channel) {
-        channels.add(channel);
-        channel.config().setTcpNoDelay(true).setKeepAlive(true);
-        if (tls != null) {
-          channel.pipeline().addLast(tls.handlerFor(channel));
-        }
-        channel.pipeline().addLast(new FrameSplitter(TcpLinks.this)).addLast(link.get());
+        setUp(channel, TcpLink.accepted(TcpLinks.this, Addresses.format(channel.remoteAddress())));
       }
     };
+  }
+
+  /** The one place where a link's channel is set up, whichever end it is. */
+  private void setUp(SocketChannel channel, TcpLink link) {
+    if (closed || link.isBroken()) {
+      channel.close();
+      return;
+    }
+    channels.add(channel);
+    channel.config().setTcpNoDelay(true).setKeepAlive(true);
+    if (tls != null) {
+      channel.pipeline().addLast(tls.handlerFor(channel));
+    }
+    channel.pipeline().addLast(new FrameSplitter(this)).addLast(link.handler());
   }
 }

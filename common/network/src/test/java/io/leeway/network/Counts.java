@@ -4,6 +4,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 final class Counts implements TrafficCounter {
   final AtomicLong bytesSent = new AtomicLong();
+  final AtomicLong messagesReceived = new AtomicLong();
   final AtomicLong bytesReceived = new AtomicLong();
 
   @Override
@@ -13,6 +14,7 @@ final class Counts implements TrafficCounter {
 
   @Override
   public void received(int bytes, int reports) {
+    messagesReceived.incrementAndGet();
     bytesReceived.addAndGet(bytes);
   }
 }

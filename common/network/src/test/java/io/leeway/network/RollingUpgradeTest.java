@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.link.Frame;
 import io.leeway.link.Link;
-import io.leeway.link.VersionReply;
+import io.leeway.link.transport.TransportFrame;
 import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
@@ -113,8 +113,7 @@ class RollingUpgradeTest {
   }
 
   private static MessageCodec<Frame> codecUpTo(int newest) {
-    return new MessageCodec<Frame>(new Versions(OLD, newest))
-        .with(0, VersionReply.class, in -> new VersionReply());
+    return TransportFrame.addTo(new MessageCodec<>(new Versions(OLD, newest)));
   }
 
   private final class Build implements Link.Listener {

@@ -11,9 +11,12 @@ import io.leeway.link.PeerHello;
 import io.leeway.protocol.wire.MalformedMessageException;
 import java.io.IOException;
 import java.net.BindException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BiConsumer;
@@ -139,6 +142,49 @@ class TcpLinksTest {
 
     server.expect();
     assertThat(loops.malformedInput().count()).isEqualTo(1);
+  }
+
+  @Test
+  void aDistantPeerIsSentDatagramsToo() throws Exception {
+    End server = new End(Link::send);
+    End client = new End((link, frame) -> {});
+
+    sendTwiceAsIfDistant(client, server);
+
+    while (server.counts.messagesReceived.get() < 3) {
+      Thread.sleep(10);
+    }
+    assertThat(loops.malformedInput().count()).isZero();
+  }
+
+  @Test
+  void garbageOnTheUdpPortIsIgnored() throws Exception {
+    End server = new End(Link::send);
+    End client = new End((link, frame) -> {});
+    try (DatagramSocket stranger = new DatagramSocket()) {
+      for (int length : List.of(0, 20, 1_000, 9_000)) {
+        stranger.send(
+            new DatagramPacket(
+                new byte[length], length, new InetSocketAddress("127.0.0.1", server.port)));
+      }
+    }
+
+    sendTwiceAsIfDistant(client, server);
+  }
+
+  /** The second frame follows the key's arrival, and so goes in a datagram and on the stream. */
+  private static void sendTwiceAsIfDistant(End client, End echoing) throws InterruptedException {
+    Link link = client.dial(echoing.address(), dialled -> {});
+    while (!client.runner.call(
+        () -> ((TcpLink) link).handler() instanceof TcpConnection tcp && tcp.isConnected())) {
+      Thread.sleep(10);
+    }
+    client.runner.execute(() -> ((TcpLink) link).onConnected(100_000));
+    for (int i = 0; i < 2; i++) {
+      client.runner.execute(() -> link.send(HELLO));
+      echoing.expect(HELLO);
+      client.expect(HELLO);
+    }
   }
 
   @Test

@@ -16,15 +16,26 @@ import java.util.Objects;
 public final class Targets {
   static final Map<String, Target> BY_NAME =
       Map.of(
-          "datagram", new WireTarget<>(Datagram.WIRE, Datagram.class),
-          "frame", new WireTarget<>(CoordinatorFrames.WIRE, Frame.class),
-          "packet", new PacketTarget(),
-          "log", new LogTarget(),
-          "snapshot", new SnapshotTarget(),
-          "query", new QueryTarget(),
-          "config", new ConfigTarget(),
-          "input", new InputTarget(),
-          "liar", new LiarTarget());
+          "datagram",
+          new WireTarget<>(Datagram.WIRE, Datagram.class),
+          "frame",
+          new WireTarget<>(CoordinatorFrames.WIRE, Frame.class),
+          "transport",
+          new TransportTarget(),
+          "packet",
+          new PacketTarget(),
+          "log",
+          new LogTarget(),
+          "snapshot",
+          new SnapshotTarget(),
+          "query",
+          new QueryTarget(),
+          "config",
+          new ConfigTarget(),
+          "input",
+          new InputTarget(),
+          "liar",
+          new LiarTarget());
 
   private Targets() {}
 

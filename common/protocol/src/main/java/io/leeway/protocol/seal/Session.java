@@ -11,10 +11,7 @@ final class Session {
   private final InetSocketAddress peer;
   private long sent;
   private @Nullable SentDatagram last;
-  private long highest;
-
-  /** Bit n is set if the packet n before the highest has been taken. */
-  private long taken;
+  private final ReplayWindow received = new ReplayWindow(Long.SIZE);
 
   Session(long ownNonce, long peerNonce, InetSocketAddress peer) {
     this.ownNonce = ownNonce;
@@ -35,7 +32,7 @@ final class Session {
   }
 
   long highest() {
-    return highest;
+    return received.highest();
   }
 
   /** What to send again if the peer turns out not to know this session. */
@@ -50,15 +47,10 @@ final class Session {
 
   /** False if the number has been taken, or is too far back to tell. */
   boolean isNew(long number) {
-    long behind = highest - number;
-    return behind < 0 || (behind < Long.SIZE && (taken & (1L << behind)) == 0);
+    return received.isNew(number);
   }
 
   void take(long number) {
-    if (number > highest) {
-      taken = number - highest < Long.SIZE ? taken << (number - highest) : 0;
-      highest = number;
-    }
-    taken |= 1L << (highest - number);
+    received.add(number);
   }
 }

@@ -1,0 +1,217 @@
+package io.leeway.link.transport;
+
+import io.leeway.link.Frame;
+import io.leeway.link.transport.DatagramPath.Route;
+import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.wire.MalformedMessageException;
+import io.leeway.protocol.wire.MessageCodec;
+import io.leeway.protocol.wire.WireReader;
+import java.nio.ByteBuffer;
+
+/**
+ * One end of a link. It delivers frames once each and in order, whichever way they arrive.
+ *
+ * <p>On a stream, one lost packet delays everything behind it by a retransmission timeout, and a
+ * large frame takes several round trips of slow start. So on a long path each frame is sent in
+ * datagrams, with as much parity as the measured loss calls for.
+ *
+ * <ul>
+ *   <li>The accepting end acknowledges frames that come in datagrams. The dialling end uses the
+ *       stream only for frames that are not acknowledged in time.
+ *   <li>The dialling end acknowledges nothing, because that would add to the messages that
+ *       coordinators receive. So the accepting end writes every frame to the stream as well.
+ *   <li>Inside one site, or where datagrams are blocked, only the stream is used.
+ * </ul>
+ *
+ * <p>Methods that take input throw {@link MalformedMessageException} if the link must end.
+ */
+public final class LinkEndpoint {
+  /** Which end of the connection this is. */
+  public enum Role {
+    DIALLING,
+    ACCEPTING
+  }
+
+  private final Role role;
+  private final FrameEncoder encoder;
+  private final Clock clock;
+  private final LinkSockets sockets;
+  private final DatagramPath path = new DatagramPath();
+  private final FrameReceiver receiver = new FrameReceiver();
+  private final FrameSender sender;
+  private int version;
+  private long connectUs;
+  private boolean accepted;
+  private long packetsSent;
+  private long highestAcknowledged = -1;
+  private long timerDueUs = Long.MAX_VALUE;
+
+  public LinkEndpoint(Role role, FrameEncoder encoder, Clock clock, LinkSockets sockets) {
+    this.role = role;
+    this.encoder = encoder;
+    this.clock = clock;
+    this.sockets = sockets;
+    this.version = encoder.codec().versions().oldest();
+    this.sender = new FrameSender(path, new SenderOutput(), clock.monotonicUs());
+  }
+
+  /** At the dialling end: how long the TCP handshake took, which is the first round trip. */
+  public void onConnected(long handshakeUs) {
+    connectUs = handshakeUs;
+  }
+
+  /** At the accepting end: answers the first frame, once that has been authorized. */
+  public void accept(LinkAccepted reply) {
+    if (reply.offersDatagrams()) {
+      sockets.openDatagrams(reply);
+    }
+    writeToStream(reply);
+  }
+
+  /** Does nothing if the peer's version has no such frame. */
+  public void send(Frame frame) {
+    if (frame.minVersion() > version) {
+      return;
+    }
+    long nowUs = clock.monotonicUs();
+    if (sender.send(frame, encoder.encode(frame, version), nowUs) && role == Role.DIALLING) {
+      path.expectAck(nowUs);
+      maybeSetTimer();
+    }
+  }
+
+  /** Call it before closing the stream, so that everything sent so far will arrive. */
+  public void flush() {
+    sender.moveUnacknowledgedToStream();
+  }
+
+  public void onTimer() {
+    long nowUs = clock.monotonicUs();
+    if (timerDueUs <= nowUs) {
+      timerDueUs = Long.MAX_VALUE;
+    }
+    sender.resendOverdue(nowUs);
+    maybeSetTimer();
+  }
+
+  /** Takes one message from the stream. */
+  public void onStream(ByteBuffer bytes) {
+    Frame frame = decodeArrival(bytes);
+    sockets.onStreamArrival(frame, bytes.remaining());
+    if (frame instanceof LinkAccepted reply) {
+      onAccepted(reply);
+    } else if (frame instanceof NumberedFrame numbered) {
+      receiver.onStream(numbered.number(), numbered.bytes());
+    } else {
+      onUnnumbered(frame, bytes);
+    }
+    deliverInOrder();
+  }
+
+  /** Takes the body of a datagram that has been authenticated. It may be a replay. */
+  public void onDatagram(long packetNumber, ByteBuffer bytes) {
+    if (!path.onPacket(packetNumber)) {
+      return;
+    }
+    Frame frame = decodeArrival(bytes);
+    sockets.onDatagramArrival(frame, bytes.remaining());
+    if (frame instanceof Shard shard) {
+      onShard(shard);
+    } else if (frame instanceof Ack ack && role == Role.DIALLING) {
+      sender.onAck(ack);
+      path.onAck(ack, clock.monotonicUs());
+    } else {
+      throw new MalformedMessageException("a datagram holds a frame that belongs on the stream");
+    }
+    deliverInOrder();
+  }
+
+  private void onAccepted(LinkAccepted reply) {
+    WireReader.require(role == Role.DIALLING && !accepted, "an unexpected acceptance");
+    accepted = true;
+    if (reply.offersDatagrams()) {
+      sockets.openDatagrams(reply);
+      path.onOffered(connectUs);
+    }
+  }
+
+  private void onUnnumbered(Frame frame, ByteBuffer bytes) {
+    if (role == Role.ACCEPTING) {
+      path.follow(Route.STREAM);
+    }
+    if (receiver.tryPassUnnumbered()) {
+      deliver(frame);
+    } else {
+      byte[] copy = new byte[bytes.remaining()];
+      bytes.get(copy);
+      receiver.onStream(receiver.nextOnStream(), copy);
+    }
+  }
+
+  /** Acknowledges before delivering, since the state machine may take a while. */
+  private void onShard(Shard shard) {
+    boolean wasComplete = receiver.has(shard.frame());
+    receiver.onShard(shard);
+    if (role == Role.DIALLING) {
+      return;
+    }
+    path.follow(Route.BOTH);
+    // A frame that came first on the stream is acknowledged too, to show that datagrams arrive.
+    boolean isNews = !wasComplete || shard.frame() > highestAcknowledged;
+    if (isNews && receiver.has(shard.frame())) {
+      highestAcknowledged = Math.max(highestAcknowledged, shard.frame());
+      sendDatagram(new Ack(shard.frame(), receiver.delivered(), shard.sentAtUs(), path.inbound()));
+    }
+  }
+
+  private void deliverInOrder() {
+    for (byte[] next = receiver.takeNext(); next != null; next = receiver.takeNext()) {
+      deliver(sockets.decode(ByteBuffer.wrap(next)).message());
+    }
+  }
+
+  private void deliver(Frame frame) {
+    WireReader.require(!(frame instanceof TransportFrame), "a transport frame is out of place");
+    sockets.deliver(frame);
+  }
+
+  private Frame decodeArrival(ByteBuffer bytes) {
+    MessageCodec.Received<Frame> received = sockets.decode(bytes.duplicate());
+    version = encoder.codec().versions().sharedWith(received.sendersNewest());
+
+    return received.message();
+  }
+
+  private void maybeSetTimer() {
+    long dueUs = sender.nextDueUs();
+    if (dueUs < timerDueUs) {
+      timerDueUs = dueUs;
+      sockets.setTimer(dueUs);
+    }
+  }
+
+  private void writeToStream(TransportFrame frame) {
+    sockets.writeToStream(frame, encoder.codec().encode(frame, version));
+  }
+
+  private void sendDatagram(TransportFrame frame) {
+    sockets.sendDatagram(++packetsSent, frame, encoder.codec().encode(frame, version));
+  }
+
+  private final class SenderOutput implements FrameSender.Output {
+    @Override
+    public void writeUnnumbered(Frame frame, byte[] bytes) {
+      sockets.writeToStream(frame, bytes);
+    }
+
+    @Override
+    public void writeNumbered(NumberedFrame frame) {
+      writeToStream(frame);
+    }
+
+    @Override
+    public void sendShard(Shard shard) {
+      sendDatagram(shard);
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package io.leeway.link.transport;
+
+/** The share of datagrams that a path has lost lately, and the parity that this calls for. */
+final class LossEstimator {
+  /** A new path is assumed to lose 0.5%, with the weight of 200 packets. */
+  private static final PacketCounts PRIOR = new PacketCounts(200, 1);
+
+  /** The estimate covers between one and two windows. */
+  private static final int WINDOW_PACKETS = 4_000;
+
+  /**
+   * The accepted chance that a block cannot be restored, which delays its frame by a round trip.
+   * With 100 distant zones that is about one beat in 40.
+   */
+  private static final double BLOCK_FAILURE = 2.5e-4;
+
+  /** Higher loss is more likely an outage or congestion, and parity helps with neither. */
+  private static final double MAX_CORRECTED_LOSS = 0.05;
+
+  private PacketCounts total = PacketCounts.NONE;
+  private PacketCounts atWindowStart = PacketCounts.NONE;
+  private PacketCounts atPreviousWindowStart = PacketCounts.NONE;
+
+  void onTotal(PacketCounts newTotal) {
+    total = newTotal;
+    if (total.sent() - atWindowStart.sent() >= WINDOW_PACKETS) {
+      atPreviousWindowStart = atWindowStart;
+      atWindowStart = total;
+    }
+  }
+
+  void forgetPast() {
+    atWindowStart = total;
+    atPreviousWindowStart = total;
+  }
+
+  double lossRate() {
+    PacketCounts recent = total.minus(atPreviousWindowStart).plus(PRIOR);
+    return Math.max(0, (double) recent.lost() / Math.max(1, recent.sent()));
+  }
+
+  int parityFor(int dataShards) {
+    double loss = Math.min(lossRate(), MAX_CORRECTED_LOSS);
+    int parity = 0;
+    while (parity < ReedSolomon.MAX_PARITY_ROWS
+        && chanceOfLosingMoreThan(parity, dataShards + parity, loss) > BLOCK_FAILURE) {
+      parity++;
+    }
+    return parity;
+  }
+
+  /** The tail of the binomial distribution. */
+  private static double chanceOfLosingMoreThan(int tolerated, int packets, double loss) {
+    double chanceOfExactly = Math.pow(1 - loss, packets);
+    double tail = 1;
+    for (int lost = 0; lost <= tolerated; lost++) {
+      tail -= chanceOfExactly;
+      chanceOfExactly *= (packets - lost) * loss / ((lost + 1) * (1 - loss));
+    }
+    return tail;
+  }
+}

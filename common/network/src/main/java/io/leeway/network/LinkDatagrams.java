@@ -1,0 +1,107 @@
+package io.leeway.network;
+
+import io.leeway.link.transport.DatagramCipher;
+import io.leeway.link.transport.LinkAccepted;
+import io.leeway.protocol.wire.MalformedMessageException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The UDP socket that all of a machine's links share. A machine that listens has it on the same
+ * port number as its TCP listener. Any other opens it when it first has a datagram to send.
+ */
+final class LinkDatagrams {
+  private static final Logger LOG = LoggerFactory.getLogger(LinkDatagrams.class);
+  private static final SecureRandom SECRETS = new SecureRandom();
+
+  /** One link's end. It throws {@link MalformedMessageException} for a forged datagram. */
+  interface Receiver {
+    void onDatagram(InetSocketAddress from, ByteBuffer datagram);
+  }
+
+  private final MachineRunner runner;
+  private final MalformedInput malformedInput;
+  private final Map<Long, Receiver> receivers = new HashMap<>();
+  private @Nullable UdpSocket socket;
+  private boolean unavailable;
+
+  LinkDatagrams(MachineRunner runner, MalformedInput malformedInput) {
+    this.runner = runner;
+    this.malformedInput = malformedInput;
+  }
+
+  /** If the port cannot be had, links work without datagrams. */
+  void bind(InetSocketAddress address) {
+    try {
+      socket = new UdpSocket(address, runner);
+    } catch (IOException e) {
+      unavailable = true;
+      LOG.warn(
+          "Cannot open UDP {}: {}. Links will use only TCP, so lost packets will delay answers.",
+          Addresses.format(address),
+          e.getMessage());
+    }
+  }
+
+  /** Call it on the loop. */
+  void start() {
+    if (socket != null) {
+      socket.start(this::receive);
+    }
+  }
+
+  /** The answer to a new link's first frame. */
+  LinkAccepted newOffer() {
+    if (unavailable) {
+      return LinkAccepted.STREAM_ONLY;
+    }
+    byte[] key = new byte[LinkAccepted.KEY_BYTES];
+    SECRETS.nextBytes(key);
+    return new LinkAccepted(SECRETS.nextLong(), key);
+  }
+
+  /** A link cannot take the id of another. */
+  void register(long linkId, Receiver receiver) {
+    receivers.putIfAbsent(linkId, receiver);
+  }
+
+  void unregister(long linkId, Receiver receiver) {
+    receivers.remove(linkId, receiver);
+  }
+
+  void send(InetSocketAddress to, ByteBuffer datagram) {
+    if (socket == null && !unavailable) {
+      bind(new InetSocketAddress(0));
+      start();
+    }
+    if (socket != null) {
+      socket.send(to, datagram);
+    }
+  }
+
+  void close() {
+    unavailable = true;
+    if (socket != null) {
+      socket.close();
+    }
+  }
+
+  /** A datagram for an unknown link is not logged: it is usually late, for one that has ended. */
+  private void receive(InetSocketAddress from, ByteBuffer datagram) {
+    try {
+      Receiver receiver = receivers.get(DatagramCipher.claimedLinkId(datagram));
+      if (receiver != null) {
+        receiver.onDatagram(from, datagram);
+      }
+    } catch (MalformedMessageException e) {
+      malformedInput.note(from, e);
+    }
+  }
+}

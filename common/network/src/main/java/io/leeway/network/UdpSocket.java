@@ -1,0 +1,109 @@
+package io.leeway.network;
+
+import io.leeway.protocol.datagram.Datagram;
+import io.netty.channel.nio.NioIoOps;
+import io.netty.channel.nio.NioSelectableChannelIoHandle;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.DatagramChannel;
+import java.nio.channels.SelectionKey;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A UDP socket on a machine's loop. It is a plain JDK channel on the loop's selector, because a
+ * Netty channel cannot be read on demand: see {@link #drain}.
+ */
+final class UdpSocket {
+  private static final Logger LOG = LoggerFactory.getLogger(UdpSocket.class);
+  private static final AtomicBoolean WARNED_OF_SMALL_BUFFER = new AtomicBoolean();
+
+  /** A beat's datagrams come within 50 ms, and must fit while the loop is busy. */
+  private static final int BUFFER_BYTES = 4 << 20;
+
+  /** About what the socket's buffer holds. Without a limit, a flood would starve the timers. */
+  private static final int DATAGRAMS_PER_DRAIN = 10_000;
+
+  private final DatagramChannel channel;
+  private final MachineRunner runner;
+  private final ByteBuffer received = ByteBuffer.allocateDirect(2 * Datagram.MAX_BYTES);
+  private BiConsumer<InetSocketAddress, ByteBuffer> receiver = (from, bytes) -> {};
+
+  /** Binds the port. Datagrams wait in the socket until {@link #start}. */
+  UdpSocket(InetSocketAddress address, MachineRunner runner) throws IOException {
+    this.runner = runner;
+    channel = DatagramChannel.open();
+    try {
+      channel.setOption(StandardSocketOptions.SO_RCVBUF, BUFFER_BYTES);
+      channel.setOption(StandardSocketOptions.SO_SNDBUF, BUFFER_BYTES);
+      channel.bind(address).configureBlocking(false);
+    } catch (IOException e) {
+      channel.close();
+      throw e;
+    }
+    maybeWarnOfSmallBuffer(channel.getOption(StandardSocketOptions.SO_RCVBUF));
+  }
+
+  int port() {
+    return channel.socket().getLocalPort();
+  }
+
+  /** Begins to deliver datagrams, each in a buffer that is then reused. Call it on the loop. */
+  void start(BiConsumer<InetSocketAddress, ByteBuffer> started) {
+    receiver = started;
+    NioSelectableChannelIoHandle<DatagramChannel> handle =
+        new NioSelectableChannelIoHandle<>(channel) {
+          @Override
+          protected void handle(DatagramChannel readable, SelectionKey key) {
+            runner.deliver(UdpSocket.this::drain);
+          }
+        };
+    runner.loop().register(handle).syncUninterruptibly().getNow().submit(NioIoOps.READ);
+  }
+
+  /** Delivers what has arrived. */
+  void drain() {
+    try {
+      for (int left = DATAGRAMS_PER_DRAIN; left > 0; left--) {
+        if (!(channel.receive(received.clear()) instanceof InetSocketAddress from)) {
+          return;
+        }
+        receiver.accept(from, received.flip());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("the socket on UDP port " + port() + " has failed", e);
+    }
+  }
+
+  /** Never blocks, and drops what it cannot send. */
+  void send(InetSocketAddress to, ByteBuffer datagram) {
+    try {
+      channel.send(datagram, to);
+    } catch (IOException e) {
+      LOG.debug("A datagram to {} was not sent: {}", to, e.getMessage());
+    }
+  }
+
+  void close() {
+    try {
+      channel.close();
+    } catch (IOException e) {
+      LOG.debug("A UDP socket did not close: {}", e.getMessage());
+    }
+  }
+
+  private static void maybeWarnOfSmallBuffer(int grantedBytes) {
+    if (grantedBytes < BUFFER_BYTES && !WARNED_OF_SMALL_BUFFER.getAndSet(true)) {
+      LOG.info(
+          "The UDP receive buffer is only {} KiB, so in a large fleet datagrams may have to be"
+              + " sent again. On Linux: sysctl -w net.core.rmem_max={}",
+          grantedBytes >> 10,
+          BUFFER_BYTES);
+    }
+  }
+}
