@@ -33,7 +33,7 @@ record WireTarget<M extends MessageCodec.Message>(MessageCodec<M> wire, Class<M>
         .tap(
             new Wiretap() {
               @Override
-              public void onSent(Host from, Host to, MessageCodec.Message message, int bytes) {
+              public void onSent(Host from, Host to, MessageCodec.Message message) {
                 if (family.isInstance(message)) {
                   lastOfKind.put(message.getClass(), wire.encode(family.cast(message)));
                 }

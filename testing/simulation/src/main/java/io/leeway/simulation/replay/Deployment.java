@@ -17,11 +17,15 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** A workload's fleet, with four coordinators and two relays for each zone. */
+/**
+ * A workload's fleet, with two relays for each zone. Without a network.json there are four
+ * coordinators. With one, only coordinators declare a clock error.
+ */
 final class Deployment {
   private static final int COORDINATORS = 4;
   private static final int RELAYS_PER_ZONE = 2;
@@ -33,10 +37,11 @@ final class Deployment {
   private final List<Zone> zones;
   private final SourceHost[] sources;
   private final int[] byPhase;
+  private final Optional<Regions> regions;
 
   Deployment(World world, Workload workload, Replay.Setup setup, Clients clients) {
     this.world = world;
-    this.zones = Zone.group(workload.fleet(), Zone.DEFAULT_LEAST_SOURCES);
+    this.zones = workload.zones(Zone.DEFAULT_LEAST_SOURCES);
     this.sources = new SourceHost[workload.fleet().size()];
     this.byPhase =
         IntStream.range(0, sources.length)
@@ -45,21 +50,28 @@ final class Deployment {
             .mapToInt(Integer::intValue)
             .toArray();
     long clockErrorUs = setup.clockErrorUs();
-    for (int i = 0; i < COORDINATORS; i++) {
+    int coordinators = workload.network().map(n -> n.coordinators().size()).orElse(COORDINATORS);
+    for (int i = 0; i < coordinators; i++) {
       world.addCoordinator(clockErrorUs, setup.allocator(), clients::answerListenerOf);
     }
+    this.regions = workload.network().map(network -> new Regions(world, network));
+    OptionalLong declaredUs =
+        regions.isPresent() ? OptionalLong.empty() : OptionalLong.of(clockErrorUs);
     Map<Integer, List<RelayHost>> relaysBySource = new HashMap<>();
     for (Zone zone : zones) {
       List<RelayHost> relays =
-          Stream.generate(() -> world.addRelay(zone.name(), OptionalLong.of(clockErrorUs)))
+          Stream.generate(() -> world.addRelay(zone.name(), declaredUs))
               .limit(RELAYS_PER_ZONE)
               .toList();
+      relays.forEach(
+          relay -> regions.ifPresent(r -> r.place(relay, zone.region(workload.fleet()))));
       zone.sources().forEach(source -> relaysBySource.put(source, relays));
     }
     for (int source : byPhase) {
       List<RelayHost> relays = requireNonNull(relaysBySource.get(source));
-      SourceConfig config = configure(workload, source, relays, clockErrorUs);
+      SourceConfig config = configure(workload, source, relays, declaredUs);
       sources[source] = world.addSource(config.id(), config);
+      regions.ifPresent(r -> r.place(sources[source], workload.fleet().server(source).region()));
     }
   }
 
@@ -72,6 +84,10 @@ final class Deployment {
 
   SourceHost source(int index) {
     return sources[index];
+  }
+
+  Optional<Regions> regions() {
+    return regions;
   }
 
   List<Zone> zones() {
@@ -100,12 +116,12 @@ final class Deployment {
   }
 
   private static SourceConfig configure(
-      Workload workload, int source, List<RelayHost> relays, long clockErrorUs) {
+      Workload workload, int source, List<RelayHost> relays, OptionalLong clockErrorUs) {
     Server server = workload.fleet().server(source);
     SourceConfig.Builder config =
         SourceConfig.builder(server.id())
-            .clockError(Duration.ofNanos(clockErrorUs * 1_000))
             .historySlots((int) Math.max(4, HISTORY_US / workload.outline().stepUs()));
+    clockErrorUs.ifPresent(us -> config.clockError(Duration.ofNanos(us * 1_000)));
     server.labels().forEach(config::label);
     relays.forEach(relay -> config.relay(relay.address()));
     workload.outline().metrics().forEach(metric -> config.gauges(metric.name()));

@@ -54,8 +54,10 @@ final class Faults {
           .at(
               fromUs,
               () -> {
+                String leader =
+                    fault.kind() == Fault.Kind.CUT_REGION ? regions().catalogLeader() : null;
                 ActiveFault blow = strike(fault);
-                rows.put(line, new FaultRow(line, fromUs, untilUs, blow.held()));
+                rows.put(line, new FaultRow(line, fromUs, untilUs, blow.held(), leader));
                 world.timeline().at(untilUs, blow.end());
               });
     }
@@ -68,8 +70,8 @@ final class Faults {
   private ActiveFault strike(Fault fault) {
     return switch (fault.kind()) {
       case SURGE -> new ActiveFault(() -> {}, null);
-      // A replay has no regions, so all that runs in one is its sources.
-      case CUT_SOURCES, CUT_REGION -> impair(fault, Conditions.CUT);
+      case CUT_SOURCES -> impair(fault, Conditions.CUT);
+      case CUT_REGION -> cutRegion(fault);
       case LOSS -> impair(fault, Conditions.lossy(fault.percent() / 100));
       case RESTART_SOURCES -> eachSource(fault, Host::kill, Host::start);
       case SKEW_SOURCES -> skew(fault, Math.round(fault.ms() * 1_000));
@@ -88,6 +90,16 @@ final class Faults {
             .network()
             .impair((from, to) -> struck.contains(from) || struck.contains(to), conditions),
         null);
+  }
+
+  private ActiveFault cutRegion(Fault fault) {
+    return new ActiveFault(regions().cut(fault.regions()), null);
+  }
+
+  private Regions regions() {
+    return deployment
+        .regions()
+        .orElseThrow(() -> new IllegalArgumentException("a cut_region needs a network.json"));
   }
 
   private ActiveFault skew(Fault fault, long byUs) {

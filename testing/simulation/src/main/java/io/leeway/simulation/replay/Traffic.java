@@ -18,6 +18,9 @@ final class Traffic implements Wiretap {
   /** A longer message counts once for each so many bytes begun. */
   private static final int BYTES_PER_MESSAGE = 1_400;
 
+  /** Reports that arrived, less those that were delivered. */
+  private static final String REDUNDANT = "copies and parity";
+
   private final Map<Class<?>, long[]> sentByKind = new HashMap<>();
   private final Map<String, Long> reportsByKind = new TreeMap<>();
   private long sourceMessages;
@@ -27,7 +30,7 @@ final class Traffic implements Wiretap {
   private long allMessages;
 
   @Override
-  public void onSent(Host from, Host to, MessageCodec.Message message, int bytes) {
+  public void onTransmitted(Host from, Host to, MessageCodec.Message message, int bytes) {
     int count = messagesIn(bytes);
     allMessages += count;
     if (from instanceof SourceHost) {
@@ -37,7 +40,7 @@ final class Traffic implements Wiretap {
   }
 
   @Override
-  public void onReceived(Host from, Host to, MessageCodec.Message message, int bytes) {
+  public void onArrived(Host from, Host to, MessageCodec.Message message, int bytes) {
     if (!(to instanceof CoordinatorHost && message instanceof Frame frame)) {
       return;
     }
@@ -45,6 +48,15 @@ final class Traffic implements Wiretap {
     coordinatorBytes += bytes;
     carriedReports += frame.reports();
     addReports("messages", messagesIn(bytes));
+    addReports(REDUNDANT, frame.reports());
+  }
+
+  @Override
+  public void onReceived(Host from, Host to, MessageCodec.Message message) {
+    if (!(to instanceof CoordinatorHost && message instanceof Frame frame)) {
+      return;
+    }
+    addReports(REDUNDANT, -frame.reports());
     if (frame instanceof Digest digest) {
       addReports("updates", digest.updates().size());
       addReports("probe sums", digest.reports() - digest.updates().size());

@@ -54,7 +54,7 @@ final class Trace implements Wiretap {
   }
 
   @Override
-  public void onReceived(Host from, Host to, MessageCodec.Message message, int bytes) {
+  public void onReceived(Host from, Host to, MessageCodec.Message message) {
     note(from, "->", to, message);
   }
 

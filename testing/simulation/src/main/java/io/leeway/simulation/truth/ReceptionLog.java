@@ -36,7 +36,7 @@ public final class ReceptionLog implements Wiretap {
   }
 
   @Override
-  public void onReceived(Host from, Host to, MessageCodec.Message message, int bytes) {
+  public void onReceived(Host from, Host to, MessageCodec.Message message) {
     if (from instanceof SourceHost source) {
       timesOf(source.config().id()).add(timeline.nowUs());
     } else if (message instanceof Order order) {

@@ -5,11 +5,12 @@ import java.util.random.RandomGenerator;
 /**
  * What the network does to messages on their way from one host to another.
  *
- * @param loss the share of datagrams that are lost; on a link each loss costs a retransmission
+ * @param loss the share of packets that are lost
  * @param duplication the share of datagrams that arrive twice
  * @param jitterUs a random delay of up to this much is added, which reorders datagrams
  */
 public record Conditions(double loss, double duplication, long delayUs, long jitterUs) {
+  public static final Conditions PERFECT = lossy(0);
   public static final Conditions CUT = lossy(1);
 
   public static Conditions lossy(double loss) {
@@ -34,6 +35,10 @@ public record Conditions(double loss, double duplication, long delayUs, long jit
 
   int copies(RandomGenerator random) {
     return duplication > 0 && random.nextDouble() < duplication ? 2 : 1;
+  }
+
+  long longestDelayUs() {
+    return delayUs + jitterUs;
   }
 
   long drawDelayUs(RandomGenerator random) {

@@ -2,7 +2,9 @@ package io.leeway.simulation.world;
 
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.coordinator.frame.CoordinatorFrames;
 import io.leeway.link.Link;
+import io.leeway.link.transport.FrameEncoder;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.wire.MessageCodec;
@@ -15,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -39,6 +42,9 @@ public final class Network {
   private final List<Impairment> impairments = new ArrayList<>();
   private final List<Wiretap> taps = new ArrayList<>();
   private final Map<Host, Lie> lies = new HashMap<>();
+  private final FrameEncoder encoder = new FrameEncoder(CoordinatorFrames.WIRE);
+  private BiFunction<Host, Host, Conditions> geography = (from, to) -> Conditions.PERFECT;
+  private boolean linkDatagramsBlocked;
 
   Network(Timeline timeline, RandomGenerator random) {
     this.timeline = timeline;
@@ -56,8 +62,19 @@ public final class Network {
     return () -> impairments.remove(impairment);
   }
 
+  /** As a firewall that passes only TCP to coordinators. Returns what lifts the block. */
+  public Runnable blockLinkDatagrams() {
+    linkDatagramsBlocked = true;
+    return () -> linkDatagramsBlocked = false;
+  }
+
   public void corrupt(Host liar, Lie lie) {
     lies.put(liar, lie);
+  }
+
+  /** Sets the lasting conditions between any two hosts. Impairments add to them. */
+  public void setGeography(BiFunction<Host, Host, Conditions> between) {
+    geography = between;
   }
 
   /** Puts the relays far from the coordinators. Returns what brings them back. */
@@ -106,11 +123,32 @@ public final class Network {
 
   Link.Dialer dialer(SimulatedProcess program, Supplier<Link.Listener> listener) {
     return address ->
-        Socket.dial(program, listener, requireNonNull(listeners.get(address), address));
+        Connection.dial(program, listener, requireNonNull(listeners.get(address), address));
   }
 
-  Conditions conditions(Host from, Host to) {
-    Conditions conditions = LAN;
+  FrameEncoder encoder() {
+    return encoder;
+  }
+
+  boolean areLinkDatagramsBlocked() {
+    return linkDatagramsBlocked;
+  }
+
+  /** Sends one packet, which may be lost, repeated or overtaken. */
+  void sendPacket(Host from, Host to, Runnable arrival) {
+    Conditions conditions = path(from, to);
+    if (!conditions.loses(random)) {
+      for (int copies = conditions.copies(random); copies > 0; copies--) {
+        timeline.after(conditions.drawDelayUs(random), arrival);
+      }
+    }
+  }
+
+  Conditions path(Host from, Host to) {
+    if (!from.isPowered() || !to.isPowered()) {
+      return Conditions.CUT;
+    }
+    Conditions conditions = LAN.plus(geography.apply(from, to));
     for (Impairment impairment : impairments) {
       if (impairment.route().test(from, to)) {
         conditions = conditions.plus(impairment.conditions());
@@ -119,15 +157,27 @@ public final class Network {
     return conditions;
   }
 
-  void noteSent(Host from, Host to, MessageCodec.Message message, int bytes) {
+  void noteSent(Host from, Host to, MessageCodec.Message message) {
     for (Wiretap tap : taps) {
-      tap.onSent(from, to, message, bytes);
+      tap.onSent(from, to, message);
     }
   }
 
-  void noteReceived(Host from, Host to, MessageCodec.Message message, int bytes) {
+  void noteTransmitted(Host from, Host to, MessageCodec.Message message, int bytes) {
     for (Wiretap tap : taps) {
-      tap.onReceived(from, to, message, bytes);
+      tap.onTransmitted(from, to, message, bytes);
+    }
+  }
+
+  void noteArrived(Host from, Host to, MessageCodec.Message message, int bytes) {
+    for (Wiretap tap : taps) {
+      tap.onArrived(from, to, message, bytes);
+    }
+  }
+
+  void noteReceived(Host from, Host to, MessageCodec.Message message) {
+    for (Wiretap tap : taps) {
+      tap.onReceived(from, to, message);
     }
   }
 
@@ -136,19 +186,15 @@ public final class Network {
     if (bytes.length > Datagram.MAX_BYTES) {
       throw new IllegalStateException(from + " sent a datagram of " + bytes.length + " bytes");
     }
-    noteSent(from, to.host(), datagram, bytes.length);
-    Conditions conditions = conditions(from, to.host());
-    if (conditions.loses(random)) {
-      return;
-    }
+    noteSent(from, to.host(), datagram);
+    noteTransmitted(from, to.host(), datagram, bytes.length);
     Runnable receive =
         () -> {
           Datagram received = Datagram.WIRE.decode(ByteBuffer.wrap(bytes));
-          noteReceived(from, to.host(), received, bytes.length);
+          noteArrived(from, to.host(), received, bytes.length);
+          noteReceived(from, to.host(), received);
           to.receiver().accept(fromAddress, received);
         };
-    for (int copies = conditions.copies(random); copies > 0; copies--) {
-      timeline.after(conditions.drawDelayUs(random), () -> to.host().program().handle(receive));
-    }
+    sendPacket(from, to.host(), () -> to.host().program().handle(receive));
   }
 }

@@ -4,7 +4,10 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Supplier;
 
-/** One direction of a connection. What is lost is sent again, and holds up all that follows it. */
+/**
+ * An ordered channel that retries at a steady rate, as the catalog's client does by reconnecting.
+ * What is lost holds up all that follows it.
+ */
 final class Pipe {
   private static final long RETRANSMIT_US = 200_000;
 

@@ -100,7 +100,7 @@ final class SimulatedProcess {
   void kill(boolean closeSockets) {
     alive = false;
     if (closeSockets) {
-      List.copyOf(sockets).forEach(Socket::close);
+      List.copyOf(sockets).forEach(Socket::abort);
     }
   }
 

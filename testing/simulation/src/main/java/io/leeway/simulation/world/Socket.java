@@ -5,56 +5,92 @@ import static java.util.Objects.requireNonNull;
 import io.leeway.coordinator.frame.CoordinatorFrames;
 import io.leeway.link.Frame;
 import io.leeway.link.Link;
+import io.leeway.link.transport.DatagramCipher;
+import io.leeway.link.transport.LinkAccepted;
+import io.leeway.link.transport.LinkEndpoint;
+import io.leeway.link.transport.LinkEndpoint.Role;
+import io.leeway.link.transport.LinkSockets;
 import io.leeway.protocol.wire.MalformedMessageException;
 import io.leeway.protocol.wire.MessageCodec;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One end of a simulated TCP connection. */
-final class Socket implements Link {
+/** One end of a link: the production {@link LinkEndpoint}, over simulated TCP and UDP. */
+final class Socket implements Link, LinkSockets {
   /** The length that precedes each frame on a real stream. */
   private static final int PREFIX_BYTES = 4;
 
+  /** Simulated datagrams are not encrypted. */
+  private static final LinkAccepted OFFER = new LinkAccepted(0, new byte[LinkAccepted.KEY_BYTES]);
+
   private final Host host;
+  private final Host remote;
   private final Network network;
   private final Supplier<Link.Listener> listener;
-  private final Pipe outgoing;
+  private final TcpStream stream;
+  private final LinkEndpoint endpoint;
 
   /** Null at the accepting end until the connection gets there. */
   private @Nullable SimulatedProcess program;
 
+  /** The dialling end's writes, until the handshakes are over. */
+  private @Nullable List<Runnable> awaitingHandshake;
+
   private @Nullable Socket peer;
+  private boolean knownToListener;
   private boolean closed;
 
-  private Socket(Host host, Host remote, Supplier<Link.Listener> listener) {
+  private Socket(Role role, Host host, Host remote, Supplier<Link.Listener> listener) {
     this.host = host;
+    this.remote = remote;
     this.network = host.world.network();
     this.listener = listener;
-    this.outgoing =
-        new Pipe(
-            host.world,
-            () -> remote.isPowered() ? network.conditions(host, remote) : Conditions.CUT);
+    this.stream =
+        new TcpStream(
+            host.world, () -> network.path(host, remote), () -> network.path(remote, host));
+    this.endpoint = new LinkEndpoint(role, network.encoder(), host.clock(), this);
   }
 
-  static Link dial(
-      SimulatedProcess program, Supplier<Link.Listener> listener, CoordinatorHost remote) {
-    Socket near = new Socket(program.host(), remote, listener);
-    Socket far = new Socket(remote, program.host(), remote::coordinator);
-    near.peer = far;
-    far.peer = near;
-    near.attach(program);
-    near.outgoing.send(() -> far.attach(remote.program()));
-    return near;
+  static Socket dialling(SimulatedProcess program, Supplier<Link.Listener> listener, Host remote) {
+    Socket socket = new Socket(Role.DIALLING, program.host(), remote, listener);
+    socket.awaitingHandshake = new ArrayList<>();
+    socket.knownToListener = true;
+    socket.attach(program);
+    return socket;
+  }
+
+  Socket acceptingEnd(Supplier<Link.Listener> remoteListener) {
+    Socket far = new Socket(Role.ACCEPTING, remote, host, remoteListener);
+    far.peer = this;
+    peer = far;
+    return far;
+  }
+
+  void attach(SimulatedProcess owner) {
+    program = owner;
+    owner.sockets().add(this);
+  }
+
+  void sendHandshake(int bytes, Runnable atPeer) {
+    stream.send(bytes, () -> peer().onStream(atPeer));
+  }
+
+  void onEstablished(long handshakeUs) {
+    endpoint.onConnected(handshakeUs);
+    List<Runnable> writes = requireNonNull(awaitingHandshake);
+    awaitingHandshake = null;
+    writes.forEach(Runnable::run);
   }
 
   @Override
   public void send(Frame frame) {
     if (!closed) {
       for (MessageCodec.Message sent : network.asSentBy(host, frame)) {
-        byte[] bytes = CoordinatorFrames.WIRE.encode((Frame) sent);
-        network.noteSent(host, peer().host, sent, PREFIX_BYTES + bytes.length);
-        outgoing.send(() -> peer().onArrival(bytes));
+        network.noteSent(host, remote, sent);
+        endpoint.send((Frame) sent);
       }
     }
   }
@@ -62,57 +98,120 @@ final class Socket implements Link {
   @Override
   public void close() {
     if (!closed) {
+      endpoint.flush();
+      abort();
+    }
+  }
+
+  /** Closes as the kernel does for a killed process: frames that await a resend are lost. */
+  void abort() {
+    if (!closed) {
       closed = true;
       program().sockets().remove(this);
-      outgoing.send(peer()::onBroken);
+      write(1, peer()::reset);
     }
   }
 
   /** Breaks at once at this end, so that frames still on their way here are lost. */
   void reset() {
-    onBroken();
-  }
-
-  private void attach(SimulatedProcess owner) {
-    program = owner;
-    owner.sockets().add(this);
-    if (!owner.isAlive()) {
-      close();
-    }
-  }
-
-  private void onArrival(byte[] bytes) {
-    if (!program().isAlive()) {
-      close();
-    }
-    program().handle(() -> receive(bytes));
-  }
-
-  /** An honest host's frame that its receiver calls malformed is a bug, and is thrown. */
-  private void receive(byte[] bytes) {
-    if (!closed) {
-      Frame frame = CoordinatorFrames.WIRE.decode(ByteBuffer.wrap(bytes));
-      network.noteReceived(peer().host, host, frame, PREFIX_BYTES + bytes.length);
-      try {
-        listener.get().onFrame(this, frame);
-      } catch (MalformedMessageException e) {
-        if (!network.isLiar(peer().host)) {
-          throw e;
-        }
-        onBroken();
-      }
-    }
-  }
-
-  private void onBroken() {
     program()
         .handle(
             () -> {
               if (!closed) {
-                close();
-                listener.get().onClosed(this);
+                abort();
+                if (knownToListener) {
+                  listener.get().onClosed(this);
+                }
               }
             });
+  }
+
+  @Override
+  public void writeToStream(Frame frame, byte[] bytes) {
+    int length = PREFIX_BYTES + bytes.length;
+    network.noteTransmitted(host, remote, frame, length);
+    Socket far = peer();
+    Runnable receive = () -> far.endpoint.onStream(ByteBuffer.wrap(bytes));
+    write(length, () -> far.onStream(() -> far.receive(receive)));
+  }
+
+  @Override
+  public void sendDatagram(long packetNumber, Frame frame, byte[] bytes) {
+    network.noteTransmitted(host, remote, frame, DatagramCipher.OVERHEAD_BYTES + bytes.length);
+    Socket far = peer();
+    Runnable receive = () -> far.endpoint.onDatagram(packetNumber, ByteBuffer.wrap(bytes));
+    if (!network.areLinkDatagramsBlocked()) {
+      network.sendPacket(host, remote, () -> far.program().handle(() -> far.receive(receive)));
+    }
+  }
+
+  @Override
+  public MessageCodec.Received<Frame> decode(ByteBuffer bytes) {
+    return CoordinatorFrames.WIRE.receive(bytes);
+  }
+
+  @Override
+  public void onStreamArrival(Frame frame, int bytes) {
+    network.noteArrived(remote, host, frame, PREFIX_BYTES + bytes);
+  }
+
+  @Override
+  public void onDatagramArrival(Frame frame, int bytes) {
+    network.noteArrived(remote, host, frame, DatagramCipher.OVERHEAD_BYTES + bytes);
+  }
+
+  @Override
+  public void deliver(Frame frame) {
+    if (closed) {
+      return;
+    }
+    if (!knownToListener) {
+      knownToListener = true;
+      endpoint.accept(OFFER);
+    }
+    network.noteReceived(remote, host, frame);
+    listener.get().onFrame(this, frame);
+  }
+
+  @Override
+  public void openDatagrams(LinkAccepted accepted) {}
+
+  @Override
+  public void setTimer(long dueUs) {
+    long atUs = host.clock().trueTimeOf(dueUs) + 1;
+    host.world.timeline().at(atUs, () -> program().handle(() -> receive(endpoint::onTimer)));
+  }
+
+  private void write(int bytes, Runnable arrival) {
+    if (awaitingHandshake == null) {
+      stream.send(bytes, arrival);
+    } else {
+      awaitingHandshake.add(() -> stream.send(bytes, arrival));
+    }
+  }
+
+  /** The kernel resets a connection whose process has gone. */
+  private void onStream(Runnable event) {
+    if (program().isAlive()) {
+      program().handle(event);
+    } else {
+      closed = true;
+      network.sendPacket(host, remote, peer()::reset);
+    }
+  }
+
+  /** An honest host's frame that its receiver calls malformed is a bug, and is thrown. */
+  private void receive(Runnable event) {
+    try {
+      if (!closed) {
+        event.run();
+      }
+    } catch (MalformedMessageException e) {
+      if (!network.isLiar(remote)) {
+        throw e;
+      }
+      reset();
+    }
   }
 
   private SimulatedProcess program() {

@@ -4,8 +4,15 @@ import io.leeway.protocol.wire.MessageCodec;
 
 /** Sees every datagram and frame. */
 public interface Wiretap {
-  default void onSent(Host from, Host to, MessageCodec.Message message, int bytes) {}
+  /** A state machine has sent a message. */
+  default void onSent(Host from, Host to, MessageCodec.Message message) {}
 
-  /** Called when the receiving process takes the message, which a paused one does late. */
-  default void onReceived(Host from, Host to, MessageCodec.Message message, int bytes) {}
+  /** A state machine takes a message, which a paused one does late. */
+  default void onReceived(Host from, Host to, MessageCodec.Message message) {}
+
+  /** What really goes on the network: for a link, also copies, parity and acknowledgements. */
+  default void onTransmitted(Host from, Host to, MessageCodec.Message message, int bytes) {}
+
+  /** A process has read what was transmitted. */
+  default void onArrived(Host from, Host to, MessageCodec.Message message, int bytes) {}
 }

@@ -48,7 +48,7 @@ class FarRegionsTest {
     Wiretap tap =
         new Wiretap() {
           @Override
-          public void onSent(Host from, Host to, Message message, int bytes) {
+          public void onSent(Host from, Host to, Message message) {
             sent.add(new Sent(from, to, message));
           }
         };

@@ -40,7 +40,7 @@ class GreedyQueryTest implements Wiretap {
   }
 
   @Override
-  public void onSent(Host from, Host to, MessageCodec.Message message, int bytes) {
+  public void onSent(Host from, Host to, MessageCodec.Message message) {
     reports += message instanceof Report ? 1 : 0;
     passedOn += message instanceof Digest digest ? digest.updates().size() : 0;
   }

@@ -137,7 +137,7 @@ class HostileAgentTest {
     Wiretap tap =
         new Wiretap() {
           @Override
-          public void onSent(Host from, Host to, MessageCodec.Message message, int bytes) {
+          public void onSent(Host from, Host to, MessageCodec.Message message) {
             if (from instanceof RelayHost relay && relay.zone().equals("a")) {
               count.addAndGet(weight.applyAsInt(message));
             }

@@ -65,7 +65,7 @@ class HostileRelayTest {
     Wiretap tap =
         new Wiretap() {
           @Override
-          public void onSent(Host from, Host to, MessageCodec.Message message, int bytes) {
+          public void onSent(Host from, Host to, MessageCodec.Message message) {
             if (message instanceof Partial partial) {
               workedOn.add(partial.instantUs());
             }

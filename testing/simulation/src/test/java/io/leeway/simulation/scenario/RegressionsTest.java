@@ -214,7 +214,7 @@ class RegressionsTest {
         .tap(
             new Wiretap() {
               @Override
-              public void onSent(Host from, Host to, MessageCodec.Message message, int bytes) {
+              public void onSent(Host from, Host to, MessageCodec.Message message) {
                 eavesdropper.onSent(from, to, message);
               }
             });
