@@ -5,6 +5,7 @@ import io.leeway.catalog.state.Outcome.Kind;
 import io.leeway.model.roster.RosterScanner;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.time.RoundTrip;
 import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayDeque;
@@ -70,12 +71,18 @@ public final class CatalogReplica implements CatalogLog.Listener {
   private final Deque<Read> reads = new ArrayDeque<>();
   private final Compaction compaction = new Compaction();
   private final RosterScanner scanner;
+  private final RoundTrip writeTime = new RoundTrip();
   private Catalog catalog;
   private long ticket;
   private long appendedAtUs;
   private long lastToken;
   private long confirmedToken;
   private long askedAtUs;
+
+  /** One confirmation at a time is timed, to measure {@link #writeTime}. */
+  private long timedToken;
+
+  private long timedFromUs;
   private long busyUntilUs = Long.MIN_VALUE;
 
   public CatalogReplica(CatalogLog log, Clock clock, RandomGenerator random, Observer observer) {
@@ -123,7 +130,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
     } else if (waiting.size() >= MAX_WAITING) {
       done.accept(OVERLOADED);
     } else {
-      waiting.add(new Write(request, bytes, clock.monotonicUs() + CatalogTimes.GIVE_UP_US, done));
+      waiting.add(new Write(request, bytes, clock.monotonicUs() + giveUpUs(), done));
     }
   }
 
@@ -137,7 +144,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
     if (reads.size() >= MAX_WAITING) {
       done.accept(false);
     } else {
-      reads.add(new Read(lastToken + 1, clock.monotonicUs() + CatalogTimes.GIVE_UP_US, done));
+      reads.add(new Read(lastToken + 1, clock.monotonicUs() + giveUpUs(), done));
     }
   }
 
@@ -153,8 +160,9 @@ public final class CatalogReplica implements CatalogLog.Listener {
   }
 
   private long pollWrites(long nowUs, long stampUs) {
-    if (!inFlight.isEmpty() && nowUs - appendedAtUs < CatalogTimes.RETRY_US) {
-      return appendedAtUs + CatalogTimes.RETRY_US;
+    long retryUs = CatalogTimes.appendRetryUs(writeTime.leastUs());
+    if (!inFlight.isEmpty() && nowUs - appendedAtUs < retryUs) {
+      return appendedAtUs + retryUs;
     }
     if (!inFlight.isEmpty() && inFlight.get(0).deadlineUs() <= nowUs) {
       for (int i = inFlight.size() - 1; i >= 0; i--) {
@@ -173,7 +181,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
     appendedAtUs = nowUs;
     List<Request> requests = inFlight.stream().map(Write::request).toList();
     log.append(new LogEntry(ticket, stampUs, requests).encode(writtenVersion()));
-    return nowUs + CatalogTimes.RETRY_US;
+    return nowUs + retryUs;
   }
 
   private int writtenVersion() {
@@ -204,11 +212,25 @@ public final class CatalogReplica implements CatalogLog.Listener {
     if (reads.isEmpty()) {
       return Long.MAX_VALUE;
     }
-    if (confirmedToken == lastToken || nowUs - askedAtUs >= CatalogTimes.RETRY_US) {
+    if (confirmedToken == lastToken || nowUs >= nextConfirmationAtUs()) {
       askedAtUs = nowUs;
+      if (confirmedToken >= timedToken) {
+        timedToken = lastToken + 1;
+        timedFromUs = nowUs;
+      }
       log.confirm(++lastToken);
     }
-    return askedAtUs + CatalogTimes.RETRY_US;
+    return nextConfirmationAtUs();
+  }
+
+  /** A caller that came after the last confirmation was sent does not wait for its reply. */
+  private long nextConfirmationAtUs() {
+    boolean unsent = reads.getLast().token() > lastToken;
+    return askedAtUs + (unsent ? CatalogTimes.CONFIRMATION_GAP_US : CatalogTimes.RETRY_US);
+  }
+
+  private long giveUpUs() {
+    return CatalogTimes.giveUpUs(writeTime.leastUs());
   }
 
   @Override
@@ -250,6 +272,9 @@ public final class CatalogReplica implements CatalogLog.Listener {
 
   @Override
   public void onCurrent(long token) {
+    if (confirmedToken < timedToken && token >= timedToken) {
+      writeTime.onSample(clock.monotonicUs() - timedFromUs);
+    }
     confirmedToken = Math.max(confirmedToken, token);
     while (!reads.isEmpty() && reads.element().token() <= token) {
       reads.remove().done().accept(true);

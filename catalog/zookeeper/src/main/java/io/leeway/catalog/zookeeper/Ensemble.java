@@ -1,8 +1,12 @@
 package io.leeway.catalog.zookeeper;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import io.leeway.protocol.time.CatalogTimes;
+import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.time.Timetable;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,22 +21,21 @@ import org.jspecify.annotations.Nullable;
  * Gets each request answered by whichever member can.
  *
  * <p>A paused member closes no socket, and ZooKeeper's client would wait for most of a session
- * timeout before it tried another. So there is a session with every member, a request that is slow
- * or lost goes to the next one as well, and the member that answers is asked first from then on.
- * Every request must therefore be safe to repeat.
+ * timeout before it tried another. So there is a session with every member. A request goes to the
+ * nearest that is not overdue with an earlier one, and if it takes much longer than writes through
+ * that member do, to the next as well. Every request must therefore be safe to repeat.
  *
  * <p>All state belongs to the log's thread, on which replies complete too.
  */
 final class Ensemble {
-  /** Far above a healthy quorum write, so that duplicates are rare. */
-  private static final long HEDGE_MS = 100;
+  /** A member counts as much nearer than another if it saves at least this much. */
+  private static final long MUCH_NEARER_US = 20_000;
 
   /** Keeps a request from being sent long after its caller has given up on it. */
-  private static final long GIVE_UP_MS = 3_000;
+  private static final long GIVE_UP_US = CatalogTimes.giveUpUs(Timetable.LONGEST_ROUND_TRIP_US);
 
   private final ScheduledExecutorService loop;
 
-  /** The most recent to have answered comes first. */
   private final List<Session> sessions = new ArrayList<>();
 
   /** Each caller limits its own share of these. */
@@ -49,6 +52,12 @@ final class Ensemble {
 
   void remove(Session session) {
     sessions.remove(session);
+  }
+
+  /** A member has announced an entry. It may be nearer than those that are being asked for it. */
+  void onEntry(Session session, long index) {
+    session.sawEntry(index);
+    List.copyOf(calls).forEach(call -> call.askIfMuchNearer(session));
   }
 
   /** The greatest index that a connected member is known to have. */
@@ -79,6 +88,7 @@ final class Ensemble {
     private final Request<T> request;
     private final CompletableFuture<T> result = new CompletableFuture<>();
     private final Set<Session> asked = new HashSet<>();
+    private Future<?> hedge = CompletableFuture.completedFuture(null);
 
     Call(long neededIndex, Request<T> request) {
       this.neededIndex = neededIndex;
@@ -87,9 +97,7 @@ final class Ensemble {
 
     void start() {
       calls.add(this);
-      Future<?> hedge =
-          loop.scheduleWithFixedDelay(this::askNext, HEDGE_MS, HEDGE_MS, MILLISECONDS);
-      Future<?> deadline = loop.schedule(this::giveUp, GIVE_UP_MS, MILLISECONDS);
+      Future<?> deadline = loop.schedule(this::giveUp, GIVE_UP_US, MICROSECONDS);
       result.whenComplete(
           (value, failure) -> {
             calls.remove(this);
@@ -100,28 +108,47 @@ final class Ensemble {
     }
 
     void askNext() {
-      for (Session session : sessions) {
-        if (session.lastIndex() >= neededIndex && asked.add(session)) {
-          CompletableFuture<T> reply = new CompletableFuture<>();
-          reply.whenCompleteAsync((value, failure) -> onReply(session, value, failure), loop);
-          request.send(session.zooKeeper(), reply);
-          return;
-        }
+      long nowUs = Clock.SYSTEM.monotonicUs();
+      sessions.stream()
+          .filter(this::mayAsk)
+          .min(
+              Comparator.comparing((Session session) -> session.isOverdue(nowUs))
+                  .thenComparingLong(Session::roundTripUs))
+          .ifPresentOrElse(this::ask, () -> hedgeAfter(CatalogTimes.hedgeUs(0)));
+    }
+
+    void askIfMuchNearer(Session session) {
+      long toBeatUs = session.roundTripUs() + MUCH_NEARER_US;
+      boolean muchNearer = asked.stream().allMatch(other -> other.roundTripUs() > toBeatUs);
+      if (neededIndex > 0 && muchNearer && mayAsk(session)) {
+        ask(session);
       }
     }
 
-    private void onReply(Session session, T value, @Nullable Throwable failure) {
+    private boolean mayAsk(Session session) {
+      return sessions.contains(session)
+          && session.lastIndex() >= neededIndex
+          && !asked.contains(session);
+    }
+
+    private void ask(Session session) {
+      asked.add(session);
+      hedgeAfter(session.hedgeUs());
+      session.send(request).whenComplete(this::onReply);
+    }
+
+    private void hedgeAfter(long waitUs) {
+      hedge.cancel(false);
+      hedge = loop.schedule(this::askNext, waitUs, MICROSECONDS);
+    }
+
+    private void onReply(T value, @Nullable Throwable failure) {
       if (result.isDone()) {
         return;
       }
       if (failure != null && isConnectionTrouble(failure)) {
         askNext();
-        return;
-      }
-      if (sessions.remove(session)) {
-        sessions.add(0, session);
-      }
-      if (failure == null) {
+      } else if (failure == null) {
         result.complete(value);
       } else {
         result.completeExceptionally(failure);

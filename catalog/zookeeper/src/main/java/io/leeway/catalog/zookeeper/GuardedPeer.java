@@ -59,7 +59,9 @@ final class GuardedPeer extends QuorumPeer {
       @Override
       public Vote lookForLeader() throws InterruptedException {
         try {
-          return elect(election);
+          Vote vote = elect(election);
+          PeerSettings.setTimeouts(GuardedPeer.this, getPeerState(), guard.longestRoundTripUs());
+          return vote;
         } catch (IOException e) {
           // The disk has reported it, and the member is stopping. ZooKeeper asks again till then.
           throw new IllegalStateException(e);

@@ -1,5 +1,7 @@
 package io.leeway.catalog.zookeeper;
 
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooKeeper;
@@ -27,19 +29,20 @@ final class HistoryCheck {
     last = new Delivered(index, null);
   }
 
-  boolean holdsAt(ZooKeeper member) throws KeeperException, InterruptedException {
+  /** The index of the member's last entry, if its history continues what has been delivered. */
+  OptionalLong lastIndexIfUnchanged(ZooKeeper member) throws KeeperException, InterruptedException {
     Delivered delivered = last;
-    // A write, so that a member that only lags is not taken for one that has lost writes.
-    Stat log = member.setData(Nodes.LOG, new byte[0], Nodes.ANY_VERSION);
+    // A write, so that a member that only lags is not taken for one that has lost writes. The read
+    // is handled after it.
+    CompletableFuture<Stat> written = Request.confirmation().sendTo(member);
+    Stat now = member.exists(Nodes.entry(Math.max(1, delivered.index())), false);
+    Stat log = Request.await(written);
     foundedAtMs.compareAndSet(UNKNOWN, log.getCtime());
-    if (foundedAtMs.get() != log.getCtime() || Nodes.lastIndex(log) < delivered.index()) {
-      return false;
-    }
     Stat then = delivered.entry();
-    if (then == null) {
-      return true;
-    }
-    Stat now = member.exists(Nodes.entry(delivered.index()), false);
-    return now == null || now.getCzxid() == then.getCzxid();
+    boolean unchanged =
+        foundedAtMs.get() == log.getCtime()
+            && Nodes.lastIndex(log) >= delivered.index()
+            && (then == null || now == null || now.getCzxid() == then.getCzxid());
+    return unchanged ? OptionalLong.of(Nodes.lastIndex(log)) : OptionalLong.empty();
   }
 }

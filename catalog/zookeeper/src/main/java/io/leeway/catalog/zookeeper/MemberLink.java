@@ -4,9 +4,11 @@ import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
 import javax.net.ssl.SSLHandshakeException;
-import org.apache.zookeeper.AddWatchMode;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.WatchedEvent;
@@ -14,7 +16,6 @@ import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.client.FourLetterWordMain;
 import org.apache.zookeeper.common.X509Exception;
-import org.apache.zookeeper.data.Stat;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,6 +50,7 @@ final class MemberLink implements AutoCloseable {
   private final String connectString;
   private final ClientSettings settings;
   private final HistoryCheck historyCheck;
+  private final Executor loop;
   private final Events events;
   private final Thread thread;
   private volatile boolean closed;
@@ -58,11 +60,13 @@ final class MemberLink implements AutoCloseable {
       String chroot,
       ClientSettings settings,
       HistoryCheck historyCheck,
+      Executor loop,
       Events events) {
     this.member = member;
     this.connectString = Addresses.format(member) + chroot;
     this.settings = settings;
     this.historyCheck = historyCheck;
+    this.loop = loop;
     this.events = events;
     this.thread = Threads.daemon("catalog-link-" + connectString, this::run);
   }
@@ -119,14 +123,14 @@ final class MemberLink implements AutoCloseable {
   private boolean holdSession() throws InterruptedException {
     CountDownLatch broken = new CountDownLatch(1);
     try {
-      Session session = new Session(connect(broken));
+      Session session = new Session(connect(broken), loop);
       try {
-        Stat log = prepare(session);
-        if (!historyCheck.holdsAt(session.zooKeeper())) {
+        OptionalLong lastIndex = prepare(session);
+        if (lastIndex.isEmpty()) {
           events.onHistoryChanged();
           return false;
         }
-        events.onOpened(session, Nodes.lastIndex(log));
+        events.onOpened(session, lastIndex.getAsLong());
         LOG.info("Connected to catalog member {}", connectString);
         broken.await();
         return true;
@@ -153,15 +157,28 @@ final class MemberLink implements AutoCloseable {
     return new ZooKeeper(connectString, SESSION_TIMEOUT_MS, onStateChange, settings.forSession());
   }
 
-  /** Sets the watch before it reads, so that no entry falls between the two. */
-  private Stat prepare(Session session) throws KeeperException, InterruptedException {
+  /**
+   * Returns the index of the member's last entry, or nothing if its history is not the one read so
+   * far. The watch is set first, so that no entry is missed. A member handles a session's requests
+   * in order, so they are all sent together, which saves round trips after an election.
+   */
+  private OptionalLong prepare(Session session) throws KeeperException, InterruptedException {
     ZooKeeper zooKeeper = session.zooKeeper();
-    zooKeeper.addWatch(
-        Nodes.LOG, event -> onLogEvent(session, event), AddWatchMode.PERSISTENT_RECURSIVE);
-    Stat log = zooKeeper.exists(Nodes.LOG, false);
-    if (log != null) {
-      return log;
+    CompletableFuture<String> watching =
+        Request.watch(Nodes.LOG, event -> onLogEvent(session, event)).sendTo(zooKeeper);
+    OptionalLong lastIndex;
+    try {
+      lastIndex = historyCheck.lastIndexIfUnchanged(zooKeeper);
+    } catch (KeeperException.NoNodeException e) {
+      createFixedNodes(zooKeeper);
+      lastIndex = historyCheck.lastIndexIfUnchanged(zooKeeper);
     }
+    Request.await(watching);
+    return lastIndex;
+  }
+
+  private static void createFixedNodes(ZooKeeper zooKeeper)
+      throws KeeperException, InterruptedException {
     for (String path : Nodes.FIXED) {
       try {
         zooKeeper.create(path, new byte[0], OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
@@ -169,7 +186,6 @@ final class MemberLink implements AutoCloseable {
         LOG.debug("{} was created through another link", path);
       }
     }
-    return zooKeeper.exists(Nodes.LOG, false);
   }
 
   private void onLogEvent(Session session, WatchedEvent event) {

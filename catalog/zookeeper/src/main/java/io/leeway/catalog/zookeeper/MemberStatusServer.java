@@ -1,5 +1,6 @@
 package io.leeway.catalog.zookeeper;
 
+import io.leeway.protocol.time.Clock;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -7,6 +8,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import javax.net.ServerSocketFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLServerSocket;
@@ -48,9 +50,17 @@ final class MemberStatusServer implements AutoCloseable {
   }
 
   static Optional<MemberStatus> ask(int id, InetSocketAddress address, @Nullable SSLContext tls) {
+    return ask(id, address, tls, tookUs -> {});
+  }
+
+  /** Also tells how many microseconds it took to connect, which is one round trip. */
+  static Optional<MemberStatus> ask(
+      int id, InetSocketAddress address, @Nullable SSLContext tls, LongConsumer onConnected) {
     try (Socket socket = tls == null ? new Socket() : tls.getSocketFactory().createSocket()) {
       socket.setTcpNoDelay(true);
+      long startUs = Clock.SYSTEM.monotonicUs();
       socket.connect(address, TIMEOUT_MS);
+      onConnected.accept(Clock.SYSTEM.monotonicUs() - startUs);
       socket.setSoTimeout(TIMEOUT_MS);
       DataInputStream in = new DataInputStream(socket.getInputStream());
       if (in.readInt() != MAGIC || in.readInt() != id) {

@@ -2,6 +2,7 @@ package io.leeway.catalog.zookeeper;
 
 import static java.util.Map.entry;
 
+import io.leeway.protocol.time.CatalogTimes;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
@@ -11,20 +12,12 @@ import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeer.QuorumServer;
+import org.apache.zookeeper.server.quorum.QuorumPeer.ServerState;
 import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
 
 /** How the bundled ZooKeeper server is set up. */
 final class PeerSettings {
   private static final int TICK_MS = 100;
-
-  /**
-   * How long a leader or a follower may be silent. An answer lasts 1.2 s beyond the next beat, and
-   * this plus an election should fit in that. Less would mistake a busy machine for a dead one.
-   */
-  private static final int SILENCE_TICKS = 6;
-
-  /** How long a follower may take to fetch the leader's state. */
-  private static final int CATCH_UP_TICKS = 50;
 
   private static final int MIN_SESSION_MS = 2_000;
   private static final int MAX_SESSION_MS = 30_000;
@@ -71,12 +64,25 @@ final class PeerSettings {
     peer.setQuorumVerifier(new QuorumMaj(servers), false);
     peer.setElectionType(FAST_LEADER_ELECTION);
     peer.setTickTime(TICK_MS);
-    peer.setSyncLimit(SILENCE_TICKS);
-    peer.setInitLimit(CATCH_UP_TICKS);
+    setTimeouts(peer, ServerState.FOLLOWING, 0);
     peer.setMinSessionTimeout(MIN_SESSION_MS);
     peer.setMaxSessionTimeout(MAX_SESSION_MS);
     peer.setSslQuorum(config.credentials() != null);
     peer.initialize();
+  }
+
+  /** Sets the timeouts for the role that an election has given, from the members' distance. */
+  static void setTimeouts(QuorumPeer peer, ServerState role, long roundTripUs) {
+    long silenceUs =
+        role == ServerState.LEADING
+            ? CatalogTimes.followerSilenceUs(roundTripUs)
+            : CatalogTimes.leaderSilenceUs(roundTripUs);
+    peer.setSyncLimit(ticks(silenceUs));
+    peer.setInitLimit(ticks(CatalogTimes.memberCatchUpUs(roundTripUs)));
+  }
+
+  private static int ticks(long us) {
+    return Math.round(us / (1_000f * TICK_MS));
   }
 
   /** Opens the ports, and starts to take part in elections. */

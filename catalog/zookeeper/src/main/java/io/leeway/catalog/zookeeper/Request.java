@@ -4,10 +4,13 @@ import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.apache.zookeeper.AddWatchMode;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.Op;
+import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.Stat;
 
@@ -16,6 +19,35 @@ interface Request<T> {
   void send(ZooKeeper session, CompletableFuture<T> reply);
 
   record Content(byte[] data, Stat stat) {}
+
+  /** The reply completes on a thread of ZooKeeper's. */
+  default CompletableFuture<T> sendTo(ZooKeeper session) {
+    CompletableFuture<T> reply = new CompletableFuture<>();
+    send(session, reply);
+    return reply;
+  }
+
+  static <T> T await(CompletableFuture<T> reply) throws KeeperException, InterruptedException {
+    try {
+      return reply.get();
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof KeeperException failure) {
+        throw failure;
+      }
+      throw new IllegalStateException(e);
+    }
+  }
+
+  /** Watches a node and all below it, for as long as the session lasts. */
+  static Request<String> watch(String path, Watcher watcher) {
+    return (session, reply) ->
+        session.addWatch(
+            path,
+            watcher,
+            AddWatchMode.PERSISTENT_RECURSIVE,
+            (code, at, context) -> settle(reply, code, path, path),
+            null);
+  }
 
   static Request<Content> read(String path) {
     return (session, reply) ->
@@ -53,6 +85,11 @@ interface Request<T> {
     return (session, reply) ->
         session.setData(
             path, data, version, (code, at, context, stat) -> settle(reply, code, at, stat), null);
+  }
+
+  /** A write that changes nothing. Its reply says how many entries were committed before it. */
+  static Request<Stat> confirmation() {
+    return write(Nodes.LOG, new byte[0], Nodes.ANY_VERSION);
   }
 
   /** Deletes all of the nodes, or none. */

@@ -1,18 +1,36 @@
 package io.leeway.catalog.zookeeper;
 
+import io.leeway.protocol.time.CatalogTimes;
+import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.time.RoundTrip;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.Stat;
 
-/** One connection to one member, and how much of the log that member is known to have. */
+/**
+ * One connection to one member: how much of the log that member is known to have, and how quickly
+ * it answers. All state belongs to the log's thread, on which replies complete too.
+ */
 final class Session {
   private final ZooKeeper zooKeeper;
+  private final Executor loop;
+  private final RoundTrip toMember = new RoundTrip();
+  private final RoundTrip throughQuorum = new RoundTrip();
 
-  /** Belongs to the log's thread. */
+  /** When each unanswered request was sent. A member answers them in order. */
+  private final Deque<Long> unansweredSinceUs = new ArrayDeque<>();
+
   private long lastIndex;
 
-  Session(ZooKeeper zooKeeper) {
+  Session(ZooKeeper zooKeeper, Executor loop) {
     this.zooKeeper = zooKeeper;
+    this.loop = loop;
   }
 
+  /** For requests that are made before the session is handed to the log's thread. */
   ZooKeeper zooKeeper() {
     return zooKeeper;
   }
@@ -23,6 +41,54 @@ final class Session {
 
   void sawEntry(long index) {
     lastIndex = Math.max(lastIndex, index);
+  }
+
+  <T> CompletableFuture<T> send(Request<T> request) {
+
+    CompletableFuture<T> onLoop = new CompletableFuture<>();
+    unansweredSinceUs.add(Clock.SYSTEM.monotonicUs());
+    request
+        .sendTo(zooKeeper)
+        .whenCompleteAsync(
+            (value, failure) -> {
+              unansweredSinceUs.remove();
+              if (failure == null) {
+                onLoop.complete(value);
+              } else {
+                onLoop.completeExceptionally(failure);
+              }
+            },
+            loop);
+
+    return onLoop;
+  }
+
+  /** Writes to the log's node. A read goes ahead of the write, to measure the link by itself. */
+  CompletableFuture<Stat> confirm() {
+    long sentUs = Clock.SYSTEM.monotonicUs();
+    send(Request.stat(Nodes.LOG))
+        .thenRun(() -> toMember.onSample(Clock.SYSTEM.monotonicUs() - sentUs));
+    CompletableFuture<Stat> written = send(Request.confirmation());
+    written.thenRun(() -> throughQuorum.onSample(Clock.SYSTEM.monotonicUs() - sentUs));
+    return written;
+  }
+
+  int unanswered() {
+    return unansweredSinceUs.size();
+  }
+
+  long roundTripUs() {
+    return toMember.leastUs();
+  }
+
+  /** How long a request may be unanswered here before another member is asked as well. */
+  long hedgeUs() {
+    return CatalogTimes.hedgeUs(throughQuorum.leastUs());
+  }
+
+  /** Whether the member has left a request unanswered for so long that it may be cut off. */
+  boolean isOverdue(long nowUs) {
+    return !unansweredSinceUs.isEmpty() && nowUs - unansweredSinceUs.element() > hedgeUs();
   }
 
   /** Returns at once, although saying goodbye to a member that is gone takes seconds. */

@@ -1,5 +1,6 @@
 package io.leeway.catalog.zookeeper;
 
+import static io.leeway.catalog.zookeeper.Request.await;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.ByteArrayInputStream;
@@ -11,7 +12,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.stream.LongStream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -156,18 +156,6 @@ final class Snapshots {
       if (inForce.replaces(chunk)) {
         await(ensemble.call(Request.delete(List.of(Nodes.SNAPSHOT + "/" + chunk))));
       }
-    }
-  }
-
-  private static <T> T await(CompletableFuture<T> reply)
-      throws KeeperException, InterruptedException {
-    try {
-      return reply.get();
-    } catch (ExecutionException e) {
-      if (e.getCause() instanceof KeeperException failure) {
-        throw failure;
-      }
-      throw new IllegalStateException(e);
     }
   }
 

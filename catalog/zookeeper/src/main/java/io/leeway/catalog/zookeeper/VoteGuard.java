@@ -1,5 +1,6 @@
 package io.leeway.catalog.zookeeper;
 
+import io.leeway.protocol.time.RoundTrip;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -7,6 +8,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,6 +43,7 @@ final class VoteGuard {
   private final MemberStatusServer.Source self;
   private final @Nullable SSLContext tls;
   private final Path acceptLossFile;
+  private final Map<Integer, RoundTrip> roundTrips = new HashMap<>();
   private boolean lossAccepted;
   private long nextWarningNs = System.nanoTime() + FIRST_WARNING_NS;
 
@@ -76,6 +79,11 @@ final class VoteGuard {
     return Optional.of(survey);
   }
 
+  /** To the farthest member, as measured by the surveys so far. */
+  long longestRoundTripUs() {
+    return roundTrips.values().stream().mapToLong(RoundTrip::leastUs).max().orElse(0);
+  }
+
   /** A leader is asked last, or under load its followers would seem to be ahead of it. */
   private StatusSurvey takeSurvey(int lastId) throws IOException, InterruptedException {
     int size = config.members().size();
@@ -85,7 +93,9 @@ final class VoteGuard {
       if (id == config.id()) {
         statuses.put(id, self.status());
       } else {
-        MemberStatusServer.ask(id, config.statusAddress(id), tls)
+        LongConsumer onConnected =
+            tookUs -> roundTrips.computeIfAbsent(id, any -> new RoundTrip()).onSample(tookUs);
+        MemberStatusServer.ask(id, config.statusAddress(id), tls, onConnected)
             .ifPresent(status -> statuses.put(id, status));
       }
     }

@@ -1,7 +1,5 @@
 package io.leeway.catalog.zookeeper;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.zookeeper.Snapshots.Snapshot;
 import io.leeway.security.Credentials;
@@ -12,7 +10,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
@@ -37,9 +34,6 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
   /** Further appends are dropped, like any that are lost on the way. */
   private static final int MAX_APPENDS_IN_FLIGHT = 64;
 
-  private static final long CONFIRM_RETRY_MS = 20;
-  private static final long NO_TOKEN = Long.MIN_VALUE;
-
   private final ScheduledExecutorService loop = Threads.loop("catalog-log");
   private final ExecutorService snapshotThread = Threads.loop("catalog-snapshots");
   private final Ensemble ensemble = new Ensemble(loop);
@@ -48,18 +42,12 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
   private final List<MemberLink> links;
 
   private final Semaphore appendPermits = new Semaphore(MAX_APPENDS_IN_FLIGHT);
-  private final AtomicLong wantedToken = new AtomicLong(NO_TOKEN);
+
   private final AtomicReference<@Nullable Snapshot> offeredSnapshot = new AtomicReference<>();
 
   // The rest belongs to the log's thread.
+  private final Confirmations confirmations = new Confirmations(this::maybeCurrent);
   private @Nullable LogReader reader;
-
-  private @Nullable Proof proof;
-  private boolean confirming;
-  private long confirmedToken = NO_TOKEN;
-
-  /** The token is confirmed once the entries up to the index have been delivered. */
-  private record Proof(long token, long index) {}
 
   /**
    * Prepares a log. Nothing is contacted until {@link #start}.
@@ -80,7 +68,9 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
     this.listenerThread = listenerThread;
     this.links =
         parsed.getServerAddresses().stream()
-            .map(member -> new MemberLink(member, chroot, settings, historyCheck, new LinkEvents()))
+            .map(
+                member ->
+                    new MemberLink(member, chroot, settings, historyCheck, loop, new LinkEvents()))
             .toList();
   }
 
@@ -114,8 +104,7 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
 
   @Override
   public void confirm(long token) {
-    wantedToken.accumulateAndGet(token, Math::max);
-    loop.execute(this::maybeConfirm);
+    loop.execute(() -> confirmations.request(token));
   }
 
   @Override
@@ -140,41 +129,11 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
     }
   }
 
-  /** One write at a time, which serves every token that was asked for before it was sent. */
-  private void maybeConfirm() {
-    long token = wantedToken.get();
-    if (confirming || token == confirmedToken) {
-      return;
-    }
-    confirming = true;
-
-    ensemble
-        .call(Request.write(Nodes.LOG, new byte[0], Nodes.ANY_VERSION))
-        .whenComplete(
-            (log, failure) -> {
-              if (failure != null) {
-                loop.schedule(this::finishConfirm, CONFIRM_RETRY_MS, MILLISECONDS);
-
-              } else {
-                proof = new Proof(token, Nodes.lastIndex(log));
-                maybeCurrent();
-              }
-            });
-  }
-
   private void maybeCurrent() {
-    if (proof != null && reader != null && reader.deliveredIndex() >= proof.index()) {
-      long token = proof.token();
-      proof = null;
-      confirmedToken = token;
-      reader.deliver(listener -> listener.onCurrent(token));
-      finishConfirm();
-    }
-  }
-
-  private void finishConfirm() {
-    confirming = false;
-    maybeConfirm();
+    LogReader started = Objects.requireNonNull(reader);
+    confirmations
+        .takeConfirmed(started.deliveredIndex())
+        .ifPresent(token -> started.deliver(listener -> listener.onCurrent(token)));
   }
 
   private void storeOfferedSnapshot() {
@@ -202,6 +161,7 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
       loop.execute(
           () -> {
             session.sawEntry(lastIndex);
+            confirmations.add(session);
             ensemble.add(session);
             Objects.requireNonNull(reader).advance();
           });
@@ -211,7 +171,7 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
     public void onEntry(Session session, long index) {
       loop.execute(
           () -> {
-            session.sawEntry(index);
+            ensemble.onEntry(session, index);
             Objects.requireNonNull(reader).advance();
           });
     }
@@ -223,7 +183,11 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
 
     @Override
     public void onLost(Session session) {
-      loop.execute(() -> ensemble.remove(session));
+      loop.execute(
+          () -> {
+            confirmations.remove(session);
+            ensemble.remove(session);
+          });
     }
   }
 }

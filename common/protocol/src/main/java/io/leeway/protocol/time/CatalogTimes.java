@@ -7,11 +7,14 @@ public final class CatalogTimes {
   /** For a write to commit over the longest links: to the leader and back, and to a quorum. */
   static final long COMMIT_US = 2 * Timetable.LONGEST_ROUND_TRIP_US;
 
-  /** A write or a confirmation that has had no reply is sent again after this long. */
+  /**
+   * A confirmation that has had no reply is sent again after this long, however far the catalog is.
+   * A second one costs little, and the first still counts if it arrives.
+   */
   public static final long RETRY_US = 300_000;
 
-  /** After this long its caller is told that the outcome is uncertain. */
-  public static final long GIVE_UP_US = 2_000_000;
+  /** While a confirmation is on its way, callers that need a later one share one this often. */
+  public static final long CONFIRMATION_GAP_US = 25_000;
 
   /**
    * A change of the roster counts from the first beat that is this long after its proposal: long
@@ -39,11 +42,53 @@ public final class CatalogTimes {
 
   private CatalogTimes() {}
 
+  /**
+   * When a request to one member is sent to another as well.
+   *
+   * @param writeUs the least that a write through the first member takes
+   */
+  public static long hedgeUs(long writeUs) {
+    return 100_000 + writeUs * 3 / 2;
+  }
+
+  /** When an entry is appended again. It takes a write, and then a read to fetch it back. */
+  public static long appendRetryUs(long writeUs) {
+    return RETRY_US + 2 * writeUs;
+  }
+
+  /** When a caller is told that the outcome is uncertain. It may have queued behind one entry. */
+  public static long giveUpUs(long writeUs) {
+    return 2_000_000 + 4 * writeUs;
+  }
+
+  /**
+   * How long a member waits for a silent leader. On a short link, this plus an election fits in the
+   * time for which an answer outlasts the next beat. On a long one it allows two retransmissions.
+   *
+   * @param roundTripUs to the farthest member
+   */
+  public static long leaderSilenceUs(long roundTripUs) {
+    return Math.max(600_000, 200_000 + 3 * roundTripUs);
+  }
+
+  /**
+   * How long a leader waits for a silent follower. A follower only answers pings, and a ping may be
+   * queued behind a large entry that is in slow start. No election waits for this limit.
+   */
+  public static long followerSilenceUs(long roundTripUs) {
+    return leaderSilenceUs(roundTripUs) + 12 * roundTripUs;
+  }
+
+  /** How long a follower may take to fetch the leader's state. */
+  public static long memberCatchUpUs(long roundTripUs) {
+    return 5_000_000 + 30 * roundTripUs;
+  }
+
   static void check(long beatUs) {
     require(RETRY_US, AnswerTimes.LOCAL_DUE_US, "a lost confirmation is retried before it is due");
     require(
         AnswerTimes.LATEST_DEADLINE_US,
-        GIVE_UP_US,
+        giveUpUs(0),
         "a confirmation is awaited while it can be of use");
     require(
         ROSTER_NOTICE_US,
