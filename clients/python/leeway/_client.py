@@ -23,10 +23,10 @@ _PAUSE_BETWEEN_ROUNDS_S = 0.1
 class Client:
     """A client of a Leeway cluster, safe to share between threads.
 
-    It uses the first of `servers` until that fails, and gives a request `timeout_s` over all its
-    attempts. Across all its reads and watches a query's timestamps never go back, and an answer
-    that has expired is given as unavailable. To that end it remembers one answer for each query
-    that it has seen.
+    It prefers the nearest of `servers`, and of those that are about as near the first. It gives a
+    request `timeout_s` over all its attempts. Across all its reads and watches a query's timestamps
+    never go back, and an answer that has expired is given as unavailable. To that end it remembers
+    one answer for each query that it has seen.
 
     A cluster with security needs https addresses, a `token`, and as `ca` the path of its ca.pem.
     For anything else about TLS, give a context as `tls` in place of `ca`.
@@ -48,6 +48,7 @@ class Client:
         self._coordinators = Coordinators(servers, tls, token)
         self._timeout_s = timeout_s
         self._latest = LatestAnswers()
+        self._used = False
 
     def put_query(self, id: str, query: str) -> Query:
         """Registers a query, or replaces the one with this id. It is durable once this returns."""
@@ -86,6 +87,9 @@ class Client:
         return Watch(self._coordinators, self._latest, wanted or [])
 
     def _request(self, method: str, path: str, body: Json | None = None) -> tuple[Json, ServerTime]:
+        if self._used:  # A script that makes one request has no use for measurements.
+            self._coordinators.probe_if_due()
+        self._used = True
         # One key for all attempts, since a coordinator that we gave up on may yet make the write.
         key = None if method == "GET" else str(uuid.uuid4())
         deadline_s = local_s() + self._timeout_s
@@ -93,13 +97,13 @@ class Client:
         attempt_s = _ATTEMPT_S
         while local_s() < deadline_s:
             for address in self._coordinators.in_order():
-                sent_s = local_s()
-                limit_s = min(attempt_s, deadline_s - sent_s)
+                path_s = 2 * (self._coordinators.round_trip_s(address) or 0)
+                limit_s = min(attempt_s + path_s, deadline_s - local_s())
                 if limit_s <= 0:
                     break
                 exchange = self._coordinators.exchange(address, method, path, body, limit_s, key)
                 try:
-                    with exchange as response:
+                    with exchange as (response, sent_s):
                         server_us = int(response.getheader("Leeway-Now-Us", "absent"))
                         return json.load(response), ServerTime(sent_s, server_us)
                 except FAILURES as failure:

@@ -3,22 +3,40 @@
 from __future__ import annotations
 
 import json
+import math
 import ssl
 import threading
+from collections import deque
 from collections.abc import Iterator, Sequence
 from contextlib import closing, contextmanager
+from dataclasses import dataclass, field
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from urllib.parse import urlsplit
 
+from ._latest import local_s
 from ._model import BadRequest, Conflict, Denied, Json, LeewayError, NotFound, Unavailable
 
 # The ways in which one coordinator can fail while another may do better. The last two are replies
 # that cannot be read.
 FAILURES = (Unavailable, OSError, HTTPException, ValueError, KeyError)
 
+_PROBE_INTERVAL_S = 10.0
+_PROBE_TIMEOUT_S = 3.0
+_SAMPLES_KEPT = 12
+
+
+@dataclass
+class _Path:
+    """What is known of one coordinator. Times are by `local_s`."""
+
+    samples_s: deque[float] = field(default_factory=lambda: deque(maxlen=_SAMPLES_KEPT))
+    failed_s: float = -math.inf  # Until a probe that began later finds it ready.
+    next_probe_s: float = -math.inf
+
 
 class Coordinators:
-    """The coordinators in order of preference. One that fails goes to the back."""
+    """The coordinators in order of preference: the nearest first, and among those that are about as
+    near, the order given. One that fails goes to the back until a probe finds it ready again."""
 
     def __init__(
         self, addresses: Sequence[str], tls: ssl.SSLContext | None, token: str | None
@@ -30,18 +48,76 @@ class Coordinators:
             if url.scheme not in ("http", "https") or not url.hostname:
                 raise ValueError(f"{address!r} is not an address like 'http://127.0.0.1:7400'")
         self._lock = threading.Lock()
-        self._line = list(addresses)
+        self._paths = {address: _Path() for address in addresses}
         self._tls = tls
         self._token = token
 
     def in_order(self) -> list[str]:
         with self._lock:
-            return list(self._line)
+            nearest_s = self._nearest_s()
+
+            def rank(address: str) -> tuple[float, float]:
+                path = self._paths[address]
+                near_s = nearest_s + _margin_s(nearest_s)
+                return path.failed_s, max(near_s, min(path.samples_s, default=0))
+
+            return sorted(self._paths, key=rank)
+
+    def better_than(self, current: str) -> str | None:
+        """A coordinator worth leaving this healthy one for. A nearer one needs twice the margin
+        that makes two count as equally near, so that noise cannot move a watch back and forth."""
+        best = self.in_order()[0]
+        best_s, current_s = self.round_trip_s(best), self.round_trip_s(current)
+        with self._lock:
+            if best_s is None or current_s is None or self._paths[best].failed_s > -math.inf:
+                return None
+            nearest_s = self._nearest_s()
+        given = list(self._paths)
+        much_nearer = current_s > nearest_s + 2 * _margin_s(nearest_s)
+        as_near = best_s <= current_s + _margin_s(current_s)
+        given_earlier = given.index(best) < given.index(current)
+        return best if much_nearer or (as_near and given_earlier) else None
+
+    def round_trip_s(self, address: str) -> float | None:
+        """The least of the recent samples, so a lost packet does not change it."""
+        with self._lock:
+            return min(self._paths[address].samples_s, default=None)
 
     def failed(self, address: str) -> None:
         with self._lock:
-            self._line.remove(address)
-            self._line.append(address)
+            self._paths[address].failed_s = local_s()
+
+    def probe_if_due(self) -> None:
+        """Returns at once."""
+        with self._lock:
+            for address, path in self._paths.items():
+                if local_s() >= path.next_probe_s:
+                    path.next_probe_s = local_s() + _PROBE_INTERVAL_S
+                    threading.Thread(target=self._probe, args=(address,), daemon=True).start()
+
+    def _probe(self, address: str) -> None:
+        path, began_s = self._paths[address], local_s()
+        try:
+            with closing(self._connection(address, _PROBE_TIMEOUT_S)) as connection:
+                for _ in range(2):  # The first also opens the connection.
+                    sent_s = local_s()
+                    connection.request("GET", "/readyz")
+                    response = connection.getresponse()
+                    response.read()
+                    if response.status != 200:
+                        raise Unavailable("not ready")
+                    with self._lock:
+                        path.samples_s.append(local_s() - sent_s)
+        except FAILURES:
+            self.failed(address)
+            return
+        with self._lock:
+            if path.failed_s < began_s:
+                path.failed_s = -math.inf
+
+    def _nearest_s(self) -> float:
+        working = (path for path in self._paths.values() if path.failed_s == -math.inf)
+        return min((sample for path in working for sample in path.samples_s), default=0)
 
     @contextmanager
     def exchange(
@@ -52,25 +128,33 @@ class Coordinators:
         body: Json | None,
         silence_s: float,
         idempotency_key: str | None = None,
-    ) -> Iterator[HTTPResponse]:
-        """Yields a successful response. Any one wait on its socket fails after `silence_s`."""
+    ) -> Iterator[tuple[HTTPResponse, float]]:
+        """Yields a successful response, and when the request was sent, after any handshake.
+        Any one wait on its socket fails after `silence_s`."""
         headers = {"Content-Type": "application/json"}
         if self._token:
             headers["Authorization"] = f"Bearer {self._token.strip()}"
         if idempotency_key:
             headers["Idempotency-Key"] = idempotency_key
         with closing(self._connection(address, silence_s)) as connection:
+            connection.connect()
+            sent_s = local_s()
             connection.request(method, path, None if body is None else json.dumps(body), headers)
             with connection.getresponse() as response:
                 if response.status // 100 != 2:
                     raise _refusal(response)
-                yield response
+                yield response, sent_s
 
     def _connection(self, address: str, timeout_s: float) -> HTTPConnection:
         url = urlsplit(address)
         if url.scheme == "https":
             return HTTPSConnection(url.netloc, timeout=timeout_s, context=self._tls)
         return HTTPConnection(url.netloc, timeout=timeout_s)
+
+
+def _margin_s(round_trip_s: float) -> float:
+    """A coordinator that is no more than this farther than the nearest is about as near."""
+    return 0.010 + round_trip_s / 10
 
 
 def _refusal(response: HTTPResponse) -> LeewayError:

@@ -6,6 +6,7 @@ import json
 import logging
 import random
 import threading
+from collections import deque
 from collections.abc import Callable, Iterator
 from http.client import HTTPResponse
 
@@ -15,15 +16,20 @@ from ._model import Json, LeewayError, Unavailable
 
 _LOG = logging.getLogger("leeway")
 
-_SILENCE_S = 0.8  # Three heartbeats, and a little.
-_MAX_UNCERTAINTY_S = 0.4  # With more, answers would expire here before the next came.
+_UNMEASURED_S = 0.4  # A coordinator that has not been measured may be as far as any on Earth.
+_HEARTBEATS_COMPARED = 6  # A lost packet delays some heartbeats without making the stream worse.
+_STAY_S = 10.0  # One to three times this passes between looks for a better coordinator.
 _SHORTEST_STAY_S = 1.0  # How long a stream is kept that is poor, but the best to be had.
 _PAUSE_S = 0.2  # Between attempts, once every coordinator has failed.
 _MAX_LINE_BYTES = 64 << 20  # Above the largest answer: 1,000 groups that each rank 100 sources.
 
 
 class StreamReader(threading.Thread):
-    """Hands each event but the heartbeats to `on_event`, until `stopping` is set."""
+    """Hands each event but the heartbeats to `on_event`, until `stopping` is set.
+
+    To move to a better coordinator without a gap, it starts a second reader there, and ends once
+    it has read up to that one's first heartbeat. If that one fails first, this one carries on.
+    """
 
     def __init__(
         self,
@@ -31,26 +37,34 @@ class StreamReader(threading.Thread):
         ids: list[str],
         on_event: Callable[[str, Json, ServerTime], None],
         stopping: threading.Event,
+        predecessor: StreamReader | None = None,
     ) -> None:
         super().__init__(name="leeway-watch", daemon=True)
         self._coordinators = coordinators
-        self._request = {"queries": ids}
+        self._ids = ids
         self._on_event = on_event
         self._stopping = stopping
+        self._predecessor = predecessor
+        self._successor: StreamReader | None = None
+        self._replaced_at_us: int | None = None  # The time in its successor's first heartbeat.
         self._failures_in_a_row = 0
 
     def run(self) -> None:
-        while not self._stopping.is_set():
-            address = self._coordinators.in_order()[0]
+        address = self._coordinators.in_order()[0]
+        while not self._stopping.is_set() and self._replaced_at_us is None:
+            self._coordinators.probe_if_due()
             try:
                 self._follow(address)
             except (LeewayError, *FAILURES) as failure:
+                self._coordinators.failed(address)
+                if self._predecessor:
+                    return
                 level = logging.DEBUG if self._all_have_failed() else logging.WARNING
                 _LOG.log(level, "%s: %s", address, failure)
-                self._coordinators.failed(address)
                 self._failures_in_a_row += 1
                 if self._all_have_failed():
                     self._stopping.wait(_PAUSE_S * random.uniform(0.5, 1.5))
+                address = self._coordinators.in_order()[0]
 
     def _all_have_failed(self) -> bool:
         return self._failures_in_a_row >= len(self._coordinators.in_order())
@@ -58,24 +72,36 @@ class StreamReader(threading.Thread):
     def _follow(self, address: str) -> None:
         """Raises if the coordinator fails. Returns if it is worth opening the stream afresh."""
         opened_s = local_s()
+        stay_until_s = opened_s + _STAY_S * random.uniform(1, 3)
         server_time = None
+        uncertainties_s: deque[float] = deque(maxlen=_HEARTBEATS_COMPARED)
         # Until the first heartbeat, neither the time nor the health is known.
         held_back: list[tuple[str, Json]] = []
         with self._coordinators.exchange(
-            address, "POST", "/v1/watch", self._request, _SILENCE_S
-        ) as response:
+            address, "POST", "/v1/watch", {"queries": self._ids}, self._silence_s(address)
+        ) as (response, sent_s):
             for name, data in _events(response):
                 if self._stopping.is_set():
                     return
                 if name == "heartbeat":
                     now_us = data["now_us"]
-                    server_time = (server_time or ServerTime(opened_s, now_us)).having(now_us)
+                    if self._replaced_at_us is not None and now_us >= self._replaced_at_us:
+                        return
+                    server_time = (server_time or ServerTime(sent_s, now_us)).having(now_us)
                     may_leave = local_s() > opened_s + _SHORTEST_STAY_S
                     self._check_health(data["healthy"], may_leave)
-                    uncertainty_s = local_s() - server_time.earliest_local_s(now_us)
-                    if uncertainty_s > _MAX_UNCERTAINTY_S and may_leave and not held_back:
+                    if self._predecessor:
+                        self._predecessor._replaced_at_us = now_us
+                        self._predecessor = None
+                    uncertainties_s.append(local_s() - server_time.earliest_local_s(now_us))
+                    too_uncertain = min(uncertainties_s) > self._max_uncertainty_s(address)
+                    if too_uncertain and may_leave and not held_back:
                         return
-                else:
+                    self._coordinators.probe_if_due()
+                    if local_s() > stay_until_s:
+                        stay_until_s = local_s() + _STAY_S * random.uniform(1, 3)
+                        self._maybe_move_from(address)
+                elif name == "notice" or self._replaced_at_us is None:
                     held_back.append((name, data))
                 if server_time:
                     for event in held_back:
@@ -89,6 +115,27 @@ class StreamReader(threading.Thread):
             self._failures_in_a_row = 0
         elif may_leave or not self._all_have_failed():
             raise Unavailable("not healthy")
+
+    def _maybe_move_from(self, address: str) -> None:
+        moving = self._successor and self._successor.is_alive()
+        if not moving and self._coordinators.better_than(address):
+            self._successor = StreamReader(
+                self._coordinators, self._ids, self._on_event, self._stopping, self
+            )
+            self._successor.start()
+
+    def _silence_s(self, address: str) -> float:
+        """Three heartbeats and a little. On a long path it allows for a heartbeat that is lost, is
+        missed when the next arrives, and has to be sent twice more."""
+        return max(0.8, 0.55 + 2.5 * self._round_trip_s(address))
+
+    def _max_uncertainty_s(self, address: str) -> float:
+        """With more about the coordinator's clock, answers could expire before the next came.
+        No stream can have less than a round trip."""
+        return max(0.4, 0.2 + self._round_trip_s(address))
+
+    def _round_trip_s(self, address: str) -> float:
+        return min(_UNMEASURED_S, self._coordinators.round_trip_s(address) or _UNMEASURED_S)
 
 
 def _events(response: HTTPResponse) -> Iterator[tuple[str, Json]]:

@@ -12,6 +12,7 @@ from ._model import Answer, Deleted, Json, Notice
 from ._stream import StreamReader
 
 _MAX_NOTICES = 10_000
+_NOTICES_REMEMBERED = 1_024
 _LONGEST_WAIT_S = 1.0
 
 
@@ -28,6 +29,7 @@ class Watch:
         self._closed = threading.Event()
         self._changed = threading.Condition()  # Guards all that follows.
         self._notices: deque[Notice] = deque(maxlen=_MAX_NOTICES)
+        self._recent: deque[Json] = deque(maxlen=_NOTICES_REMEMBERED)  # A move repeats some.
         self._due: dict[str, bool] = {}  # Queries to look at, in turn, and whether each exists.
         self._shown: dict[str, Held] = {}
         self._next_expiry_s = math.inf
@@ -68,7 +70,8 @@ class Watch:
                 self._due[data["query"]] = True
             elif name == "deleted":
                 self._due[data["query"]] = False
-            elif name == "notice":
+            elif name == "notice" and data not in self._recent:
+                self._recent.append(data)
                 self._notices.append(Notice.from_json(data))
             self._changed.notify_all()
 

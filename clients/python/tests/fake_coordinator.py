@@ -39,6 +39,7 @@ class FakeCoordinator(ThreadingHTTPServer):
         self.authorization: str | None = None  # Of the last request.
         self.healthy = True
         self.paused = False
+        self.round_trip_s = 0.0  # How far it seems to a probe.
         self.lag_us = 0  # How stale its heartbeats are, after a stream's first.
         self.stopped = threading.Event()
         threading.Thread(target=self.serve_forever, args=(0.02,), daemon=True).start()
@@ -53,6 +54,9 @@ class _Handler(BaseHTTPRequestHandler):
     server: FakeCoordinator
 
     def do_GET(self) -> None:
+        if self.path == "/readyz":
+            self._answer_probe()
+            return
         self.rfile.read(int(self.headers.get("Content-Length", 0)))
         self.server.authorization = self.headers.get("Authorization")
         self.server.keys.append(self.headers.get("Idempotency-Key"))
@@ -70,6 +74,13 @@ class _Handler(BaseHTTPRequestHandler):
                 self.wfile.write(json.dumps(body).encode())
 
     do_PUT = do_POST = do_DELETE = do_GET
+
+    def _answer_probe(self) -> None:
+        time.sleep(self.server.round_trip_s)
+        ready = self.server.healthy and not self.server.paused
+        with contextlib.suppress(ConnectionError):
+            self.send_response(self.server.reply[0] if ready else 503)
+            self.end_headers()
 
     def _stream(self) -> None:
         sent = lag_us = 0

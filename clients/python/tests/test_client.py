@@ -4,6 +4,7 @@ import logging
 import threading
 import time
 import unittest
+from unittest import mock
 
 from leeway import Answer, BadRequest, Client, Deleted, Denied, Notice, Query, Unavailable, Watch
 
@@ -114,6 +115,32 @@ class WatchTest(WithTwoCoordinators):
         self.second.events.append(("answer", answer("a", 200)))
 
         self.expect(self.watch(), "a bounded 200")
+
+    @mock.patch("leeway._stream._STAY_S", 0.2)
+    def test_moves_to_a_much_nearer_coordinator_and_repeats_no_notice(self) -> None:
+        spike = "notice", {"query": "a", "source": "s", "from_us": 1, "until_us": 2, "lo": 7.5}
+        self.first.round_trip_s = 0.35
+        self.first.events.append(spike)
+        self.second.events += [spike, ("answer", answer("a", 200))]
+        watch = self.watch()
+        self.assertIsInstance(next(watch), Notice)
+        self.expect(watch, "a bounded 200")
+
+        self.second.events.append(("notice", {**spike[1], "lo": 8.5}))
+        self.assertEqual(next(watch), Notice("a", "s", 1, 2, 8.5, None))
+
+    @mock.patch("leeway._stream._STAY_S", 0.2)
+    @mock.patch("leeway._coordinators._PROBE_INTERVAL_S", 0.2)
+    def test_returns_to_its_first_coordinator_once_that_is_healthy_again(self) -> None:
+        self.first.healthy = False
+        self.second.events.append(("answer", answer("a", 200)))
+        watch = self.watch()
+        self.expect(watch, "a bounded 200")
+
+        self.first.events.append(("answer", answer("a", 300)))
+        self.first.healthy = True
+
+        self.expect(watch, "a bounded 300")
 
     def test_shows_what_unhealthy_coordinators_say_when_there_is_no_other(self) -> None:
         for coordinator in self.first, self.second:

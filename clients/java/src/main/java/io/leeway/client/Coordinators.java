@@ -1,27 +1,37 @@
 package io.leeway.client;
 
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * The coordinators that a client may use, in order of preference. One that fails goes to the back,
- * so it is not tried again until all the others have failed too, or a watch finds that the
- * favourite is back. Any thread may call.
+ * The coordinators that a client may use, in order of preference: the nearest first, and among
+ * those that are about as near, the order given. One that fails goes to the back until a probe
+ * finds it ready again. Any thread may call.
  */
 final class Coordinators {
-  private final Set<URI> line;
-  private final URI favourite;
-  private final long absenceUs;
+  /** A coordinator is about as near as the nearest if it is within this and a tenth more. */
+  private static final long NEAR_US = 10_000;
 
-  /**
-   * Makes a line.
-   *
-   * @param absenceUs the least time for which a watch stays away from the favourite
-   */
-  Coordinators(List<URI> addresses, long absenceUs) {
+  private final List<URI> given;
+  private final HttpClient http;
+  private final long probeIntervalUs;
+  private final Map<URI, RoundTripProbe> probes = new HashMap<>();
+
+  /** When each failed, by {@link System#nanoTime}, earliest first. */
+  private final Map<URI, Long> failuresNs = new LinkedHashMap<>();
+
+  Coordinators(List<URI> addresses, HttpClient http, long probeIntervalUs) {
     if (addresses.isEmpty()) {
       throw new IllegalArgumentException("give the address of at least one coordinator");
     }
@@ -34,38 +44,91 @@ final class Coordinators {
                 + "' is not a coordinator's address: give one like http://127.0.0.1:7400");
       }
     }
-    line = new LinkedHashSet<>(addresses);
-    favourite = addresses.get(0);
-    this.absenceUs = absenceUs;
+    this.given = addresses.stream().distinct().toList();
+    this.http = http;
+    this.probeIntervalUs = probeIntervalUs;
+    given.forEach(address -> probes.put(address, RoundTripProbe.of(http, address)));
   }
 
-  /** The first that was given. Unless watches return to it, restarts herd them all onto one. */
-  URI favourite() {
-    return favourite;
+  /** Returns at once. */
+  void probeIfDue() {
+    probes.values().forEach(probe -> probe.startIfDue(http, probeIntervalUs));
   }
 
-  /** Random, so that a coordinator which has just started is not met by all its clients at once. */
-  long drawAbsenceUs() {
-    return ThreadLocalRandom.current().nextLong(absenceUs, 3 * absenceUs);
+  OptionalLong roundTripUs(URI coordinator) {
+    return probe(coordinator).roundTripUs();
   }
 
-  synchronized void favouriteIsBack() {
-    List<URI> others = List.copyOf(line);
-    line.clear();
-    line.add(favourite);
-    line.addAll(others);
+  /**
+   * How long a watch stays where it is before it looks for a better coordinator. Random, so that a
+   * coordinator which has just started is not met by all its clients at once.
+   */
+  long drawStayUs() {
+    return ThreadLocalRandom.current().nextLong(probeIntervalUs, 3 * probeIntervalUs);
   }
 
   synchronized List<URI> inOrder() {
-    return List.copyOf(line);
+    Set<URI> order = new LinkedHashSet<>(byDistance(available()));
+    order.addAll(byDistance(given.stream().filter(each -> !hasFailed(each)).toList()));
+    order.addAll(failuresNs.keySet());
+    return List.copyOf(order);
+  }
+
+  /**
+   * A coordinator worth leaving this healthy one for. Leaving for a nearer one takes twice the
+   * margin that makes two count as equally near, so that noise cannot move a watch back and forth.
+   * Returning to one that was given earlier keeps restarts from gathering all watches on one.
+   */
+  synchronized Optional<URI> betterThan(URI current) {
+    List<URI> available = byDistance(available());
+    if (available.isEmpty()) {
+      return Optional.empty();
+    }
+    URI best = available.get(0);
+    long nearestUs = nearestUs(available);
+    long currentUs = roundTripUs(current).orElse(nearestUs);
+    boolean muchNearer = currentUs > nearestUs + 2 * marginUs(nearestUs);
+    boolean givenEarlier =
+        given.indexOf(best) < given.indexOf(current)
+            && roundTripUs(best).orElse(Long.MAX_VALUE) <= currentUs + marginUs(currentUs);
+    return muchNearer || givenEarlier ? Optional.of(best) : Optional.empty();
   }
 
   synchronized void failed(URI coordinator) {
-    line.remove(coordinator);
-    line.add(coordinator);
+    failuresNs.remove(coordinator);
+    failuresNs.put(coordinator, System.nanoTime());
   }
 
-  synchronized int count() {
-    return line.size();
+  int count() {
+    return given.size();
+  }
+
+  private List<URI> available() {
+    return given.stream().filter(each -> !hasFailed(each) && !probe(each).isUnready()).toList();
+  }
+
+  private boolean hasFailed(URI coordinator) {
+    Long failedNs = failuresNs.get(coordinator);
+    return failedNs != null && !probe(coordinator).wasReadyAfter(failedNs);
+  }
+
+  /** One that has not been measured yet counts as near. The sort is stable. */
+  private List<URI> byDistance(List<URI> some) {
+    long nearUs = nearestUs(some) + marginUs(nearestUs(some));
+    Map<URI, Long> distancesUs = new HashMap<>();
+    some.forEach(each -> distancesUs.put(each, Math.max(nearUs, roundTripUs(each).orElse(0))));
+    return some.stream().sorted(Comparator.comparing(distancesUs::get)).toList();
+  }
+
+  private long nearestUs(List<URI> some) {
+    return some.stream().flatMapToLong(each -> roundTripUs(each).stream()).min().orElse(0);
+  }
+
+  private static long marginUs(long roundTripUs) {
+    return NEAR_US + roundTripUs / 10;
+  }
+
+  private RoundTripProbe probe(URI coordinator) {
+    return Objects.requireNonNull(probes.get(coordinator));
   }
 }

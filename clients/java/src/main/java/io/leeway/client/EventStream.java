@@ -7,7 +7,9 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodySubscriber;
 import java.net.http.HttpResponse.BodySubscribers;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class EventStream {
   private static final int MAX_HELD_BACK = 500_000;
+  private static final int HEARTBEATS_COMPARED = 6;
 
   interface Owner {
     void onHeartbeat(EventStream stream);
@@ -43,13 +46,15 @@ final class EventStream {
   private final Runnable turn;
   private final EventParser parser = new EventParser(this::handleEvent);
   private final ArrayList<Event> heldBack = new ArrayList<>();
+  private final Deque<Long> uncertaintiesUs = new ArrayDeque<>();
 
   private @Nullable CompletableFuture<?> exchange;
   private Flow.@Nullable Subscription bytes;
   private @Nullable ServerTime time;
   private long openedUs;
   private long heardUs;
-  private long clockUncertaintyUs;
+
+  private long lastHeartbeatUs;
   private boolean healthy;
   private boolean closed;
 
@@ -131,13 +136,21 @@ final class EventStream {
     return exchange == null ? Math.max(heardUs, clock.nowUs() - limiter.stalledUs()) : heardUs;
   }
 
+  /** Whether this stream has delivered everything up to the other's first heartbeat. */
+  boolean hasReached(EventStream other) {
+    return lastHeartbeatUs >= other.time().serverUs();
+  }
+
   boolean healthy() {
     return healthy;
   }
 
-  /** How much later than its last heartbeat said the coordinator's clock might have been. */
+  /**
+   * How much later than its heartbeats say the coordinator's clock might be. It is the least of the
+   * last few, because a lost packet delays some of them without making the stream any worse.
+   */
   long clockUncertaintyUs() {
-    return clockUncertaintyUs;
+    return uncertaintiesUs.stream().mapToLong(Long::longValue).min().orElse(0);
   }
 
   /** Known by the time that the owner is handed anything. */
@@ -192,7 +205,11 @@ final class EventStream {
         time == null
             ? new ServerTime(openedUs, heartbeat.nowUs())
             : time.having(heartbeat.nowUs(), heardUs);
-    clockUncertaintyUs = time.latestAt(heardUs) - heartbeat.nowUs();
+    if (uncertaintiesUs.size() == HEARTBEATS_COMPARED) {
+      uncertaintiesUs.removeFirst();
+    }
+    uncertaintiesUs.addLast(time.latestAt(heardUs) - heartbeat.nowUs());
+    lastHeartbeatUs = heartbeat.nowUs();
     healthy = heartbeat.healthy();
     limiter.onHeartbeat(healthy);
     owner.onHeartbeat(this);

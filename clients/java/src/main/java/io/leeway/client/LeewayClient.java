@@ -60,8 +60,9 @@ public final class LeewayClient implements AutoCloseable {
   }
 
   /**
-   * Starts a client of these coordinators, such as {@code http://10.0.0.1:7400}. It uses the first
-   * until that fails, so give clients different orders to spread them.
+   * Starts a client of these coordinators, such as {@code http://10.0.0.1:7400}. It prefers the
+   * nearest, and of those that are about as near the first, so give clients different orders to
+   * spread them.
    */
   public static Builder builder(List<URI> coordinators) {
     return new Builder(coordinators);
@@ -223,7 +224,7 @@ public final class LeewayClient implements AutoCloseable {
   public static final class Builder {
     private final List<URI> coordinators;
     private Duration timeout = Duration.ofSeconds(10);
-    private long absenceUs = 10_000_000;
+    private long probeIntervalUs = 10_000_000;
     private Supplier<String> token = () -> "";
     private @Nullable HttpClient http;
     private @Nullable ScheduledExecutorService scheduler;
@@ -232,9 +233,9 @@ public final class LeewayClient implements AutoCloseable {
       this.coordinators = List.copyOf(coordinators);
     }
 
-    /** For tests, which cannot wait so long for a watch to return to its favourite. */
-    Builder absenceUs(long shorterUs) {
-      absenceUs = shorterUs;
+    /** For tests, which cannot wait so long for a watch to move to a better coordinator. */
+    Builder probeIntervalUs(long shorterUs) {
+      probeIntervalUs = shorterUs;
       return this;
     }
 
@@ -286,7 +287,8 @@ public final class LeewayClient implements AutoCloseable {
               Objects.requireNonNullElseGet(http, Transport::sharedHttp),
               Objects.requireNonNullElseGet(scheduler, Transport::sharedScheduler),
               token);
-      return new LeewayClient(new Coordinators(coordinators, absenceUs), transport, timeout);
+      return new LeewayClient(
+          new Coordinators(coordinators, transport.http(), probeIntervalUs), transport, timeout);
     }
   }
 }

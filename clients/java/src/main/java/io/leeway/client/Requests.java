@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +29,11 @@ final class Requests {
   /** The wait grows by this much with each round, in case the coordinators are only slow. */
   private static final long ATTEMPT_US = 1_000_000;
 
+  /** The wait is longer by these: one each for TCP, TLS and the request. */
+  private static final int ROUND_TRIPS_PER_ATTEMPT = 3;
+
   private static final long PAUSE_BETWEEN_ROUNDS_US = 100_000;
-  private static final String SERVER_TIME_HEADER = "Leeway-Now-Us";
+  static final String SERVER_TIME_HEADER = "Leeway-Now-Us";
 
   /** A successful reply, who gave it, and what it tells of that coordinator's clock. */
   record Reply<T>(T body, URI coordinator, ServerTime time) {}
@@ -42,6 +46,7 @@ final class Requests {
   private final Coordinators coordinators;
   private final LocalClock clock;
   private final long timeoutUs;
+  private final AtomicBoolean used = new AtomicBoolean();
 
   Requests(Transport transport, Coordinators coordinators, LocalClock clock, Duration timeout) {
     this.transport = transport;
@@ -94,6 +99,10 @@ final class Requests {
 
   private <T> Reply<T> send(
       HttpRequest.Builder request, String path, Class<T> type, long attemptUs) {
+    // A client that makes one request, as a command does, has no use for measurements.
+    if (used.getAndSet(true)) {
+      coordinators.probeIfDue();
+    }
     long deadlineUs = clock.nowUs() + timeoutUs;
     Map<URI, String> failures = new LinkedHashMap<>();
     try (HedgedRequest attempts = new HedgedRequest(transport.http(), clock)) {
@@ -103,7 +112,8 @@ final class Requests {
             break;
           }
           attempts.start(coordinator, request.uri(coordinator.resolve(path)).build());
-          long untilUs = Math.min(clock.nowUs() + round * attemptUs, deadlineUs);
+          long pathUs = ROUND_TRIPS_PER_ATTEMPT * coordinators.roundTripUs(coordinator).orElse(0);
+          long untilUs = Math.min(clock.nowUs() + round * attemptUs + pathUs, deadlineUs);
           for (Attempt ended = attempts.awaitEnd(untilUs);
               ended != null;
               ended = attempts.awaitEnd(untilUs)) {

@@ -1,6 +1,7 @@
 package io.leeway.client;
 
 import java.net.URI;
+import java.util.Comparator;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -12,21 +13,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Every change is made the same way: a candidate is opened beside the current stream, and takes
  * its place at its first heartbeat. That serves for moving to another coordinator, for changing the
- * queries, and for taking a new reading of the coordinator's clock; and it leaves no gap.
+ * queries, and for taking a new reading of the coordinator's clock; and it leaves no gap. A stream
+ * that falls silent is kept until a candidate has succeeded or failed, so a few lost packets do not
+ * move the watch.
  */
 final class Subscription implements EventStream.Owner {
-  /** Three heartbeats, and a little. */
-  private static final long SILENCE_US = 800_000;
-
-  /** A candidate gets longer after each round of failures, in case it is only slow. */
-  private static final long LONGEST_OPENING_US = 3_200_000;
-
-  /**
-   * With more uncertainty about the coordinator's clock, answers would expire here before their
-   * successors came.
-   */
-  private static final long MAX_CLOCK_UNCERTAINTY_US = 400_000;
-
   private static final long RENEWAL_GAP_US = 1_000_000;
 
   // The pauses between attempts once all coordinators have failed. When all are unhealthy the cause
@@ -43,12 +34,15 @@ final class Subscription implements EventStream.Owner {
   private @Nullable EventStream candidate;
   private @Nullable EventStream current;
 
-  /** Kept until its next heartbeat, for notices sent before its successor had subscribed. */
+  /** Kept until it has brought all the notices that were sent before its successor subscribed. */
   private @Nullable EventStream previous;
 
   private int failuresInARow;
   private long nextAttemptUs;
-  private long returnAtUs;
+  private long stayUntilUs;
+
+  /** Whether the candidate was opened only because its coordinator is preferred. */
+  private boolean candidateIsOptional;
 
   /** The current stream's coordinator while it is healthy, so that only changes are told. */
   private @Nullable URI serving;
@@ -73,33 +67,33 @@ final class Subscription implements EventStream.Owner {
       return Long.MAX_VALUE;
     }
     long nowUs = clock.nowUs();
-    if (current != null && nowUs >= current.heardUs() + SILENCE_US) {
-      drop(current, "no heartbeat");
-    }
-    if (candidate != null
-        && (!(needsCandidate(wanted) || isReturn(candidate))
-            || isNoBetter(candidate.coordinator(), wanted))) {
+    if (candidate != null && !isWorthOpening(candidate, wanted)) {
       closeCandidate();
     }
-    if (candidate != null && nowUs >= candidate.heardUs() + openingLimitUs()) {
+    if (candidate != null && nowUs >= openingEndsUs(candidate)) {
       drop(candidate, "no reply in time");
     }
-    long dueUs = current == null ? Long.MAX_VALUE : current.heardUs() + SILENCE_US;
+    long dueUs = current == null || isSilent() ? Long.MAX_VALUE : silentFromUs(current);
     if (candidate == null && needsCandidate(wanted)) {
       if (nowUs < nextAttemptUs) {
         return Math.min(dueUs, nextAttemptUs);
       }
       nextCoordinator(wanted).ifPresent(coordinator -> openCandidate(coordinator, wanted));
-    } else if (candidate == null && isAway() && nowUs >= returnAtUs) {
-      returnAtUs = nowUs + coordinators.drawAbsenceUs();
-      openCandidate(coordinators.favourite(), wanted);
+      candidateIsOptional = false;
+    } else if (candidate == null && nowUs >= stayUntilUs) {
+      stayUntilUs = nowUs + coordinators.drawStayUs();
+      coordinators
+          .betterThan(Objects.requireNonNull(current).coordinator())
+          .ifPresent(coordinator -> openCandidate(coordinator, wanted));
+      candidateIsOptional = true;
     }
-    return candidate == null ? dueUs : Math.min(dueUs, candidate.heardUs() + openingLimitUs());
+    return candidate == null ? dueUs : Math.min(dueUs, openingEndsUs(candidate));
   }
 
   @Override
   public void onHeartbeat(EventStream stream) {
-    if (stream == previous) {
+    coordinators.probeIfDue();
+    if (stream == previous && (current == null || stream.hasReached(current))) {
       closePrevious();
     } else if (stream == candidate) {
       consider(stream);
@@ -125,31 +119,51 @@ final class Subscription implements EventStream.Owner {
   private boolean needsCandidate(Selection wanted) {
     return current == null
         || !current.healthy()
+        || isSilent()
         || current.selection() != wanted
-        || (current.clockUncertaintyUs() > MAX_CLOCK_UNCERTAINTY_US
+        || (current.clockUncertaintyUs() > times(current).maxClockUncertaintyUs()
             && clock.nowUs() > current.openedUs() + RENEWAL_GAP_US);
   }
 
-  /** Whether it is well served, but not by its favourite. */
-  private boolean isAway() {
-    return current != null
-        && current.healthy()
-        && !current.coordinator().equals(coordinators.favourite());
+  /** A move by preference gives way to one that is needed, and a needed one ends with the need. */
+  private boolean isWorthOpening(EventStream stream, Selection wanted) {
+    return candidateIsOptional != needsCandidate(wanted)
+        && !isNoBetter(stream.coordinator(), wanted);
   }
 
-  private boolean isReturn(EventStream stream) {
-    return isAway() && stream.coordinator().equals(coordinators.favourite());
+  private boolean isSilent() {
+    return current != null && clock.nowUs() >= silentFromUs(current);
+  }
+
+  private long silentFromUs(EventStream stream) {
+    return stream.heardUs() + times(stream).silenceUs();
+  }
+
+  private long openingEndsUs(EventStream stream) {
+    return stream.heardUs() + times(stream).openingUs(failuresInARow / coordinators.count());
+  }
+
+  private StreamTimes times(EventStream stream) {
+    return StreamTimes.of(coordinators.roundTripUs(stream.coordinator()));
   }
 
   /** If there is none, the question comes up again at the current stream's next heartbeat. */
   private Optional<URI> nextCoordinator(Selection wanted) {
-    return current != null && current.healthy() && failuresInARow == 0
-        ? Optional.of(current.coordinator())
+    if (current == null) {
+      return coordinators.inOrder().stream().findFirst();
+    }
+    URI present = current.coordinator();
+    if (isSilent()) {
+      return coordinators.inOrder().stream().min(Comparator.comparing(present::equals));
+    }
+    return current.healthy() && failuresInARow == 0
+        ? Optional.of(present)
         : coordinators.inOrder().stream().filter(each -> !isNoBetter(each, wanted)).findFirst();
   }
 
   private boolean isNoBetter(URI coordinator, Selection wanted) {
     return current != null
+        && !isSilent()
         && current.selection() == wanted
         && ConnectionLimiter.of(transport.http(), coordinator).isKnownUnhealthy();
   }
@@ -157,19 +171,14 @@ final class Subscription implements EventStream.Owner {
   private void openCandidate(URI coordinator, Selection wanted) {
     candidate = new EventStream(coordinator, wanted, transport, clock, executor, this);
     candidate.open();
-  }
-
-  private long openingLimitUs() {
-    return Math.min(LONGEST_OPENING_US, SILENCE_US * (1 + failuresInARow / coordinators.count()));
+    coordinators.probeIfDue();
   }
 
   /** An unhealthy coordinator is better than none: its answers say what is wrong. */
   private void consider(EventStream stream) {
     candidate = null;
+    dropCurrentIfSilent();
     if (stream.healthy()) {
-      if (isReturn(stream)) {
-        coordinators.favouriteIsBack();
-      }
       failuresInARow = 0;
       nextAttemptUs = 0;
       adopt(stream);
@@ -192,7 +201,7 @@ final class Subscription implements EventStream.Owner {
   private void noteHealth(EventStream stream) {
     if (stream.healthy() && !stream.coordinator().equals(serving)) {
       serving = stream.coordinator();
-      returnAtUs = clock.nowUs() + coordinators.drawAbsenceUs();
+      stayUntilUs = clock.nowUs() + coordinators.drawStayUs();
       failuresInARow = 0;
       nextAttemptUs = 0;
       dispatcher.connected(serving);
@@ -205,14 +214,17 @@ final class Subscription implements EventStream.Owner {
     stream.close();
     if (stream == candidate) {
       candidate = null;
+      dropCurrentIfSilent();
       failedAttempt(stream, why);
     } else if (stream == current) {
-      // A favourite that is still gone must not hold up the search.
-      if (candidate != null && isReturn(candidate)) {
-        closeCandidate();
-      }
       current = null;
       lost(stream, why);
+    }
+  }
+
+  private void dropCurrentIfSilent() {
+    if (current != null && isSilent()) {
+      drop(current, "no heartbeat");
     }
   }
 
@@ -223,13 +235,10 @@ final class Subscription implements EventStream.Owner {
   }
 
   private void failedAttempt(EventStream stream, String why) {
-    // A favourite that is still gone is no news to anyone.
-    if (isReturn(stream)
-        && stream.selection() == Objects.requireNonNull(current).selection()
-        && failuresInARow == 0) {
+    coordinators.failed(stream.coordinator());
+    if (candidateIsOptional) {
       return;
     }
-    coordinators.failed(stream.coordinator());
     failuresInARow++;
     if (failuresInARow >= coordinators.count()) {
       // The random part keeps a crowd of clients from returning all at once.

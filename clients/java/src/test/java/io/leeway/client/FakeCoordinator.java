@@ -39,6 +39,9 @@ final class FakeCoordinator implements AutoCloseable {
   /** How long it takes over each request. */
   volatile long slownessMs;
 
+  /** How far it seems to a probe. */
+  volatile long roundTripMs;
+
   private final List<HttpExchange> streams = new CopyOnWriteArrayList<>();
   private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
   private final HttpServer server;
@@ -52,6 +55,7 @@ final class FakeCoordinator implements AutoCloseable {
       throw new UncheckedIOException(e);
     }
     server.createContext("/", this::handle);
+    server.createContext("/readyz", this::handleProbe);
     server.setExecutor(thread);
     server.start();
     thread.scheduleWithFixedDelay(() -> send(heartbeat(lagUs)), 50, 50, TimeUnit.MILLISECONDS);
@@ -122,6 +126,22 @@ final class FakeCoordinator implements AutoCloseable {
       write(exchange, replyBody);
       exchange.close();
     }
+  }
+
+  private void handleProbe(HttpExchange exchange) throws IOException {
+    if (paused) {
+      return;
+    }
+    exchange.getResponseHeaders().add("Leeway-Now-Us", Long.toString(nowUs()));
+    int status = healthy ? replyStatus : 503;
+    thread.schedule(
+        () -> {
+          exchange.sendResponseHeaders(status, -1);
+          exchange.close();
+          return null;
+        },
+        roundTripMs,
+        TimeUnit.MILLISECONDS);
   }
 
   private String heartbeat(long ageUs) {

@@ -89,7 +89,7 @@ class WatchTest {
     second.opening.add(answered("a", "bounded", 200));
     try (LeewayClient homing =
         LeewayClient.builder(List.of(first.address(), second.address()))
-            .absenceUs(200_000)
+            .probeIntervalUs(200_000)
             .build()) {
       homing.watch(List.of("a"), listener);
       expect("a bounded 200");
@@ -101,6 +101,50 @@ class WatchTest {
       expect("a bounded 300");
       await(() -> second.openStreams() == 0);
     }
+  }
+
+  @Test
+  void movesToAMuchNearerCoordinatorAndStaysThere() throws InterruptedException {
+    first.roundTripMs = 350;
+    first.opening.add(answered("a", "bounded", 100));
+    second.opening.add(answered("a", "bounded", 200));
+    try (LeewayClient measuring =
+        LeewayClient.builder(List.of(first.address(), second.address()))
+            .probeIntervalUs(200_000)
+            .build()) {
+      measuring.watch(List.of("a"), listener);
+      expect("a bounded 100", "a bounded 200");
+      await(() -> first.openStreams() == 0);
+
+      first.opening.add(answered("a", "bounded", 300));
+      assertThat(heard.poll(1, TimeUnit.SECONDS)).isNull();
+    }
+  }
+
+  @Test
+  void keepsAStreamThatSpeaksAgainBeforeAnotherCoordinatorHasAnswered()
+      throws InterruptedException {
+    second.paused = true;
+    watchOnFirst();
+
+    first.paused = true;
+    await(() -> !second.requests.isEmpty());
+    first.paused = false;
+    first.send(answered("a", "bounded", 200));
+
+    expect("a bounded 200");
+    assertThat(first.requests).hasSize(1);
+  }
+
+  @Test
+  void oneDelayedHeartbeatDoesNotReplaceAStream() throws InterruptedException {
+    watchOnFirst();
+    Thread.sleep(1_200);
+
+    first.send(event("heartbeat", "{\"now_us\":%d,\"healthy\":true}".formatted(nowUs() - 700_000)));
+
+    Thread.sleep(300);
+    assertThat(first.requests).hasSize(1);
   }
 
   @Test
