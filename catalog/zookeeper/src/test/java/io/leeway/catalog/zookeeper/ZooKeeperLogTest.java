@@ -66,6 +66,25 @@ class ZooKeeperLogTest {
   }
 
   @Test
+  void aDistantWriterDoesNotSendEachEntryThroughEveryMember() throws IOException {
+    List<InetSocketAddress> addresses = Ports.forMembers(3);
+    startMembers(addresses, "data");
+    newClient().read();
+    Duration roundTrip = Duration.ofMillis(240);
+    try (SlowLink a = new SlowLink(addresses.get(0), roundTrip);
+        SlowLink b = new SlowLink(addresses.get(1), roundTrip);
+        SlowLink c = new SlowLink(addresses.get(2), roundTrip);
+        Client distant = new Client(String.join(",", a.address(), b.address(), c.address()))) {
+      distant.read();
+      for (int i = 0; i < 5; i++) {
+        assertThat(distant.tryWrite("w" + i, Client.PATIENCE)).isTrue();
+      }
+
+      assertThat(distant.read()).hasSizeLessThan(10);
+    }
+  }
+
+  @Test
   void aLargeSnapshotStandsInForDroppedEntries() throws Exception {
     startMembers(Ports.forMembers(1), "data");
     Client writer = newClient();

@@ -1,0 +1,81 @@
+package io.leeway.catalog.zookeeper;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ScheduledExecutorService;
+
+/** A port on loopback that leads to a member, and delays what passes each way. */
+final class SlowLink implements AutoCloseable {
+  private final ServerSocket port = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+  private final ScheduledExecutorService delayLine = Threads.loop("slow-link");
+  private final List<Socket> sockets = new CopyOnWriteArrayList<>();
+  private final InetSocketAddress member;
+  private final long oneWayMs;
+
+  SlowLink(InetSocketAddress member, Duration roundTrip) throws IOException {
+    this.member = new InetSocketAddress(member.getHostString(), member.getPort());
+    this.oneWayMs = roundTrip.toMillis() / 2;
+    Threads.daemon("slow-link-accept", this::acceptAll).start();
+  }
+
+  String address() {
+    return "127.0.0.1:" + port.getLocalPort();
+  }
+
+  @Override
+  public void close() throws IOException {
+    port.close();
+    delayLine.shutdownNow();
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+  }
+
+  private void acceptAll() {
+    while (!port.isClosed()) {
+      try {
+        Socket client = port.accept();
+        sockets.add(client);
+        Socket server = new Socket(member.getAddress(), member.getPort());
+        sockets.add(server);
+        Threads.daemon("slow-link-up", () -> copy(client, server)).start();
+        Threads.daemon("slow-link-down", () -> copy(server, client)).start();
+      } catch (IOException e) {
+        // The member has not started yet, or this link is closed.
+      }
+    }
+  }
+
+  private void copy(Socket from, Socket to) {
+    byte[] buffer = new byte[65_536];
+    try {
+      to.setTcpNoDelay(true);
+      for (int length; (length = from.getInputStream().read(buffer)) > 0; ) {
+        byte[] bytes = Arrays.copyOf(buffer, length);
+        later(() -> to.getOutputStream().write(bytes));
+      }
+      later(to::shutdownOutput);
+    } catch (IOException e) {
+      later(to::close);
+    }
+  }
+
+  private void later(MemberDisk.Action action) {
+    delayLine.schedule(
+        () -> {
+          action.run();
+          return null;
+        },
+        oneWayMs,
+        MILLISECONDS);
+  }
+}
