@@ -18,6 +18,7 @@ import io.leeway.cli.node.CatalogCommand;
 import io.leeway.cli.node.CoordinatorCommand;
 import io.leeway.cli.node.RelayCommand;
 import io.leeway.coordinator.allocation.Allocator;
+import io.leeway.protocol.time.ClockError;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -113,6 +114,7 @@ public final class Leeway {
     CommandLine line = new CommandLine(new Leeway());
     commands.forEach(line::addSubcommand);
     line.registerConverter(Duration.class, new DurationConverter())
+        .registerConverter(ClockError.class, new ClockErrorConverter())
         .registerConverter(InetSocketAddress.class, new AddressConverter())
         .registerConverter(Allocator.class, new AllocatorConverter(EXTENSIONS))
         .setCaseInsensitiveEnumValuesAllowed(true)

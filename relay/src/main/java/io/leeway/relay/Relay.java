@@ -74,7 +74,7 @@ public final class Relay implements StateMachine, Link.Listener {
     this.zone = config.zone();
     this.clock = clock;
     this.port = port;
-    this.time = new ClockSync(clock, config.clockErrorUs());
+    this.time = new ClockSync(clock, config.clockError());
     this.uplink = new Uplink(config, dialer, random, new UplinkListener());
     this.collectors = new ReportCollectors(clock, port);
     this.rosterBatchSentAtUs = clock.monotonicUs();

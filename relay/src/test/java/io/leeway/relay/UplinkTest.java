@@ -9,12 +9,12 @@ import io.leeway.link.Link;
 import io.leeway.link.RelayHeartbeat;
 import io.leeway.link.Route;
 import io.leeway.link.ShortAssignment;
+import io.leeway.protocol.time.ClockError;
 import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.time.Timetable;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,7 +70,7 @@ class UplinkTest {
   private final List<Long> sessions = new ArrayList<>();
   private final Uplink uplink =
       new Uplink(
-          new RelayConfig("zone", "relay", List.of("a"), OptionalLong.empty()),
+          new RelayConfig("zone", "relay", List.of("a"), ClockError.UNKNOWN),
           this::dial,
           new SplittableRandom(1),
           new Relay());

@@ -83,7 +83,7 @@ public final class Source implements StateMachine {
     this.random = random;
     this.port = port;
     this.wakeUp = wakeUp;
-    this.time = new ClockSync(clock, config.clockErrorUs());
+    this.time = new ClockSync(clock, config.clockError());
     this.alarms = new AlarmBudget(config.gauges().size(), clock.monotonicUs());
     this.incarnation = random.nextLong();
     this.offsetUs = random.nextLong(ReportTimes.SPREAD_US);

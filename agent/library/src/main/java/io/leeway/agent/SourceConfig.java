@@ -6,6 +6,7 @@ import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.seal.KeyRing;
 import io.leeway.protocol.seal.SecretFile;
+import io.leeway.protocol.time.ClockError;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -13,7 +14,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Who a source is and where it reports.
  *
  * @param relays the relays of its zone
- * @param clockErrorUs how far the host's wall clock is promised to be from true time, if at all
+ * @param clockError how far the host's wall clock can be from true time
  * @param maxAgeUs how long a gauge's value stands without being set again
  * @param historySlots how finely each gauge remembers its last three seconds
  * @param keys what its datagrams are sealed with, or null if they are not
@@ -35,7 +35,7 @@ public record SourceConfig(
     SortedMap<String, String> labels,
     List<InetSocketAddress> relays,
     List<String> gauges,
-    OptionalLong clockErrorUs,
+    ClockError clockError,
     long maxAgeUs,
     int historySlots,
     @Nullable Supplier<KeyRing> keys,
@@ -51,9 +51,8 @@ public record SourceConfig(
     if (Set.copyOf(gauges).size() < gauges.size()) {
       throw new IllegalArgumentException("a gauge is named twice in " + gauges);
     }
-    if (clockErrorUs.orElse(0) < 0 || maxAgeUs <= 0 || historySlots < 4) {
-      throw new IllegalArgumentException(
-          "the clock error must be 0 or more, the maximum age over 0, and the slots 4 or more");
+    if (maxAgeUs <= 0 || historySlots < 4) {
+      throw new IllegalArgumentException("the maximum age must be over 0, and the slots 4 or more");
     }
     Hello largest = new Hello(id, 0, Long.MIN_VALUE, false, labels, gauges);
     if (Datagram.WIRE.encode(largest).length > Datagram.MAX_BYTES) {
@@ -86,7 +85,7 @@ public record SourceConfig(
     private final SortedMap<String, String> labels = new TreeMap<>();
     private final List<InetSocketAddress> relays = new ArrayList<>();
     private final List<String> gauges = new ArrayList<>();
-    private OptionalLong clockErrorUs = OptionalLong.empty();
+    private ClockError clockError = ClockError.UNKNOWN;
     private long maxAgeUs = Long.MAX_VALUE;
     private int historySlots = 1024;
     private @Nullable Supplier<KeyRing> keys;
@@ -117,7 +116,12 @@ public record SourceConfig(
      * trips to its relay alone, which is safe anywhere but less precise.
      */
     public Builder clockError(Duration error) {
-      clockErrorUs = OptionalLong.of(MICROSECONDS.convert(error));
+      return clockError(ClockError.declared(error));
+    }
+
+    /** For an error that is measured, such as {@code ChronyMonitor.ofHost()}. */
+    public Builder clockError(ClockError error) {
+      clockError = error;
       return this;
     }
 
@@ -154,7 +158,7 @@ public record SourceConfig(
 
     public SourceConfig build() {
       return new SourceConfig(
-          id, labels, relays, gauges, clockErrorUs, maxAgeUs, historySlots, keys, insecureNetwork);
+          id, labels, relays, gauges, clockError, maxAgeUs, historySlots, keys, insecureNetwork);
     }
   }
 }

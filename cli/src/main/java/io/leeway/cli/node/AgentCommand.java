@@ -82,7 +82,7 @@ public final class AgentCommand implements Callable<Integer> {
 
   private static RelayConfig relayConfig(DaemonConfig.Relay relay, DaemonConfig config) {
     return new RelayConfig(
-        relay.zone(), config.source().id(), relay.coordinators(), config.source().clockErrorUs());
+        relay.zone(), config.source().id(), relay.coordinators(), config.source().clockError());
   }
 
   private void describe(DaemonConfig config) {

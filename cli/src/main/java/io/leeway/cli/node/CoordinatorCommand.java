@@ -1,11 +1,10 @@
 package io.leeway.cli.node;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-
 import io.leeway.cli.Exit;
 import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.network.EventLoops;
 import io.leeway.network.TrafficMeter;
+import io.leeway.protocol.time.ClockError;
 import io.leeway.relay.RelayConfig;
 import io.leeway.relay.host.RelayHost;
 import io.leeway.security.Credentials;
@@ -18,7 +17,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -74,11 +72,11 @@ public final class CoordinatorCommand implements Callable<Integer> {
   @Option(
       names = "--clock-error",
       defaultValue = "1ms",
-      paramLabel = "DURATION",
+      paramLabel = "DURATION|chrony",
       description =
-          "A promise of how far this host's clock can be from true time. Default:"
-              + " ${DEFAULT-VALUE}.")
-  Duration clockError;
+          "How far this host's clock can be from true time: a promise, or chrony to read it from"
+              + " chronyd. Default: ${DEFAULT-VALUE}.")
+  ClockError clockError;
 
   @Option(
       names = "--spread",
@@ -144,12 +142,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
     try (EventLoops loops = new EventLoops("coordinator", relayListen == null ? 1 : 2);
         CoordinatorHost host = CoordinatorHost.start(options, loops, meter)) {
       if (relayListen != null) {
-        RelayConfig relay =
-            new RelayConfig(
-                relayZone,
-                id,
-                List.of(host.address()),
-                OptionalLong.of(MICROSECONDS.convert(clockError)));
+        RelayConfig relay = new RelayConfig(relayZone, id, List.of(host.address()), clockError);
         RelayHost.startBuiltIn(relay, relayListen, forRelay, loops, meter);
       }
       LoggerFactory.getLogger(CoordinatorCommand.class)

@@ -1,20 +1,17 @@
 package io.leeway.cli.node;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-
 import io.leeway.cli.Exit;
 import io.leeway.network.Addresses;
 import io.leeway.network.EventLoops;
+import io.leeway.protocol.time.ClockError;
 import io.leeway.relay.RelayConfig;
 import io.leeway.relay.host.RelayHost;
 import io.leeway.security.Credentials;
 import io.leeway.security.Role;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -56,11 +53,12 @@ public final class RelayCommand implements Callable<Integer> {
 
   @Option(
       names = "--clock-error",
-      paramLabel = "DURATION",
+      paramLabel = "DURATION|chrony",
       description =
-          "A promise of how far this host's clock can be from true time, such as 1ms. Without it"
-              + " the time is taken from the coordinator, to within a round trip.")
-  @Nullable Duration clockError;
+          "How far this host's clock can be from true time: a promise such as 1ms, or chrony to read"
+              + " it from chronyd. Without it the time is taken from the coordinator, to within a"
+              + " round trip.")
+  ClockError clockError = ClockError.UNKNOWN;
 
   @Mixin ConfigOption configFile;
   @Mixin SecurityOptions security;
@@ -73,9 +71,7 @@ public final class RelayCommand implements Callable<Integer> {
             zone,
             Objects.requireNonNullElse(id, Addresses.format(listen)),
             coordinators,
-            clockError == null
-                ? OptionalLong.empty()
-                : OptionalLong.of(MICROSECONDS.convert(clockError)));
+            clockError);
     Credentials credentials = security.credentials(Role.RELAY, List.of(listen));
     try (EventLoops loops = new EventLoops("relay", 1);
         RelayHost relay = RelayHost.start(config, listen, credentials, loops, traffic.open())) {

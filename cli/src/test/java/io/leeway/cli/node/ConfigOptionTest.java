@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leeway.cli.Leeway;
+import io.leeway.protocol.time.ClockError;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,7 +35,7 @@ class ConfigOptionTest {
 
     assertThat(relay.zone).isEqualTo("fra");
     assertThat(relay.coordinators).containsExactly("a:1", "b:2");
-    assertThat(relay.clockError).isEqualTo(Duration.ofMillis(2));
+    assertThat(relay.clockError).isEqualTo(ClockError.declared(Duration.ofMillis(2)));
     assertThat(relay.security.folder).isEqualTo(dir.resolve("keys"));
   }
 

@@ -110,10 +110,10 @@ public final class Coordinator implements StateMachine, Link.Listener {
     this.config = config;
     this.clock = clock;
     this.failures = failures;
-    this.wallClock = new WallClock(clock, config.clockErrorUs());
+    this.wallClock = new WallClock(clock, config.clockError());
     this.replica = new CatalogReplica(log, clock, random, wiring);
     this.peers = new Peers(config.id(), dialer);
-    this.health = new Health(clock, replica, peers, config.clockErrorUs());
+    this.health = new Health(clock, replica, peers, wallClock);
     this.decisions = new Decisions(config.id(), replica);
     this.failover = new Failover(announcement, replica, peers, health, decisions);
     this.rosterUpdater = new RosterUpdater(replica, decisions, clock.monotonicUs());

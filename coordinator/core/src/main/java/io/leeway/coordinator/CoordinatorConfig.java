@@ -2,6 +2,7 @@ package io.leeway.coordinator;
 
 import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.protocol.datagram.Names;
+import io.leeway.protocol.time.ClockError;
 import io.leeway.protocol.time.ReportTimes;
 
 /**
@@ -9,7 +10,7 @@ import io.leeway.protocol.time.ReportTimes;
  *
  * @param address where relays and other coordinators reach it, as host:port
  * @param httpAddress where clients reach it
- * @param clockErrorUs how far its wall clock is trusted to be from true time
+ * @param clockError how far its wall clock is trusted to be from true time
  * @param spreadUs over how long after a beat the sources of its zones report
  * @param heapBytes the most memory that its process may use
  */
@@ -17,15 +18,12 @@ public record CoordinatorConfig(
     String id,
     String address,
     String httpAddress,
-    long clockErrorUs,
+    ClockError clockError,
     long spreadUs,
     Allocator allocator,
     long heapBytes) {
   public CoordinatorConfig {
     Names.checkText("coordinator id", id);
-    if (clockErrorUs < 0) {
-      throw new IllegalArgumentException("the clock error cannot be negative");
-    }
     if (spreadUs < ReportTimes.SPREAD_US || spreadUs > ReportTimes.WIDEST_SPREAD_US) {
       throw new IllegalArgumentException("the spread must be between 50 ms and 350 ms");
     }

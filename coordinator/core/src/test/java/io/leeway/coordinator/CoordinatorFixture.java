@@ -29,6 +29,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
@@ -81,6 +82,7 @@ final class CoordinatorFixture implements Clock, CatalogLog {
   final Coordinator coordinator;
   final List<Answer> answers = new ArrayList<>();
   final List<String> failures = new ArrayList<>();
+  OptionalLong clockErrorUs = OptionalLong.of(MS);
   boolean peerRuns = true;
   boolean logConfirms = true;
   long loggedBytes;
@@ -96,7 +98,13 @@ final class CoordinatorFixture implements Clock, CatalogLog {
   CoordinatorFixture() {
     CoordinatorConfig config =
         new CoordinatorConfig(
-            "a", "a:1", "a:2", MS, ReportTimes.SPREAD_US, Allocator.POOLED, 512L << 20);
+            "a",
+            "a:1",
+            "a:2",
+            () -> clockErrorUs,
+            ReportTimes.SPREAD_US,
+            Allocator.POOLED,
+            512L << 20);
     coordinator =
         new Coordinator(
             config,

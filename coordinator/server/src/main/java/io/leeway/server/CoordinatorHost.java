@@ -129,7 +129,7 @@ public final class CoordinatorHost implements AutoCloseable {
         options.id(),
         Addresses.format(advertised),
         Addresses.format(InetSocketAddress.createUnresolved(httpHost.getHostString(), httpPort)),
-        MICROSECONDS.convert(options.clockError()),
+        options.clockError(),
         MICROSECONDS.convert(options.spread()),
         options.allocator(),
         Runtime.getRuntime().maxMemory());

@@ -1,6 +1,7 @@
 package io.leeway.server;
 
 import io.leeway.coordinator.allocation.Allocator;
+import io.leeway.protocol.time.ClockError;
 import io.leeway.security.Credentials;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -25,7 +26,7 @@ public record CoordinatorOptions(
     InetSocketAddress http,
     String catalog,
     boolean externalZooKeeper,
-    Duration clockError,
+    ClockError clockError,
     Duration spread,
     Allocator allocator,
     @Nullable Credentials credentials) {

@@ -9,6 +9,7 @@ import io.leeway.client.Metric;
 import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.network.EventLoops;
 import io.leeway.network.TrafficMeter;
+import io.leeway.protocol.time.ClockError;
 import io.leeway.relay.RelayConfig;
 import io.leeway.relay.host.RelayHost;
 import java.io.IOException;
@@ -20,7 +21,6 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
@@ -59,7 +59,7 @@ final class Cluster implements AutoCloseable {
         http,
         catalogConfig.connectString(),
         false,
-        Duration.ofMillis(1),
+        ClockError.declared(Duration.ofMillis(1)),
         Duration.ofMillis(50),
         Allocator.POOLED,
         null);
@@ -68,13 +68,13 @@ final class Cluster implements AutoCloseable {
   /** As {@code leeway coordinator --relay-listen} runs one. */
   RelayHost builtInRelay(String zone, CoordinatorHost host) throws IOException {
     RelayConfig config =
-        new RelayConfig(zone, "r", List.of(host.address()), OptionalLong.of(1_000));
+        new RelayConfig(zone, "r", List.of(host.address()), new ClockError.Declared(1_000));
     return own(
         RelayHost.startBuiltIn(config, ANY_PORT, null, own(new EventLoops("relay", 1)), meter));
   }
 
   RelayHost relay(String zone, CoordinatorHost first) throws IOException {
-    RelayConfig config = new RelayConfig(zone, "r", List.of(first.address()), OptionalLong.empty());
+    RelayConfig config = new RelayConfig(zone, "r", List.of(first.address()), ClockError.UNKNOWN);
     return own(RelayHost.start(config, ANY_PORT, null, own(new EventLoops("relay", 1)), meter));
   }
 

@@ -10,6 +10,7 @@ import io.leeway.client.Query;
 import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.network.EventLoops;
 import io.leeway.network.TrafficMeter;
+import io.leeway.protocol.time.ClockError;
 import io.leeway.security.Credentials;
 import io.leeway.security.Role;
 import io.leeway.security.authority.Authority;
@@ -70,7 +71,7 @@ class ExternalZooKeeperTest {
             ANY_PORT,
             catalog,
             true,
-            Duration.ofMillis(1),
+            ClockError.declared(Duration.ofMillis(1)),
             Duration.ofMillis(50),
             Allocator.POOLED,
             Credentials.open(keys.coordinator(), Role.COORDINATOR));

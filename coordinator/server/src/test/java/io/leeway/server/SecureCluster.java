@@ -13,6 +13,7 @@ import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.network.EventLoops;
 import io.leeway.network.TrafficMeter;
 import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.time.ClockError;
 import io.leeway.relay.RelayConfig;
 import io.leeway.relay.host.RelayHost;
 import io.leeway.security.Credentials;
@@ -28,7 +29,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.OptionalLong;
 
 /** A catalog, a coordinator and the relay of one zone, each with its own part of a key folder. */
 final class SecureCluster implements AutoCloseable {
@@ -68,7 +68,7 @@ final class SecureCluster implements AutoCloseable {
             ANY_PORT,
             catalog.connectString(),
             false,
-            Duration.ofMillis(1),
+            ClockError.declared(Duration.ofMillis(1)),
             Duration.ofMillis(50),
             Allocator.POOLED,
             Credentials.open(keys.coordinator(), Role.COORDINATOR));
@@ -85,7 +85,7 @@ final class SecureCluster implements AutoCloseable {
 
   RelayHost relay(String id) throws IOException {
     RelayConfig config =
-        new RelayConfig(ZONE, id, List.of(coordinator.address()), OptionalLong.empty());
+        new RelayConfig(ZONE, id, List.of(coordinator.address()), ClockError.UNKNOWN);
     Credentials credentials = Credentials.open(keys.relay(ZONE), Role.RELAY);
     return own(RelayHost.start(config, ANY_PORT, credentials, relayLoops, TrafficMeter.inMemory()));
   }

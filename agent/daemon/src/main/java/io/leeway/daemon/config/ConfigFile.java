@@ -93,7 +93,7 @@ public final class ConfigFile {
       source.allowInsecureNetwork();
     }
     root.map("labels", identity()).forEach(source::label);
-    root.optional("clock_error", Notation::duration).ifPresent(source::clockError);
+    root.optional("clock_error", Notation::clockError).ifPresent(source::clockError);
     inputs.forEach(input -> input.metrics().forEach(source::gauges));
     return source.maxAge(sampling.maxAge()).build();
   }

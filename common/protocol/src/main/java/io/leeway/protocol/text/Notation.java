@@ -1,5 +1,7 @@
 package io.leeway.protocol.text;
 
+import io.leeway.protocol.chrony.ChronyMonitor;
+import io.leeway.protocol.time.ClockError;
 import java.math.BigDecimal;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -22,6 +24,18 @@ public final class Notation {
   private static final int MAX_PORT = 65_535;
 
   private Notation() {}
+
+  /** A duration, which is a promise, or the word {@code chrony} to have the error measured. */
+  public static ClockError clockError(String text) {
+    if (text.equals("chrony")) {
+      return ChronyMonitor.ofHost();
+    }
+    try {
+      return ClockError.declared(duration(text));
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(e.getMessage() + "; or give chrony", e);
+    }
+  }
 
   /** A number and a unit, such as {@code 0.1ms} or {@code 2s}. Only zero needs no unit. */
   public static Duration duration(String text) {

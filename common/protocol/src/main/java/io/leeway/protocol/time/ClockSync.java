@@ -1,11 +1,10 @@
 package io.leeway.protocol.time;
 
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * How an agent or a relay knows the time: by round trips to the tier above it, narrowed by its own
- * wall clock if that has a declared error and no round trip has contradicted it.
+ * wall clock while its error has a bound and no round trip has contradicted it.
  */
 public final class ClockSync {
   /** Echoes of times beyond this are ignored, so that no sum or difference of times overflows. */
@@ -13,7 +12,6 @@ public final class ClockSync {
 
   private final Clock clock;
   private final WallClock wall;
-  private final boolean errorDeclared;
   private @Nullable TimeFix measured;
   private boolean wallRefuted;
   private int stepsSeen;
@@ -21,10 +19,9 @@ public final class ClockSync {
   /** Round trips begun before this may have spanned a halt of the monotonic clock. */
   private long awakeSinceUs;
 
-  public ClockSync(Clock clock, OptionalLong declaredErrorUs) {
+  public ClockSync(Clock clock, ClockError error) {
     this.clock = clock;
-    this.wall = new WallClock(clock, declaredErrorUs.orElse(0));
-    this.errorDeclared = declaredErrorUs.isPresent();
+    this.wall = new WallClock(clock, error);
     this.awakeSinceUs = clock.monotonicUs();
   }
 
@@ -38,8 +35,8 @@ public final class ClockSync {
       return null;
     }
     TimeInterval byRoundTrip = measured.at(own.monotonicUs());
-    wallRefuted |= !byRoundTrip.overlaps(own.time());
-    boolean believeWall = errorDeclared && !wallRefuted;
+    wallRefuted |= wall.isErrorKnown() && !byRoundTrip.overlaps(own.time());
+    boolean believeWall = wall.isErrorKnown() && !wallRefuted;
     return new TimeFix(
         own.monotonicUs(), believeWall ? byRoundTrip.intersect(own.time()) : byRoundTrip);
   }

@@ -6,7 +6,7 @@ public record TimeFix(long monotonicUs, TimeInterval time) {
   private static final long DRIFT_DIVISOR = 5_000;
 
   /** The most that a monotonic clock can drift in the given time, forwards or backwards. */
-  static long driftUs(long elapsedUs) {
+  public static long driftUs(long elapsedUs) {
     return Math.abs(elapsedUs) / (DRIFT_DIVISOR - 1) + 1;
   }
 

@@ -1,9 +1,10 @@
 package io.leeway.protocol.time;
 
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A wall clock with a declared error, watched for steps against the monotonic clock.
+ * A wall clock with a bound on its error, watched for steps against the monotonic clock.
  *
  * <p>A step does not show which clock was at fault: the wall clock may have been set wrongly, or
  * the monotonic one may have stood still while the host slept. So for a while afterwards the time
@@ -17,20 +18,27 @@ public final class WallClock {
   private static final long READING_ERROR_US = 20;
 
   private final Clock clock;
-  private final long errorUs;
+  private final ClockError error;
+  private long errorUs;
+  private boolean errorKnown;
   private TimeFix lastReading;
   private @Nullable TimeFix beforeStep;
   private long lastStepAtUs;
   private int steps;
 
-  public WallClock(Clock clock, long errorUs) {
+  public WallClock(Clock clock, ClockError error) {
     this.clock = clock;
-    this.errorUs = errorUs;
+    this.error = error;
+    readError();
     this.lastReading = takeReading();
   }
 
-  /** The true time now, if the declared error holds or held until the recent steps. */
+  /**
+   * The true time now, if {@link #isErrorKnown} and the bound holds, or held until recent steps.
+   */
   public TimeFix read() {
+    long earlierErrorUs = errorUs;
+    readError();
     TimeFix reading = takeReading();
     long nowUs = reading.monotonicUs();
     TimeInterval expected = lastReading.at(nowUs);
@@ -38,22 +46,38 @@ public final class WallClock {
       steps++;
       lastStepAtUs = nowUs;
       long leapUs = Math.max(0, reading.time().latestUs() - expected.earliestUs());
-      beforeStep = withSleep(withTimeBeforeSteps(withDeclaredError(lastReading)), leapUs);
+      // Either bound may be the last one that was measured before the step.
+      TimeFix earlier = withError(lastReading, Math.max(earlierErrorUs, errorUs));
+      beforeStep = withSleep(withTimeBeforeSteps(earlier), leapUs);
     } else if (nowUs - lastStepAtUs > PROBATION_US) {
       beforeStep = null;
     }
     lastReading = reading;
-    return withTimeBeforeSteps(withDeclaredError(reading));
+    return withTimeBeforeSteps(withError(reading, errorUs));
   }
 
   /** What the wall clock alone said at the last {@link #read}, without allowing for any step. */
   public TimeFix wallClockOnly() {
-    return withDeclaredError(lastReading);
+    return withError(lastReading, errorUs);
+  }
+
+  /**
+   * Whether the error had a bound at the last {@link #read}. If not, that used the last bound there
+   * was, and its result serves only for timers.
+   */
+  public boolean isErrorKnown() {
+    return errorKnown;
   }
 
   /** How many steps {@link #read} has seen. */
   public int steps() {
     return steps;
+  }
+
+  private void readError() {
+    OptionalLong boundUs = error.boundUs();
+    errorKnown = boundUs.isPresent();
+    errorUs = boundUs.orElse(errorUs);
   }
 
   /** The thread may be descheduled between readings, so the wall clock is read between two. */
@@ -86,7 +110,7 @@ public final class WallClock {
         fix.monotonicUs(), new TimeInterval(time.earliestUs(), time.latestUs() + sleepUs));
   }
 
-  private TimeFix withDeclaredError(TimeFix reading) {
+  private static TimeFix withError(TimeFix reading, long errorUs) {
     TimeInterval time = reading.time();
     return new TimeFix(
         reading.monotonicUs(),

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicReference;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -22,7 +23,7 @@ class TimekeeperTest {
 
   @Example
   void aTimeThatWouldOverflowIsIgnored() {
-    ClockSync misled = new ClockSync(clock, OptionalLong.empty());
+    ClockSync misled = new ClockSync(clock, ClockError.UNKNOWN);
 
     for (long absurdUs : new long[] {Long.MIN_VALUE, Long.MAX_VALUE}) {
       misled.onEcho(new Echo(clock.monotonicUs(), 0, new TimeInterval(absurdUs, absurdUs)));
@@ -37,7 +38,8 @@ class TimekeeperTest {
     DriftingClock host = new DriftingClock();
     host.wallErrorUs = random.nextLong(-DECLARED_ERROR_US, DECLARED_ERROR_US);
     ClockSync sync =
-        new ClockSync(host, declared ? OptionalLong.of(DECLARED_ERROR_US) : OptionalLong.empty());
+        new ClockSync(
+            host, declared ? new ClockError.Declared(DECLARED_ERROR_US) : ClockError.UNKNOWN);
     List<Echo> sent = new ArrayList<>();
     for (int step = 0; step < 300; step++) {
       switch (random.nextInt(20)) {
@@ -80,7 +82,7 @@ class TimekeeperTest {
 
   @Example
   void knowsNothingUntilARoundTripAndThenIsAsSharpAsThat() {
-    ClockSync sync = new ClockSync(clock, OptionalLong.empty());
+    ClockSync sync = new ClockSync(clock, ClockError.UNKNOWN);
     assertThat(sync.read()).isNull();
 
     roundTrip(sync, 10_000);
@@ -93,16 +95,31 @@ class TimekeeperTest {
 
   @Example
   void aDeclaredErrorSharpensASlowRoundTrip() {
-    ClockSync sync = new ClockSync(clock, OptionalLong.of(DECLARED_ERROR_US));
+    ClockSync sync = new ClockSync(clock, new ClockError.Declared(DECLARED_ERROR_US));
     roundTrip(sync, 80_000);
 
     assertThat(widthUs(sync)).isLessThan(2 * DECLARED_ERROR_US + 100);
   }
 
   @Example
+  void aMeasuredErrorIsUsedOnlyWhileThereIsOne() {
+    AtomicReference<OptionalLong> boundUs = new AtomicReference<>(OptionalLong.empty());
+    clock.wallErrorUs = 60_000;
+    ClockSync sync = new ClockSync(clock, () -> requireNonNull(boundUs.get()));
+    roundTrip(sync, 80_000);
+    assertThat(widthUs(sync)).isGreaterThanOrEqualTo(80_000);
+
+    boundUs.set(OptionalLong.of(61_000));
+    assertThat(widthUs(sync)).isLessThan(42_000);
+
+    boundUs.set(OptionalLong.empty());
+    assertThat(widthUs(sync)).isGreaterThanOrEqualTo(80_000);
+  }
+
+  @Example
   void aWallClockOnceProvedWrongIsNotBelievedWhenDoubtGrowsToCoverIt() {
     clock.wallErrorUs = 5_000;
-    ClockSync sync = new ClockSync(clock, OptionalLong.of(DECLARED_ERROR_US));
+    ClockSync sync = new ClockSync(clock, new ClockError.Declared(DECLARED_ERROR_US));
     roundTrip(sync, 400);
     sync.read();
     clock.pass(60 * SECOND);
@@ -112,7 +129,7 @@ class TimekeeperTest {
 
   @Example
   void aStepTooSmallForARoundTripToSeeIsDoubtedThroughItsProbation() {
-    ClockSync sync = new ClockSync(clock, OptionalLong.of(DECLARED_ERROR_US));
+    ClockSync sync = new ClockSync(clock, new ClockError.Declared(DECLARED_ERROR_US));
     roundTrip(sync, 80_000);
     clock.wallErrorUs = 5_000;
     assertThat(sync.read()).isNull();

@@ -16,7 +16,7 @@ class WallClockTest {
     Random random = new Random(seed);
     DriftingClock host = new DriftingClock();
     host.driftPpm = random.nextInt(-1, 2) * DriftingClock.MAX_DRIFT_PPM;
-    WallClock wall = new WallClock(host, ERROR_US);
+    WallClock wall = new WallClock(host, new ClockError.Declared(ERROR_US));
     for (long second = 0; second < WallClock.PROBATION_US / SECOND - 1; second++) {
       host.pass(SECOND);
       switch (random.nextInt(8)) {
@@ -32,7 +32,7 @@ class WallClockTest {
   @Example
   void holdsTheTrueTimeWhenItIsSetBackAndItsHostThenSleeps() {
     DriftingClock host = new DriftingClock();
-    WallClock wall = new WallClock(host, ERROR_US);
+    WallClock wall = new WallClock(host, new ClockError.Declared(ERROR_US));
     host.wallErrorUs = -10_000;
     wall.read();
 
@@ -46,7 +46,7 @@ class WallClockTest {
   void driftIsNotAStep() {
     DriftingClock host = new DriftingClock();
     host.driftPpm = DriftingClock.MAX_DRIFT_PPM;
-    WallClock wall = new WallClock(host, ERROR_US);
+    WallClock wall = new WallClock(host, new ClockError.Declared(ERROR_US));
     host.pass(3_600 * SECOND);
     wall.read();
 
@@ -56,7 +56,7 @@ class WallClockTest {
   @Example
   void isBelievedAgainAfterItsProbation() {
     DriftingClock host = new DriftingClock();
-    WallClock wall = new WallClock(host, ERROR_US);
+    WallClock wall = new WallClock(host, new ClockError.Declared(ERROR_US));
     host.sleep(SECOND);
     assertThat(wall.read().time().widthUs()).isGreaterThan(SECOND);
 

@@ -7,6 +7,7 @@ import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.ClockTimes;
 import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.WallClock;
 import org.jspecify.annotations.Nullable;
 
 /** Whether a coordinator may answer: its clock is sound and its catalog current. */
@@ -14,7 +15,7 @@ public final class Health {
   private final Clock clock;
   private final CatalogReplica replica;
   private final Peers peers;
-  private final long clockErrorUs;
+  private final WallClock wallClock;
   private boolean loaded;
   private boolean catalogCurrent;
   private boolean clockSound;
@@ -31,11 +32,11 @@ public final class Health {
   private long healthyAtUs;
   private long notEvictableAtUs;
 
-  public Health(Clock clock, CatalogReplica replica, Peers peers, long clockErrorUs) {
+  public Health(Clock clock, CatalogReplica replica, Peers peers, WallClock wallClock) {
     this.clock = clock;
     this.replica = replica;
     this.peers = peers;
-    this.clockErrorUs = clockErrorUs;
+    this.wallClock = wallClock;
   }
 
   /** Whether the catalog has been read to its end at least once. */
@@ -66,6 +67,9 @@ public final class Health {
   public @Nullable String problem() {
     if (!catalogCurrent) {
       return "it cannot reach a quorum of the catalog";
+    }
+    if (!wallClock.isErrorKnown()) {
+      return "its clock's error is unknown: check that chronyd is running and synchronised";
     }
     return clockSound ? null : "its clock has been stepped, or is not confirmed by the others";
   }
@@ -118,7 +122,9 @@ public final class Health {
             || peers.isAlone()
             || now.monotonicUs() - loadedAtUs > ClockTimes.COMPARISON_WAIT_US;
     return compared
+        && wallClock.isErrorKnown()
         && disagreeing <= agreeing
-        && now.time().widthUs() <= 2 * clockErrorUs + ClockTimes.TOLERABLE_STEP_US;
+        && now.time().widthUs()
+            <= wallClock.wallClockOnly().time().widthUs() + ClockTimes.TOLERABLE_STEP_US;
   }
 }

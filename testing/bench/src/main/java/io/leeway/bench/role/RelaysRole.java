@@ -1,18 +1,16 @@
 package io.leeway.bench.role;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-
 import io.leeway.bench.fleet.RelayLayout;
 import io.leeway.bench.fleet.Secrets;
 import io.leeway.network.EventLoops;
 import io.leeway.network.TrafficMeter;
+import io.leeway.protocol.time.ClockError;
 import io.leeway.relay.RelayConfig;
 import io.leeway.relay.host.RelayHost;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import org.slf4j.LoggerFactory;
 
 /** Runs many relays on a few threads. Each has its own port and link, as if it were alone. */
@@ -26,11 +24,10 @@ public record RelaysRole(
 
   /** Blocks until the process is ended. */
   public void run() throws IOException, InterruptedException {
-    OptionalLong clockErrorUs = clockError.stream().mapToLong(MICROSECONDS::convert).findAny();
+    ClockError error = clockError.map(ClockError::declared).orElse(ClockError.UNKNOWN);
     try (EventLoops loops = new EventLoops("relays", threads)) {
       for (RelayLayout.Seat seat : seats) {
-        RelayConfig config =
-            new RelayConfig(seat.zone().name(), seat.id(), coordinators, clockErrorUs);
+        RelayConfig config = new RelayConfig(seat.zone().name(), seat.id(), coordinators, error);
         RelayHost.start(config, seat.address(), secrets.ofRelay(seat.zone()), loops, meter);
       }
       LoggerFactory.getLogger(RelaysRole.class).info("Serving agents on {} ports", seats.size());

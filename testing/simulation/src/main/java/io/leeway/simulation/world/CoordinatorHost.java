@@ -36,7 +36,7 @@ public final class CoordinatorHost extends Host {
 
   @Override
   public OptionalLong declaredClockErrorUs() {
-    return OptionalLong.of(config.clockErrorUs());
+    return config.clockError().boundUs();
   }
 
   /** The coordinator in its latest life, to look at. Use {@link #request} to have it act. */

@@ -33,7 +33,7 @@ public final class RelayHost extends Host {
 
   @Override
   public OptionalLong declaredClockErrorUs() {
-    return config.clockErrorUs();
+    return config.clockError().boundUs();
   }
 
   @Override

@@ -36,7 +36,7 @@ public final class SourceHost extends Host {
 
   @Override
   public OptionalLong declaredClockErrorUs() {
-    return config.clockErrorUs();
+    return config.clockError().boundUs();
   }
 
   /** The agent in its latest life. */

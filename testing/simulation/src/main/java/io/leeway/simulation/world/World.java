@@ -4,6 +4,7 @@ import io.leeway.agent.SourceConfig;
 import io.leeway.coordinator.CoordinatorConfig;
 import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.coordinator.answer.AnswerListener;
+import io.leeway.protocol.time.ClockError;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.relay.RelayConfig;
 import java.util.ArrayList;
@@ -76,7 +77,7 @@ public final class World {
             id,
             id + ":" + COORDINATOR_PORT,
             id + ":" + HTTP_PORT,
-            clockErrorUs,
+            new ClockError.Declared(clockErrorUs),
             spreadUs,
             allocator,
             COORDINATOR_HEAP_BYTES);
@@ -89,7 +90,7 @@ public final class World {
   public RelayHost addRelay(String zone, OptionalLong clockErrorUs) {
     String id = zone + "-relay" + (relaysOf(zone).size() + 1);
     List<String> addresses = coordinators.stream().map(host -> host.config().address()).toList();
-    RelayHost host = new RelayHost(this, new RelayConfig(zone, id, addresses, clockErrorUs));
+    RelayHost host = new RelayHost(this, new RelayConfig(zone, id, addresses, () -> clockErrorUs));
     relays.add(host);
     return host;
   }
