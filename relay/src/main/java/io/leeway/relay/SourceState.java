@@ -27,7 +27,7 @@ final class SourceState {
   record Incarnation(
       long id, Member member, long fingerprint, List<String> gauges, List<Trend> trends) {
     static Incarnation of(Hello hello) {
-      Member member = new Member(hello.source(), hello.labels());
+      Member member = new Member(hello.source(), hello.labels(), hello.limits());
       List<Trend> trends = Stream.generate(Trend::new).limit(hello.gauges().size()).toList();
       List<String> gauges = hello.gauges().stream().map(String::intern).toList();
       return new Incarnation(hello.incarnation(), member, member.fingerprint(), gauges, trends);

@@ -297,6 +297,12 @@ public final class Source implements StateMachine {
 
   private Hello hello() {
     return new Hello(
-        id(), incarnation, clock.monotonicUs(), leaving, config.labels(), config.gauges());
+        id(),
+        incarnation,
+        clock.monotonicUs(),
+        leaving,
+        config.labels(),
+        config.gauges(),
+        config.limits());
   }
 }

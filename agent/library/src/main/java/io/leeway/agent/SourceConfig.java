@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.Hello;
+import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.seal.KeyRing;
 import io.leeway.protocol.seal.SecretFile;
 import io.leeway.protocol.time.ClockError;
@@ -13,7 +14,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -35,6 +38,7 @@ public record SourceConfig(
     SortedMap<String, String> labels,
     List<InetSocketAddress> relays,
     List<String> gauges,
+    Limits limits,
     ClockError clockError,
     long maxAgeUs,
     int historySlots,
@@ -51,13 +55,19 @@ public record SourceConfig(
     if (Set.copyOf(gauges).size() < gauges.size()) {
       throw new IllegalArgumentException("a gauge is named twice in " + gauges);
     }
+    if (!gauges.containsAll(limits.byMetric().keySet())) {
+      throw new IllegalArgumentException(
+          "limits are given for " + limits.byMetric().keySet() + ", but the gauges are " + gauges);
+    }
     if (maxAgeUs <= 0 || historySlots < 4) {
       throw new IllegalArgumentException("the maximum age must be over 0, and the slots 4 or more");
     }
-    Hello largest = new Hello(id, 0, Long.MIN_VALUE, false, labels, gauges);
+    Hello largest = new Hello(id, 0, Long.MIN_VALUE, false, labels, gauges, limits);
     if (Datagram.WIRE.encode(largest).length > Datagram.MAX_BYTES) {
       throw new IllegalArgumentException(
-          "the id, labels and gauge names must fit " + Datagram.MAX_BYTES + " bytes: shorten them");
+          "the id, labels, limits and gauge names must fit "
+              + Datagram.MAX_BYTES
+              + " bytes: shorten them");
     }
   }
 
@@ -85,6 +95,7 @@ public record SourceConfig(
     private final SortedMap<String, String> labels = new TreeMap<>();
     private final List<InetSocketAddress> relays = new ArrayList<>();
     private final List<String> gauges = new ArrayList<>();
+    private final Map<String, Double> limits = new HashMap<>();
     private ClockError clockError = ClockError.UNKNOWN;
     private long maxAgeUs = Long.MAX_VALUE;
     private int historySlots = 1024;
@@ -108,6 +119,15 @@ public record SourceConfig(
     /** Adds gauges, each named as its metric is declared in the cluster. */
     public Builder gauges(String... names) {
       gauges.addAll(List.of(names));
+      return this;
+    }
+
+    /**
+     * Declares the most that a gauge can ever be on this server, such as the speed of its network
+     * card. While the server is missing, answers allow for this and not for the metric's maximum.
+     */
+    public Builder limit(String gauge, double max) {
+      limits.put(gauge, max);
       return this;
     }
 
@@ -158,7 +178,16 @@ public record SourceConfig(
 
     public SourceConfig build() {
       return new SourceConfig(
-          id, labels, relays, gauges, clockError, maxAgeUs, historySlots, keys, insecureNetwork);
+          id,
+          labels,
+          relays,
+          gauges,
+          Limits.of(limits),
+          clockError,
+          maxAgeUs,
+          historySlots,
+          keys,
+          insecureNetwork);
     }
   }
 }

@@ -14,6 +14,7 @@ import io.leeway.security.Credentials;
 import io.leeway.security.Role;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -86,9 +87,15 @@ public final class AgentCommand implements Callable<Integer> {
   }
 
   private void describe(DaemonConfig config) {
-    Table table = new Table("METRIC", "INPUT");
+    Table table = new Table("METRIC", "INPUT", "LIMIT");
     for (Input input : config.inputs()) {
-      input.metrics().forEach(metric -> table.row(metric, input.name()));
+      for (String metric : input.metrics()) {
+        Double limit = config.source().limits().byMetric().get(metric);
+        table.row(
+            metric,
+            input.name(),
+            limit == null ? "-" : BigDecimal.valueOf(limit).stripTrailingZeros().toPlainString());
+      }
     }
     PrintWriter out = spec.commandLine().getOut();
     out.printf(

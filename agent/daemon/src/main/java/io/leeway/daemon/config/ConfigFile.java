@@ -27,6 +27,7 @@ import java.util.function.UnaryOperator;
 /** Reads the daemon's config. Every mistake in it is an {@link IllegalArgumentException}. */
 public final class ConfigFile {
   private static final Path PROC = Path.of("/proc");
+  private static final Path SYS = Path.of("/sys");
   private static final String STATSD_ADDRESS = "127.0.0.1:8125";
   private static final Duration STATSD_SILENCE = Duration.ofSeconds(10);
 
@@ -62,6 +63,7 @@ public final class ConfigFile {
         "key_file",
         "allow_insecure_network",
         "labels",
+        "limits",
         "clock_error",
         "retire_on_stop",
         "interval",
@@ -95,6 +97,8 @@ public final class ConfigFile {
     root.map("labels", identity()).forEach(source::label);
     root.optional("clock_error", Notation::clockError).ifPresent(source::clockError);
     inputs.forEach(input -> input.metrics().forEach(source::gauges));
+    inputs.forEach(input -> input.limits().forEach(source::limit));
+    root.numbers("limits").forEach(source::limit);
     return source.maxAge(sampling.maxAge()).build();
   }
 
@@ -119,7 +123,7 @@ public final class ConfigFile {
 
   private static Input host(Section section, Sampling sampling) {
     section.allowOnly("interfaces");
-    return new HostInput(PROC, section.list("interfaces", identity()), sampling);
+    return new HostInput(PROC, SYS, section.list("interfaces", identity()), sampling);
   }
 
   private Input nginx(Section section, Sampling sampling) {

@@ -67,6 +67,25 @@ public final class Section {
     return entries;
   }
 
+  /** The same, for a table of numbers. */
+  Map<String, Double> numbers(String key) {
+    Map<String, Double> entries = new LinkedHashMap<>();
+    section(key)
+        .ifPresent(
+            inner ->
+                inner
+                    .keys()
+                    .forEach(
+                        name ->
+                            entries.put(
+                                name,
+                                inner
+                                    .get(name, Number.class, "a number")
+                                    .orElseThrow()
+                                    .doubleValue())));
+    return entries;
+  }
+
   public Optional<Section> section(String key) {
     return get(key, TomlTable.class, "a table, headed [" + prefix + key + "]")
         .map(inner -> new Section(inner, prefix + key + "."));

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.StringTokenizer;
 
 /** The host's own numbers, from Linux's /proc. */
@@ -32,6 +33,7 @@ public final class HostInput implements Input {
   private static final int ROUTE_MASK_COLUMN = 7;
 
   private final Path proc;
+  private final Path sys;
   private final List<String> namedInterfaces;
   private final Rate busy;
   private final Rate idle;
@@ -39,13 +41,14 @@ public final class HostInput implements Input {
   private final Rate received;
 
   /**
-   * Reads the files under {@code proc}.
+   * Reads the files under {@code proc} and {@code sys}.
    *
    * @param interfaces whose traffic counts. If none, those with a default route: adding up all of
    *     them would count a packet again for each bond, bridge or VLAN that it crosses.
    */
-  public HostInput(Path proc, List<String> interfaces, Sampling sampling) {
+  public HostInput(Path proc, Path sys, List<String> interfaces, Sampling sampling) {
     this.proc = proc;
+    this.sys = sys;
     this.namedInterfaces = List.copyOf(interfaces);
     this.busy = sampling.newRate();
     this.idle = sampling.newRate();
@@ -61,6 +64,27 @@ public final class HostInput implements Input {
   @Override
   public List<String> metrics() {
     return List.of(EGRESS, INGRESS, CONNECTIONS, CPU);
+  }
+
+  /** Traffic is limited by the interfaces' speeds, if each of them has one. */
+  @Override
+  public Map<String, Double> limits() {
+    double totalMbps = 0;
+    try {
+      for (String name : Set.copyOf(interfaces())) {
+        double mbps =
+            Double.parseDouble(
+                Files.readString(sys.resolve("class/net/" + name + "/speed")).strip());
+        if (mbps <= 0) {
+          return Map.of();
+        }
+        totalMbps += mbps;
+      }
+    } catch (IOException | NumberFormatException e) {
+      // The kernel refuses the read for an interface that is down, and for many virtual ones.
+      return Map.of();
+    }
+    return Map.of(EGRESS, totalMbps, INGRESS, totalMbps);
   }
 
   @Override
@@ -86,7 +110,7 @@ public final class HostInput implements Input {
   }
 
   private void readTraffic(Sample sample) throws IOException {
-    List<String> interfaces = namedInterfaces.isEmpty() ? defaultRoutes() : namedInterfaces;
+    List<String> interfaces = interfaces();
     Map<String, Double> sentBytes = new HashMap<>();
     Map<String, Double> receivedBytes = new HashMap<>();
     for (List<String> row : rows("net/dev", "")) {
@@ -100,6 +124,10 @@ public final class HostInput implements Input {
     }
     sample.put(EGRESS, MEGABITS_PER_BYTE * sent.update(sample.atUs(), sentBytes));
     sample.put(INGRESS, MEGABITS_PER_BYTE * received.update(sample.atUs(), receivedBytes));
+  }
+
+  private List<String> interfaces() throws IOException {
+    return namedInterfaces.isEmpty() ? defaultRoutes() : namedInterfaces;
   }
 
   private List<String> defaultRoutes() throws IOException {

@@ -2,13 +2,19 @@ package io.leeway.daemon.input;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 
-/** Something to read numbers from. It touches nothing until opened, and one thread reads it. */
+/** Something to read numbers from. It holds nothing until opened, and one thread reads it. */
 public interface Input extends AutoCloseable {
   /** What to call it in logs. */
   String name();
 
   List<String> metrics();
+
+  /** The most that some of its metrics can ever be, as far as the host can tell now. */
+  default Map<String, Double> limits() {
+    return Map.of();
+  }
 
   /** Takes what it must hold from the start, such as a port. */
   default void open() throws IOException {}

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class HostInputTest {
   @TempDir Path proc;
+  @TempDir Path sys;
 
   @Test
   void countsTrafficOnceThoughItCrossesABondAndItsMember() throws IOException {
@@ -41,7 +43,9 @@ class HostInputTest {
   @Test
   @EnabledOnOs(OS.LINUX)
   void readsTheRealThing() {
-    Reader reader = new Reader(new HostInput(Path.of("/proc"), List.of("lo"), Sampling.DEFAULT));
+    Reader reader =
+        new Reader(
+            new HostInput(Path.of("/proc"), Path.of("/sys"), List.of("lo"), Sampling.DEFAULT));
     reader.next();
     Sample sample = reader.next();
 
@@ -50,8 +54,29 @@ class HostInputTest {
     assertThat(sample.get("connections")).isBetween(0.0, 1e7);
   }
 
+  @Test
+  void trafficIsLimitedByTheSpeedsOfAllItsInterfacesOrNotAtAll() throws IOException {
+    writeSpeed("eth0", 25_000);
+    writeSpeed("eth1", 10_000);
+    writeSpeed("virtual0", -1);
+
+    assertThat(limitsOf("eth0", "eth1"))
+        .isEqualTo(Map.of("egress_mbps", 35_000.0, "ingress_mbps", 35_000.0));
+    assertThat(limitsOf("eth0", "virtual0")).isEmpty();
+    assertThat(limitsOf("eth0", "absent0")).isEmpty();
+  }
+
+  private Map<String, Double> limitsOf(String... interfaces) {
+    return new HostInput(proc, sys, List.of(interfaces), Sampling.DEFAULT).limits();
+  }
+
+  private void writeSpeed(String name, int mbps) throws IOException {
+    Path folder = Files.createDirectories(sys.resolve("class/net/" + name));
+    Files.writeString(folder.resolve("speed"), mbps + "\n");
+  }
+
   private Sample secondSample(List<String> interfaces) throws IOException {
-    Reader reader = new Reader(new HostInput(proc, interfaces, Sampling.DEFAULT));
+    Reader reader = new Reader(new HostInput(proc, sys, interfaces, Sampling.DEFAULT));
     writeProc(100);
     reader.next();
     writeProc(101);

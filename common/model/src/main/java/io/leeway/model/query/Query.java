@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param everyUs the longest wanted between answers, or {@link #EVERY_BEAT}
  */
-public record Query(Expression expression, @Nullable Alert alert, Bound bound, long everyUs) {
+public record Query(
+    Expression expression, @Nullable Alert alert, Bound bound, Tolerance tolerance, long everyUs) {
   public static final long EVERY_BEAT = Long.MAX_VALUE;
 
   /** Throws {@link QuerySyntaxException}, which says where and what was expected. */
@@ -27,14 +28,20 @@ public record Query(Expression expression, @Nullable Alert alert, Bound bound, l
     return expression.aggregate();
   }
 
-  /** Whether an answer to one is an answer to the other, though perhaps not a bounded one. */
+  /**
+   * Whether an answer to one is an answer to the other, though perhaps not a bounded one. An
+   * alert's tolerance is part of what it asks, since it decides when the alert fires.
+   */
   public boolean asksTheSameAs(Query other) {
-    return expression.equals(other.expression) && Objects.equals(alert, other.alert);
+    return expression.equals(other.expression)
+        && Objects.equals(alert, other.alert)
+        && (alert == null || tolerance.equals(other.tolerance));
   }
 
   @Override
   public String toString() {
     String every = everyUs == EVERY_BEAT ? "" : " every " + everyUs / 1_000 + "ms";
-    return expression + (alert == null ? "" : " " + alert) + " " + bound + every;
+    String tolerate = tolerance.isNone() ? "" : " " + tolerance;
+    return expression + (alert == null ? "" : " " + alert) + " " + bound + tolerate + every;
   }
 }

@@ -11,10 +11,11 @@ import org.jspecify.annotations.Nullable;
  * Reads a query by recursive descent. Only an alert may leave out its bound.
  *
  * <pre>
- * query  = expression [threshold ["for" time]] [bound] ["every" time]
- * bound  = ("within" | "width") amount ["or" amount]
- * amount = number ["%"]
- * time   = number ("ms" | "s" | "m" | "h")
+ * query     = expression [threshold ["for" time]] [bound] [tolerance] ["every" time]
+ * bound     = ("within" | "width") amount ["or" amount]
+ * tolerance = "tolerate" amount ["or" amount] ["missing"]
+ * amount    = number ["%"]
+ * time      = number ("ms" | "s" | "m" | "h")
  * </pre>
  */
 final class QueryParser {
@@ -51,11 +52,12 @@ final class QueryParser {
     Expression expression = expressions.expression();
     Alert alert = alert(expression);
     Bound bound = bound(expression, alert);
+    Tolerance tolerance = cursor.takeWord("tolerate") ? tolerance() : Tolerance.NONE;
     long everyUs = cursor.takeWord("every") ? timeUs() : Query.EVERY_BEAT;
     if (!cursor.atEnd()) {
       throw cursor.expected("the end of the query");
     }
-    return new Query(expression, alert, bound, everyUs);
+    return new Query(expression, alert, bound, tolerance, everyUs);
   }
 
   Selector loneSelector() {
@@ -109,6 +111,34 @@ final class QueryParser {
       }
     } while (cursor.takeWord("or"));
     return new Bound(absolute, relative);
+  }
+
+  private Tolerance tolerance() {
+    int count = 0;
+    BigDecimal percent = BigDecimal.ZERO;
+    do {
+      int column = cursor.column();
+      BigDecimal amount = cursor.number("how many members may be missing, such as 5 or 1%");
+      if (cursor.takeSymbol("%")) {
+        if (!isBetween(amount, 0, 100)) {
+          throw new QuerySyntaxException(column, "a share of the members must be from 0% to 100%");
+        }
+        percent = percent.max(amount);
+      } else {
+        if (!isBetween(amount, 0, Integer.MAX_VALUE) || amount.stripTrailingZeros().scale() > 0) {
+          throw new QuerySyntaxException(
+              column, "give a whole number of members, or a share such as 1%");
+        }
+        count = Math.max(count, amount.intValueExact());
+      }
+    } while (cursor.takeWord("or"));
+    cursor.takeWord("missing");
+    return new Tolerance(count, percent);
+  }
+
+  private static boolean isBetween(BigDecimal amount, int least, int most) {
+    return amount.compareTo(BigDecimal.valueOf(least)) >= 0
+        && amount.compareTo(BigDecimal.valueOf(most)) <= 0;
   }
 
   private long timeUs() {

@@ -1,6 +1,10 @@
 package io.leeway.model.roster;
 
+import io.leeway.model.metric.Interval;
+import io.leeway.model.metric.Metric;
+import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.datagram.Names;
+import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.Collections;
@@ -9,7 +13,8 @@ import java.util.TreeMap;
 import java.util.zip.CRC32C;
 
 /** An enrolled source. */
-public record Member(String id, SortedMap<String, String> labels) {
+public record Member(String id, SortedMap<String, String> labels, Limits limits) {
+
   /** Selectors can use this as a label whose value is the source's id. */
   static final String ID_LABEL = "id";
 
@@ -21,11 +26,21 @@ public record Member(String id, SortedMap<String, String> labels) {
     labels = Collections.unmodifiableSortedMap(shared);
   }
 
+  public Member(String id, SortedMap<String, String> labels) {
+    this(id, labels, Limits.NONE);
+  }
+
+  /** What is assumed of its value while it is missing: the metric's range, up to its own limit. */
+  public Interval assumedRange(Metric metric) {
+    double max = limits.byMetric().getOrDefault(metric.name(), metric.max());
+    return metric.ticks(Math.min(metric.min(), max), max);
+  }
+
   public String label(String name) {
     return name.equals(ID_LABEL) ? id : labels.getOrDefault(name, "");
   }
 
-  /** Lets a relay notice that an agent's labels are not the enrolled ones, without holding them. */
+  /** Lets a relay notice that an agent is not as it was enrolled, without holding the roster. */
   public long fingerprint() {
     WireWriter out = new WireWriter();
     write(out);
@@ -35,10 +50,11 @@ public record Member(String id, SortedMap<String, String> labels) {
   }
 
   public void write(WireWriter out) {
-    out.text(id).labels(labels);
+    limits.write(out.text(id).labels(labels));
   }
 
   public static Member read(WireReader in) {
-    return new Member(in.text(), in.labels());
+    return new Member(
+        in.text(), in.labels(), in.version() >= Versions.BASELINE ? Limits.read(in) : Limits.NONE);
   }
 }

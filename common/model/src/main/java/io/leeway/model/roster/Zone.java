@@ -1,5 +1,7 @@
 package io.leeway.model.roster;
 
+import io.leeway.model.metric.Interval;
+import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Selector;
 import io.leeway.model.roster.MemberSet.Slice;
@@ -45,6 +47,8 @@ public final class Zone {
   /** Who passes the latest regular expressions, oldest first. */
   private final Map<Matcher, BitSet> byPattern = new LinkedHashMap<>();
 
+  private final Map<Metric, List<Interval>> assumedRanges = new WeakHashMap<>();
+
   private @Nullable Set<String> labelNames;
 
   Zone(int number, String name, long version, Collection<Member> members) {
@@ -74,6 +78,21 @@ public final class Zone {
 
   public int size() {
     return members.size();
+  }
+
+  /** Each member's {@link Member#assumedRange}, by position. */
+  public List<Interval> assumedRanges(Metric metric) {
+    return assumedRanges.computeIfAbsent(metric, this::findAssumedRanges);
+  }
+
+  /** Members with the same limit share one interval. */
+  private List<Interval> findAssumedRanges(Metric metric) {
+    Map<Interval, Interval> distinct = new HashMap<>();
+    List<Interval> ranges =
+        members.stream()
+            .map(member -> distinct.computeIfAbsent(member.assumedRange(metric), range -> range))
+            .toList();
+    return distinct.size() == 1 ? Collections.nCopies(size(), ranges.get(0)) : ranges;
   }
 
   /** Negative if the source is not here. */

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class QueryTest {
   private static final List<String> WHOLE =
       List.of(
-          "quantile ( 0.99 , m { a = 'x' , b =~ 'y' } ) by ( a , b ) within 5 % or 1 every 1 s",
+          "quantile ( 0.99 , m { a = 'x' , b =~ 'y' } ) by ( a , b ) within 5 % or 1 tolerate 1 % or 2 missing every 1 s",
           "sum by ( a ) ( m ) / sum by ( a ) ( n ) >= 0.5 for 10 s width 2",
           "count ( m < 7 ) > 3",
           "bottomk ( 3 , m ) within 1");
@@ -41,6 +41,9 @@ class QueryTest {
       min(m) < -20                             | min(m) < -20 within 5% or 1
       max(m) > 0 for 2m                        | max(m) > 0 for 120s within 5%
       count(m > 5) > 2 for 1.5s within 1       | count(m > 5) > 2 for 1500ms within 1
+          sum(m) within 1 tolerate 3 every 1s      | sum(m) within 1 tolerate 3 missing every 1000ms
+          max(m) > 0 tolerate 2 or 0.50% missing   | max(m) > 0 within 5% tolerate 0.5% or 2 missing
+          sum(m) within 1 tolerate 0               | sum(m) within 1
       """)
   void hasOneCanonicalSpelling(String text, String canonical) {
     assertThat(Query.parse(text)).hasToString(canonical).isEqualTo(Query.parse(canonical));
@@ -69,6 +72,9 @@ class QueryTest {
       max(m) > 5 for 2h               | 16 | between 200ms and an hour
       max(m) within 1 > 5             | 17 | expected the end of the query
       sum(m) within 1e64              | 1  | too long
+          sum(m) within 1 tolerate 1.5    | 26 | a whole number of members
+          sum(m) within 1 tolerate -1     | 26 | a whole number of members
+          sum(m) within 1 tolerate 101%   | 26 | from 0% to 100%
       """)
   void aMistakeIsPointedAt(String text, int column, String advice) {
     assertThatThrownBy(() -> Query.parse(text))

@@ -18,8 +18,19 @@ public record Hello(
     long sentAtUs,
     boolean leaving,
     SortedMap<String, String> labels,
-    List<String> gauges)
+    List<String> gauges,
+    Limits limits)
     implements Datagram {
+  /** Of a source that declares no limits. */
+  public Hello(
+      String source,
+      long incarnation,
+      long sentAtUs,
+      boolean leaving,
+      SortedMap<String, String> labels,
+      List<String> gauges) {
+    this(source, incarnation, sentAtUs, leaving, labels, gauges, Limits.NONE);
+  }
 
   public Hello {
     Names.checkSource(source, labels);
@@ -33,9 +44,11 @@ public record Hello(
   public void write(WireWriter out) {
     out.text(source).fixed64(incarnation).signed(sentAtUs).flag(leaving);
     out.labels(labels).texts(gauges);
+    limits.write(out);
   }
 
   static Hello read(WireReader in) {
-    return new Hello(in.text(), in.fixed64(), in.signed(), in.flag(), in.labels(), in.texts());
+    return new Hello(
+        in.text(), in.fixed64(), in.signed(), in.flag(), in.labels(), in.texts(), Limits.read(in));
   }
 }

@@ -77,7 +77,10 @@ final class Recovery {
     Zone zone = stage.catalog().rosters().zoneOf(server.id());
     Member enrolled = zone == null ? null : zone.members().get(zone.positionOf(server.id()));
     Member wanted =
-        server.isStaying() ? new Member(server.id(), server.host().config().labels()) : null;
+        server.isStaying()
+            ? new Member(
+                server.id(), server.host().config().labels(), server.host().config().limits())
+            : null;
     return Objects.equals(enrolled, wanted)
         ? Stream.empty()
         : Stream.of("the roster has " + enrolled + " in place of " + wanted);

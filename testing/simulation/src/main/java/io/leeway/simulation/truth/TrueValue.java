@@ -55,7 +55,11 @@ public final class TrueValue {
   /** What a query asks of one of its groups. */
   public static Query ofGroup(Query query, Map<String, String> labels) {
     return new Query(
-        query.expression().ofGroup(labels), query.alert(), query.bound(), query.everyUs());
+        query.expression().ofGroup(labels),
+        query.alert(),
+        query.bound(),
+        query.tolerance(),
+        query.everyUs());
   }
 
   /**

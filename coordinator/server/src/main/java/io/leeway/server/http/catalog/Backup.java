@@ -1,5 +1,10 @@
 package io.leeway.server.http.catalog;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.StandingQuery;
@@ -7,9 +12,13 @@ import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.datagram.Limits;
 import io.leeway.server.http.catalog.CatalogEndpoints.SettingsJson;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -34,7 +43,44 @@ record Backup(
   private static final int SOURCES_PER_COMMAND = 100;
   private static final int QUERIES_PER_COMMAND = 10;
 
-  record SavedZone(String name, List<Member> sources) {}
+  record SavedZone(String name, List<SavedSource> sources) {
+    static SavedZone of(Zone zone) {
+      return new SavedZone(zone.name(), zone.members().stream().map(SavedSource::new).toList());
+    }
+
+    List<Member> members() {
+      return sources.stream().map(SavedSource::member).toList();
+    }
+  }
+
+  /** Not a record, since every field of a record must be in the JSON and the limits need not. */
+  static final class SavedSource {
+    @JsonProperty final String id;
+    @JsonProperty final SortedMap<String, String> labels;
+
+    @JsonProperty
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    @JsonSetter(nulls = Nulls.FAIL)
+    Map<String, Double> limits = Map.of();
+
+    @JsonCreator
+    SavedSource(
+        @JsonProperty("id") String id, @JsonProperty("labels") SortedMap<String, String> labels) {
+      Member checked = new Member(id, labels);
+      this.id = checked.id();
+      this.labels = checked.labels();
+    }
+
+    SavedSource(Member member) {
+      this.id = member.id();
+      this.labels = member.labels();
+      this.limits = member.limits().byMetric();
+    }
+
+    Member member() {
+      return new Member(id, labels, Limits.of(limits));
+    }
+  }
 
   record SavedQuery(String id, String query, long revision, String owner) {
     static SavedQuery of(StandingQuery standing) {
@@ -70,7 +116,7 @@ record Backup(
             revision,
             settings,
             roster.metrics(),
-            roster.zones().stream().map(z -> new SavedZone(z.name(), z.members())).toList(),
+            roster.zones().stream().map(SavedZone::of).toList(),
             queries.stream().map(SavedQuery::of).toList());
   }
 
@@ -80,7 +126,7 @@ record Backup(
     commands.add(new Command.Configure(settings.toSettings()));
     metrics.forEach(metric -> commands.add(new Command.DeclareMetric(metric)));
     for (SavedZone zone : zones) {
-      inBatches(zone.sources(), SOURCES_PER_COMMAND, some -> new Command.Enrol(zone.name(), some))
+      inBatches(zone.members(), SOURCES_PER_COMMAND, some -> new Command.Enrol(zone.name(), some))
           .forEach(commands::add);
     }
     List<StandingQuery> standing = queries.stream().map(SavedQuery::standing).toList();
