@@ -4,8 +4,9 @@ With `./leeway up` running, from clients/python:
 
     python3 -m examples.overflow_controller 'sum(egress_mbps)' --capacity 1000000
 
-It shows the two habits of a safe controller: act only on a bounded answer, and only when the whole
-interval is on one side of the threshold.
+It shows the two habits of a safe controller: act only on an answer's `usable` interval, and only
+when the whole of that is on one side of the threshold. Its query tolerates a few missing servers, so
+it keeps working on an ordinary day, and holds still when a whole site is cut off.
 """
 
 from __future__ import annotations
@@ -18,10 +19,11 @@ from leeway import Answer, Client, Deleted, LeewayError
 QUERY_ID = "overflow-controller"
 START_AT = 0.9
 STOP_AT = 0.8
+TOLERANCE = "tolerate 0.1% or 2 missing"
 
 
 def should_overflow(answer: Answer, capacity: float, overflowing: bool) -> bool:
-    egress = answer.bounded
+    egress = answer.usable
     if egress is None:
         return overflowing
     if egress.lo > START_AT * capacity:
@@ -32,7 +34,7 @@ def should_overflow(answer: Answer, capacity: float, overflowing: bool) -> bool:
 
 
 def control(client: Client, egress: str, capacity: float) -> None:
-    client.put_query(QUERY_ID, f"{egress} within 1%")
+    client.put_query(QUERY_ID, f"{egress} within 1% {TOLERANCE}")
     overflowing = False
     with client.watch([QUERY_ID]) as watch:
         for event in watch:
@@ -45,9 +47,11 @@ def control(client: Client, egress: str, capacity: float) -> None:
 
 
 def describe(answer: Answer) -> str:
-    if answer.bounded is None:
+    egress = answer.usable
+    if egress is None:
         return f"holding, as the answer is {answer.status} ({answer.reason})"
-    return f"egress is between {answer.bounded.lo} and {answer.bounded.hi}"
+    without = f", without {answer.missing} missing" if answer.act_on == "reported" else ""
+    return f"egress is between {egress.lo} and {egress.hi}{without}"
 
 
 def main() -> None:

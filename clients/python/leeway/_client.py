@@ -11,7 +11,7 @@ from urllib.parse import quote
 
 from ._coordinators import FAILURES, Coordinators
 from ._latest import Held, LatestAnswers, ServerTime, local_s
-from ._model import Answer, Json, Query, Unavailable
+from ._model import Answer, Json, MissingMember, Query, Unavailable
 from ._watch import Watch
 
 # A paused coordinator accepts a connection and says nothing, so each attempt has its own limit. It
@@ -72,12 +72,22 @@ class Client:
         body, _ = self._request("POST", "/v1/explain", {"query": query})
         return body
 
-    def answer(self, id: str, *, fresh: bool = False) -> Answer:
-        """The latest answer or, if `fresh`, one for now, at a message from each member."""
-        path = _path_of(id) + "/answer" + ("?fresh=true" if fresh else "")
+    def answer(self, id: str, *, fresh: bool = False, stale: bool = False) -> Answer:
+        """The latest answer or, if `fresh`, one for now, at a message from each member.
+
+        With `stale`, a coordinator that has lost the catalog gives what it last knew. That is for
+        operators: such an answer is never bounded or usable.
+        """
+        options = [f"{name}=true" for name, on in (("fresh", fresh), ("stale", stale)) if on]
+        path = _path_of(id) + "/answer" + ("?" + "&".join(options) if options else "")
         body, server_time = self._request("GET", path)
         self._latest.admit(Held.of(Answer.from_json(body), server_time))
         return self._latest.current(id).answer
+
+    def list_missing(self, id: str) -> list[MissingMember]:
+        """All who are missing from the query's latest answer, which itself names only 100."""
+        body, _ = self._request("GET", _path_of(id) + "/missing")
+        return [MissingMember.from_json(source) for source in body["sources"]]
 
     def watch(self, ids: Iterable[str] | None = None) -> Watch:
         """Watches these queries, which need not exist yet, or by default every query."""

@@ -8,7 +8,7 @@ import threading
 import time
 from dataclasses import dataclass
 
-from ._model import Answer
+from ._model import Answer, Estimate
 
 _DRIFT = 200e-6
 _RANK = {"unavailable": 0, "widened": 1, "bounded": 2}
@@ -85,5 +85,16 @@ def _age(held: Held) -> tuple[int, int, int, int, float]:
 
 def _unknowns(answer: Answer) -> int:
     """How much it leaves open. A later answer for the same instant may settle some of it."""
-    parts = (answer, *answer.groups)
-    return answer.missing + sum((p.status != "bounded") + (p.alert == "unknown") for p in parts)
+    return answer.missing + sum(map(_unknowns_of_one, (answer, *answer.groups)))
+
+
+def _unknowns_of_one(part: Estimate) -> int:
+    return sum(
+        (
+            part.status != "bounded",
+            not part.within_bound,
+            part.act_on is None,
+            part.alert == "unknown",
+            part.reason == "catalog_unconfirmed",
+        )
+    )

@@ -8,6 +8,7 @@ from typing import Any, Literal, NamedTuple
 Json = dict[str, Any]
 Status = Literal["bounded", "widened", "unavailable"]
 Alert = Literal["firing", "clear", "unknown"]
+Basis = Literal["all", "reported"]
 
 
 class Interval(NamedTuple):
@@ -45,8 +46,7 @@ class Ranked:
 
     @staticmethod
     def from_json(body: Json) -> Ranked:
-        interval = Interval(body["lo"], body["hi"])
-        return Ranked(body["source"], interval, body["best_rank"], body["worst_rank"])
+        return Ranked(body["source"], _ends_in(body), body["best_rank"], body["worst_rank"])
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -54,13 +54,16 @@ class Estimate:
     """What is known of one value: a whole answer's, or that of one group in it.
 
     The true value lies in `interval`, which an unavailable one lacks. When members are missing,
-    `missing_sources` names up to ten and `reported` covers the rest. An `alert` that is firing or
-    clear is certain, whatever the status.
+    `missing_sources` names up to 100 and `reported` covers the rest, and `within_bound` says whether
+    `interval` still meets the bound. An `alert` that is firing or clear is certain, over the members
+    that `alert_on` says.
     """
 
     status: Status
     interval: Interval | None = None
     allowed_width: float | None = None
+    within_bound: bool = False
+    act_on: Basis | None = None
     members: int = 0
     missing: int = 0
     reason: str | None = None
@@ -69,11 +72,23 @@ class Estimate:
     peak: float | None = None
     ranking: tuple[Ranked, ...] = ()
     alert: Alert | None = None
+    alert_on: Basis | None = None
 
     @property
     def bounded(self) -> Interval | None:
-        """The interval, but only if it is bounded: what a controller should act on."""
+        """The interval, but only if it is bounded."""
         return self.interval if self.status == "bounded" else None
+
+    @property
+    def usable(self) -> Interval | None:
+        """The one check that a controller needs: the interval to act on, or None if it must not.
+
+        It meets the bound, and lacks no more members than the query tolerates. `act_on` says whether
+        it covers all the members or those that reported. Without a tolerance, this is `bounded`.
+        """
+        if self.act_on is None:
+            return self.bounded
+        return self.interval if self.act_on == "all" else self.reported
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -104,10 +119,13 @@ class Answer(Estimate):
             reason="expired",
             interval=None,
             allowed_width=None,
+            within_bound=False,
+            act_on=None,
             reported=None,
             peak=None,
             ranking=(),
             alert=self.alert and "unknown",
+            alert_on=None,
             groups=(),
         )
 
@@ -129,6 +147,8 @@ def _estimate_in(body: Json) -> Json:
         "status": body["status"],
         "interval": _interval_in(body),
         "allowed_width": body.get("allowed_width"),
+        "within_bound": body.get("within_bound", False),
+        "act_on": body.get("act_on"),
         "members": body.get("members", 0),
         "missing": body.get("missing", 0),
         "reason": body.get("reason"),
@@ -137,11 +157,34 @@ def _estimate_in(body: Json) -> Json:
         "peak": body.get("peak"),
         "ranking": tuple(map(Ranked.from_json, body.get("ranking", ()))),
         "alert": body.get("alert"),
+        "alert_on": body.get("alert_on"),
     }
 
 
 def _interval_in(body: Json) -> Interval | None:
-    return Interval(body["lo"], body["hi"]) if "lo" in body and "hi" in body else None
+    return _ends_in(body) if "lo" in body and "hi" in body else None
+
+
+def _ends_in(body: Json) -> Interval:
+    """An open end arrives as the string "Infinity" or "-Infinity"."""
+    return Interval(float(body["lo"]), float(body["hi"]))
+
+
+@dataclass(frozen=True)
+class MissingMember:
+    """A member that an answer lacks, why, and where the answer takes its value to be."""
+
+    id: str
+    zone: str
+    metric: str
+    reason: str
+    assumed: Interval
+
+    @staticmethod
+    def from_json(body: Json) -> MissingMember:
+        return MissingMember(
+            body["id"], body["zone"], body["metric"], body["reason"], _ends_in(body)
+        )
 
 
 @dataclass(frozen=True)

@@ -22,3 +22,12 @@ class OverflowControllerTest(unittest.TestCase):
     def test_holds_on_an_answer_that_is_not_bounded(self) -> None:
         self.assertEqual(decisions("widened", 95, 99), [False, True])
         self.assertEqual(decisions("widened", 1, 9), [False, True])
+
+    def test_acts_on_those_that_reported_only_while_the_rest_are_tolerated(self) -> None:
+        body = {"query": "e", "revision": 1, "status": "widened", "lo": 70, "hi": 200}
+        body["reported"] = {"lo": 70, "hi": 71}
+        tolerated = Answer.from_json(body | {"act_on": "reported"})
+
+        self.assertFalse(should_overflow(tolerated, 100, overflowing=True))
+        self.assertTrue(should_overflow(tolerated.expired(), 100, overflowing=True))
+        self.assertTrue(should_overflow(Answer.from_json(body), 100, overflowing=True))

@@ -2,7 +2,9 @@ package io.leeway.cli.client;
 
 import io.leeway.cli.Table;
 import io.leeway.client.Answer;
+import io.leeway.client.Basis;
 import io.leeway.client.Group;
+import io.leeway.client.Interval;
 import io.leeway.client.Notice;
 import io.leeway.client.Ranked;
 import io.leeway.client.Result;
@@ -27,6 +29,9 @@ final class AnswerText {
   /** A spike or an exact value is shown to this many digits, or to the unit if that takes more. */
   private static final int VALUE_DIGITS = 7;
 
+  /** A line names this many missing members. {@code leeway query missing} lists them all. */
+  private static final int NAMES_SHOWN = 10;
+
   private static final DateTimeFormatter TIME_OF_DAY =
       DateTimeFormatter.ofPattern("HH:mm:ss.SSS").withZone(ZoneId.systemDefault());
 
@@ -36,6 +41,10 @@ final class AnswerText {
     Double lo = answer.lo();
     Double hi = answer.hi();
     return lo == null || hi == null ? "-" : interval(lo, hi);
+  }
+
+  static String interval(Interval interval) {
+    return interval(interval.lo(), interval.hi());
   }
 
   /** Rounds outwards, so the printed interval still holds the true value. */
@@ -73,13 +82,31 @@ final class AnswerText {
     return answer.missing() == 0 ? reason : reason + " (missing " + missing(answer) + ")";
   }
 
+  /** What a widened answer is still good for; empty if there is nothing to say. */
+  static String use(Result answer) {
+    Interval reported = answer.reported();
+    if (answer.status() != Answer.Status.WIDENED) {
+      return "";
+    } else if (answer.actOn() == Basis.ALL) {
+      return "usable";
+    } else if (answer.actOn() == Basis.REPORTED) {
+      return words("usable over the rest", reported == null ? "" : interval(reported));
+    }
+    return words(
+        answer.withinBound() ? "within the bound" : "",
+        reported == null ? "" : "reported " + interval(reported));
+  }
+
   static String missing(Result answer) {
     String count = answer.missing() + " of " + answer.members();
     if (answer.missingSources().isEmpty()) {
       return count;
     }
-    String more = answer.missing() > answer.missingSources().size() ? ", ..." : "";
-    return count + ": " + String.join(", ", answer.missingSources()) + more;
+    List<String> names = answer.missingSources().stream().limit(NAMES_SHOWN).toList();
+    return count
+        + ": "
+        + String.join(", ", names)
+        + (answer.missing() > names.size() ? ", ..." : "");
   }
 
   static String spike(Notice notice) {
@@ -93,7 +120,7 @@ final class AnswerText {
 
   /** An alert's state, the interval and any caveat, on one line. */
   static String headline(Answer answer) {
-    return Stream.of(alert(answer), value(answer), caveat(answer))
+    return Stream.of(alert(answer), value(answer), use(answer), caveat(answer))
         .filter(part -> !part.isEmpty())
         .collect(Collectors.joining("  "));
   }
@@ -106,7 +133,7 @@ final class AnswerText {
 
     for (Group group : answer.groups()) {
       String labels = labels(group.labels());
-      String remark = words(alert(group), caveat(group));
+      String remark = words(alert(group), use(group), caveat(group));
       groups.row(labels, group.status(), interval(group), group.members(), remark);
       addRanking(ranking, group, labels);
     }
@@ -137,8 +164,9 @@ final class AnswerText {
     return bounded + " of " + answer.groups().size() + " groups bounded";
   }
 
-  private static String alert(Result estimate) {
-    return Objects.toString(estimate.alert(), "");
+  static String alert(Result result) {
+    String state = Objects.toString(result.alert(), "");
+    return result.alertOn() == Basis.REPORTED ? state + " (over the rest)" : state;
   }
 
   private static String labels(Map<String, String> labels) {
@@ -148,7 +176,7 @@ final class AnswerText {
   }
 
   private static String words(String... parts) {
-    return String.join(" ", parts).strip();
+    return Stream.of(parts).filter(part -> !part.isEmpty()).collect(Collectors.joining(" "));
   }
 
   /** To three significant digits. */

@@ -1,13 +1,17 @@
 package io.leeway.cli.client;
 
+import io.leeway.cli.CommandFailure;
 import io.leeway.cli.Exit;
 import io.leeway.cli.Table;
 import io.leeway.client.Answer;
 import io.leeway.client.Interval;
 import io.leeway.client.LeewayClient;
+import io.leeway.client.MissingMembers;
 import io.leeway.client.Query;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +34,8 @@ public final class QueryCommand {
         "  within 0.5       plus or minus 0.5",
         "  width 0.5        0.5 from end to end",
         "  within 1%% or 5   whichever is looser",
+        "%nAnd then, if the answer is of use without some members, how many:",
+        "  tolerate 5 missing, or tolerate 0.1%% missing",
         "%nExamples:",
         "  leeway query add eu-egress 'sum(egress_mbps{region=\"eu-west\"}) within 1%%'",
         "  leeway query add worst 'max(error_rate{pool=~\"p1|p2\"}) within 0.5'",
@@ -71,7 +77,8 @@ public final class QueryCommand {
   }
 
   @Command(
-      description = "Show a query's latest answer. Exits with 6 unless it is bounded.",
+      description =
+          "Show a query's latest answer. Exits with 6 unless it is bounded, or usable within its tolerance.",
       footer = {"%nExample:", "  leeway query get eu-egress --json | jq .hi"})
   int get(
       @Parameters(paramLabel = "ID", description = "The query's id.") String id,
@@ -80,11 +87,38 @@ public final class QueryCommand {
               description =
                   "Ask the sources now, at a message from each, and do not take the last beat's answer.")
           boolean fresh,
+      @Option(
+              names = "--stale",
+              description =
+                  "Accept what a coordinator last knew, even if it cannot reach the catalog.")
+          boolean stale,
       @Mixin ClientOptions options) {
+    if (fresh && stale) {
+      throw new CommandFailure(Exit.BAD_INPUT, "give --fresh or --stale, and not both");
+    }
     LeewayClient client = options.client();
-    Answer answer = fresh ? client.freshAnswer(id) : client.answer(id);
+    Function<String, Answer> latest = stale ? client::staleAnswer : client::answer;
+    Answer answer = fresh ? client.freshAnswer(id) : latest.apply(id);
     options.print(answer, () -> describe(answer));
-    return (answer.status() == Answer.Status.BOUNDED ? Exit.OK : Exit.NOT_BOUNDED).code();
+    boolean usable = answer.status() == Answer.Status.BOUNDED || answer.actOn() != null;
+    return (usable ? Exit.OK : Exit.NOT_BOUNDED).code();
+  }
+
+  @Command(description = "List every member that is missing from a query's latest answer.")
+  void missing(
+      @Parameters(paramLabel = "ID", description = "The query's id.") String id,
+      @Mixin ClientOptions options) {
+    MissingMembers missing = options.client().listMissing(id);
+    Table table = new Table("SOURCE", "ZONE", "METRIC", "REASON", "ASSUMED");
+    for (MissingMembers.Source source : missing.sources()) {
+      table.row(
+          source.id(),
+          source.zone(),
+          source.metric(),
+          source.reason(),
+          AnswerText.interval(source.lo(), source.hi()));
+    }
+    options.print(missing, () -> table.isEmpty() ? "No member is missing." : table.toString());
   }
 
   @Command(description = "Delete queries.")
@@ -117,7 +151,7 @@ public final class QueryCommand {
             .row("revision", String.valueOf(answer.revision()))
             .row("members", String.valueOf(answer.members()));
     if (answer.alert() != null) {
-      table.row("alert", answer.alert());
+      table.row("alert", AnswerText.alert(answer));
     }
     if (answer.reason() != null) {
       table.row("reason", answer.reason());
@@ -127,7 +161,11 @@ public final class QueryCommand {
     }
     Interval reported = answer.reported();
     if (reported != null) {
-      table.row("without them", AnswerText.interval(reported.lo(), reported.hi()));
+      table.row(answer.missing() > 0 ? "without them" : "reported", AnswerText.interval(reported));
+    }
+    if (answer.status() == Answer.Status.WIDENED) {
+      table.row("within bound", answer.withinBound() ? "yes" : "no");
+      table.row("act on", Objects.toString(answer.actOn(), "nothing"));
     }
     if (answer.peak() != null) {
       table.row("peak", AnswerText.number(answer.peak()));

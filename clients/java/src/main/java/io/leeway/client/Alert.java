@@ -3,7 +3,7 @@ package io.leeway.client;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Locale;
 
-/** Whether an alert's condition holds. Firing and clear are certain, even in a widened answer. */
+/** Whether an alert's condition holds, over the members that {@link Result#alertOn} says. */
 public enum Alert {
   FIRING,
   CLEAR,

@@ -14,14 +14,17 @@ import org.jspecify.annotations.Nullable;
  * @param revision the revision of the query whose bound the status refers to
  * @param expiresUs when the answer stops being current, by the coordinators' clocks
  * @param allowedWidth the widest interval that would count as bounded
+ * @param withinBound whether {@code lo} to {@code hi} meets the bound, with members missing or not
+ * @param actOn the interval that a controller may act on, if any: see {@link #usable}
  * @param members how many sources the query selects
  * @param missing how many of them gave no evidence for this instant
  * @param reason why the answer is not bounded
- * @param missingSources the ids of up to ten missing members
+ * @param missingSources the ids of up to 100 missing members
  * @param reported the interval over the members that did report, if some are missing
  * @param peak for max and min, the most extreme value seen since the previous answer
  * @param ranking for topk and bottomk, the leading members in order
  * @param alert for an alert, whether it is firing: with groups, whether any is
+ * @param alertOn the interval that decided a firing or clear alert
  * @param groups for a query with {@code by}; the answer is bounded only if all of them are
  */
 public record Answer(
@@ -33,6 +36,8 @@ public record Answer(
     @Nullable Double lo,
     @Nullable Double hi,
     @Nullable Double allowedWidth,
+    boolean withinBound,
+    @Nullable Basis actOn,
     int members,
     int missing,
     @Nullable String reason,
@@ -41,11 +46,14 @@ public record Answer(
     @Nullable Double peak,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Ranked> ranking,
     @Nullable Alert alert,
+    @Nullable Basis alertOn,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Group> groups)
     implements Result {
 
   /** The reason given for an answer that expired before a newer one came. */
   public static final String EXPIRED = "expired";
+
+  private static final String CATALOG_UNCONFIRMED = "catalog_unconfirmed";
 
   /** From the least that an answer can say to the most. */
   public enum Status {
@@ -74,12 +82,15 @@ public record Answer(
    * instant may settle some of it.
    */
   int unknowns() {
-    int unknowns = missing + (alert == Alert.UNKNOWN ? 1 : 0);
-    for (Group group : groups) {
-      unknowns +=
-          (group.status() == Status.BOUNDED ? 0 : 1) + (group.alert() == Alert.UNKNOWN ? 1 : 0);
-    }
-    return unknowns;
+    return missing + unknownsOf(this) + groups.stream().mapToInt(Answer::unknownsOf).sum();
+  }
+
+  private static int unknownsOf(Result result) {
+    return (result.status() == Status.BOUNDED ? 0 : 1)
+        + (result.withinBound() ? 0 : 1)
+        + (result.actOn() == null ? 1 : 0)
+        + (result.alert() == Alert.UNKNOWN ? 1 : 0)
+        + (CATALOG_UNCONFIRMED.equals(result.reason()) ? 1 : 0);
   }
 
   Answer expiredAt(long instantUs) {
@@ -92,6 +103,8 @@ public record Answer(
         null,
         null,
         null,
+        false,
+        null,
         members,
         missing,
         EXPIRED,
@@ -100,6 +113,7 @@ public record Answer(
         null,
         List.of(),
         alert == null ? null : Alert.UNKNOWN,
+        null,
         List.of());
   }
 }

@@ -15,6 +15,8 @@ public record Group(
     @Nullable Double lo,
     @Nullable Double hi,
     @Nullable Double allowedWidth,
+    boolean withinBound,
+    @Nullable Basis actOn,
     int members,
     int missing,
     @Nullable String reason,
@@ -22,7 +24,8 @@ public record Group(
     @Nullable Interval reported,
     @Nullable Double peak,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Ranked> ranking,
-    @Nullable Alert alert)
+    @Nullable Alert alert,
+    @Nullable Basis alertOn)
     implements Result {
 
   public Group {

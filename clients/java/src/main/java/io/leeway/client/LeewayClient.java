@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>{@code
  * LeewayClient leeway = LeewayClient.builder(List.of(first, second, third)).build();
  * leeway.putQuery("eu", "sum(egress_mbps{region=\"eu-west\"}) within 1%");
- * leeway.watch(List.of("eu"), answer -> answer.bounded().ifPresent(egress -> steer(egress.hi())));
+ * leeway.watch(List.of("eu"), answer -> answer.usable().ifPresent(egress -> steer(egress.hi())));
  * }</pre>
  *
  * <p>It fails over between the coordinators by itself. Across all its reads and watches a query's
@@ -99,6 +99,19 @@ public final class LeewayClient implements AutoCloseable {
   /** An answer for now and not for the last beat. This costs a message from each member. */
   public Answer freshAnswer(String id) {
     return read(path("queries", id) + "/answer?fresh=true");
+  }
+
+  /**
+   * The latest answer of the first coordinator that replies, even one that has lost the catalog.
+   * This is for operators: such an answer is never bounded or usable.
+   */
+  public Answer staleAnswer(String id) {
+    return read(path("queries", id) + "/answer?stale=true");
+  }
+
+  /** All who are missing from the query's latest answer, which itself names only 100. */
+  public MissingMembers listMissing(String id) {
+    return requests.get(path("queries", id) + "/missing", MissingMembers.class).body();
   }
 
   /** Watches these queries, which need not exist yet. The set may be empty, and changed later. */

@@ -12,6 +12,10 @@ public sealed interface Result permits Answer, Group {
 
   @Nullable Double hi();
 
+  boolean withinBound();
+
+  @Nullable Basis actOn();
+
   int members();
 
   int missing();
@@ -20,16 +24,35 @@ public sealed interface Result permits Answer, Group {
 
   List<String> missingSources();
 
+  @Nullable Interval reported();
+
   List<Ranked> ranking();
 
   @Nullable Alert alert();
 
-  /** The interval, but only if it is bounded: what a controller should act on. */
+  @Nullable Basis alertOn();
+
+  /** The interval, but only if it is bounded. */
   default Optional<Interval> bounded() {
+    return status() == Answer.Status.BOUNDED ? interval() : Optional.empty();
+  }
+
+  /**
+   * The one check that a controller needs: the interval to act on, or nothing if it must not act.
+   * It meets the bound, and lacks no more members than the query tolerates. {@link #actOn} says
+   * whether it covers all the members or those that reported. Without a tolerance, this is {@link
+   * #bounded}.
+   */
+  default Optional<Interval> usable() {
+    if (actOn() == null) {
+      return bounded();
+    }
+    return actOn() == Basis.ALL ? interval() : Optional.ofNullable(reported());
+  }
+
+  private Optional<Interval> interval() {
     Double lo = lo();
     Double hi = hi();
-    return status() == Answer.Status.BOUNDED && lo != null && hi != null
-        ? Optional.of(new Interval(lo, hi))
-        : Optional.empty();
+    return lo == null || hi == null ? Optional.empty() : Optional.of(new Interval(lo, hi));
   }
 }

@@ -78,6 +78,8 @@ class LatestAnswersTest {
             1.0,
             2.0,
             1.0,
+            false,
+            null,
             3,
             0,
             null,
@@ -85,6 +87,7 @@ class LatestAnswersTest {
             null,
             null,
             List.of(),
+            null,
             null,
             List.of()),
         expiresUs);

@@ -17,6 +17,7 @@ import io.leeway.workload.Shard;
 import io.leeway.workload.Workload;
 import io.leeway.workload.generator.Generator;
 import io.leeway.workload.generator.Recipe;
+import io.leeway.workload.generator.Weather;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -49,13 +50,23 @@ public record DemoCluster(int port, int sources, Consumer<String> out) {
   /** A process that the user kills stays down for long enough to see the others take over. */
   private static final long DOWNTIME_US = 10_000_000;
 
+  /** One server dies as soon as it is enrolled, as some always have in a real fleet. */
+  private static final int DEAD_SERVER = 0;
+
   private static final Map<String, String> EXAMPLES =
       Map.of(
-          "total-egress", "sum(egress_mbps) within 1%",
-          "eu-egress", "sum(egress_mbps{region=~\"eu-.*\"}) within 1%",
-          "worst-errors", "max(error_rate) within 0.5",
-          "mean-errors", "avg(error_rate{pool=\"p0\"}) within 0.05",
-          "p99-connections", "quantile(0.99, connections) within 2%");
+          "total-egress",
+          "sum(egress_mbps) within 1% tolerate 1% missing",
+          "eu-egress",
+          "sum(egress_mbps{region=~\"eu-.*\"}) within 1% tolerate 2 missing",
+          "worst-errors",
+          "max(error_rate) within 0.5 tolerate 1% missing",
+          "mean-errors",
+          "avg(error_rate{pool=\"p0\"}) within 0.05 tolerate 2 missing",
+          "p99-connections",
+          "quantile(0.99, connections) within 2% tolerate 1% missing",
+          "traffic-drop",
+          "sum(egress_mbps) < 100000 tolerate 1% missing");
 
   /** Runs until the process is stopped or the thread interrupted. */
   public void run(Launcher.Program program) throws IOException, InterruptedException {
@@ -64,7 +75,8 @@ public record DemoCluster(int port, int sources, Consumer<String> out) {
     try (TemporaryFolder folder = new TemporaryFolder();
         Launcher launcher = new Launcher(program, sizing, folder.path().resolve("logs"))) {
       Path workloadFolder = folder.path().resolve("workload");
-      Workload workload = Generator.write(recipe, List.of(), workloadFolder);
+      Generator.write(recipe, List.of(), workloadFolder);
+      Workload workload = Weather.allowForMissing(workloadFolder);
       LocalCluster cluster =
           new LocalCluster(
               shape(),
@@ -79,14 +91,16 @@ public record DemoCluster(int port, int sources, Consumer<String> out) {
       cluster.awaitHealthy();
       cluster.startRelays(workloadFolder);
       out.accept("Enrolling %,d simulated servers".formatted(sources));
-      try (Background<?> fleet = Background.run("fleet", () -> playForEver(workload, cluster));
+      try (SimulatedFleet servers = startFleet(workload, cluster);
+          Background<?> fleet = Background.run("fleet", () -> playForEver(servers));
           LeewayClient client = LeewayClient.builder(cluster.urls()).build()) {
         Setup setup = new Setup(client, workload, Timeline.nowUs() + STARTUP_US);
         setup.declareMetrics();
         setup.awaitFleet();
+        servers.kill(DEAD_SERVER);
         EXAMPLES.forEach(client::putQuery);
         launcher.check();
-        out.accept(welcome(cluster, folder.path()));
+        out.accept(welcome(cluster, workload.fleet().server(DEAD_SERVER).id(), folder.path()));
         reviveForEver(launcher, fleet);
       }
     }
@@ -103,15 +117,17 @@ public record DemoCluster(int port, int sources, Consumer<String> out) {
         ZONE_SIZE);
   }
 
-  private static void playForEver(Workload workload, LocalCluster cluster)
-      throws IOException, InterruptedException {
+  private static SimulatedFleet startFleet(Workload workload, LocalCluster cluster)
+      throws IOException {
     Timeline timeline = new Timeline(Timeline.nowUs(), workload.outline());
     SimulatedFleet.Options options =
         new SimulatedFleet.Options(
             cluster.relays(), Shard.WHOLE, 1, Optional.of(CLOCK_ERROR), cluster.secrets());
-    try (SimulatedFleet fleet = new SimulatedFleet(workload, timeline, options)) {
-      fleet.play(Integer.MAX_VALUE, (step, source, beforeUs, afterUs) -> {});
-    }
+    return new SimulatedFleet(workload, timeline, options);
+  }
+
+  private static void playForEver(SimulatedFleet fleet) throws InterruptedException {
+    fleet.play(Integer.MAX_VALUE, (step, source, beforeUs, afterUs) -> {});
   }
 
   private void reviveForEver(Launcher launcher, Background<?> fleet)
@@ -135,7 +151,7 @@ public record DemoCluster(int port, int sources, Consumer<String> out) {
     fleet.await();
   }
 
-  private String welcome(LocalCluster cluster, Path folder) {
+  private String welcome(LocalCluster cluster, String deadServer, Path folder) {
     String servers = cluster.urls().stream().map(URI::toString).collect(Collectors.joining(","));
     return """
 
@@ -149,6 +165,12 @@ public record DemoCluster(int port, int sources, Consumer<String> out) {
           ./leeway status
           curl %s/v1/queries/total-egress/answer
 
+        The server %s is dead, as some always are. Its queries are widened and name it,
+        but those that tolerate it are still usable:
+
+          ./leeway query get total-egress
+          ./leeway query missing total-egress
+
         Then kill a coordinator while you watch. It will be started again after %d s.
 
           kill -9 %d
@@ -158,6 +180,7 @@ public record DemoCluster(int port, int sources, Consumer<String> out) {
             cluster.urls().get(1),
             port == USUAL_PORT ? "" : "\n  export LEEWAY_SERVER=" + servers,
             cluster.urls().get(0),
+            deadServer,
             DOWNTIME_US / 1_000_000,
             cluster.coordinators().get(0).pid(),
             folder.resolve("logs"));

@@ -43,6 +43,12 @@ public final class OutcomeText {
                 figures.notices()));
     pair("bounded share", share(figures.boundedShare()));
     pair("  away from faults", share(figures.boundedShareCalm()));
+    Figures.WhileMissing missing = figures.whileMissing();
+    pair("  no member silenced", share(missing.boundedShareUnaffected()));
+    pair("within the bound", share(missing.inBoundShare()));
+    pair("  large sums", share(missing.largeSumsInBoundShare()));
+    pair("usable", share(missing.usableShare()));
+    pair("missing without cause", share(missing.missingWithoutCause()));
     pair("age on arrival", delays(figures.age()));
     pair("write to ack", delays(figures.ack()));
     pair("ack to bounded answer", delays(figures.putToBounded()));

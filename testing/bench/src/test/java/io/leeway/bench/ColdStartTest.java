@@ -39,7 +39,7 @@ class ColdStartTest {
   }
 
   private static AnswerRow answer(String query, int second, AnswerRow.Status status) {
-    return new AnswerRow(0, query, 1L, at(second), status, at(second), 0.0, 1.0);
+    return new AnswerRow(0, query, 1L, at(second), status, at(second), 0.0, 1.0, null);
   }
 
   private static long at(int second) {

@@ -8,8 +8,11 @@ import io.leeway.workload.generator.Planet;
 import io.leeway.workload.generator.Profile;
 import io.leeway.workload.generator.Recipe;
 import io.leeway.workload.generator.Storm;
+import io.leeway.workload.generator.Weather;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +64,12 @@ final class RecipeOptions {
               + " cut off, which takes 75 s.")
   boolean planet;
 
+  @Option(
+      names = "--weather",
+      description =
+          "A few servers are always dead or restarting. Sources declare limits, and queries a tolerance.")
+  boolean weather;
+
   @Option(names = "--seed", paramLabel = "N", description = "Default: 1.")
   long seed = 1;
 
@@ -71,7 +80,15 @@ final class RecipeOptions {
             .withSeed(seed)
             .withQueries(Objects.requireNonNullElse(queries, usual.queries()), boundScale, churn)
             .withValues(metrics, profile, noise);
-    Generator.write(recipe, faults ? faultsOf(recipe) : List.of(), shard, folder);
+    List<Fault> all = new ArrayList<>(faults ? faultsOf(recipe) : List.of());
+    if (weather) {
+      all.addAll(Weather.faults(recipe));
+      all.sort(Comparator.comparingInt(Fault::step));
+    }
+    Generator.write(recipe, all, shard, folder);
+    if (weather) {
+      Weather.allowForMissing(folder);
+    }
     if (planet) {
       WorkloadFolder.writeNetwork(folder, Planet.network());
     }

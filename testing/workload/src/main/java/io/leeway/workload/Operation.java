@@ -7,12 +7,20 @@ public sealed interface Operation {
 
   String id();
 
-  /** Registers a query, or changes its bound. */
-  record Put(int step, String id, Expression expression, Bound bound) implements Operation {
+  /**
+   * Registers a query, or changes its bound.
+   *
+   * @param tolerate how many members may be missing for an interval over the others to be of use
+   */
+  record Put(int step, String id, Expression expression, Bound bound, int tolerate)
+      implements Operation {
 
     /** The query in Leeway's language. */
     public String text() {
-      return expression.text() + " " + bound.text();
+      return expression.text()
+          + " "
+          + bound.text()
+          + (tolerate > 0 ? " tolerate " + tolerate + " missing" : "");
     }
   }
 

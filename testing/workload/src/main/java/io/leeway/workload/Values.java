@@ -2,31 +2,65 @@ package io.leeway.workload;
 
 import io.leeway.workload.files.WordFile;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.OptionalDouble;
+import org.jspecify.annotations.Nullable;
 
-/** The file values.f32: a float for each step, source and metric. */
+/**
+ * The file values.f32, which has a float for each step, source and metric; and limits.f32, if there
+ * is one, which has the most that each source can ever hold of each metric.
+ */
 public final class Values {
   private static final String FILE = "values.f32";
+  private static final String LIMITS = "limits.f32";
 
   private final WordFile file;
+  private final @Nullable WordFile limits;
   private final int sources;
   private final int metrics;
 
-  private Values(WordFile file, Outline outline, int sources) {
+  private Values(WordFile file, @Nullable WordFile limits, Outline outline, int sources) {
     this.file = file;
+    this.limits = limits;
     this.sources = sources;
     this.metrics = outline.metrics().size();
   }
 
   static Values open(Path folder, Outline outline, int sources) throws IOException {
+    Path limitsFile = folder.resolve(LIMITS);
+    WordFile limits =
+        Files.exists(limitsFile)
+            ? WordFile.open(limitsFile, (long) sources * outline.metrics().size())
+            : null;
     return new Values(
-        WordFile.open(folder.resolve(FILE), count(outline, sources)), outline, sources);
+        WordFile.open(folder.resolve(FILE), count(outline, sources)), limits, outline, sources);
   }
 
   /** A new file of zeros, to be filled with {@link #set}. */
   public static Values create(Path folder, Outline outline, int sources) throws IOException {
+    Files.deleteIfExists(folder.resolve(LIMITS));
     return new Values(
-        WordFile.create(folder.resolve(FILE), count(outline, sources)), outline, sources);
+        WordFile.create(folder.resolve(FILE), count(outline, sources)), null, outline, sources);
+  }
+
+  /** Gives the workload in the folder limits, which are by source and then metric. */
+  public static void writeLimits(Path folder, float[][] limits) throws IOException {
+    WordFile file =
+        WordFile.create(folder.resolve(LIMITS), (long) limits.length * limits[0].length);
+    long index = 0;
+    for (float[] ofSource : limits) {
+      for (float limit : ofSource) {
+        file.set(index++, Float.floatToRawIntBits(limit));
+      }
+    }
+  }
+
+  /** Empty if the workload has no limits. */
+  public OptionalDouble limit(int source, int metric) {
+    return limits == null
+        ? OptionalDouble.empty()
+        : OptionalDouble.of(Float.intBitsToFloat(limits.get(index(0, source, metric))));
   }
 
   public float get(int step, int source, int metric) {

@@ -33,6 +33,16 @@ public record Workload(
     return step * outline.stepUs() + fleet.server(source).phaseUs();
   }
 
+  /** The limits that a source may declare, by the names of their metrics. */
+  public Map<String, Double> limitsOf(int source) {
+    Map<String, Double> limits = new LinkedHashMap<>();
+    for (int metric = 0; metric < outline.metrics().size(); metric++) {
+      String name = outline.metrics().get(metric).name();
+      values.limit(source, metric).ifPresent(limit -> limits.put(name, limit));
+    }
+    return limits;
+  }
+
   /** What it would cost to send every change. Traffic is reported as a share of this. */
   public double streamingMessagesPerSecond() {
     return fleet.size() * 1e6 / outline.stepUs();

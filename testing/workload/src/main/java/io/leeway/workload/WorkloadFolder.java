@@ -1,5 +1,6 @@
 package io.leeway.workload;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.leeway.workload.files.Json;
 import io.leeway.workload.files.JsonLines;
 import java.io.IOException;
@@ -83,7 +84,8 @@ public final class WorkloadFolder {
         // A later put replaces the bound and nothing else.
         Expression expression = expressions.computeIfAbsent(line.id(), id -> line.expression());
         Bound bound = new Bound(orZero(line.abs()), orZero(line.rel()));
-        operations.add(new Operation.Put(line.step(), line.id(), expression, bound));
+        operations.add(
+            new Operation.Put(line.step(), line.id(), expression, bound, line.tolerate()));
       }
     }
     return operations;
@@ -122,13 +124,14 @@ public final class WorkloadFolder {
       @Nullable String metric,
       @Nullable Map<String, List<String>> where,
       @Nullable Double abs,
-      @Nullable Double rel) {
+      @Nullable Double rel,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int tolerate) {
     static final String DELETE = "delete";
 
     static OperationLine of(Operation operation) {
       if (!(operation instanceof Operation.Put put)) {
         return new OperationLine(
-            operation.step(), DELETE, operation.id(), null, null, null, null, null, null);
+            operation.step(), DELETE, operation.id(), null, null, null, null, null, null, 0);
       }
       Expression expression = put.expression();
       return new OperationLine(
@@ -140,7 +143,8 @@ public final class WorkloadFolder {
           expression.metric(),
           new TreeMap<>(expression.selector().where()),
           unlessZero(put.bound().absolute()),
-          unlessZero(put.bound().relative()));
+          unlessZero(put.bound().relative()),
+          put.tolerate());
     }
 
     Expression expression() {

@@ -19,7 +19,9 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,7 @@ public final class SimulatedFleet implements AutoCloseable {
   private final List<AgentLoop> loops = new ArrayList<>();
   private final List<SimulatedServer> inPhaseOrder = new ArrayList<>();
   private final Set<Integer> stepsWithRestarts = new HashSet<>();
+  private final Queue<Integer> toKill = new ConcurrentLinkedQueue<>();
   private final float[] row;
 
   /** Starts the agents, which enrol at once and have no values until they are played. */
@@ -76,6 +79,7 @@ public final class SimulatedFleet implements AutoCloseable {
   /** Hands over so many steps, each value at its time. After its last step a workload repeats. */
   public void play(int steps, Witness witness) throws InterruptedException {
     for (int step = 0; step < steps; step++) {
+      killThoseAskedFor();
       if (stepsWithRestarts.contains(step)) {
         Timeline.sleepUntil(timeline.stepAtUs(step));
         crashAndRestart(step);
@@ -90,6 +94,11 @@ public final class SimulatedFleet implements AutoCloseable {
     }
   }
 
+  /** Stops a server's agent at the next step. Any thread may call. */
+  public void kill(int source) {
+    toKill.add(source);
+  }
+
   /** How many datagrams the agents have sent, lost ones included. Any thread may ask. */
   public long sent() {
     return loops.stream().mapToLong(AgentLoop::sent).sum();
@@ -98,6 +107,15 @@ public final class SimulatedFleet implements AutoCloseable {
   @Override
   public void close() {
     loops.forEach(AgentLoop::close);
+  }
+
+  private void killThoseAskedFor() {
+    while (!toKill.isEmpty()) {
+      int source = toKill.remove();
+      inPhaseOrder.stream()
+          .filter(server -> server.index == source)
+          .forEach(SimulatedServer::crash);
+    }
   }
 
   private void crashAndRestart(int step) {
@@ -140,7 +158,7 @@ public final class SimulatedFleet implements AutoCloseable {
             new SimulatedServer(
                 source,
                 server.phaseUs(),
-                config(server, relays, zoneKeys, options.clockError()),
+                config(source, relays, zoneKeys, options.clockError()),
                 new SourceFaults(own, timeline),
                 loops.get(inPhaseOrder.size() % loops.size())));
       }
@@ -148,10 +166,11 @@ public final class SimulatedFleet implements AutoCloseable {
   }
 
   private SourceConfig config(
-      Server server,
+      int source,
       List<RelayLayout.Seat> relays,
       @Nullable Supplier<KeyRing> zoneKeys,
       Optional<Duration> clockError) {
+    Server server = workload.fleet().server(source);
     // Two slots a step keep every value apart, in far less memory than the default.
     int slots = (int) Math.max(4, 2 * HISTORY_US / workload.outline().stepUs());
     SourceConfig.Builder config = SourceConfig.builder(server.id()).historySlots(slots);
@@ -159,6 +178,7 @@ public final class SimulatedFleet implements AutoCloseable {
     server.labels().forEach(config::label);
     relays.forEach(relay -> config.relay(relay.address()));
     workload.outline().metrics().forEach(metric -> config.gauges(metric.name()));
+    workload.limitsOf(source).forEach(config::limit);
     if (zoneKeys != null) {
       config.keys(new SourceKeys(zoneKeys, server.id()));
     }

@@ -2,6 +2,7 @@ package io.leeway.bench.role;
 
 import io.leeway.bench.fleet.Timeline;
 import io.leeway.client.Answer;
+import io.leeway.client.Interval;
 import io.leeway.client.Notice;
 import io.leeway.client.WatchListener;
 import io.leeway.workload.files.JsonLines;
@@ -11,6 +12,7 @@ import io.leeway.workload.record.RecordFolder;
 import java.io.IOException;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes down what clients receive. A listener only notes the time, and another thread does the
@@ -37,7 +39,8 @@ final class Recorder {
                 AnswerRow.Status.valueOf(answer.status().name()),
                 answer.timestampUs(),
                 answer.lo(),
-                answer.hi()));
+                answer.hi(),
+                reportedIn(answer)));
       }
 
       @Override
@@ -71,6 +74,14 @@ final class Recorder {
         }
       }
     }
+  }
+
+  private static AnswerRow.@Nullable Reported reportedIn(Answer answer) {
+    Interval reported = answer.reported();
+    return reported == null
+        ? null
+        : AnswerRow.Reported.of(
+            reported.lo(), reported.hi(), answer.missing(), answer.missingSources());
   }
 
   private void note(Record row) {

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The workload's clients. Like the real one, each leaves a coordinator that is not healthy, drops
@@ -120,10 +121,19 @@ final class Clients {
             AnswerRow.Status.valueOf(answer.status().name()),
             answer.timestampUs(),
             range == null ? null : range.lo(),
-            range == null ? null : range.hi()));
+            range == null ? null : range.hi(),
+            reportedIn(answer)));
     if (range != null) {
       world.timeline().at(answer.expiresUs(), () -> expire(answer));
     }
+  }
+
+  private static AnswerRow.@Nullable Reported reportedIn(Answer answer) {
+    Range reported = answer.reported();
+    return reported == null
+        ? null
+        : AnswerRow.Reported.of(
+            reported.lo(), reported.hi(), answer.missing(), answer.missingSources());
   }
 
   private void expire(Answer answer) {
@@ -136,6 +146,7 @@ final class Clients {
               null,
               nowUs(),
               AnswerRow.Status.UNAVAILABLE,
+              null,
               null,
               null,
               null));

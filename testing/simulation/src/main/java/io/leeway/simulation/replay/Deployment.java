@@ -125,6 +125,7 @@ final class Deployment {
     server.labels().forEach(config::label);
     relays.forEach(relay -> config.relay(relay.address()));
     workload.outline().metrics().forEach(metric -> config.gauges(metric.name()));
+    workload.limitsOf(source).forEach(config::limit);
     return config.build();
   }
 }

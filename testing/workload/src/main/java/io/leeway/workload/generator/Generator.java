@@ -23,7 +23,10 @@ import java.util.stream.IntStream;
 public final class Generator {
   private static final double SURGE_FACTOR = 2.5;
 
-  /** Sources that are cut off drift, so that an answer that took silence for consent is wrong. */
+  /**
+   * Sources that are cut off drift, so that an answer that took silence for consent is wrong. Those
+   * of a background fault do not, since they would soon be at the metric's maximum.
+   */
   private static final double DRIFT_PER_STEP = 0.04;
 
   private final Recipe recipe;
@@ -122,7 +125,7 @@ public final class Generator {
       int stepsIn = step - fault.step() + 1;
       if (fault.kind() == Fault.Kind.SURGE) {
         factor *= 1 + (SURGE_FACTOR - 1) * Math.min(1, (double) stepsIn / Recipe.STEPS_PER_SECOND);
-      } else if (fault.kind().silences()) {
+      } else if (fault.kind().silences() && !fault.background()) {
         factor *= 1 + DRIFT_PER_STEP * stepsIn;
       }
     }

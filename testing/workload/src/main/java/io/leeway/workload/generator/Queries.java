@@ -69,7 +69,7 @@ final class Queries {
             Quantity.metric(metric, recipe.profile()).name(),
             selector());
     Bound bound = bound(quantity, expression.aggregate()).times(recipe.boundScale());
-    Operation.Put put = new Operation.Put(step, "q" + made++, expression, bound);
+    Operation.Put put = new Operation.Put(step, "q" + made++, expression, bound, 0);
     operations.add(put);
     standing.add(put);
   }
@@ -79,7 +79,7 @@ final class Queries {
     Operation.Put old = standing.get(which);
     if (dice.chance(0.5)) {
       Bound bound = old.bound().times(dice.oneOf(List.of(0.5, 2.0)));
-      standing.set(which, new Operation.Put(step, old.id(), old.expression(), bound));
+      standing.set(which, new Operation.Put(step, old.id(), old.expression(), bound, 0));
       operations.add(standing.get(which));
     } else {
       standing.remove(which);

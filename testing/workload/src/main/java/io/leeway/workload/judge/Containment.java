@@ -16,6 +16,7 @@ final class Containment {
   private final History history;
   private final Truth truth;
   private final Offences offences;
+  private final Absences absences;
 
   private record Claim(QueryHistory query, ReceivedAnswer answer) {}
 
@@ -23,6 +24,7 @@ final class Containment {
     this.history = history;
     this.truth = truth;
     this.offences = offences;
+    this.absences = new Absences(history, offences);
   }
 
   void checkAnswers() {
@@ -79,6 +81,9 @@ final class Containment {
     } else if (!held.admit(expression, answer.lo(), answer.hi())) {
       offences.add(
           Offence.CONTAINMENT, answer, expression.text() + " was " + held.example(expression));
+    }
+    if (!answer.bounded()) {
+      absences.check(query, answer, snapshot);
     }
   }
 

@@ -15,6 +15,7 @@ public record Figures(
     int notices,
     @Nullable Double boundedShare,
     @Nullable Double boundedShareCalm,
+    WhileMissing whileMissing,
     @Nullable Seconds age,
     @Nullable Seconds ack,
     @Nullable Seconds putToBounded,
@@ -23,6 +24,14 @@ public record Figures(
     double applyLagMaxS,
     double clockSlackS,
     List<OfFault> faults) {
+
+  /** How useful answers were although members were missing. */
+  public record WhileMissing(
+      @Nullable Double inBoundShare,
+      @Nullable Double usableShare,
+      @Nullable Double largeSumsInBoundShare,
+      @Nullable Double boundedShareUnaffected,
+      @Nullable Double missingWithoutCause) {}
 
   /** A distribution of delays. */
   public record Seconds(double p50, double p99, double max) {}

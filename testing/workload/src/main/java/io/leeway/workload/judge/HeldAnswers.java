@@ -21,27 +21,40 @@ final class HeldAnswers {
   private HeldAnswers() {}
 
   private record Belief(ReceivedAnswer answer, Span held) {
+    Span fresh() {
+      return held.within(new Span(0, answer.timestampUs() + FRESH_US));
+    }
+
     Span freshAndBounded() {
-      return answer.bounded() ? held.within(new Span(0, answer.timestampUs() + FRESH_US)) : NO_TIME;
+      return answer.bounded() ? fresh() : NO_TIME;
     }
   }
 
   /** The share of the time in these windows for which clients held a fresh bounded answer. */
   static @Nullable Double boundedShare(Collection<QueryHistory> queries, List<Span> windows) {
-    double boundedUs = 0;
+    return share(Quality.BOUNDED, queries, query -> windows);
+  }
+
+  /** The same for answers of any quality, and windows that differ from query to query. */
+  static @Nullable Double share(
+      Quality quality,
+      Collection<QueryHistory> queries,
+      Function<QueryHistory, List<Span>> windows) {
+    double heldUs = 0;
     double owedUs = 0;
     for (QueryHistory query : queries) {
-      List<Span> owed = windows.stream().flatMap(w -> w.without(excused(query)).stream()).toList();
+      List<Span> owed =
+          windows.apply(query).stream().flatMap(w -> w.without(excused(query)).stream()).toList();
       for (List<ReceivedAnswer> stream : query.streams()) {
-        List<Belief> beliefs = beliefs(stream);
+        List<Belief> good =
+            beliefs(stream).stream().filter(b -> quality.isMetBy(query, b.answer())).toList();
         for (Span span : owed) {
           owedUs += span.lengthUs();
-          boundedUs +=
-              beliefs.stream().mapToLong(b -> b.freshAndBounded().within(span).lengthUs()).sum();
+          heldUs += good.stream().mapToLong(b -> b.fresh().within(span).lengthUs()).sum();
         }
       }
     }
-    return owedUs == 0 ? null : boundedUs / owedUs;
+    return owedUs == 0 ? null : heldUs / owedUs;
   }
 
   /** How far into the window 99% of the clients first held an answer that was not bounded. */

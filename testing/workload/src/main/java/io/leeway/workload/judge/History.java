@@ -31,10 +31,12 @@ final class History {
   final Map<String, QueryHistory> queries = new LinkedHashMap<>();
   final List<Request<Operation>> requests = new ArrayList<>();
   final List<RecordedFault> incidents = new ArrayList<>();
+  private final Map<String, Integer> sourceById = new HashMap<>();
 
   History(Workload workload, RecordFolder record, Offences offences) throws IOException {
     this.workload = workload;
     this.run = record.readRun();
+    workload.fleet().servers().forEach(server -> sourceById.put(server.id(), sourceById.size()));
     addOperations(
         byLine(record.operations().read(), OperationRow::line, workload.operations(), "operation"));
     addFaults(byLine(record.faults().read(), FaultRow::line, workload.faults(), "fault"));
@@ -46,6 +48,11 @@ final class History {
         query.add(new ReceivedAnswer(row));
       }
     }
+  }
+
+  /** Negative if the workload has no source with this id. */
+  int indexOf(String source) {
+    return sourceById.getOrDefault(source, -1);
   }
 
   /** From the end of the warm-up to the end of the last step. */
@@ -91,8 +98,12 @@ final class History {
               .filter(query -> Arrays.stream(query.members).anyMatch(affected::get))
               .collect(Collectors.toSet());
       Span span = new Span(row.startUs(), row.endUs());
-      incidents.add(
-          new RecordedFault(row.line(), fault.kind(), span, affected.cardinality(), dependent));
+      RecordedFault recorded =
+          new RecordedFault(row.line(), fault.kind(), span, affected, dependent);
+      incidents.add(recorded);
+      if (fault.kind().silences()) {
+        dependent.forEach(query -> query.silences.add(recorded));
+      }
     }
   }
 

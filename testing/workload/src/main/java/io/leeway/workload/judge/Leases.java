@@ -10,7 +10,7 @@ final class Leases {
   private static final long MUST_FLAG_AFTER_US = 2_100_000;
 
   /** A report that was already on its way may vouch for the first moments of a silence. */
-  private static final long IN_FLIGHT_US = 50_000;
+  static final long IN_FLIGHT_US = 50_000;
 
   private final Span silence;
   private final long slackUs;

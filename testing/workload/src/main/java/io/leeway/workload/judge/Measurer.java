@@ -39,6 +39,7 @@ final class Measurer {
         notices,
         HeldAnswers.boundedShare(queries, List.of(measured)),
         HeldAnswers.boundedShare(queries, measured.without(troubled)),
+        AbsenceFigures.of(history),
         seconds(
             answers()
                 .filter(answer -> answer.bounded() && measured.holds(answer.receivedUs()))
@@ -77,7 +78,7 @@ final class Measurer {
         incident.kind(),
         (span.fromUs() - history.run.startUs()) / 1e6,
         span.lengthUs() / 1e6,
-        incident.sources(),
+        incident.sources().cardinality(),
         incident.dependent().size(),
         silences ? HeldAnswers.secondsUntilFlagged(standing, toFlag) : null,
         HeldAnswers.secondsUntilBounded(standing, toRecover, span.fromUs()),

@@ -15,6 +15,12 @@ public enum Offence {
   REVISION,
   /** An answer vouched for a source that could not be heard, or was not withdrawn in time. */
   LEASE,
+  /** The interval over the members that reported misses their aggregate, or a stranger is named. */
+  REPORTED,
+  /**
+   * A widened answer does not name a silenced member, or does not allow for all that it may hold.
+   */
+  ASSUMED,
   /** A client saw a query's timestamps go backwards. */
   ORDER,
   /** An acknowledged put or delete was lost, or a query appeared from nowhere. */

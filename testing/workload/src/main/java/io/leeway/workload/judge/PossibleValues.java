@@ -5,6 +5,7 @@ import io.leeway.workload.Expression;
 import io.leeway.workload.Metric;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.DoubleStream;
 
 /**
  * What a query's members may have held at one instant. An interval is right if the members can be
@@ -28,6 +29,12 @@ record PossibleValues(double[] certain, List<double[]> choices, int blanks, Metr
     }
     double scale = expression.aggregate() == Aggregate.AVG ? members() : 1;
     return admitSum(lo * scale, hi * scale);
+  }
+
+  /** The same, with some more members about which there is no doubt. */
+  PossibleValues with(double[] more) {
+    double[] all = DoubleStream.concat(Arrays.stream(certain), Arrays.stream(more)).toArray();
+    return new PossibleValues(all, choices, blanks, metric);
   }
 
   /** The aggregate if every member had its first choice, to show beside a wrong answer. */

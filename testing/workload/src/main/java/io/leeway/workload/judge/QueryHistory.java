@@ -18,6 +18,9 @@ final class QueryHistory {
   final List<Request<Operation.Put>> puts = new ArrayList<>();
   @Nullable Request<Operation.Delete> delete;
 
+  /** The faults that silenced some of its members. */
+  final List<RecordedFault> silences = new ArrayList<>();
+
   private final Map<Integer, List<ReceivedAnswer>> answersByClient = new HashMap<>();
 
   QueryHistory(String id, Expression expression, int[] members) {

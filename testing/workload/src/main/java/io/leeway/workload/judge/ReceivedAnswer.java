@@ -1,7 +1,10 @@
 package io.leeway.workload.judge;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.workload.record.AnswerRow;
 import io.leeway.workload.record.AnswerRow.Status;
+import java.util.List;
 
 /** An answer in the record, with defaults for the fields that it may lack. */
 record ReceivedAnswer(AnswerRow row) {
@@ -34,6 +37,27 @@ record ReceivedAnswer(AnswerRow row) {
 
   double hi() {
     return row.hi() == null ? Double.POSITIVE_INFINITY : row.hi();
+  }
+
+  /** The same answer with its interval over the members that reported, which it must have. */
+  ReceivedAnswer overReported() {
+    AnswerRow.Reported reported = requireNonNull(row.reported());
+    return new ReceivedAnswer(
+        new AnswerRow(
+            row.client(),
+            row.query(),
+            row.revision(),
+            row.receivedUs(),
+            row.status(),
+            row.timestampUs(),
+            reported.lo(),
+            reported.hi(),
+            null));
+  }
+
+  /** The ids of those that did not report, if it names them all. */
+  List<String> missing() {
+    return row.reported() == null ? List.of() : row.reported().missing();
   }
 
   @Override

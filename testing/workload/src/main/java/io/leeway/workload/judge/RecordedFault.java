@@ -1,13 +1,14 @@
 package io.leeway.workload.judge;
 
 import io.leeway.workload.Fault;
+import java.util.BitSet;
 import java.util.Set;
 
 /**
  * A fault as it happened.
  *
- * @param sources how many sources it affected
+ * @param sources the indexes of those that it affected
  * @param dependent the queries that have one of them as a member
  */
 record RecordedFault(
-    int line, Fault.Kind kind, Span span, int sources, Set<QueryHistory> dependent) {}
+    int line, Fault.Kind kind, Span span, BitSet sources, Set<QueryHistory> dependent) {}

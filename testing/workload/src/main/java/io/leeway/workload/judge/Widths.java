@@ -47,7 +47,7 @@ final class Widths {
   }
 
   /** The put that got this revision, or else any that might have got it without our hearing. */
-  private static List<Request<Put>> named(List<Request<Put>> puts, long revision) {
+  static List<Request<Put>> named(List<Request<Put>> puts, long revision) {
     List<Request<Put>> exact =
         puts.stream().filter(put -> put.acked() && put.revision() == revision).toList();
     if (!exact.isEmpty()) {
@@ -63,7 +63,7 @@ final class Widths {
     return put.acked() ? put.revision() >= first.revision() : put.row().line() > first.row().line();
   }
 
-  private static boolean meets(ReceivedAnswer answer, Request<Put> put) {
+  static boolean meets(ReceivedAnswer answer, Request<Put> put) {
     double rounding =
         PossibleValues.ROUNDING * Math.max(Math.abs(answer.lo()), Math.abs(answer.hi()));
     double allowed = put.operation().bound().allowedWidth(answer.lo(), answer.hi());

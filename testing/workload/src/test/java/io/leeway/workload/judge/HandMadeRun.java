@@ -12,6 +12,7 @@ import io.leeway.workload.Selector;
 import io.leeway.workload.Server;
 import io.leeway.workload.Values;
 import io.leeway.workload.Workload;
+import io.leeway.workload.WorkloadFolder;
 import io.leeway.workload.record.AnswerRow;
 import io.leeway.workload.record.AnswerRow.Status;
 import io.leeway.workload.record.Applied;
@@ -50,6 +51,8 @@ final class HandMadeRun {
   private final List<AnswerRow> answers = new ArrayList<>();
   private final List<NoticeRow> notices = new ArrayList<>();
   private long slackUs;
+  private int tolerate;
+  private float @Nullable [][] limits;
 
   /** The query starts at revision 1, within 1. */
   HandMadeRun(Aggregate aggregate) {
@@ -59,7 +62,8 @@ final class HandMadeRun {
 
   /** It is acknowledged 0.1 s later, unless the revision is null. */
   HandMadeRun put(double sentS, Bound bound, @Nullable Long revision) {
-    return request(new Operation.Put((int) sentS, "q", expression, bound), sentS, revision);
+    return request(
+        new Operation.Put((int) sentS, "q", expression, bound, tolerate), sentS, revision);
   }
 
   HandMadeRun delete(double sentS, long revision) {
@@ -76,7 +80,37 @@ final class HandMadeRun {
 
   HandMadeRun answer(
       Status status, long revision, double stampS, double gotS, double lo, double hi) {
-    answers.add(new AnswerRow(0, "q", revision, us(gotS), status, us(stampS), lo, hi));
+    answers.add(new AnswerRow(0, "q", revision, us(gotS), status, us(stampS), lo, hi, null));
+    return this;
+  }
+
+  /** Adds to the last answer its interval over all but these members. */
+  HandMadeRun reporting(double lo, double hi, String... missing) {
+    AnswerRow last = answers.remove(answers.size() - 1);
+    answers.add(
+        new AnswerRow(
+            0,
+            "q",
+            last.revision(),
+            last.receivedUs(),
+            last.status(),
+            last.timestampUs(),
+            last.lo(),
+            last.hi(),
+            new AnswerRow.Reported(lo, hi, List.of(missing))));
+    return this;
+  }
+
+  /** Gives the query a tolerance from the start. */
+  HandMadeRun tolerating(int members) {
+    tolerate = members;
+    operations.set(
+        0, new Operation.Put(operations.get(0).step(), "q", expression, new Bound(1, 0), members));
+    return this;
+  }
+
+  HandMadeRun limitedTo(float limit) {
+    limits = new float[][] {{limit}, {limit}, {limit}};
     return this;
   }
 
@@ -136,8 +170,14 @@ final class HandMadeRun {
                 new TrafficRow(us(10), 3, 1, 2, 100, 4),
                 new TrafficRow(us(10.5), 6, 1, 2, 100, 8),
                 new TrafficRow(us(20), 6, 3, 4, 200, 12)));
+    WorkloadFolder.write(
+        folder, new Workload(outline, fleet, values, List.of(), List.of(), Optional.empty()));
+    if (limits != null) {
+      Values.writeLimits(folder, limits);
+    }
+    Values withLimits = WorkloadFolder.read(folder).values();
     return Judge.judge(
-        new Workload(outline, fleet, values, operations, faults, Optional.empty()), record);
+        new Workload(outline, fleet, withLimits, operations, faults, Optional.empty()), record);
   }
 
   private HandMadeRun request(Operation operation, double sentS, @Nullable Long revision) {

@@ -108,6 +108,42 @@ class JudgeTest {
   }
 
   @Test
+  void theIntervalOverThoseThatReportedHoldsTheirAggregate() throws IOException {
+    passes(sum().widened(1.5, 0, 300).reporting(42, 42, "s1"));
+    commits(Offence.REPORTED, sum().widened(1.5, 0, 300).reporting(63, 63, "s1"));
+    commits(Offence.REPORTED, sum().widened(1.5, 0, 300).reporting(63, 63, "stranger"));
+  }
+
+  @Test
+  void aSilencedMemberIsNamedAndMayHoldAnythingUpToItsLimit() throws IOException {
+    passes(sum().cut(1, 3).widened(1.5, 42, 142).reporting(42, 42, "s1"));
+    commits(Offence.ASSUMED, sum().cut(1, 3).widened(1.5, 42, 142).reporting(52, 52, "s0"));
+    commits(Offence.ASSUMED, sum().cut(1, 3).widened(1.5, 43, 142));
+    commits(Offence.ASSUMED, sum().cut(1, 3).widened(1.5, 42, 102));
+    passes(sum().limitedTo(60).cut(1, 3).widened(1.5, 42, 102));
+  }
+
+  @Test
+  void measuresHowUsefulWidenedAnswersAre() throws IOException {
+    Figures.WhileMissing figures =
+        sum()
+            .tolerating(1)
+            .cut(2, 8)
+            .widened(0.9, 59, 61)
+            .widened(2.9, 44, 144)
+            .reporting(44, 44, "s1")
+            .widened(4.9, 14, 214)
+            .reporting(14, 14, "s1", "s2")
+            .judge(folder)
+            .figures()
+            .whileMissing();
+
+    assertThat(figures.inBoundShare()).isCloseTo(2.0 / 20, within(1e-9));
+    assertThat(figures.usableShare()).isCloseTo(4.0 / 20, within(1e-9));
+    assertThat(figures.missingWithoutCause()).isCloseTo(1.0 / 3, within(1e-9));
+  }
+
+  @Test
   void timestampsMayRepeatButNotGoBack() throws IOException {
     passes(sum().widened(2.5, 0, 300).bounded(2.5, 66, 66));
     commits(Offence.ORDER, sum().bounded(2.5, 66, 66).answer(BOUNDED, 1, 1.5, 3, 63, 63));
