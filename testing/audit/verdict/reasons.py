@@ -5,7 +5,7 @@ from collections import Counter
 from .truth import BEAT_US
 from .values import allowed_width, estimates
 
-MAX_NAMES = 10
+MAX_NAMES = 100
 # Where several reasons apply, the last is given.
 GRAVITY = ["value_unknown", "source_silent", "duplicate_source", "zone_silent"]
 # For a twin to say hello, and learn the time.

@@ -6,10 +6,23 @@ from collections import defaultdict
 from .truth import Truth
 
 
+def _parse(line):
+    """JSON has no infinity, so the open end of an interval is a string."""
+
+    def with_open_ends(fields):
+        return fields | {end: float(fields[end]) for end in ("lo", "hi") if _is_open(fields.get(end))}
+
+    return json.loads(line, object_hook=with_open_ends)
+
+
+def _is_open(end):
+    return end in ("Infinity", "-Infinity")
+
+
 class Record:
     def __init__(self, folder):
         paths = sorted((folder / "record").glob("*.jsonl"))
-        lines = [json.loads(line) for path in paths for line in path.read_text().splitlines()]
+        lines = [_parse(line) for path in paths for line in path.read_text().splitlines()]
         of = defaultdict(list)
         for line in _with_heartbeats(lines):
             of[line["kind"]].append(line)

@@ -94,7 +94,9 @@ def widened_is_true(record):
 def reported_is_true(record):
     for e in estimates(record, "widened"):
         named = e.said.get("missing_sources", [])
-        if "reported" in e.said and len(named) == e.said["missing"]:
+        # A member of a ratio that lacks just one of its two values stays in the other sum.
+        is_plain = "divisor" not in e.query or all(map(e.is_silent, named))
+        if "reported" in e.said and len(named) == e.said["missing"] and is_plain:
             others = ([id for id in members if id not in named] for members in e.rosters)
             yield any(e.holds(e.said["reported"], members) for members in others), e.evidence
 

@@ -166,7 +166,10 @@ public final class Relay implements StateMachine, Link.Listener {
     source.lease().forgetRenewalBefore(time.awakeSinceUs());
     boolean collected =
         collectors.onReport(
-            source, new SourceReport(report, incarnation.gauges(), incarnation.trends()), now);
+            source,
+            new SourceReport(
+                report, incarnation.member(), incarnation.gauges(), incarnation.trends()),
+            now);
     if (!collected || report.wantsTime() || report.orderId() != source.orderId(assigned)) {
       order(source, assigned, now);
     }

@@ -152,7 +152,7 @@ final class ReportCollector {
       mostArrivedAtUs = OptionalLong.of(nowUs);
     }
     if (state == State.LISTENING && askAtUs != NEVER) {
-      askAtUs = Math.max(askAtUs, listenUntilUs(nowUs));
+      askAtUs = areOnlyTheDeadAbsent() ? nowUs : Math.max(askAtUs, listenUntilUs(nowUs));
     }
     digestAtUs = Math.min(digestAtUs, digestDueAtUs(nowUs));
   }
@@ -264,8 +264,20 @@ final class ReportCollector {
   }
 
   private boolean areManyOverdue() {
-    int expected = samples.expected().cardinality();
-    return awaited.cardinality() > Math.max(FEW_OVERDUE, expected / MANY_OVERDUE_ONE_IN);
+    return areMany(awaited.cardinality());
+  }
+
+  /**
+   * A few sources whose leases ended at an earlier beat must not delay every digest after it. If
+   * many leases have ended, it is more likely the relay that was cut off.
+   */
+  private boolean areOnlyTheDeadAbsent() {
+    return awaited.isEmpty()
+        && !areMany(samples.expected().cardinality() - samples.present().cardinality());
+  }
+
+  private boolean areMany(int sources) {
+    return sources > Math.max(FEW_OVERDUE, samples.expected().cardinality() / MANY_OVERDUE_ONE_IN);
   }
 
   /** The last awaited report is passed on at once, and any other waits for a batch. */

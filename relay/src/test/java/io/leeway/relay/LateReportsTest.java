@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.link.Assignment;
 import io.leeway.link.Assignment.Enrolled;
+import io.leeway.model.roster.Member;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.relay.evidence.SourceReport;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -83,7 +85,11 @@ class LateReportsTest {
   private void hear(int from, int until, long nowUs) {
     for (SourceState state : sourceTable.roster().subList(from, until)) {
       Report report = new Report(state.id(), 1, 0, 0, 0, false, false, List.of());
-      collector.onReport(state, new SourceReport(report, List.of(), List.of()), nowUs);
+      collector.onReport(
+          state,
+          new SourceReport(
+              report, new Member(report.source(), new TreeMap<>()), List.of(), List.of()),
+          nowUs);
     }
   }
 

@@ -85,6 +85,8 @@ class ClientCommandsTest {
         reason        source_silent
         missing       3 of 30: s1, s2, ...
         without them  [100.00, 102.00]
+        within bound  no
+        act on        nothing
         """,
                 ""));
   }
@@ -149,7 +151,8 @@ class ClientCommandsTest {
         .isEqualTo("{\"answer\":" + WIDENED + "}\n");
     assertThat(coordinator.leeway("watch", "eu", "-n", "1").out())
         .contains("widened")
-        .endsWith("[100, 900]  source_silent (missing 3 of 30: s1, s2, ...)\n");
+        .endsWith(
+            "[100, 900]  reported [100.00, 102.00]  source_silent (missing 3 of 30: s1, s2, ...)\n");
   }
 
   @Test

@@ -36,7 +36,7 @@ public record Answer(
     @Nullable Double lo,
     @Nullable Double hi,
     @Nullable Double allowedWidth,
-    boolean withinBound,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withinBound,
     @Nullable Basis actOn,
     int members,
     int missing,

@@ -15,7 +15,7 @@ public record Group(
     @Nullable Double lo,
     @Nullable Double hi,
     @Nullable Double allowedWidth,
-    boolean withinBound,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withinBound,
     @Nullable Basis actOn,
     int members,
     int missing,

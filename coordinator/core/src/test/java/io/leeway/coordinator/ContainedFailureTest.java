@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
 import io.leeway.coordinator.answer.Answer;
-import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Partial;
@@ -60,7 +59,7 @@ class ContainedFailureTest {
     rig.run(beatUs - rig.wallUs());
     // The summary of a max, which the code for a topk cannot read.
     TermSummary wrongKind =
-        new TermSummary(1, new PartialAggregate.Peaked(Interval.ZERO, 0), MissingMembers.NONE);
+        new TermSummary(1, new PartialAggregate.Peaked(Interval.ZERO, 0), List.of());
     Partial.Entry entry = new Partial.Entry(top.expression().terms().get(0).key(), wrongKind, 0);
     long version = rig.coordinator.coordinatorApi().catalog().rosters().latest().version();
     Partial partial = new Partial(beatUs, version, true, List.of(), List.of(entry));

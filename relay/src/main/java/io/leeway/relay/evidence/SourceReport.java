@@ -4,6 +4,7 @@ import io.leeway.link.evidence.Sample;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.metric.Ticks;
+import io.leeway.model.roster.Member;
 import io.leeway.protocol.datagram.Reading;
 import io.leeway.protocol.datagram.Report;
 import java.util.List;
@@ -12,10 +13,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one source said of one instant.
  *
+ * @param member as the agent's hello describes it
  * @param gauges the names of the report's readings, from the agent's hello
  * @param forecasts one for each gauge
  */
-public record SourceReport(Report report, List<String> gauges, List<? extends Forecast> forecasts) {
+public record SourceReport(
+    Report report, Member member, List<String> gauges, List<? extends Forecast> forecasts) {
   /** A guess about a gauge's next values. A wrong one costs reports, and never a right answer. */
   public interface Forecast {
     /** The deviation of a move from one beat to the next, or NaN if it is not known yet. */
@@ -38,7 +41,7 @@ public record SourceReport(Report report, List<String> gauges, List<? extends Fo
     return samples;
   }
 
-  private static @Nullable Sample sample(Metric metric, Reading reading, Forecast trend) {
+  private @Nullable Sample sample(Metric metric, Reading reading, Forecast trend) {
     if (!reading.isKnown()) {
       return null;
     }
@@ -46,7 +49,9 @@ public record SourceReport(Report report, List<String> gauges, List<? extends Fo
     Interval filter = value;
     if (reading.hasFilter()) {
       filter =
-          metric.ticks(reading.filterLo(), reading.filterHi()).intersection(limits(metric, value));
+          metric
+              .ticks(reading.filterLo(), reading.filterHi())
+              .intersection(limits(member.assumedRange(metric), value));
     }
     // Extremes are claims that a value was reached, so they alone are rounded inwards.
     long trough = value.lo();
@@ -64,11 +69,11 @@ public record SourceReport(Report report, List<String> gauges, List<? extends Fo
   }
 
   /**
-   * What a filter is cut down to. It leaves the declared range, or saturates, only on a side where
-   * the value does. So a value that crosses either limit changes its filter, and is passed on.
+   * What a filter is cut down to. It leaves the source's assumed range, or saturates, only on a
+   * side where the value does. So a value that crosses either limit changes its filter, and is
+   * passed on.
    */
-  private static Interval limits(Metric metric, Interval value) {
-    Interval range = metric.anyValue();
+  private static Interval limits(Interval range, Interval value) {
     return new Interval(
         -limit(-value.lo(), -range.lo(), range.width()),
         limit(value.hi(), range.hi(), range.width()));

@@ -15,6 +15,7 @@ import io.leeway.link.evidence.SessionState;
 import io.leeway.link.evidence.SourceSet;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
+import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.datagram.Reading;
@@ -23,6 +24,7 @@ import io.leeway.relay.evidence.DigestChecker.Proposal;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -96,7 +98,11 @@ class DigestCheckerTest {
             ? Reading.UNKNOWN
             : new Reading(value, value + 1, value - 15, value + 15, Float.NaN, Float.NaN);
     Report report = new Report("s" + source, 1, 0, instantUs, 0, false, false, List.of(reading));
-    return new SourceReport(report, List.of("load"), List.of(new WildGuess()));
+    return new SourceReport(
+        report,
+        new Member(report.source(), new TreeMap<>()),
+        List.of("load"),
+        List.of(new WildGuess()));
   }
 
   private Proposal randomProposal() {

@@ -1,15 +1,13 @@
 package io.leeway.link.evidence;
 
+import io.leeway.model.metric.Interval;
+import io.leeway.model.metric.Ticks;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.BitSet;
 
-/**
- * The sources of one zone whose last known value of a metric was outside its declared range.
- *
- * @param unheard those of them that have no value for the instant
- */
-public record Outliers(int metric, BitSet above, BitSet below, BitSet unheard) {
+/** The sources of one zone whose last known value of a metric was outside their assumed range. */
+public record Outliers(int metric, BitSet above, BitSet below) {
   public BitSet all() {
     BitSet all = (BitSet) above.clone();
     all.or(below);
@@ -20,11 +18,18 @@ public record Outliers(int metric, BitSet above, BitSet below, BitSet unheard) {
     return above.isEmpty() && below.isEmpty();
   }
 
+  /** What may be assumed of a source with this range: nothing, on a side where it was outside. */
+  public Interval widen(int source, Interval range) {
+    return new Interval(
+        below.get(source) ? -Ticks.LIMIT : range.lo(),
+        above.get(source) ? Ticks.LIMIT : range.hi());
+  }
+
   public void write(WireWriter out) {
-    out.unsigned(metric).bits(above).bits(below).bits(unheard);
+    out.unsigned(metric).bits(above).bits(below);
   }
 
   public static Outliers read(WireReader in) {
-    return new Outliers(in.index(), in.bits(), in.bits(), in.bits());
+    return new Outliers(in.index(), in.bits(), in.bits());
   }
 }

@@ -34,6 +34,11 @@ public record Interval(long lo, long hi) {
     return new Interval(Math.max(lo, other.lo), Math.min(hi, other.hi));
   }
 
+  /** The least interval that holds both. */
+  public Interval hull(Interval other) {
+    return new Interval(Math.min(lo, other.lo), Math.max(hi, other.hi));
+  }
+
   public boolean overlaps(Interval other) {
     return lo <= other.hi && other.lo <= hi;
   }

@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
  * An interval in a metric's own unit, whose ends may be infinite. Its arithmetic rounds outwards.
  */
 public record Range(double lo, double hi) {
+  public static final Range ALL = new Range(Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY);
+
   public double width() {
     return lo == hi ? 0 : Math.nextUp(hi - lo);
   }

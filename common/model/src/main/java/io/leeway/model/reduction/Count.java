@@ -33,12 +33,6 @@ public record Count(Threshold threshold) implements BandedReduction {
   }
 
   @Override
-  public Interval withMissing(
-      PartialAggregate aggregate, int missing, Interval assumed, Metric metric) {
-    return aggregate.value().plus(vote(assumed, divide(metric)).times(missing));
-  }
-
-  @Override
   public Predicate<Interval> worthProbing(Interval result, double allowed, Metric metric) {
     long divide = divide(metric);
     return member -> vote(member, divide).width() > 0;

@@ -41,15 +41,7 @@ public record Extreme(int direction) implements SelectiveReduction {
     return new Peaked(further(a.value(), b.value()), peak);
   }
 
-  @Override
-  public Interval withMissing(
-      PartialAggregate aggregate, int missing, Interval assumed, Metric metric) {
-    return missing == 0 ? aggregate.value() : further(aggregate.value(), assumed);
-  }
-
-  /**
-   * Only a member that might lie further out than the bound allows can make the result too wide.
-   */
+  /** Only a member that might lie further out than the bound allows can make it too wide. */
   @Override
   public Predicate<Interval> worthProbing(Interval result, double allowed, Metric metric) {
     return member ->

@@ -51,13 +51,15 @@ public record Quantile(BigDecimal q) implements BandedReduction {
     return spread(one.lows().plus(other.lows()), one.highs().plus(other.highs()));
   }
 
-  /** For the lower end the missing are all as low as they may be, and for the upper end as high. */
+  /** The missing move the rank, so the result spans at least the values between two ranks. */
   @Override
-  public Interval withMissing(
-      PartialAggregate aggregate, int missing, Interval assumed, Metric metric) {
-    Spread spread = (Spread) aggregate;
-    return new Interval(
-        among(spread.lows(), missing, assumed.lo()), among(spread.highs(), missing, assumed.hi()));
+  public long leastWidthWith(PartialAggregate reported, List<Readings> missing, Metric metric) {
+    Spread known = (Spread) reported;
+    Spread assumed = (Spread) reduce(missing, metric, reported.value());
+    int rank = rankAmong(known.lows().size() + assumed.lows().size());
+    long ifAllHigh = known.lows().plus(assumed.highs()).at(rank);
+    long ifAllLow = known.highs().plus(assumed.lows()).at(rank);
+    return Math.max(0, ifAllHigh - ifAllLow);
   }
 
   /** A result is never wider than the widest of the intervals that reach into it. */
@@ -83,14 +85,6 @@ public record Quantile(BigDecimal q) implements BandedReduction {
   @Override
   public String spell(String series) {
     return "quantile(" + q.toPlainString() + ", " + series + ")";
-  }
-
-  /** The quantile of some numbers together with so many copies of one more. */
-  private long among(SortedCounts known, int copies, long extra) {
-    int rank = rankAmong(known.size() + copies);
-    long ifAllBelow = rank > copies ? known.at(rank - copies) : Long.MIN_VALUE;
-    long ifAllAbove = rank <= known.size() ? known.at(rank) : Long.MAX_VALUE;
-    return Math.min(ifAllAbove, Math.max(ifAllBelow, extra));
   }
 
   private Spread spread(SortedCounts lows, SortedCounts highs) {

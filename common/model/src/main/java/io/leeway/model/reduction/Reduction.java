@@ -24,8 +24,19 @@ public sealed interface Reduction permits Sum, SelectiveReduction {
   /** The partial aggregate of both, which must be of this reduction and cover different members. */
   PartialAggregate merge(PartialAggregate a, PartialAggregate b);
 
-  /** The result, counting some more members that may each have any value in an interval. */
-  Interval withMissing(PartialAggregate aggregate, int missing, Interval assumed, Metric metric);
+  /**
+   * The result, counting some more members of which only a range is assumed.
+   *
+   * @param missing at least one, and none empty
+   */
+  default Interval withMissing(PartialAggregate reported, List<Readings> missing, Metric metric) {
+    return merge(reported, reduce(missing, metric, reported.value())).value();
+  }
+
+  /** The least width that {@link #withMissing} may have once the reported values are exact. */
+  default long leastWidthWith(PartialAggregate reported, List<Readings> missing, Metric metric) {
+    return Math.max(0, withMissing(reported, missing, metric).width() - reported.value().width());
+  }
 
   /** As it is written in a query, around a metric and its selector. */
   String spell(String series);

@@ -25,12 +25,6 @@ record Sum() implements Reduction {
   }
 
   @Override
-  public Interval withMissing(
-      PartialAggregate aggregate, int missing, Interval assumed, Metric metric) {
-    return aggregate.value().plus(assumed.times(missing));
-  }
-
-  @Override
   public String spell(String series) {
     return "sum(" + series + ")";
   }

@@ -49,15 +49,18 @@ public record TopK(int k, int direction) implements BandedReduction {
 
   /** A missing member may be beyond them all, and if few are named it may be the k-th itself. */
   @Override
-  public Interval withMissing(
-      PartialAggregate aggregate, int missing, Interval assumed, Metric metric) {
-    if (missing == 0) {
-      return aggregate.value();
+  public Interval withMissing(PartialAggregate reported, List<Readings> missing, Metric metric) {
+    Interval cutOff = reported.value();
+    boolean full = ((Leaders) reported).named().size() == k;
+    long inner = inner(cutOff);
+    long outer = outer(cutOff);
+    for (Readings some : missing) {
+      outer = Math.max(outer, outer(some.furthest(new Extreme(direction)).value()));
+      if (!full) {
+        inner = Math.min(inner, inner(some.furthest(new Extreme(-direction)).value()));
+      }
     }
-    Interval cutOff = aggregate.value();
-    boolean full = ((Leaders) aggregate).named().size() == k;
-    long inner = full ? inner(cutOff) : Math.min(inner(cutOff), inner(assumed));
-    return span(inner, Math.max(outer(cutOff), outer(assumed)));
+    return span(inner, outer);
   }
 
   @Override

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The members of a selector in one roster, zone by zone. */
@@ -57,32 +58,28 @@ public final class MemberSet {
     return false;
   }
 
-  public int membersOutside(BitSet zones) {
-    int outside = 0;
-    for (int index = 0; index < zoneNumbers.length; index++) {
-      outside += zones.get(zoneNumbers[index]) ? 0 : sizes[index];
+  /** How many are members of this or of another set of the same roster. */
+  public int membersWith(MemberSet other) {
+    int inBoth = 0;
+    for (Slice slice : slices) {
+      Slice others = other.slice(slice.zone().number());
+      inBoth += others == null ? 0 : slice.positions().countAlsoIn(others.positions());
     }
-    return outside;
+    return members + other.members - inBoth;
   }
 
-  /** The ids of the first few of those. */
-  public List<String> namesOutside(BitSet zones, int limit) {
-    List<String> names = new ArrayList<>();
-    for (int index = 0; index < zoneNumbers.length && names.size() < limit; index++) {
-      if (!zones.get(zoneNumbers[index])) {
-        Slice slice = slices.get(index);
-        for (int i = 0; i < sizes[index] && names.size() < limit; i++) {
-          names.add(slice.zone().members().get(slice.positions().get(i)).id());
-        }
-      }
-    }
-    return List.copyOf(names);
+  public List<Slice> slicesOutside(BitSet zones) {
+    return slicesWhere(number -> !zones.get(number));
   }
 
   public List<Slice> slicesIn(BitSet zones) {
+    return slicesWhere(zones::get);
+  }
+
+  private List<Slice> slicesWhere(IntPredicate zoneNumber) {
     List<Slice> found = new ArrayList<>();
     for (int index = 0; index < zoneNumbers.length; index++) {
-      if (zones.get(zoneNumbers[index])) {
+      if (zoneNumber.test(zoneNumbers[index])) {
         found.add(slices.get(index));
       }
     }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.model.query.Selector;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +47,7 @@ class MemberSetTest {
         carried.put(selector, moved);
         List<String> expected = searchEverySource(asked, selector);
         for (MemberSet scope : List.of(moved, scanner.findMembers(selector, asked))) {
-          assertThat(scope.namesOutside(new BitSet(), Integer.MAX_VALUE)).isEqualTo(expected);
+          assertThat(idsOf(scope)).isEqualTo(expected);
           assertThat(scope.members()).isEqualTo(expected.size());
         }
       }
@@ -104,5 +103,14 @@ class MemberSetTest {
       labels.put("pool", pool);
     }
     return new Member(id, labels);
+  }
+
+  private static List<String> idsOf(MemberSet scope) {
+    return scope.slices().stream()
+        .flatMap(
+            slice ->
+                IntStream.range(0, slice.positions().size())
+                    .mapToObj(i -> slice.zone().members().get(slice.positions().get(i)).id()))
+        .toList();
   }
 }

@@ -62,7 +62,7 @@ final class SumAllocation {
     long total = estimateTotal(term, units, memberShare);
     AllowedWidth allowance =
         term.allowance(new Interval(total, total), roster.metrics().get(metric), scope.members());
-    double width = allowance.ticks();
+    double width = allowance.ticks() * term.shareBesideMissing();
     if (allowance.relative()) {
       // A relative bound is a share of the interval's nearer end, not of its middle.
       width /= 1 + width / 2 / Math.abs(total);

@@ -5,10 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.model.metric.Range;
 import io.leeway.model.query.Query;
-import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +30,7 @@ public record Answer(
   public static Answer unavailable(
       StandingQuery query, long timestampUs, long expiresUs, Reason reason) {
     Result none = Result.unavailable(reason);
-    Result estimate = query.query().alert() == null ? none : none.withAlert(AlertState.UNKNOWN);
+    Result estimate = query.query().alert() == null ? none : none.withAlert(AlertDecision.UNKNOWN);
     return new Answer(query.id(), query.revision(), timestampUs, expiresUs, estimate, List.of());
   }
 
@@ -88,13 +86,13 @@ public record Answer(
     return doubts;
   }
 
-  /** An alert with groups is firing if any of them is, and clear if all are. */
   private static Result sumUp(Query query, List<Result> groups) {
     Result all = Result.ofGroups(groups);
     if (query.alert() == null) {
       return all;
     }
-    Stream<AlertState> states = groups.stream().map(group -> requireNonNull(group.alert()));
-    return all.withAlert(states.max(Comparator.naturalOrder()).orElse(AlertState.UNKNOWN));
+    return all.withAlert(
+        AlertDecision.ofGroups(
+            groups.stream().map(group -> requireNonNull(group.alertDecision())).toList()));
   }
 }

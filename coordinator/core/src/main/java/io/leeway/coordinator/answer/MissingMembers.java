@@ -1,40 +1,77 @@
 package io.leeway.coordinator.answer;
 
-import io.leeway.protocol.wire.WireReader;
-import io.leeway.protocol.wire.WireWriter;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.reduction.AssumedValues;
+import io.leeway.model.roster.Positions;
+import io.leeway.model.roster.Zone;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** How many members are missing, the gravest reason why, and the first few by name. */
-public record MissingMembers(int count, Reason reason, List<String> names) {
-  public static final MissingMembers NONE = new MissingMembers(0, Reason.TOO_WIDE, List.of());
-  public static final int MAX_NAMES = 10;
+/**
+ * The members that a value lacks. Their names are looked up only when asked for, on any thread.
+ *
+ * @param count each member once. It is more than the parts have if a partial did not list them all
+ */
+public record MissingMembers(int count, List<Part> parts) {
+  public static final MissingMembers NONE = new MissingMembers(0, List.of());
 
-  public static MissingMembers of(String source, Reason reason) {
-    return new MissingMembers(1, reason, List.of(source));
+  /** An answer names this many. */
+  public static final int MAX_NAMES = 100;
+
+  /** Members of one zone that lack a value of one metric, for one reason. */
+  public record Part(
+      Zone zone, Positions sources, Metric metric, Reason reason, AssumedValues assumed) {
+    public String id(int member) {
+      return zone.members().get(sources.get(member)).id();
+    }
+
+    @Override
+    public String toString() {
+      return ids().toList() + " " + reason;
+    }
+
+    private Stream<String> ids() {
+      return IntStream.range(0, sources.size()).mapToObj(this::id);
+    }
   }
 
-  public MissingMembers plus(MissingMembers other) {
-    if (count == 0 || other.count == 0) {
-      return count == 0 ? other : this;
-    }
+  /** Of values that have no member in common. */
+  static MissingMembers ofDisjoint(List<MissingMembers> all) {
     return new MissingMembers(
-        count + other.count,
-        reason.compareTo(other.reason) > 0 ? reason : other.reason,
-        names.size() == MAX_NAMES
-            ? names
-            : Stream.concat(names.stream(), other.names.stream()).limit(MAX_NAMES).toList());
+        all.stream().mapToInt(MissingMembers::count).sum(),
+        all.stream().flatMap(missing -> missing.parts.stream()).toList());
   }
 
-  void write(WireWriter out) {
-    out.unsigned(count);
-    if (count > 0) {
-      out.choice(reason).texts(names);
+  /** The first {@link #MAX_NAMES} ids. */
+  public List<String> names() {
+    return parts.isEmpty()
+        ? List.of()
+        : parts.stream().flatMap(Part::ids).distinct().limit(MAX_NAMES).toList();
+  }
+
+  /** The gravest reason. There must be some missing. */
+  Reason reason() {
+    return parts.stream()
+        .map(Part::reason)
+        .max(Comparator.naturalOrder())
+        .orElse(Reason.SOURCE_SILENT);
+  }
+
+  /** Those that either lacks, of so many members in all. Any that is not listed may count twice. */
+  MissingMembers union(MissingMembers other, int members) {
+    MissingMembers both = ofDisjoint(List.of(this, other));
+    Map<Zone, BitSet> distinct = new IdentityHashMap<>();
+    int listed = 0;
+    for (Part part : both.parts) {
+      part.sources().addTo(distinct.computeIfAbsent(part.zone(), zone -> new BitSet()));
+      listed += part.sources().size();
     }
-  }
-
-  static MissingMembers read(WireReader in) {
-    int count = in.index();
-    return count == 0 ? NONE : new MissingMembers(count, in.choice(Reason.values()), in.texts());
+    int listedTwice = listed - distinct.values().stream().mapToInt(BitSet::cardinality).sum();
+    return new MissingMembers(Math.min(members, both.count - listedTwice), both.parts);
   }
 }

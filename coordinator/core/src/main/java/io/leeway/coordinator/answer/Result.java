@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,73 +15,123 @@ import org.jspecify.annotations.Nullable;
  * @param range null if it is unavailable, or if it only sums up groups
  * @param allowedWidth what the bound allows a range like this one
  * @param reason null if and only if it is bounded
- * @param missingSources some of the missing members' ids
- * @param reported the aggregate over the members that are not missing, if some are and some are not
+ * @param reported the aggregate over the members that reported, if {@code range} allows for others
+ * @param withinBound whether {@code range} meets the bound, with members missing or not
+ * @param actOn the interval that a controller may act on, if any. It meets the bound, and no more
+ *     members are missing than the query tolerates
  * @param peak for a max, the highest value known to have been held since the last beat; for a min,
  *     the lowest
  * @param ranking for topk and bottomk, the leading members in order; otherwise empty
- * @param alert null unless the query is an alert
+ * @param alertDecision null unless the query is an alert
  */
 public record Result(
     Status status,
     @Nullable Range range,
     double allowedWidth,
-    int members,
-    int missing,
+    Coverage coverage,
     @Nullable Reason reason,
-    List<String> missingSources,
     @Nullable Range reported,
+    boolean withinBound,
+    @Nullable Basis actOn,
     @Nullable Double peak,
     List<Ranked> ranking,
-    @Nullable AlertState alert) {
+    @Nullable AlertDecision alertDecision) {
 
   public static Result unavailable(Reason reason) {
-    return withoutRange(Status.UNAVAILABLE, 0, 0, reason, List.of());
+    return unavailable(reason, Coverage.NONE);
   }
 
-  /** Bounded if every group is and unavailable if every group is, with the gravest reason. */
+  static Result unavailable(Reason reason, Coverage coverage) {
+    return new Result(
+        Status.UNAVAILABLE, null, 0, coverage, reason, null, false, null, null, List.of(), null);
+  }
+
+  /** It has a status, or may be acted on, only if every group has or may. */
   static Result ofGroups(List<Result> groups) {
     if (groups.isEmpty()) {
       return unavailable(Reason.NO_MEMBERS);
     }
     Set<Status> statuses = groups.stream().map(Result::status).collect(Collectors.toSet());
-    return withoutRange(
-        statuses.size() == 1 ? groups.get(0).status() : Status.WIDENED,
-        groups.stream().mapToInt(Result::members).sum(),
-        groups.stream().mapToInt(Result::missing).sum(),
-        groups.stream()
-            .map(Result::reason)
-            .filter(Objects::nonNull)
-            .max(Comparator.naturalOrder())
-            .orElse(null),
-        groups.stream()
-            .flatMap(group -> group.missingSources().stream())
-            .limit(MissingMembers.MAX_NAMES)
-            .toList());
-  }
-
-  static Result withoutRange(
-      Status status, int members, int missing, @Nullable Reason reason, List<String> names) {
+    boolean allUsable = groups.stream().allMatch(group -> group.actOn != null);
     return new Result(
-        status, null, 0, members, missing, reason, names, null, null, List.of(), null);
+        statuses.size() == 1 ? groups.get(0).status() : Status.WIDENED,
+        null,
+        0,
+        Coverage.ofGroups(groups.stream().map(Result::coverage).toList()),
+        worst(groups.stream().map(Result::reason)),
+        null,
+        groups.stream().allMatch(Result::withinBound),
+        allUsable ? worst(groups.stream().map(Result::actOn)) : null,
+        null,
+        List.of(),
+        null);
   }
 
-  public Result withAlert(AlertState state) {
+  public int members() {
+    return coverage.members();
+  }
+
+  public int missing() {
+    return coverage.missing().count();
+  }
+
+  /** The ids of the first {@link MissingMembers#MAX_NAMES} missing members. */
+  public List<String> missingSources() {
+    return coverage.missing().names();
+  }
+
+  public @Nullable AlertState alert() {
+    return alertDecision == null ? null : alertDecision.state();
+  }
+
+  public Result withAlert(AlertDecision decision) {
     return new Result(
         status,
         range,
         allowedWidth,
-        members,
-        missing,
+        coverage,
         reason,
-        missingSources,
         reported,
+        withinBound,
+        actOn,
         peak,
         ranking,
-        state);
+        decision);
+  }
+
+  /**
+   * What is left of it if the queries and the roster may have changed unnoticed. There may be any
+   * number of other members, so the true value can be anything, and nothing may be acted on.
+   */
+  public Result unconfirmed() {
+    if (range == null) {
+      return unavailable(Reason.CATALOG_UNCONFIRMED, coverage);
+    }
+    Range overReported = coverage.isComplete() ? range : reported;
+    return new Result(
+        Status.WIDENED,
+        Range.ALL,
+        allowedWidth,
+        coverage,
+        Reason.CATALOG_UNCONFIRMED,
+        overReported,
+        false,
+        null,
+        null,
+        ranking,
+        null);
   }
 
   int doubts() {
-    return missing + (status == Status.BOUNDED ? 0 : 1) + (alert == AlertState.UNKNOWN ? 1 : 0);
+    return missing()
+        + (status == Status.BOUNDED ? 0 : 1)
+        + (withinBound ? 0 : 1)
+        + (actOn == null ? 1 : 0)
+        + (alert() == AlertState.UNKNOWN ? 1 : 0)
+        + (reason == Reason.CATALOG_UNCONFIRMED ? 1 : 0);
+  }
+
+  private static <E extends Enum<E>> @Nullable E worst(Stream<@Nullable E> values) {
+    return values.filter(Objects::nonNull).max(Comparator.naturalOrder()).orElse(null);
   }
 }

@@ -5,12 +5,12 @@ import io.leeway.model.metric.Metric;
 import io.leeway.model.metric.Range;
 import io.leeway.model.metric.Sides;
 import io.leeway.model.query.Aggregate;
-import io.leeway.model.query.Bound;
 import io.leeway.model.query.Query;
 import io.leeway.model.reduction.PartialAggregate.Leader;
 import io.leeway.model.reduction.PartialAggregate.Leaders;
 import io.leeway.model.reduction.PartialAggregate.Peaked;
 import io.leeway.model.reduction.PartialAggregate.Total;
+import io.leeway.model.reduction.Readings;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.model.reduction.TopK;
 import java.util.ArrayList;
@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
  * All that is known of a term at one instant, from every coordinator.
  *
  * @param members how many sources the roster says it has
- * @param assumed where each missing member is taken to be
+ * @param missingMembers all that have not reported
+ * @param assumed where those are taken to be
+ * @param isSettled whether each of those is known not to be coming
  */
 public record TermResult(
     long instantUs,
@@ -29,20 +31,45 @@ public record TermResult(
     Metric metric,
     int members,
     TermSummary summary,
-    Interval assumed) {
-  /** With the missing members taken to be in the metric's declared range. */
-  public TermResult(
-      long instantUs, long expiresUs, Metric metric, int members, TermSummary summary) {
-    this(instantUs, expiresUs, metric, members, summary, metric.anyValue());
+    MissingMembers missingMembers,
+    List<Readings> assumed,
+    boolean isSettled) {
+  public TermResult {
+    int missing = members - summary.reporting();
+    if (missing != missingMembers.count()
+        || missing != assumed.stream().mapToInt(Readings::size).sum()) {
+      throw new IllegalArgumentException("each member must have either reported or be assumed");
+    }
+  }
+
+  /** Of a term whose members have all reported. */
+  public static TermResult complete(
+      long instantUs, long expiresUs, Metric metric, TermSummary summary) {
+    return new TermResult(
+        instantUs,
+        expiresUs,
+        metric,
+        summary.reporting(),
+        summary,
+        MissingMembers.NONE,
+        List.of(),
+        true);
   }
 
   public int missing() {
-    return members - summary.reporting();
+    return missingMembers.count();
   }
 
-  /** Whether every member has either reported or is known not to be coming. */
-  public boolean isSettled() {
-    return summary.missingMembers().count() == missing();
+  /** Whether there are members, and nothing is known of any. */
+  public boolean isBlank() {
+    return members > 0 && summary.reporting() == 0;
+  }
+
+  /** The result over all the members, the missing included. It must not be blank. */
+  public Interval whole(Reduction reduction) {
+    return missing() == 0
+        ? summary.value()
+        : reduction.withMissing(summary.partial(), assumed, metric);
   }
 
   /** The value of a query that has this one term. */
@@ -50,84 +77,59 @@ public record TermResult(
     Aggregate aggregate = query.aggregate();
     if (members == 0 && !aggregate.isZeroWhenEmpty()) {
       return Result.unavailable(Reason.NO_MEMBERS);
-    } else if (isBlank()) {
-      return unavailable(reason());
+    }
+    Coverage coverage = coverage(query);
+    if (isBlank()) {
+      return Result.unavailable(missingMembers.reason(), coverage);
     }
     Reduction reduction = query.expression().terms().get(0).reduction();
-    Range range = rangeOf(aggregate, reduction);
-    Range reported =
-        missing() > 0
-            ? aggregate.rangeOf(summary.value(), openInReported(), metric, summary.reporting())
-            : null;
-    return label(query.bound(), range, reported, peak(aggregate), ranking(reduction));
-  }
-
-  /** The ratio of this sum to another. It speaks of the members of whichever has more missing. */
-  public Result estimateOver(TermResult denominator, Bound bound) {
-    TermResult weaker = missing() > denominator.missing() ? this : denominator;
-    if (denominator.members == 0) {
-      return Result.unavailable(Reason.NO_MEMBERS);
-    } else if (isBlank() || denominator.isBlank()) {
-      return weaker.unavailable(weaker.reason());
-    }
-    Range range = total().dividedBy(denominator.total());
-    if (range == null) {
-      return weaker.unavailable(weaker.missing() > 0 ? weaker.reason() : Reason.DIVISION_BY_ZERO);
-    }
-    return weaker.label(bound, range, null, null, List.of());
+    Range reported = missing() > 0 ? overReported(aggregate) : null;
+    return new Measurement(
+            coverage, overAll(aggregate, reduction), reported, peak(aggregate), ranking(reduction))
+        .label(query.bound());
   }
 
   /**
-   * Labels a value by its evidence alone. What was ordered, planned or hoped plays no part here,
-   * which is why no fault in allocation can make an answer wrong.
+   * The ratio of this sum to another. Over those that reported, each sum has its own members.
+   *
+   * @param inEither how many sources are members of one sum or both
    */
-  private Result label(
-      Bound bound,
-      Range value,
-      @Nullable Range reported,
-      @Nullable Double peak,
-      List<Ranked> ranking) {
-    boolean bounded = missing() == 0 && fits(value, bound);
-    boolean open = value.isOpen();
-    for (Ranked ranked : ranking) {
-      bounded &= fits(ranked.range(), bound);
-      open |= ranked.range().isOpen();
+  public Result estimateOver(TermResult denominator, int inEither, Query query) {
+    if (denominator.members == 0) {
+      return Result.unavailable(Reason.NO_MEMBERS);
     }
-    Reason reason = open && missing() == 0 ? Reason.VALUE_TOO_LARGE : reason();
-    return new Result(
-        bounded ? Status.BOUNDED : Status.WIDENED,
-        value,
-        bound.allowedWidth(value),
-        members,
-        missing(),
-        bounded ? null : reason,
-        summary.missingMembers().names(),
-        reported,
-        peak,
-        ranking,
-        null);
+    Coverage coverage =
+        coverage(query).over(denominator.coverage(query), inEither, query.tolerance());
+    if (isBlank() || denominator.isBlank()) {
+      return Result.unavailable(coverage.missing().reason(), coverage);
+    }
+    Range range = total().dividedBy(denominator.total());
+    Range reported =
+        coverage.isComplete()
+            ? null
+            : overReported(Aggregate.SUM).dividedBy(denominator.overReported(Aggregate.SUM));
+    if (range == null && reported == null) {
+      return Result.unavailable(
+          coverage.isComplete() ? Reason.DIVISION_BY_ZERO : coverage.missing().reason(), coverage);
+    }
+    return new Measurement(coverage, range == null ? Range.ALL : range, reported, null, List.of())
+        .label(query.bound());
   }
 
-  private static boolean fits(Range range, Bound bound) {
-    double allowedWidth = bound.allowedWidth(range);
-    return !range.isOpen() && range.width() <= allowedWidth;
+  private Coverage coverage(Query query) {
+    return Coverage.of(members, missingMembers, query.tolerance());
   }
 
-  private Result unavailable(Reason reason) {
-    return Result.withoutRange(
-        Status.UNAVAILABLE, members, missing(), reason, summary.missingMembers().names());
+  private Range overAll(Aggregate aggregate, Reduction reduction) {
+    Sides open = openInReported();
+    for (Readings some : assumed) {
+      open = open.or(some.openSides());
+    }
+    return aggregate.rangeOf(whole(reduction), open, metric, members);
   }
 
-  /** Whether there are members, and nothing is known of any. */
-  private boolean isBlank() {
-    return members > 0 && summary.reporting() == 0;
-  }
-
-  /** Over all the members, the missing included. */
-  private Range rangeOf(Aggregate aggregate, Reduction reduction) {
-    Interval result = reduction.withMissing(summary.partial(), missing(), assumed, metric);
-    Sides openInMissing = missing() > 0 ? Sides.openIn(assumed) : Sides.NONE;
-    return aggregate.rangeOf(result, openInReported().or(openInMissing), metric, members);
+  private Range overReported(Aggregate aggregate) {
+    return aggregate.rangeOf(summary.value(), openInReported(), metric, summary.reporting());
   }
 
   private Sides openInReported() {
@@ -135,16 +137,7 @@ public record TermResult(
   }
 
   private Range total() {
-    return rangeOf(Aggregate.SUM, Reduction.SUM);
-  }
-
-  private Reason reason() {
-    if (missing() == 0) {
-      return Reason.TOO_WIDE;
-    }
-    return summary.missingMembers().count() == 0
-        ? Reason.SOURCE_SILENT
-        : summary.missingMembers().reason();
+    return overAll(Aggregate.SUM, Reduction.SUM);
   }
 
   private @Nullable Double peak(Aggregate aggregate) {

@@ -6,20 +6,22 @@ import io.leeway.model.reduction.PartialAggregate.Total;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
- * What the evidence for one instant says of a term, over some or all of its zones. It speaks only
- * of members that vouched for the instant; whoever is not counted here is missing.
+ * What the evidence for one instant says of a term, over some or all of its zones. Whoever is not
+ * counted as reporting is missing, whether listed as absent or not.
  *
  * @param reporting how many members have a known value
  * @param partial their reduction; meaningless if there are none
- * @param missingMembers the members that are known not to be coming
+ * @param absences the other members in the same zones
  */
-public record TermSummary(int reporting, PartialAggregate partial, MissingMembers missingMembers) {
-  public static final TermSummary NOTHING = ofAbsent(MissingMembers.NONE);
+public record TermSummary(int reporting, PartialAggregate partial, List<Absence> absences) {
+  public static final TermSummary NOTHING = ofAbsent(List.of());
 
-  public static TermSummary ofAbsent(MissingMembers missingMembers) {
-    return new TermSummary(0, new Total(Interval.ZERO), missingMembers);
+  public static TermSummary ofAbsent(List<Absence> absences) {
+    return new TermSummary(0, new Total(Interval.ZERO), absences);
   }
 
   /** The result over the members that reported. */
@@ -27,9 +29,21 @@ public record TermSummary(int reporting, PartialAggregate partial, MissingMember
     return partial.value();
   }
 
+  /** How many members are known not to be coming. */
+  public int givenUp() {
+    int members = 0;
+    for (Absence absence : absences) {
+      members += absence.awaited() ? 0 : absence.sources().size();
+    }
+    return members;
+  }
+
   /** The summary of both, which must cover different members. */
   public TermSummary with(TermSummary other, Reduction reduction) {
-    MissingMembers absent = missingMembers.plus(other.missingMembers);
+    List<Absence> absent =
+        other.absences.isEmpty()
+            ? absences
+            : Stream.concat(absences.stream(), other.absences.stream()).toList();
     if (reporting == 0 || other.reporting == 0) {
       TermSummary only = reporting == 0 ? other : this;
       return new TermSummary(only.reporting, only.partial, absent);
@@ -40,10 +54,11 @@ public record TermSummary(int reporting, PartialAggregate partial, MissingMember
 
   public void write(WireWriter out) {
     PartialAggregate.WIRE.write(partial, out.unsigned(reporting));
-    missingMembers.write(out);
+    out.list(absences, Absence::write);
   }
 
   public static TermSummary read(WireReader in) {
-    return new TermSummary(in.index(), PartialAggregate.WIRE.read(in), MissingMembers.read(in));
+    return new TermSummary(
+        in.index(), PartialAggregate.WIRE.read(in), List.copyOf(in.list(Absence::read)));
   }
 }

@@ -47,6 +47,12 @@ public final class LatestAnswers {
     answerListener.onDeleted(query);
   }
 
+  /** Whether the query's latest answer had members missing. */
+  public boolean lacksMembers(String query) {
+    Answer last = latest.get(query);
+    return last != null && last.missing() > 0;
+  }
+
   public Stream<String> watchedQueries() {
     return answerListener.watchedQueries();
   }

@@ -1,16 +1,13 @@
 package io.leeway.coordinator.evaluation;
 
 import io.leeway.catalog.state.StandingQuery;
-import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
-import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.evidence.Certifier;
 import io.leeway.coordinator.terms.LiveGroup;
 import io.leeway.coordinator.terms.LiveTerm;
-import io.leeway.model.query.Alert;
 import io.leeway.model.query.Query;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /** Drafts answers from one state of an instant's evidence, and notes which terms are too wide. */
 final class AnswerBuilder {
@@ -33,7 +31,7 @@ final class AnswerBuilder {
   private final Certifier.Batch batch;
   private final Map<LiveTerm, TermResult> termResults = new LinkedHashMap<>();
   private final Set<LiveTerm> tooWide = new HashSet<>();
-  private final Set<LiveTerm> undecided = new HashSet<>();
+  private final Map<LiveTerm, ProbeTarget> targets = new HashMap<>();
 
   AnswerBuilder(Certifier.Batch batch) {
     this.batch = batch;
@@ -47,16 +45,12 @@ final class AnswerBuilder {
     boolean settled = true;
     boolean narrowable = false;
     for (LiveGroup group : groups) {
-      // The same, unless the query is a ratio.
-      TermResult first = find(group.terms().get(0));
-      TermResult last = find(group.terms().get(group.terms().size() - 1));
-
-      if (first.missing() > 0 || last.missing() > 0) {
-        settled &= first.isSettled() && last.isSettled();
-      } else {
-        Result estimate = values.getOrDefault(group.labels(), answer.estimate());
-        narrowable |=
-            estimate.reason() != Reason.NO_MEMBERS && noteShortfall(query, group, estimate);
+      List<TermResult> terms = group.terms().stream().map(this::find).toList();
+      Result value = values.getOrDefault(group.labels(), answer.estimate());
+      boolean groupSettled = terms.stream().allMatch(TermResult::isSettled);
+      settled &= groupSettled;
+      if (groupSettled && value.reason() != Reason.CATALOG_UNCONFIRMED) {
+        narrowable |= noteShortfalls(query, group, value, terms);
       }
     }
 
@@ -73,27 +67,27 @@ final class AnswerBuilder {
     return tooWide.contains(term);
   }
 
-  /** Whether such a value could be on either side of an alert's threshold. */
-  boolean isUndecided(LiveTerm term) {
-    return undecided.contains(term);
+  /** Null unless probes of the term could better some value. */
+  @Nullable ProbeTarget targetOf(LiveTerm term) {
+    return targets.get(term);
   }
 
   private TermResult find(LiveTerm term) {
     return termResults.computeIfAbsent(term, batch::resultOf);
   }
 
-  /** Returns whether the estimate falls short. */
-  private boolean noteShortfall(Query query, LiveGroup group, Result estimate) {
-    Alert alert = query.alert();
-    boolean isWide = estimate.status() != Status.BOUNDED;
-    boolean isOpen =
-        alert != null && AlertState.of(alert.threshold(), estimate.range()) == AlertState.UNKNOWN;
-    if (isWide) {
+  /** Returns whether the value has any. */
+  private boolean noteShortfalls(
+      Query query, LiveGroup group, Result value, List<TermResult> terms) {
+    Set<Shortfall> shortfalls = Shortfall.of(query, group, value, terms);
+    for (Shortfall shortfall : shortfalls) {
+      for (LiveTerm term : group.terms()) {
+        targets.merge(term, shortfall.target(group, term, find(term)), ProbeTarget::and);
+      }
+    }
+    if (shortfalls.contains(Shortfall.TOO_WIDE)) {
       tooWide.addAll(group.terms());
     }
-    if (isOpen) {
-      undecided.addAll(group.terms());
-    }
-    return isWide || isOpen;
+    return !shortfalls.isEmpty();
   }
 }

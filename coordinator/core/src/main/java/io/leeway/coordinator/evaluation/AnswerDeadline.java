@@ -8,16 +8,16 @@ import java.util.function.BooleanSupplier;
  * How long a beat's queries may go without an answer. Until one is answered, its clients keep the
  * previous beat's answer, which is still current.
  *
- * <p>A query waits for as long as something on its way could make it bounded: a digest, a partial,
+ * <p>A query waits for as long as something on its way could make it better: a digest, a partial,
  * the reply to a probe, or the catalog's confirmation. The wait ends at the deadline, which is the
- * last moment at which clients can be told before the previous answer expires. A query that cannot
- * become bounded waits only until the beat's evidence is due.
+ * last moment at which clients can be told before the previous answer expires. A query that has
+ * just lost a source, or that lacks a zone, waits only until the beat's evidence is due.
  */
 public final class AnswerDeadline {
   private enum Stage {
     /** Evidence is not yet due. Only answers that are as good as they will get are given. */
     GATHERING,
-    /** Evidence is overdue. Only queries that can still become bounded wait. */
+    /** Evidence is overdue. Only queries that can still become better wait. */
     OVERDUE,
     /** Nothing is waited for. Late evidence can still improve an answer. */
     CLOSED
@@ -38,7 +38,7 @@ public final class AnswerDeadline {
     return stage != Stage.GATHERING;
   }
 
-  /** Whether only the queries that can still become bounded are waiting. */
+  /** Whether only the queries that can still become better are waiting. */
   boolean isOverdue() {
     return stage == Stage.OVERDUE;
   }

@@ -34,18 +34,17 @@ final class AwaitedMembers {
   }
 
   /** Whether a member is known not to be coming, so that the query cannot become bounded. */
-  boolean isAnyMissing(LiveQuery query, Roster roster) {
-    return query.terms().stream()
-        .anyMatch(
-            term -> merger.merge(term).missingMembers().count() > 0 || isAnyDark(term, roster));
+  boolean isAnyMissing(LiveQuery query) {
+    return query.terms().stream().anyMatch(term -> merger.merge(term).givenUp() > 0);
   }
 
-  private boolean isAnyDark(LiveTerm term, Roster roster) {
+  /** Whether it has members in a zone that is no longer waited for. */
+  boolean isAnyDark(LiveQuery query, Roster roster) {
     if (darkZones.isEmpty()) {
       return false;
     }
     BitSet stillDark = new BitSet();
     darkZones.stream().filter(zone -> !merger.covers(zone)).forEach(stillDark::set);
-    return term.resolveMembers(roster).touches(stillDark);
+    return query.terms().stream().anyMatch(term -> term.resolveMembers(roster).touches(stillDark));
   }
 }

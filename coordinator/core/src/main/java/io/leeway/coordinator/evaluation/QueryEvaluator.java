@@ -159,7 +159,8 @@ public final class QueryEvaluator {
     registry.admit(roster);
     AnswerBuilder builder =
         new AnswerBuilder(
-            certifier.batch(deadline.isEvidenceDue() ? AbsentZones.SILENT : AbsentZones.AWAITED));
+            certifier.batch(
+                roster, deadline.isEvidenceDue() ? AbsentZones.SILENT : AbsentZones.AWAITED));
     for (LiveQuery query : queue.takeSome(registry)) {
       if (queries.includes(query)) {
         answerOrGiveUp(query, builder, pacing.nowUs());
@@ -197,14 +198,14 @@ public final class QueryEvaluator {
   }
 
   private void answer(LiveQuery query, AnswerBuilder builder, long nowUs) {
-    boolean mayWait = deadline.isOverdue() && !members.isAnyMissing(query, roster);
+    boolean mayWait = deadline.isOverdue() && !isBadNews(query);
     if (mayWait && (!isConfirmed() || members.isAnyAwaited(query, roster))) {
       queue.markHeld(query.number());
       return;
     }
     StandingQuery standing = query.standing();
     Optional<List<LiveGroup>> groups = query.groupsIn(roster);
-    if (!isConfirmed() || groups.isEmpty()) {
+    if (groups.isEmpty()) {
       Reason reason = isConfirmed() ? whyNoGroups(query) : Reason.CATALOG_UNCONFIRMED;
       latestAnswers.offer(Answer.unavailable(standing, instantUs, certifier.expiresUs(), reason));
     } else if (isWorthDrafting(query)) {
@@ -227,9 +228,18 @@ public final class QueryEvaluator {
     return query.isSuspended() ? Reason.OVER_CAPACITY : Reason.TOO_MANY_GROUPS;
   }
 
+  /**
+   * The loss of a source or a zone must not wait. But a query that lacked members at the last beat
+   * too waits like any other, or it would be cut short at every beat while a server is dead.
+   */
+  private boolean isBadNews(LiveQuery query) {
+    return members.isAnyDark(query, roster)
+        || (!latestAnswers.lacksMembers(query.standing().id()) && members.isAnyMissing(query));
+  }
+
   private boolean awaitsAProbe(LiveQuery query, AnswerBuilder builder, long nowUs) {
     return query.terms().stream()
-        .anyMatch(term -> builder.isTooWide(term) && probePlanner.mayYetNarrow(term, nowUs));
+        .anyMatch(term -> builder.targetOf(term) != null && probePlanner.mayYetNarrow(term, nowUs));
   }
 
   private boolean isWorthDrafting(LiveQuery query) {
@@ -257,7 +267,7 @@ public final class QueryEvaluator {
   }
 
   private void narrow(LiveTerm term, TermResult termResult, AnswerBuilder builder, Pacing pacing) {
-    if (termResult.missing() > 0 || termResult.members() == 0) {
+    if (!isConfirmed() || !termResult.isSettled() || termResult.summary().reporting() == 0) {
       return;
     }
     Interval value = termResult.summary().value();
@@ -265,11 +275,18 @@ public final class QueryEvaluator {
       term.statistics().expectNear(value, allowedTicks(term, termResult));
     }
     if (queries.isBeat()) {
-      term.statistics().onWidth(instantUs, !builder.isTooWide(term));
+      boolean asPlanned =
+          termResult.missing() == 0
+              ? !builder.isTooWide(term)
+              : value.width() <= allowedTicks(term, termResult) * term.shareBesideMissing();
+      term.statistics().onWidth(instantUs, asPlanned);
     }
-    if (builder.isTooWide(term) || builder.isUndecided(term)) {
-      double aim = builder.isUndecided(term) ? 0 : allowedTicks(term, termResult);
-      narrowAgainAtUs = Math.min(narrowAgainAtUs, probePlanner.narrow(term, value, aim, pacing));
+    ProbeTarget target = builder.targetOf(term);
+    if (target != null) {
+      narrowAgainAtUs =
+          Math.min(
+              narrowAgainAtUs,
+              probePlanner.narrow(term, target.interval(), target.ticks(), pacing));
       context.progress().onStep();
     }
   }

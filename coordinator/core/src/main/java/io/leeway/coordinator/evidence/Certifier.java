@@ -2,14 +2,12 @@ package io.leeway.coordinator.evidence;
 
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.StandingQuery;
-import io.leeway.coordinator.answer.AlertHistory;
+import io.leeway.coordinator.answer.AlertDecider;
+import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.TermResult;
-import io.leeway.coordinator.answer.TermSummary;
-import io.leeway.model.metric.Interval;
-import io.leeway.model.metric.Metric;
-import io.leeway.model.metric.Range;
 import io.leeway.model.query.Alert;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
@@ -19,17 +17,16 @@ import io.leeway.model.roster.Roster;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes one instant's answers, and is the only class that can give an answer an interval. It does
- * so only once the catalog has been confirmed after the instant, and under the roster that the
- * catalog gives for it. Other code decides when to ask, and which answers to hold back.
+ * Makes one instant's answers, and is the only class that can give an answer an interval. It
+ * promises anything of the true value only once the catalog has been confirmed after the instant,
+ * and under the roster that the catalog gives for it. Other code decides when to ask, and which
+ * answers to hold back.
  */
 public final class Certifier {
   /** The catalog, as this coordinator's replica has it. */
@@ -46,7 +43,7 @@ public final class Certifier {
 
     List<? extends ResolvedTerm> terms();
 
-    AlertHistory alertHistory();
+    AlertDecider alertDecider();
   }
 
   private final long instantUs;
@@ -84,16 +81,13 @@ public final class Certifier {
     return timetable.expiryOf(instantUs);
   }
 
-  /** Starts on some answers from the partials as they are now. */
-  public Batch batch(AbsentZones absentZones) {
-    return new Batch(absentZones);
-  }
-
-  private Roster confirmedRoster() {
-    if (roster == null || !merger.countsOnly(roster)) {
-      throw new IllegalStateException("the partials are not those of a confirmed roster");
-    }
-    return roster;
+  /**
+   * Starts on some answers from the partials as they are now.
+   *
+   * @param lastKnown the roster to go by until the catalog has been confirmed
+   */
+  public Batch batch(Roster lastKnown, AbsentZones absentZones) {
+    return new Batch(roster == null ? lastKnown : roster, absentZones);
   }
 
   private void onReply(boolean current, Consumer<Roster> done) {
@@ -105,7 +99,7 @@ public final class Certifier {
     }
   }
 
-  /** What an answer gives as the reason for members in zones that nobody has spoken for. */
+  /** Whether the zones that nobody has spoken for may still come. */
   public enum AbsentZones {
     AWAITED,
     SILENT
@@ -113,18 +107,23 @@ public final class Certifier {
 
   /** Answers that share their terms' results. It must not be kept while partials arrive. */
   public final class Batch {
-    private final AbsentZones absentZones;
-    private final Map<ResolvedTerm, TermResult> results = new HashMap<>();
+    private final boolean confirmed = isConfirmed();
+    private final Roster answeredBy;
+    private final TermResults results;
 
-    private Batch(AbsentZones absentZones) {
-      this.absentZones = absentZones;
+    private Batch(Roster answeredBy, AbsentZones absentZones) {
+      this.answeredBy = answeredBy;
+      this.results =
+          new TermResults(instantUs, expiresUs(), answeredBy, merger, outliers, absentZones);
     }
 
     public Answer answer(StandingQuery standing, List<? extends Group> groups) {
       if (!standing.equals(view.catalog().queries().get(standing.id()))) {
         throw new IllegalArgumentException("the catalog has another revision of " + standing.id());
       }
-      confirmedRoster();
+      if (!confirmed && groups.isEmpty()) {
+        return Answer.unavailable(standing, instantUs, expiresUs(), Reason.CATALOG_UNCONFIRMED);
+      }
       Alert alert = standing.query().alert();
       // A sum of no members is 0, but that is more likely a mistake in the selector than good news.
       boolean hasMembers =
@@ -132,14 +131,16 @@ public final class Certifier {
               && groups.stream().anyMatch(group -> resultOf(group.terms().get(0)).members() > 0);
       List<Answer.Group> values = new ArrayList<>(groups.size());
       for (Group group : groups) {
-        Result value = valueOf(standing.query(), group);
+        Result measured = valueOf(standing.query(), group);
+        Result value = confirmed ? measured : measured.unconfirmed();
         if (alert != null) {
-          Range evidence = hasMembers ? value.range() : null;
           value =
               value.withAlert(
-                  group
-                      .alertHistory()
-                      .observe(alert, evidence, instantUs, view.catalog().settings().timetable()));
+                  confirmed && hasMembers
+                      ? group
+                          .alertDecider()
+                          .decide(alert, value, instantUs, view.catalog().settings().timetable())
+                      : AlertDecision.UNKNOWN);
         }
         values.add(new Answer.Group(group.labels(), value));
       }
@@ -147,7 +148,7 @@ public final class Certifier {
     }
 
     public TermResult resultOf(ResolvedTerm term) {
-      return results.computeIfAbsent(term, this::merge);
+      return results.of(term);
     }
 
     private Result valueOf(Query query, Group group) {
@@ -155,9 +156,12 @@ public final class Certifier {
       List<Term> asked =
           expression.isGrouped() ? expression.ofGroup(group.labels()).terms() : expression.terms();
       TermResult first = resultOf(asked, group, 0);
-      return expression.isRatio()
-          ? first.estimateOver(resultOf(asked, group, 1), query.bound())
-          : first.estimate(query);
+      if (!expression.isRatio()) {
+        return first.estimate(query);
+      }
+      MemberSet above = group.terms().get(0).resolveMembers(answeredBy);
+      MemberSet below = group.terms().get(1).resolveMembers(answeredBy);
+      return first.estimateOver(resultOf(asked, group, 1), above.membersWith(below), query);
     }
 
     private TermResult resultOf(List<Term> asked, Group group, int index) {
@@ -166,24 +170,6 @@ public final class Certifier {
         throw new IllegalArgumentException(term.term() + " is not what the query asks for");
       }
       return resultOf(term);
-    }
-
-    private TermResult merge(ResolvedTerm term) {
-      Roster roster = confirmedRoster();
-      Metric metric = roster.metrics().get(term.metricIn(roster));
-      MemberSet scope = term.resolveMembers(roster);
-      TermSummary summary = merger.merge(term);
-      if (summary.reporting() > scope.members()) {
-        throw new IllegalStateException("more members were counted than " + term.term() + " has");
-      }
-      Interval assumed = metric.anyValue();
-      if (summary.reporting() < scope.members()) {
-        assumed = outliers.assumedOfMissing(scope, metric, instantUs);
-        if (absentZones == AbsentZones.SILENT) {
-          summary = summary.with(TermSummary.ofAbsent(merger.uncovered(scope)), term.reduction());
-        }
-      }
-      return new TermResult(instantUs, expiresUs(), metric, scope.members(), summary, assumed);
     }
   }
 }

@@ -2,13 +2,17 @@ package io.leeway.coordinator.evidence;
 
 import static java.util.Objects.requireNonNull;
 
-import io.leeway.coordinator.answer.MissingMembers;
+import io.leeway.coordinator.answer.Absence;
 import io.leeway.link.evidence.SourceSet;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Sides;
 import io.leeway.model.reduction.Extreme;
 import io.leeway.model.reduction.PartialAggregate.Peaked;
 import io.leeway.model.reduction.Readings;
+import io.leeway.model.roster.Positions;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +26,7 @@ public final class GroupEvidence implements Readings {
   private final int[] known;
 
   private int size;
-  private MissingMembers missingMembers = MissingMembers.NONE;
+  private final List<Absence> absences;
   private Sides openSides = Sides.NONE;
 
   // Many terms read one group, so these are worked out once.
@@ -33,20 +37,33 @@ public final class GroupEvidence implements Readings {
     this.zone = zone;
     this.group = group;
     this.known = new int[group.sources().size()];
+    BitSet absent = new BitSet();
     for (int i = 0; i < known.length; i++) {
       int source = group.sources().get(i);
       Interval value = zone.value(source, group.metric());
       if (value == null) {
-        missingMembers = missingMembers.plus(zone.missingMembersOf(source));
+        absent.set(source);
       } else {
         known[size++] = source;
         openSides = openSides.or(Sides.openIn(value));
       }
     }
+    this.absences = absent.isEmpty() ? List.of() : zone.explain(absent);
   }
 
-  public MissingMembers missingMembers() {
-    return missingMembers;
+  /** The members that have no value, by their positions in the session. */
+  List<Absence> absences() {
+    return absences;
+  }
+
+  /** The members that have values. */
+  public SourceSet reporting() {
+    if (absences.isEmpty()) {
+      return group;
+    }
+    BitSet sources = new BitSet();
+    Arrays.stream(known, 0, size).forEach(sources::set);
+    return new SourceSet(group.metric(), Positions.of(sources));
   }
 
   @Override

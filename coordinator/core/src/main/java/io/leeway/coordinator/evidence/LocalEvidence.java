@@ -2,7 +2,7 @@ package io.leeway.coordinator.evidence;
 
 import static java.util.Objects.requireNonNull;
 
-import io.leeway.coordinator.answer.MissingMembers;
+import io.leeway.coordinator.answer.Absence;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Partial.Covered;
@@ -14,10 +14,11 @@ import io.leeway.link.evidence.SourceSet;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.reduction.PartialAggregate;
 import io.leeway.model.reduction.Readings;
-import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.MemberSet.Slice;
+import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -150,9 +151,13 @@ public final class LocalEvidence {
       return summarise(request.term(), request.focus());
     } catch (RuntimeException e) {
       failures.onFailure("summarising " + request.term().term(), e);
-      MemberSet scope = request.term().resolveMembers(roster);
-      int members = scope.members() - scope.membersOutside(heardZones);
-      return TermSummary.ofAbsent(new MissingMembers(members, Reason.INTERNAL_ERROR, List.of()));
+      return TermSummary.ofAbsent(
+          request.term().resolveMembers(roster).slicesIn(heardZones).stream()
+              .map(
+                  slice ->
+                      new Absence(
+                          slice.zone().number(), slice.positions(), Reason.INTERNAL_ERROR, false))
+              .toList());
     }
   }
 
@@ -160,21 +165,35 @@ public final class LocalEvidence {
     int metric = term.metricIn(roster);
     List<Readings> known = new ArrayList<>();
     int reporting = 0;
-    MissingMembers missingMembers = MissingMembers.NONE;
+    List<Absence> absences = new ArrayList<>();
     for (Slice slice : term.resolveMembers(roster).slicesIn(heardZones)) {
       ZoneEvidence zone = heard(slice.zone().number());
       GroupEvidence group = zone.of(new SourceSet(metric, zone.relaySession().positionsOf(slice)));
-      missingMembers = missingMembers.plus(group.missingMembers());
+      for (Absence absence : group.absences()) {
+        absences.add(inRoster(absence, zone.relaySession().zone(), slice.zone()));
+      }
       reporting += group.size();
       if (group.size() > 0) {
         known.add(group);
       }
     }
     if (reporting == 0) {
-      return TermSummary.ofAbsent(missingMembers);
+      return TermSummary.ofAbsent(List.copyOf(absences));
     }
     PartialAggregate partial = term.reduction().reduce(known, roster.metrics().get(metric), focus);
-    return new TermSummary(reporting, partial, missingMembers);
+    return new TermSummary(reporting, partial, List.copyOf(absences));
+  }
+
+  /** Between beats, a session may have another version of its zone than the roster has. */
+  private static Absence inRoster(Absence absence, Zone inSession, Zone inRoster) {
+    if (inSession.version() == inRoster.version()) {
+      return absence;
+    }
+    BitSet sources = new BitSet();
+    for (int i = 0; i < absence.sources().size(); i++) {
+      sources.set(inRoster.positionOf(inSession.members().get(absence.sources().get(i)).id()));
+    }
+    return new Absence(absence.zone(), Positions.of(sources), absence.reason(), absence.awaited());
   }
 
   private void put(int zone, @Nullable ZoneEvidence evidence) {

@@ -3,9 +3,10 @@ package io.leeway.coordinator.evidence;
 import io.leeway.link.evidence.Outliers;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
-import io.leeway.model.metric.Ticks;
-import io.leeway.model.roster.MemberSet;
-import io.leeway.model.roster.MemberSet.Slice;
+import io.leeway.model.metric.Range;
+import io.leeway.model.reduction.AssumedValues;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.wire.WireReader;
@@ -21,9 +22,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Remembers which sources were last heard outside a metric's declared range. If one of them goes
- * missing, the range is not assumed of it on that side. Every coordinator learns this from the
- * partials, so it outlasts a change of relay or of a zone's owner.
+ * Remembers which sources were last heard outside their assumed range. If one of them goes missing,
+ * the range is not assumed of it on that side. Every coordinator learns this from the partials, so
+ * it outlasts a change of relay or of a zone's owner.
  */
 public final class OutlierRegistry {
   private static final Logger LOG = LoggerFactory.getLogger(OutlierRegistry.class);
@@ -86,37 +87,31 @@ public final class OutlierRegistry {
     }
   }
 
-  /** Where a scope's missing members are taken to be: in the range, but for what is known here. */
-  Interval assumedOfMissing(MemberSet scope, Metric metric, long instantUs) {
-    long lo = metric.anyValue().lo();
-    long hi = metric.anyValue().hi();
-    for (Entry entry : entries.values()) {
-      Slice slice = scope.slice(entry.zone().number());
-      Outliers outliers = slice == null ? null : remembered(slice.zone(), metric);
-      if (slice != null && outliers != null) {
-        BitSet missing = entry.instantUs() == instantUs ? outliers.unheard() : outliers.all();
-        for (int source : missing.stream().filter(slice.positions()::contains).toArray()) {
-          lo = outliers.below().get(source) ? -Ticks.LIMIT : lo;
-          hi = outliers.above().get(source) ? Ticks.LIMIT : hi;
-        }
-      }
-    }
-    return new Interval(lo, hi);
+  /** Where some sources are taken to be if missing: in their ranges, but for what is known here. */
+  AssumedValues assume(Zone zone, Positions sources, Metric metric) {
+    List<Interval> ranges = zone.assumedRanges(metric);
+    Outliers outliers = remembered(zone, metric);
+    return new AssumedValues(
+        sources.size(),
+        member -> {
+          int source = sources.get(member);
+          return outliers == null ? ranges.get(source) : outliers.widen(source, ranges.get(source));
+        });
   }
 
-  /** Who is outside a metric's range. A source with no value stays as it was known earlier. */
+  /** Who is outside its assumed range. A source with no value stays as it was known earlier. */
   private static Outliers find(ZoneEvidence evidence, int metric, @Nullable Outliers earlier) {
-    Interval range = evidence.relaySession().metrics().get(metric).anyValue();
-    Outliers found = new Outliers(metric, new BitSet(), new BitSet(), new BitSet());
-    for (int source = 0; source < evidence.relaySession().zone().size(); source++) {
+    RelaySession session = evidence.relaySession();
+    List<Interval> ranges = session.zone().assumedRanges(session.metrics().get(metric));
+    Outliers found = new Outliers(metric, new BitSet(), new BitSet());
+    for (int source = 0; source < ranges.size(); source++) {
       Interval value = evidence.value(source, metric);
       if (value != null) {
-        found.above().set(source, value.hi() > range.hi());
-        found.below().set(source, value.lo() < range.lo());
+        found.above().set(source, value.hi() > ranges.get(source).hi());
+        found.below().set(source, value.lo() < ranges.get(source).lo());
       } else if (earlier != null) {
         found.above().set(source, earlier.above().get(source));
         found.below().set(source, earlier.below().get(source));
-        found.unheard().set(source, found.above().get(source) || found.below().get(source));
       }
     }
     return found;
@@ -131,21 +126,21 @@ public final class OutlierRegistry {
     for (Outliers outliers : latest) {
       BitSet all = outliers.all();
       WireReader.require(
-          outliers.metric() < metrics.size()
-              && !all.isEmpty()
-              && Math.max(all.length(), outliers.unheard().length()) <= zone.size(),
+          outliers.metric() < metrics.size() && !all.isEmpty() && all.length() <= zone.size(),
           "an unknown outlier");
       Metric metric = metrics.get(outliers.metric());
       byMetric.put(metric, outliers);
       if (logged.add(metric)) {
         logged.retainAll(metrics);
+        Member member = zone.members().get(all.nextSetBit(0));
+        Range range = metric.range(member.assumedRange(metric));
         LOG.warn(
             "{} of source {} is outside its declared range, {} to {}. It counts as it is, but"
-                + " silent sources are assumed to be inside: declare a wider range",
+                + " silent sources are assumed to be inside: widen the metric's range, or the source's own limit",
             metric.name(),
-            zone.members().get(all.nextSetBit(0)).id(),
-            metric.min(),
-            metric.max());
+            member.id(),
+            range.lo(),
+            range.hi());
       }
     }
     entries.put(zone.number(), new Entry(zone, instantUs, byMetric));
@@ -163,10 +158,7 @@ public final class OutlierRegistry {
       return outliers;
     }
     return new Outliers(
-        outliers.metric(),
-        moved(outliers.above(), from, to),
-        moved(outliers.below(), from, to),
-        moved(outliers.unheard(), from, to));
+        outliers.metric(), moved(outliers.above(), from, to), moved(outliers.below(), from, to));
   }
 
   private static BitSet moved(BitSet positions, Zone from, Zone to) {

@@ -1,11 +1,10 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.coordinator.answer.MissingMembers;
-import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Partial.Covered;
 import io.leeway.coordinator.evidence.Partial.Entry;
 import io.leeway.model.roster.MemberSet;
+import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.wire.WireReader;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -111,10 +110,7 @@ public final class PartialMerger {
     int members = 0;
     for (PeerPartial peerPartial : countedPartials) {
       Entry entry = peerPartial.entries.get(term.key());
-      members +=
-          entry == null
-              ? 0
-              : entry.summary().reporting() + entry.summary().missingMembers().count();
+      members += entry == null ? 0 : entry.summary().reporting() + entry.summary().givenUp();
     }
     return members;
   }
@@ -130,16 +126,9 @@ public final class PartialMerger {
     return merged;
   }
 
-  /**
-   * The members that are in zones for which nobody has spoken. It must be cheap, since zones go
-   * missing just when coordinators have too much to do.
-   */
-  MissingMembers uncovered(MemberSet scope) {
-    int count = scope.membersOutside(countedZones);
-    return count == 0
-        ? MissingMembers.NONE
-        : new MissingMembers(
-            count, Reason.ZONE_SILENT, scope.namesOutside(countedZones, MissingMembers.MAX_NAMES));
+  /** The members in zones for which nobody has spoken. */
+  List<Slice> uncovered(MemberSet scope) {
+    return scope.slicesOutside(countedZones);
   }
 
   /** NaN if another coordinator has members but has made no claim yet. */

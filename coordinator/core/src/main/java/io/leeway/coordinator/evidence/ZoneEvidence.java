@@ -2,7 +2,7 @@ package io.leeway.coordinator.evidence;
 
 import static java.util.Objects.requireNonNull;
 
-import io.leeway.coordinator.answer.MissingMembers;
+import io.leeway.coordinator.answer.Absence;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.link.Probe;
 import io.leeway.link.evidence.Claims;
@@ -13,8 +13,11 @@ import io.leeway.link.evidence.PoolPlan.Pool;
 import io.leeway.link.evidence.Sample;
 import io.leeway.link.evidence.SourceSet;
 import io.leeway.model.metric.Interval;
+import io.leeway.model.roster.Positions;
 import io.leeway.protocol.wire.WireReader;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -119,7 +122,7 @@ public final class ZoneEvidence {
   /** The sharpest that is known of the sum of a group's members that have values. */
   Interval sum(SourceSet group) {
     Interval sum = sharpen(sumOfValues(group), pooled.get(group));
-    return sharpen(sum, probed.get(group));
+    return probed.isEmpty() ? sum : sharpen(sum, probed.get(of(group).reporting()));
   }
 
   /** A known value, stretched to take in any spikes since the last beat. */
@@ -128,15 +131,28 @@ public final class ZoneEvidence {
     return sample == null ? requireNonNull(value(source, metric)) : sample.extremes();
   }
 
-  /** Why a source has no value, if it is known not to be coming. */
-  MissingMembers missingMembersOf(int source) {
-    String id = relaySession.zone().members().get(source).id();
+  /** Sorts some sources that have no value by the reason. */
+  List<Absence> explain(BitSet sources) {
+    Map<Reason, BitSet> byReason = new EnumMap<>(Reason.class);
+    sources.stream()
+        .forEach(
+            source ->
+                byReason.computeIfAbsent(whyAbsent(source), reason -> new BitSet()).set(source));
+    List<Absence> absences = new ArrayList<>();
+    byReason.forEach(
+        (reason, some) -> {
+          boolean awaited = reason == Reason.SOURCE_SILENT && !latest.complete();
+          absences.add(
+              new Absence(relaySession.zone().number(), Positions.of(some), reason, awaited));
+        });
+    return absences;
+  }
+
+  private Reason whyAbsent(int source) {
     if (claims.isPresent(source)) {
-      return MissingMembers.of(id, Reason.VALUE_UNKNOWN);
-    } else if (latest.twins().get(source)) {
-      return MissingMembers.of(id, Reason.DUPLICATE_SOURCE);
+      return Reason.VALUE_UNKNOWN;
     }
-    return latest.complete() ? MissingMembers.of(id, Reason.SOURCE_SILENT) : MissingMembers.NONE;
+    return latest.twins().get(source) ? Reason.DUPLICATE_SOURCE : Reason.SOURCE_SILENT;
   }
 
   /** Two true claims about one sum overlap, so a relay whose claims do not has a fault. */

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.explain;
 
-import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.model.metric.Interval;
@@ -41,7 +40,7 @@ final class MeasuredGroup {
       return null;
     }
     return query.expression().isRatio()
-        ? find(0).estimateOver(find(1), query.bound()).range()
+        ? find(0).estimateOver(find(1), members(1).size(), query).range()
         : find(0).estimate(query).range();
   }
 
@@ -63,9 +62,8 @@ final class MeasuredGroup {
     // A quantile is sharp only near its focus, which the first pass finds.
     Interval focus = reduction.reduce(readings, metric, Interval.ZERO).value();
     TermSummary summary =
-        new TermSummary(
-            members.size(), reduction.reduce(readings, metric, focus), MissingMembers.NONE);
-    return new TermResult(0, 0, metric, members.size(), summary);
+        new TermSummary(members.size(), reduction.reduce(readings, metric, focus), List.of());
+    return TermResult.complete(0, 0, metric, summary);
   }
 
   private record AsRead(List<MeasuredMember> members) implements Readings {

@@ -122,7 +122,8 @@ public final class ProbePlanner {
         term,
         (zone, group) -> {
           if (bySums) {
-            addPiece(pieces, zone, group);
+            // A relay can add up only the members that reported.
+            addPiece(pieces, zone, zone.of(group).reporting());
           } else {
             for (int i = 0; i < group.sources().size(); i++) {
               Positions one = Positions.only(group.sources().get(i));

@@ -1,7 +1,8 @@
 package io.leeway.coordinator.terms;
 
-import io.leeway.coordinator.answer.AlertHistory;
+import io.leeway.coordinator.answer.AlertDecider;
 import io.leeway.coordinator.answer.TermResult;
+import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Certifier;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
@@ -11,15 +12,17 @@ import io.leeway.model.query.Aggregate;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.RatioWidths;
 import io.leeway.model.reduction.AllowedWidth;
+import io.leeway.model.reduction.Reduction;
 import java.util.List;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /** One value that a query keeps: a group of its members, or without {@code by} all of them. */
 public final class LiveGroup implements Certifier.Group {
   private final LiveQuery query;
   private final SortedMap<String, String> labels;
   private final List<LiveTerm> terms;
-  private final AlertHistory alertHistory = new AlertHistory();
+  private @Nullable AlertDecider alertDecider;
 
   LiveGroup(LiveQuery query, SortedMap<String, String> labels, List<LiveTerm> terms) {
     this.query = query;
@@ -43,8 +46,11 @@ public final class LiveGroup implements Certifier.Group {
   }
 
   @Override
-  public AlertHistory alertHistory() {
-    return alertHistory;
+  public AlertDecider alertDecider() {
+    if (alertDecider == null) {
+      alertDecider = new AlertDecider();
+    }
+    return alertDecider;
   }
 
   /** What the query's bound allows one of its terms, if that has a value in this interval. */
@@ -55,8 +61,30 @@ public final class LiveGroup implements Certifier.Group {
     }
     int divisor = asked.aggregate() == Aggregate.AVG ? Math.max(1, members) : 1;
     Range range = asked.aggregate().rangeOf(value, Sides.NONE, metric, divisor);
-    double ticks = asked.bound().allowedWidth(range) * divisor / metric.tick();
+    double unit = asked.aggregate() == Aggregate.COUNT ? 1 : metric.tick();
+    double ticks = asked.bound().allowedWidth(range) * divisor / unit;
     return new AllowedWidth(ticks, asked.bound().isRelativeAt(range));
+  }
+
+  /** How wide a term may be for the interval over those that reported to meet the bound. */
+  public double roomOverReported(LiveTerm term, TermResult result) {
+    TermSummary summary = result.summary();
+    return allowance(term, summary.value(), result.metric(), summary.reporting()).ticks();
+  }
+
+  /**
+   * How wide its reported part may be for the whole interval to meet the bound. Negative if the
+   * missing members alone take more than the bound allows.
+   */
+  public double roomBesideMissing(LiveTerm term, TermResult result) {
+    Reduction reduction = term.reduction();
+    double allowed =
+        allowance(term, result.whole(reduction), result.metric(), result.members()).ticks();
+    return result.missing() == 0
+        ? allowed
+        : allowed
+            - reduction.leastWidthWith(
+                result.summary().partial(), result.assumed(), result.metric());
   }
 
   /** The other sum is taken to be what it last was. */

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.terms;
 
+import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.evidence.MemberSetCache;
 import io.leeway.coordinator.evidence.ResolvedTerm;
 import io.leeway.model.metric.Interval;
@@ -13,6 +14,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A term that at least one standing query needs. */
 public final class LiveTerm extends ResolvedTerm {
+  /**
+   * Below this, probes shed the rest: they cost a report for each zone, and tighter pools a report
+   * for each member.
+   */
+  private static final double LEAST_SHARE_BESIDE_MISSING = 0.4;
+
   private final long serial;
   private final List<LiveGroup> groups = new ArrayList<>(1);
   private final TermStatistics statistics = new TermStatistics();
@@ -44,6 +51,24 @@ public final class LiveTerm extends ResolvedTerm {
       strictest = allowance.ticks() < strictest.ticks() ? allowance : strictest;
     }
     return strictest;
+  }
+
+  /**
+   * The share of its {@link #allowance} to give out, so as to leave room for the members that were
+   * missing at the last beat. None is left for them where they could not fit anyway.
+   */
+  public double shareBesideMissing() {
+    TermResult latest = statistics.latest();
+    if (latest == null || latest.missing() == 0) {
+      return 1;
+    }
+    double whole = allowance(latest.summary().value(), latest.metric(), latest.members()).ticks();
+    double least = whole;
+    for (LiveGroup group : groups) {
+      double room = group.roomBesideMissing(this, latest);
+      least = Math.min(least, room >= 0 ? room : group.roomOverReported(this, latest));
+    }
+    return least < whole ? Math.max(LEAST_SHARE_BESIDE_MISSING, least / whole) : 1;
   }
 
   /** A ratio may have the same term as numerator and denominator. */

@@ -100,7 +100,7 @@ class LocalAggregatorTest {
         (work, failure) -> failures.add(work),
         Progress.IGNORED);
 
-    assertThat(own.summaryOf(failing).missingMembers().reason()).isEqualTo(Reason.INTERNAL_ERROR);
+    assertThat(own.summaryOf(failing).absences().get(0).reason()).isEqualTo(Reason.INTERNAL_ERROR);
     assertThat(own.summaryOf(sound).value()).isEqualTo(new Interval(100, 100));
     assertThat(failures).hasSize(1);
   }

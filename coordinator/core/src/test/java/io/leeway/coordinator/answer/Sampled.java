@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
+import io.leeway.model.reduction.AssumedValues;
 import io.leeway.model.reduction.PartialAggregate;
 import io.leeway.model.reduction.Readings;
 import io.leeway.model.reduction.Reduction;
@@ -28,6 +29,12 @@ final class Sampled {
 
   /** A member with no evidence has a true value all the same. */
   record Member(String id, long truth, @Nullable Interval evidence) {
+    /** Every other member has a limit of its own, a little above its value. */
+    Interval assumed() {
+      Interval any = METRIC.anyValue();
+      return truth % 2 == 0 ? any : new Interval(any.lo(), truth + 10);
+    }
+
     double value() {
       return truth * METRIC.tick();
     }
@@ -79,12 +86,18 @@ final class Sampled {
     for (List<Member> own : dealt.values()) {
       PartialAggregate partial = reduction.reduce(List.of(new Zone(own)), METRIC, focus);
       WireWriter out = new WireWriter();
-      new TermSummary(own.size(), partial, MissingMembers.NONE).write(out);
+      new TermSummary(own.size(), partial, List.of()).write(out);
       merged =
           merged.with(
               WireReader.decode(ByteBuffer.wrap(out.toBytes()), TermSummary::read), reduction);
     }
-    return new TermResult(0, 0, METRIC, members.size(), merged);
+    List<Readings> assumed =
+        members.stream()
+            .filter(member -> member.evidence() == null)
+            .<Readings>map(member -> new AssumedValues(1, only -> member.assumed()))
+            .toList();
+    MissingMembers missing = new MissingMembers(assumed.size(), List.of());
+    return new TermResult(0, 0, METRIC, members.size(), merged, missing, assumed, true);
   }
 
   private record Zone(List<Member> known) implements Readings {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leeway.coordinator.answer.Sampled.Member;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Range;
-import io.leeway.model.query.Bound;
 import io.leeway.model.query.Query;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.model.reduction.SelectiveReduction;
@@ -156,7 +155,11 @@ class TermResultTest {
     TermResult denominator = bottom.find(Reduction.SUM, Interval.ZERO);
 
     Result estimate =
-        top.find(Reduction.SUM, Interval.ZERO).estimateOver(denominator, new Bound(0, 0.05));
+        top.find(Reduction.SUM, Interval.ZERO)
+            .estimateOver(
+                denominator,
+                top.members.size() + bottom.members.size(),
+                Query.parse("sum(m) / sum(m) within 5%"));
 
     Range range = estimate.range();
     if (range != null) {

@@ -1,5 +1,6 @@
 package io.leeway.server.series;
 
+import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
 import java.util.Objects;
@@ -8,11 +9,12 @@ import org.jspecify.annotations.Nullable;
 /** A run of the history's points, in arrays so that millions of them are no work to collect. */
 final class Page {
   static final int POINTS = 4_096;
-  static final int BYTES_PER_POINT = 4 * Long.BYTES + 3 * Integer.BYTES + 2 * Byte.BYTES;
+  static final int BYTES_PER_POINT = 6 * Long.BYTES + 5 * Integer.BYTES + 4 * Byte.BYTES;
 
   private static final Status[] STATUSES = Status.values();
   private static final Reason[] REASONS = Reason.values();
-  private static final byte NO_REASON = -1;
+  private static final Basis[] BASES = Basis.values();
+  private static final byte NONE = -1;
 
   /** Each point's track. */
   final History.@Nullable Track[] tracks = new History.Track[POINTS];
@@ -27,6 +29,12 @@ final class Page {
   private final double[] his = new double[POINTS];
   private final byte[] statuses = new byte[POINTS];
   private final byte[] reasons = new byte[POINTS];
+  private final int[] members = new int[POINTS];
+  private final int[] missing = new int[POINTS];
+  private final double[] reportedLos = new double[POINTS];
+  private final double[] reportedHis = new double[POINTS];
+  private final boolean[] withinBound = new boolean[POINTS];
+  private final byte[] actOn = new byte[POINTS];
 
   void set(int slot, Point point) {
     timestampsUs[slot] = point.timestampUs();
@@ -35,7 +43,13 @@ final class Page {
     los[slot] = point.lo() == null ? Double.NaN : point.lo();
     his[slot] = point.hi() == null ? Double.NaN : point.hi();
     statuses[slot] = (byte) point.status().ordinal();
-    reasons[slot] = point.reason() == null ? NO_REASON : (byte) point.reason().ordinal();
+    reasons[slot] = point.reason() == null ? NONE : (byte) point.reason().ordinal();
+    members[slot] = point.members();
+    missing[slot] = point.missing();
+    reportedLos[slot] = point.reported() == null ? Double.NaN : point.reported().lo();
+    reportedHis[slot] = point.reported() == null ? Double.NaN : point.reported().hi();
+    withinBound[slot] = point.withinBound();
+    actOn[slot] = point.actOn() == null ? NONE : (byte) point.actOn().ordinal();
   }
 
   History.Track removeTrack(int slot) {
@@ -52,6 +66,13 @@ final class Page {
         STATUSES[statuses[slot]],
         Double.isNaN(los[slot]) ? null : los[slot],
         Double.isNaN(his[slot]) ? null : his[slot],
-        reasons[slot] == NO_REASON ? null : REASONS[reasons[slot]]);
+        reasons[slot] == NONE ? null : REASONS[reasons[slot]],
+        members[slot],
+        missing[slot],
+        Double.isNaN(reportedLos[slot])
+            ? null
+            : new Point.Ends(reportedLos[slot], reportedHis[slot]),
+        withinBound[slot],
+        actOn[slot] == NONE ? null : BASES[actOn[slot]]);
   }
 }

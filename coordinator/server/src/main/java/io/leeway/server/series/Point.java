@@ -1,5 +1,7 @@
 package io.leeway.server.series;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +14,22 @@ public record Point(
     Status status,
     @Nullable Double lo,
     @Nullable Double hi,
-    @Nullable Reason reason) {
+    @Nullable Reason reason,
+    int members,
+    int missing,
+    @Nullable Ends reported,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withinBound,
+    @Nullable Basis actOn) {
+  /** An interval. */
+  public record Ends(double lo, double hi) {}
+
+  /** The interval that a controller may act on, if any. */
+  @Nullable Ends usable() {
+    if (actOn == Basis.ALL && lo != null && hi != null) {
+      return new Ends(lo, hi);
+    }
+    return actOn == Basis.REPORTED ? reported : null;
+  }
 
   /** What it says at an instant. This is the one place where series expire. */
   Point asOf(long instantUs) {
@@ -25,6 +42,11 @@ public record Point(
             Status.UNAVAILABLE,
             null,
             null,
-            Reason.NO_CURRENT_ANSWER);
+            Reason.NO_CURRENT_ANSWER,
+            0,
+            0,
+            null,
+            false,
+            null);
   }
 }

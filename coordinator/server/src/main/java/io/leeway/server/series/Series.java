@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Result;
+import io.leeway.coordinator.answer.Status;
 import io.leeway.model.metric.Range;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +22,16 @@ public enum Series {
   LO("The true value is at least this. Absent while the answer is unavailable."),
   HI("The true value is at most this. Absent while the answer is unavailable."),
   STATUS("2 if the answer is bounded, 1 if it is widened, 0 if it is unavailable or has expired."),
-  TIMESTAMP_SECONDS("The instant that lo and hi speak of, in Unix time.");
+  TIMESTAMP_SECONDS("The instant that lo and hi speak of, in Unix time."),
+  MEMBERS("How many sources the query selects."),
+  MISSING("How many of them gave no evidence for the instant."),
+  WITHIN_BOUND("1 if lo to hi meets the bound, with members missing or not, and otherwise 0."),
+  REPORTED_LO(
+      "The aggregate of the members that reported is at least this. Absent unless lo and hi allow for others."),
+  REPORTED_HI(
+      "The aggregate of the members that reported is at most this. Absent unless lo and hi allow for others."),
+  USABLE_LO("The lower end of the interval to act on. Absent while there is none."),
+  USABLE_HI("The upper end of the interval to act on. Absent while there is none.");
 
   static final String NAME_LABEL = "__name__";
   private static final String QUERY_LABEL = "query";
@@ -105,8 +115,13 @@ public enum Series {
     return value.startsWith(NO_VALUE) ? value + "_" : value;
   }
 
+  private static Double oneIf(boolean condition) {
+    return condition ? 1.0 : 0.0;
+  }
+
   private static Point pointOf(Answer answer, Result estimate) {
     Range range = estimate.range();
+    Range reported = estimate.reported();
     return new Point(
         answer.timestampUs(),
         answer.expiresUs(),
@@ -114,16 +129,30 @@ public enum Series {
         estimate.status(),
         range == null ? null : range.lo(),
         range == null ? null : range.hi(),
-        estimate.reason());
+        estimate.reason(),
+        estimate.members(),
+        estimate.missing(),
+        reported == null ? null : new Point.Ends(reported.lo(), reported.hi()),
+        estimate.withinBound(),
+        estimate.actOn());
   }
 
   /** This series' value at an instant, from the latest point until then. Null if it has none. */
   @Nullable Double valueAt(long instantUs, Point latest) {
     Point point = latest.asOf(instantUs);
+    Point.Ends reported = point.reported();
+    Point.Ends usable = point.usable();
     return switch (this) {
       case LO -> point.lo();
       case HI -> point.hi();
       case TIMESTAMP_SECONDS -> point.lo() == null ? null : point.timestampUs() / 1e6;
+      case MEMBERS -> point.members() == 0 ? null : (double) point.members();
+      case MISSING -> point.members() == 0 ? null : (double) point.missing();
+      case WITHIN_BOUND -> point.status() == Status.UNAVAILABLE ? null : oneIf(point.withinBound());
+      case REPORTED_LO -> reported == null ? null : reported.lo();
+      case REPORTED_HI -> reported == null ? null : reported.hi();
+      case USABLE_LO -> usable == null ? null : usable.lo();
+      case USABLE_HI -> usable == null ? null : usable.hi();
       case STATUS ->
           switch (point.status()) {
             case BOUNDED -> 2.0;

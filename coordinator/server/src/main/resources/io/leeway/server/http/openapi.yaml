@@ -13,6 +13,7 @@ paths:
   /v1/queries:
     get:
       operationId: listQueries
+      parameters: [$ref: "#/components/parameters/Stale"]
       summary: List the queries, by id. Linearizable.
       responses:
         "200":
@@ -100,9 +101,10 @@ paths:
           in: query
           description: Wait for an answer about now, instead of taking the last beat's.
           schema: {type: boolean, default: false}
+        - $ref: "#/components/parameters/Stale"
       responses:
         "200":
-          description: Act on lo and hi only after reading the status.
+          description: Act only if it has act_on, and on the interval that that names.
           headers:
             Leeway-Now-Us:
               description: The coordinator's time, by which to judge expires_us.
@@ -110,6 +112,25 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Answer"}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/queries/{id}/missing:
+    parameters: [$ref: "#/components/parameters/Id"]
+    get:
+      operationId: listMissing
+      summary: List every member that is missing from this coordinator's current answer.
+      responses:
+        "200":
+          description: A member that a ratio lacks in both its sums is listed for each.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [query, timestamp_us, sources]
+                properties:
+                  query: {type: string}
+                  timestamp_us: {type: integer, format: int64}
+                  sources: {type: array, items: {$ref: "#/components/schemas/MissingSource"}}
         default: {$ref: "#/components/responses/Refusal"}
 
   /v1/queries/{id}/history:
@@ -128,6 +149,7 @@ paths:
           in: query
           description: If there are more, the latest are given.
           schema: {type: integer, default: 1000, maximum: 10000}
+        - $ref: "#/components/parameters/Stale"
       responses:
         "200":
           description: Oldest first, and one for each timestamp.
@@ -206,6 +228,7 @@ paths:
   /v1/metrics:
     get:
       operationId: listMetrics
+      parameters: [$ref: "#/components/parameters/Stale"]
       summary: List the declared metrics. Linearizable.
       responses:
         "200":
@@ -505,6 +528,11 @@ components:
       in: header
       description: New for each write, and the same on each retry of it, so that it counts once.
       schema: {type: string}
+    Stale:
+      name: stale
+      in: query
+      description: Accept what this coordinator last knew, without a quorum of the catalog.
+      schema: {type: boolean, default: false}
     LastEventId:
       name: Last-Event-ID
       in: header
@@ -627,13 +655,16 @@ components:
         members: {type: integer}
         missing: {type: integer, description: The members of which there is no evidence.}
         reason: {$ref: "#/components/schemas/Reason"}
-        missing_sources: {type: array, maxItems: 10, items: {type: string}}
+        within_bound: {$ref: "#/components/schemas/WithinBound"}
+        act_on: {$ref: "#/components/schemas/ActOn"}
+        missing_sources: {type: array, maxItems: 100, items: {type: string}}
         reported: {$ref: "#/components/schemas/Reported"}
         peak:
           type: number
           description: For a max, the highest value known since the last beat; for a min, the lowest.
         ranking: {$ref: "#/components/schemas/Ranking"}
         alert: {$ref: "#/components/schemas/Alert"}
+        alert_on: {$ref: "#/components/schemas/AlertOn"}
         groups: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Group"}}
 
     Group:
@@ -649,17 +680,50 @@ components:
         members: {type: integer}
         missing: {type: integer}
         reason: {$ref: "#/components/schemas/Reason"}
-        missing_sources: {type: array, maxItems: 10, items: {type: string}}
+        within_bound: {$ref: "#/components/schemas/WithinBound"}
+        act_on: {$ref: "#/components/schemas/ActOn"}
+        missing_sources: {type: array, maxItems: 100, items: {type: string}}
         reported: {$ref: "#/components/schemas/Reported"}
         peak: {type: number}
         ranking: {$ref: "#/components/schemas/Ranking"}
         alert: {$ref: "#/components/schemas/Alert"}
+        alert_on: {$ref: "#/components/schemas/AlertOn"}
 
     Reported:
       type: object
-      description: The aggregate over the members that are not missing, if some are.
+      description: >-
+        The aggregate over the members that reported, if some are missing or the catalog is
+        unconfirmed.
       required: [lo, hi]
       properties:
+        lo: {$ref: "#/components/schemas/End"}
+        hi: {$ref: "#/components/schemas/End"}
+
+    WithinBound:
+      type: boolean
+      description: True if lo to hi meets the bound, with members missing or not. Otherwise absent.
+
+    ActOn:
+      type: string
+      enum: [all, reported]
+      description: >-
+        Present only if a controller may act: on lo and hi, or on reported. That interval meets the
+        bound, and no more members are missing than the query tolerates.
+
+    AlertOn:
+      type: string
+      enum: [all, reported]
+      description: Whether a firing or clear alert holds over all members, or those that reported.
+
+    MissingSource:
+      type: object
+      description: From lo to hi is where the answer takes its value to be.
+      required: [id, zone, metric, reason, lo, hi]
+      properties:
+        id: {type: string}
+        zone: {type: string}
+        metric: {type: string}
+        reason: {$ref: "#/components/schemas/Reason"}
         lo: {$ref: "#/components/schemas/End"}
         hi: {$ref: "#/components/schemas/End"}
 
@@ -683,8 +747,8 @@ components:
       type: string
       enum: [firing, clear, unknown]
       description: >-
-        Only for an alert. Firing and clear are certain, whatever the status. With groups, it is
-        firing if any group is, and clear if all are.
+        Only for an alert. Firing and clear are certain over the members that alert_on says,
+        whatever the status. With groups, it is firing if any group is, and clear if all are.
 
     Explanation:
       type: object
@@ -740,6 +804,11 @@ components:
         lo: {$ref: "#/components/schemas/End"}
         hi: {$ref: "#/components/schemas/End"}
         reason: {$ref: "#/components/schemas/Reason"}
+        members: {type: integer}
+        missing: {type: integer}
+        reported: {$ref: "#/components/schemas/Reported"}
+        within_bound: {$ref: "#/components/schemas/WithinBound"}
+        act_on: {$ref: "#/components/schemas/ActOn"}
 
     End:
       description: An end of an interval. Only a widened answer can have one that is open.
@@ -817,6 +886,7 @@ components:
                   properties:
                     id: {type: string}
                     labels: {type: object, additionalProperties: {type: string}}
+                    limits: {type: object, additionalProperties: {type: number}}
         queries:
           type: array
           items:

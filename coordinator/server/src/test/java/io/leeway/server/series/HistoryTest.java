@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Basis;
+import io.leeway.coordinator.answer.Coverage;
+import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
@@ -74,8 +77,9 @@ class HistoryTest {
 
     assertThat(values("leeway_query_status"))
         .containsExactly("2=2", "3=2", "4=2", "5=0", "6=0", "7=1", "8=1", "9=1", "10=0");
-    assertThat(values("{__name__=~'.*_lo', query='q'}"))
+    assertThat(values("{__name__=~'.*query_lo', query='q'}"))
         .containsExactly("2=2", "3=2", "4=2", "7=7", "8=7", "9=7");
+    assertThat(values("leeway_query_usable_lo")).containsExactly("2=2", "3=2", "4=2");
     assertThat(values("leeway_query_lo{query!='q'}")).isEmpty();
   }
 
@@ -176,11 +180,11 @@ class HistoryTest {
             status,
             new Range(second, second + 1),
             1,
-            1,
-            0,
+            new Coverage(1, MissingMembers.NONE, true),
             status == Status.BOUNDED ? null : Reason.TOO_WIDE,
-            List.of(),
             null,
+            status == Status.BOUNDED,
+            status == Status.BOUNDED ? Basis.ALL : null,
             null,
             List.of(),
             null),

@@ -3,11 +3,16 @@ package io.leeway.simulation.invariant;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.model.query.Query;
+import io.leeway.model.query.Tolerance;
 import io.leeway.simulation.truth.CatalogHistory;
 import io.leeway.simulation.truth.MemberValues;
 import io.leeway.simulation.truth.TrueValue;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -42,9 +47,26 @@ record Claim(
       return Stream.of(moment);
     }
     List<String> named = answer.missingSources();
-    // A ratio names the missing of only one of its sums.
-    boolean namesAll = named.size() == answer.missing() && moment.denominator() == null;
-    return moment.assumingRangeOf(source -> !namesAll || named.contains(source));
+    return moment.assumingRangeOf(source -> !namesAllMissing() || named.contains(source));
+  }
+
+  boolean namesAllMissing() {
+    return answer.missingSources().size() == answer.missing();
+  }
+
+  /** The members that are listed as lacking a metric. */
+  Set<String> missingOf(String metric) {
+    return answer.estimate().coverage().missing().parts().stream()
+        .filter(part -> part.metric().name().equals(metric))
+        .flatMap(part -> IntStream.range(0, part.sources().size()).mapToObj(part::id))
+        .collect(Collectors.toSet());
+  }
+
+  /** How many of so many members its query tolerates, worked out apart from the system. */
+  int mostTolerated(int members) {
+    Tolerance tolerance = query().tolerance();
+    int byShare = tolerance.percent().multiply(new BigDecimal(members)).movePointLeft(2).intValue();
+    return Math.max(tolerance.count(), byShare);
   }
 
   @Override

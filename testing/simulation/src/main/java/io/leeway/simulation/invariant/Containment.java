@@ -12,7 +12,8 @@ final class Containment implements Invariant {
   public void check(Claim claim) {
     Answer answer = claim.answer();
     Range range = answer.range();
-    if (range != null) {
+    // An interval with no ends claims nothing, not even that there is a value.
+    if (range != null && !range.equals(Range.ALL)) {
       require(
           claim
               .matching()
@@ -27,10 +28,11 @@ final class Containment implements Invariant {
     }
     Range reported = answer.reported();
     if (reported != null) {
-      List<String> named = answer.missingSources();
-      int unnamed = answer.missing() - named.size();
+      int unnamed = answer.missing() - answer.missingSources().size();
       require(
-          claim.matching().anyMatch(moment -> couldBe(reported, moment.without(named), unnamed)),
+          claim
+              .matching()
+              .anyMatch(moment -> couldBe(reported, moment.without(claim::missingOf), unnamed)),
           "the value of the members that reported is outside `reported`",
           claim);
     }
@@ -43,6 +45,10 @@ final class Containment implements Invariant {
   private static boolean couldBe(Range reported, MemberValues rest, int unnamed) {
     if (unnamed == 0) {
       return rest.isWithin(reported);
+    }
+    if (rest.denominator() != null) {
+      return rest.leavingOutUpTo(unnamed).anyMatch(some -> some.isAtLeast(reported.lo()))
+          && rest.leavingOutUpTo(unnamed).anyMatch(some -> some.isAtMost(reported.hi()));
     }
     List<Double> known = rest.values().values().stream().filter(v -> !v.isNaN()).sorted().toList();
     int reporting = rest.members().size() - unnamed;

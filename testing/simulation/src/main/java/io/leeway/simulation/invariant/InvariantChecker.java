@@ -40,7 +40,11 @@ public final class InvariantChecker implements AnswerListener {
             new Lease(truth),
             new TruePeaks(truth),
             new TrueRanking(),
-            new TrueAlerts(truth));
+            new TrueAlerts(truth),
+            new Unconfirmed(),
+            new Usable(truth),
+            new OwnRanges(),
+            new KnownOutliers(truth));
   }
 
   @Override
@@ -100,7 +104,9 @@ public final class InvariantChecker implements AnswerListener {
   private void check(Answer answer, CatalogHistory.Revision revision, Map<String, String> labels) {
     Query query = TrueValue.ofGroup(revision.standing().query(), labels);
     List<MemberValues> moments =
-        answer.range() == null ? List.of() : truth.moments(query, answer.timestampUs());
+        answer.range() == null
+            ? List.of()
+            : truth.moments(query, answer.timestampUs(), truth.catalogHistory().rostersFor(answer));
     Claim claim = new Claim(answer, revision, labels, moments);
     invariants.forEach(invariant -> invariant.check(claim));
   }

@@ -1,6 +1,10 @@
 package io.leeway.simulation.invariant;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Basis;
 import io.leeway.model.query.Alert;
 import io.leeway.model.query.Query;
 import io.leeway.protocol.time.Timetable;
@@ -14,7 +18,8 @@ import java.util.stream.LongStream;
 /**
  * An alert is firing only if its condition held at every instant of its window, and clear only if
  * it failed at one. With no members it is neither. That is judged by what was so, and not by what
- * any coordinator saw.
+ * any coordinator saw. One that says it was decided over the members that reported is judged by
+ * those, and must tolerate the rest.
  */
 final class TrueAlerts implements Invariant {
   private final Truth truth;
@@ -40,7 +45,12 @@ final class TrueAlerts implements Invariant {
         "it has no members, yet is decided",
         claim);
     boolean firing = state == AlertState.FIRING;
-    LongPredicate bearsOut = instantUs -> isCertain(claim, alert, instantUs, firing);
+    boolean overReported =
+        requireNonNull(claim.answer().estimate().alertDecision()).basis() == Basis.REPORTED;
+    LongPredicate bearsOut =
+        instantUs ->
+            isCertain(claim, alert, instantUs, firing)
+                || (overReported && isSoOverReported(claim, alert, instantUs, firing));
     require(
         truth.catalogHistory().timetablesSince(timestampUs).stream()
             .map(timetable -> window(alert, timestampUs, timetable))
@@ -57,6 +67,21 @@ final class TrueAlerts implements Invariant {
         .flatMap(
             moment ->
                 aloneDecides ? claim.assuming(moment) : moment.assumingRangeOf(source -> true))
+        .anyMatch(moment -> moment.isCertainly(agrees));
+  }
+
+  /** Here too, at an earlier instant anyone may have been missing. */
+  private boolean isSoOverReported(Claim claim, Alert alert, long instantUs, boolean holds) {
+    Predicate<BigDecimal> agrees = value -> TrueValue.passes(value, alert.threshold()) == holds;
+    Answer answer = claim.answer();
+    if (alert.forUs() == 0 && claim.namesAllMissing()) {
+      return answer.missing() <= claim.mostTolerated(answer.members())
+          && claim
+              .matching()
+              .anyMatch(moment -> moment.without(claim::missingOf).isCertainly(agrees));
+    }
+    return truth.moments(claim.query(), instantUs).stream()
+        .flatMap(moment -> moment.leavingOutUpTo(claim.mostTolerated(moment.members().size())))
         .anyMatch(moment -> moment.isCertainly(agrees));
   }
 

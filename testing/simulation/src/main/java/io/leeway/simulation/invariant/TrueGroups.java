@@ -31,7 +31,7 @@ final class TrueGroups {
       }
     }
     require(
-        truth.catalogHistory().rostersAt(answer.timestampUs()).stream()
+        truth.catalogHistory().rostersFor(answer).stream()
             .map(roster -> TrueValue.groups(query, roster))
             .anyMatch(
                 groups -> groups.size() == labels.size() && groups.equals(Set.copyOf(labels))),
@@ -42,6 +42,11 @@ final class TrueGroups {
         answer.status() != Status.BOUNDED
             || groups.stream().allMatch(group -> group.status() == Status.BOUNDED),
         "it is bounded, and a group is not",
+        answer);
+    require(
+        answer.estimate().actOn() == null
+            || groups.stream().allMatch(group -> group.actOn() != null),
+        "it may be acted on, and a group may not",
         answer);
     AlertState alert = answer.estimate().alert();
     require(

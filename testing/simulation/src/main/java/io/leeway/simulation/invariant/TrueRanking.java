@@ -8,7 +8,6 @@ import io.leeway.model.reduction.TopK;
 import io.leeway.simulation.truth.MemberValues;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Each member that a ranking names has the value and the rank given, and no other beats its
@@ -49,19 +48,17 @@ final class TrueRanking implements Invariant {
     double value = moment.values().getOrDefault(ranked.source(), Double.NaN);
     return ranked.range().lo() <= value
         && value <= ranked.range().hi()
-        && possibilities(moment)
+        && moment
+            .completions()
             .mapToLong(
                 values -> 1 + values.stream().filter(other -> sign * other > sign * value).count())
             .allMatch(rank -> ranked.bestRank() <= rank && rank <= ranked.worstRank());
   }
 
   private static boolean noneBeats(Range cutOff, MemberValues others, int sign) {
-    return possibilities(others)
+    return others
+        .completions()
         .flatMap(List::stream)
         .allMatch(value -> sign > 0 ? value <= cutOff.hi() : value >= cutOff.lo());
-  }
-
-  private static Stream<List<Double>> possibilities(MemberValues moment) {
-    return Stream.of(moment.metric().min(), moment.metric().max()).map(moment::valuesWith);
   }
 }

@@ -25,11 +25,15 @@ final class Width implements Invariant {
     }
   }
 
-  private void checkWidth(Range range, Claim claim) {
-    Bound bound = claim.query().bound();
+  /** The width that a bound allows a range, worked out apart from the system. */
+  static double allowed(Bound bound, Range range) {
     boolean spansZero = range.lo() <= 0 && range.hi() >= 0;
     double magnitude = spansZero ? 0 : Math.min(Math.abs(range.lo()), Math.abs(range.hi()));
-    double allowed = 2 * Math.max(bound.absolute(), bound.relative() * magnitude);
+    return 2 * Math.max(bound.absolute(), bound.relative() * magnitude);
+  }
+
+  private void checkWidth(Range range, Claim claim) {
+    double allowed = allowed(claim.query().bound(), range);
     require(range.hi() - range.lo() <= allowed, "it is wider than " + allowed, claim);
   }
 }

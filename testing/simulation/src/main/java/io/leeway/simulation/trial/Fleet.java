@@ -95,6 +95,10 @@ final class Fleet {
       config.label("pool", chance.pick(POOLS));
     }
     gauges.forEach(config::gauges);
+    for (Metric metric : chance.of(0.6) ? chance.some(metrics, 0.7) : List.<Metric>of()) {
+      // Most are above what a signal usually holds, and a few above the metric's own maximum.
+      config.limit(metric.name(), metric.max() * chance.uniform(0.3, 1.1));
+    }
     stage.world().relaysOf(zone).forEach(relay -> config.relay(relay.address()));
     Clocks.optionalErrorUs(chance).ifPresent(us -> config.clockError(Duration.ofNanos(us * 1_000)));
     SourceHost host = stage.world().addSource(id + "@" + ++hosts, config.build());

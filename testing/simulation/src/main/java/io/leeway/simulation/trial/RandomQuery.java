@@ -29,6 +29,7 @@ final class RandomQuery {
   private static final List<String> GROUPINGS = List.of("site", "pool", "pool, site", "id");
   private static final List<String> DURATIONS =
       List.of("", "", " for 1s", " for 3600ms", " for 6s");
+  private static final List<String> TOLERANCES = List.of("1", "2", "5", "25%", "50% or 1", "100%");
   private static final Metric COUNTS = new Metric("count", "", 0, 8, 0.05);
 
   private final Fleet fleet;
@@ -66,7 +67,11 @@ final class RandomQuery {
   /** Each call gives the question another bound. */
   Query bound(Question question) {
     String every = chance.of(0.1) ? " every " + chance.pick(List.of("450ms", "600ms", "1s")) : "";
-    return Query.parse(question.expression() + " " + tolerance(question.scale()) + every);
+    return Query.parse(question.expression() + " " + width(question.scale()) + tolerance() + every);
+  }
+
+  private String tolerance() {
+    return chance.of(0.5) ? " tolerate " + chance.pick(TOLERANCES) : "";
   }
 
   /** Only a metric that stays away from zero makes a denominator. */
@@ -117,7 +122,7 @@ final class RandomQuery {
   }
 
   /** A share alone is asked only of a metric that stays away from zero. */
-  private String tolerance(Metric metric) {
+  private String width(Metric metric) {
     String share = decimal(chance.spread(0.2, 20)) + "%";
     double least = 4 * metric.resolution();
     String amount = decimal(chance.spread(least, (metric.max() - metric.min()) / 4));

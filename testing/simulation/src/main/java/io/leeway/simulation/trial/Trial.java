@@ -63,6 +63,7 @@ public final class Trial {
     new Recovery(stage, fleet, () -> users.isIdle() && operator.isIdle())
         .await(storm.hasCoordinatorClockJumped() ? WallClock.PROBATION_US : 0);
     ownership.await();
+    new LivingWithMissing(stage).check(fleet, chance.split());
     stage.world().coordinators().forEach(users::list);
     stage.timeline().runUntil(stage.nowUs() + LAST_LISTING_US);
   }

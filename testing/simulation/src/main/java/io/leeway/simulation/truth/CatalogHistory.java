@@ -7,6 +7,7 @@ import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Reason;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.world.Timeline;
@@ -36,6 +37,7 @@ public final class CatalogHistory implements CatalogReplica.Observer {
   private final Map<String, List<Revision>> revisions = new HashMap<>();
   private final NavigableMap<Long, Timetable> timetables = new TreeMap<>();
   private final List<Consumer<Command>> followers = new ArrayList<>();
+  private long clusterChangedUs = Long.MIN_VALUE;
 
   CatalogHistory(World world) {
     this.timeline = world.timeline();
@@ -69,6 +71,22 @@ public final class CatalogHistory implements CatalogReplica.Observer {
       }
     }
     return rosters;
+  }
+
+  /** Those that an answer may go by. One that is unconfirmed may go by any that there has been. */
+  public List<Roster> rostersFor(Answer answer) {
+    if (answer.reason() != Reason.CATALOG_UNCONFIRMED) {
+      return rostersAt(answer.timestampUs());
+    }
+    return enrolments.stream()
+        .filter(enrolment -> enrolment.startUs() <= answer.timestampUs())
+        .map(Enrolment::roster)
+        .toList();
+  }
+
+  /** When anything but a query was last changed, such as the roster or who owns a zone. */
+  public long clusterChangedUs() {
+    return clusterChangedUs;
   }
 
   /** Every roster that counted at some instant from one to another. */
@@ -110,6 +128,9 @@ public final class CatalogHistory implements CatalogReplica.Observer {
       noteQuery(delete.id());
     } else if (command instanceof Command.Configure) {
       timetables.put(timeline.nowUs(), catalog().settings().timetable());
+    }
+    if (!(command instanceof Command.PutQuery || command instanceof Command.DeleteQuery)) {
+      clusterChangedUs = timeline.nowUs();
     }
     Roster latest = catalog().rosters().latest();
     if (latest.version() != enrolments.get(enrolments.size() - 1).roster().version()) {

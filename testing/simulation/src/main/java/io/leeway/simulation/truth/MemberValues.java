@@ -5,13 +5,18 @@ import io.leeway.model.metric.Range;
 import io.leeway.model.query.Query;
 import java.math.BigDecimal;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.DoubleUnaryOperator;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,32 +25,40 @@ import org.jspecify.annotations.Nullable;
  *
  * @param query one without groups
  * @param values by source id; NaN where a value is unknown
+ * @param limits by source id, of those that have one of their own
  * @param denominator for a ratio, whose numerator is the rest of this
  */
 public record MemberValues(
     Query query,
     Metric metric,
     SortedMap<String, Double> values,
+    Map<String, Double> limits,
     @Nullable MemberValues denominator) {
 
   public Set<String> members() {
     return sums().flatMap(sum -> sum.values.keySet().stream()).collect(Collectors.toSet());
   }
 
-  /** An answer for a ratio counts the members of one of its sums. */
   public boolean hasMembers(int count) {
-    return sums().anyMatch(sum -> sum.values.size() == count);
+    return members().size() == count;
   }
 
-  /** For a ratio, in whichever sum has more. */
+  /** How many members lack a value, in either sum of a ratio. */
   public long unknown() {
     return sums()
-        .mapToLong(sum -> sum.values.values().stream().filter(value -> value.isNaN()).count())
-        .max()
-        .orElseThrow();
+        .flatMap(sum -> sum.values.entrySet().stream())
+        .filter(member -> member.getValue().isNaN())
+        .map(Map.Entry::getKey)
+        .distinct()
+        .count();
   }
 
-  /** Whether the range holds the query's value, wherever in the metric's range the unknown lie. */
+  /** The most that a member is assumed to hold while it is missing. */
+  public double maxOf(String source) {
+    return limits.getOrDefault(source, metric.max());
+  }
+
+  /** Whether the range holds the query's value, wherever in their ranges the unknown lie. */
   public boolean isWithin(Range range) {
     return isAtLeast(range.lo()) && isAtMost(range.hi());
   }
@@ -68,8 +81,8 @@ public record MemberValues(
     Stream<MemberValues> own =
         Stream.of(
                 this,
-                changing(mayBeMissing, value -> Math.min(value, metric.max())),
-                changing(mayBeMissing, value -> Math.max(value, metric.min())))
+                changing(mayBeMissing, (source, value) -> Math.min(value, maxOf(source))),
+                changing(mayBeMissing, (source, value) -> Math.max(value, metric.min())))
             .distinct();
     MemberValues divisor = denominator;
     return divisor == null
@@ -83,40 +96,89 @@ public record MemberValues(
     return !extremes.isEmpty() && extremes.stream().allMatch(test);
   }
 
-  /** The members' values, with this one for each that is unknown. */
-  public List<Double> valuesWith(double forUnknown) {
-    return values.values().stream().map(value -> value.isNaN() ? forUnknown : value).toList();
+  /** The members' values with each unknown at its least, and with each at its greatest. */
+  public Stream<List<Double>> completions() {
+    return Stream.of(
+            changing(this::isUnknown, (source, value) -> metric.min()),
+            changing(this::isUnknown, (source, value) -> maxOf(source)))
+        .map(complete -> List.copyOf(complete.values.values()));
   }
 
   public MemberValues without(Collection<String> sources) {
     SortedMap<String, Double> rest = new TreeMap<>(values);
     rest.keySet().removeAll(sources);
-    return new MemberValues(query, metric, rest, denominator);
+    return new MemberValues(query, metric, rest, limits, denominator);
+  }
+
+  /** Each sum without the members that lack its metric. */
+  public MemberValues without(Function<String, Set<String>> missingByMetric) {
+    MemberValues rest = without(missingByMetric.apply(metric.name()));
+    return denominator == null ? rest : rest.over(denominator.without(missingByMetric));
+  }
+
+  /** The same members, with nothing known of those that lack a metric. */
+  public MemberValues forgetting(Function<String, Set<String>> missingByMetric) {
+    MemberValues rest =
+        changing(missingByMetric.apply(metric.name())::contains, (source, value) -> Double.NaN);
+    return denominator == null ? rest : rest.over(denominator.forgetting(missingByMetric));
+  }
+
+  /**
+   * The accounts that go furthest either way when up to so many members of each sum are left out:
+   * the unknown, and then the lowest or the highest.
+   */
+  public Stream<MemberValues> leavingOutUpTo(int most) {
+    List<String> unknown = values.keySet().stream().filter(this::isUnknown).toList();
+    MemberValues known = without(unknown);
+    List<String> rising =
+        known.values.keySet().stream().sorted(Comparator.comparing(values::get)).toList();
+    Stream<MemberValues> own =
+        IntStream.rangeClosed(0, Math.min(most - unknown.size(), rising.size()))
+            .boxed()
+            .flatMap(
+                count ->
+                    Stream.of(
+                        rising.subList(0, count),
+                        rising.subList(rising.size() - count, rising.size())))
+            .map(known::without);
+    MemberValues divisor = denominator;
+    return divisor == null ? own : own.flatMap(sum -> divisor.leavingOutUpTo(most).map(sum::over));
+  }
+
+  /** From the least that the query's value can be to the greatest. Empty if it may have none. */
+  public Optional<Range> span() {
+    List<Double> ends = extremes().stream().map(BigDecimal::doubleValue).sorted().toList();
+    return ends.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new Range(ends.get(0), ends.get(ends.size() - 1)));
   }
 
   MemberValues with(String source, double value) {
     SortedMap<String, Double> more = new TreeMap<>(values);
     more.put(source, value);
-    return new MemberValues(query, metric, more, denominator);
+    return new MemberValues(query, metric, more, limits, denominator);
   }
 
   MemberValues over(MemberValues other) {
-    return new MemberValues(query, metric, values, other);
+    return new MemberValues(query, metric, values, limits, other);
   }
 
-  private MemberValues changing(Predicate<String> sources, DoubleUnaryOperator change) {
+  private boolean isUnknown(String source) {
+    return values.getOrDefault(source, 0.0).isNaN();
+  }
+
+  private MemberValues changing(
+      Predicate<String> sources, BiFunction<String, Double, Double> change) {
     SortedMap<String, Double> changed = new TreeMap<>(values);
     changed.replaceAll(
-        (source, value) -> sources.test(source) ? change.applyAsDouble(value) : value);
-    return new MemberValues(query, metric, changed, denominator);
+        (source, value) -> sources.test(source) ? change.apply(source, value) : value);
+    return new MemberValues(query, metric, changed, limits, denominator);
   }
 
   /** Every aggregate is at its extremes when the unknown are. None if it may have no value. */
   private List<BigDecimal> extremes() {
     List<BigDecimal> own =
-        Stream.of(metric.min(), metric.max())
-            .flatMap(forUnknown -> TrueValue.of(query, valuesWith(forUnknown)).stream())
-            .toList();
+        completions().flatMap(complete -> TrueValue.of(query, complete).stream()).toList();
     if (denominator == null) {
       return own;
     }
@@ -129,7 +191,8 @@ public record MemberValues(
         .toList();
   }
 
-  private Stream<MemberValues> sums() {
+  /** Itself, and its denominator if it has one. */
+  public Stream<MemberValues> sums() {
     return denominator == null ? Stream.of(this) : Stream.of(this, denominator);
   }
 

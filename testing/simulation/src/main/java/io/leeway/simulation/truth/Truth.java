@@ -9,7 +9,9 @@ import io.leeway.protocol.time.TimeInterval;
 import io.leeway.simulation.world.Timeline;
 import io.leeway.simulation.world.World;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
@@ -32,8 +34,13 @@ public record Truth(
    * values or the roster was changed after the event; an answer must then be true to one of them.
    */
   public List<MemberValues> moments(Query query, long instantUs) {
+    return moments(query, instantUs, catalogHistory.rostersAt(instantUs));
+  }
+
+  /** The same, by each of these rosters. */
+  public List<MemberValues> moments(Query query, long instantUs, List<Roster> rosters) {
     List<MemberValues> moments = new ArrayList<>();
-    for (Roster roster : catalogHistory.rostersAt(instantUs)) {
+    for (Roster roster : rosters) {
       List<Term> terms = query.expression().terms();
       List<MemberValues> first = moments(query, terms.get(0), roster, instantUs);
       if (query.expression().isRatio()) {
@@ -45,6 +52,12 @@ public record Truth(
       }
     }
     return moments;
+  }
+
+  /** Whether a source always had a value, and each passes the test. */
+  public boolean stayed(String source, Metric metric, TimeInterval when, Predicate<Double> test) {
+    return values.held(source, metric.name(), when.earliestUs(), when.latestUs()).stream()
+        .allMatch(value -> !value.isNaN() && test.test(value));
   }
 
   /** Whether a source held a value that passes the test. */
@@ -59,7 +72,12 @@ public record Truth(
       return List.of();
     }
     Metric metric = roster.metrics().get(index);
-    List<MemberValues> moments = List.of(new MemberValues(query, metric, new TreeMap<>(), null));
+    Map<String, Double> limits = new HashMap<>();
+    TrueValue.members(term, roster)
+        .filter(member -> member.limits().byMetric().containsKey(metric.name()))
+        .forEach(member -> limits.put(member.id(), member.limits().byMetric().get(metric.name())));
+    List<MemberValues> moments =
+        List.of(new MemberValues(query, metric, new TreeMap<>(), limits, null));
     for (String member : TrueValue.members(term, roster).map(Member::id).toList()) {
       List<Double> held = values.held(member, metric.name(), instantUs, instantUs);
       List<MemberValues> forks = new ArrayList<>(moments);

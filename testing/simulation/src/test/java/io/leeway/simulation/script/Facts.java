@@ -42,6 +42,12 @@ final class Facts {
     return switch (words[0]) {
       case "bounded", "widened", "unavailable" -> is(estimate.status(), words[0]);
       case "firing", "clear", "unknown" -> is(estimate.alert(), words[0]);
+      case "usable" -> is(estimate.actOn(), words[2]);
+      case "unusable" -> estimate.actOn() == null;
+      case "within" -> estimate.withinBound();
+      case "beyond" -> !estimate.withinBound();
+      case "decided" ->
+          estimate.alertDecision() != null && is(estimate.alertDecision().basis(), words[2]);
       case "reason" -> is(estimate.reason(), words[1]);
       case "holds" -> covers(estimate.range(), parseDouble(words[1]), parseDouble(words[1]));
       case "from" -> isAbout(estimate.range(), parseDouble(words[1]), parseDouble(words[3]));

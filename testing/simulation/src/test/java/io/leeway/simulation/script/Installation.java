@@ -42,6 +42,8 @@ final class Installation {
   /** For a new source or metric to be enrolled, heard and given its filters. */
   private static final int BEATS_TO_JOIN = 5;
 
+  private static final String LIMIT = ".limit";
+
   private record Server(SourceHost host, Values.Series series, Map<String, Double> values) {}
 
   private final World world = new World(1);
@@ -64,7 +66,10 @@ final class Installation {
     submit(new Command.DeclareMetric(metric));
   }
 
-  /** Each pair gives a label or, if it names a metric, a first value. Each site is a zone. */
+  /**
+   * Each pair gives a label or, if it names a metric, a first value or a limit. Each site is a
+   * zone.
+   */
   void enrol(String id, Map<String, String> pairs) {
     String site = requireNonNull(pairs.get("site"), "a source needs a site");
     if (world.relaysOf(site).isEmpty()) {
@@ -74,8 +79,11 @@ final class Installation {
         SourceConfig.builder(id).relay(world.relaysOf(site).get(0).address());
     metrics.forEach(config::gauges);
     pairs.keySet().stream()
-        .filter(name -> !metrics.contains(name))
+        .filter(name -> !metrics.contains(name) && !name.endsWith(LIMIT))
         .forEach(name -> config.label(name, requireNonNull(pairs.get(name))));
+    metrics.stream()
+        .filter(name -> pairs.containsKey(name + LIMIT))
+        .forEach(name -> config.limit(name, Double.parseDouble(pairs.get(name + LIMIT))));
     SourceHost host = world.addSource(id, config.build());
     servers.put(id, new Server(host, truth.values().open(id, nowUs()), new HashMap<>()));
     host.start();

@@ -24,6 +24,7 @@ import io.leeway.workload.record.RecordFolder;
 import io.leeway.workload.record.Run;
 import io.leeway.workload.record.TrafficRow;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -147,7 +148,7 @@ final class HandMadeRun {
     Outline outline = new Outline("story", 1_000, STEPS, 0, List.of(new Metric("m", 0, 100, 1)));
     Fleet fleet =
         new Fleet(IntStream.range(0, 3).mapToObj(i -> new Server("s" + i, 0, Map.of())).toList());
-    RecordFolder record = RecordFolder.create(folder);
+    RecordFolder record = RecordFolder.create(Files.createDirectories(folder.resolve("record")));
     Values values = Values.create(folder, outline, fleet.size());
     Applied applied = record.createApplied(STEPS, fleet.size());
     for (int step = 0; step < STEPS; step++) {

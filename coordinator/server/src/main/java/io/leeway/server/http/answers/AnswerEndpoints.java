@@ -22,7 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 
-/** Gives a query's current answer, a fresh one, or its recent ones. */
+/** Gives a query's current answer, a fresh one, its recent ones, or who is missing. */
 public final class AnswerEndpoints {
   private static final int DEFAULT_POINTS = 1_000;
   private static final int MAX_POINTS = 10_000;
@@ -46,18 +46,44 @@ public final class AnswerEndpoints {
 
   public void addTo(Routes routes) {
     routes.add(GET, "/v1/queries/:id/answer", this::answer);
+    routes.add(GET, "/v1/queries/:id/missing", request -> missing(request, routes));
     routes.add(GET, "/v1/queries/:id/history", request -> history(request, routes));
   }
 
   private Future<Reply> history(ApiRequest request, Routes routes) {
     String id = request.id("query id");
-    long fromUs = request.allowing("from_us", "until_us", "limit", "label").whole("from_us", 0);
+    long fromUs =
+        request.allowing("from_us", "until_us", "limit", "label", "stale").whole("from_us", 0);
     long untilUs = request.whole("until_us", Long.MAX_VALUE);
     int limit = (int) Math.min(request.whole("limit", DEFAULT_POINTS), MAX_POINTS);
     Map<String, String> track = Series.trackOf(id, labels(request));
     Callable<Reply> lookUp =
         () -> Reply.json(new HistoryJson(id, history.between(track, fromUs, untilUs, limit)));
-    return gateway.requireQuery(id).compose(exists -> routes.offLoop(request, lookUp));
+    Future<?> exists = request.flag("stale") ? lastKnown(id) : gateway.requireQuery(id);
+    return exists.compose(found -> routes.offLoop(request, lookUp));
+  }
+
+  /** It asks nothing of the catalog, since it is wanted most when things have gone wrong. */
+  private Future<Reply> missing(ApiRequest request, Routes routes) {
+    return lastKnown(request.allowing().id("query id"))
+        .compose(
+            answer -> {
+              if (!Snapshot.wasPublished(answer)) {
+                throw ApiException.unavailable("the query has no current answer");
+              }
+              return routes.offLoop(request, () -> Reply.json(MissingJson.of(answer)));
+            });
+  }
+
+  /** By this coordinator's copy of the catalog, which may be behind or not yet loaded. */
+  private Future<Answer> lastKnown(String id) {
+    return gateway
+        .snapshot(Set.of(id))
+        .compose(
+            snapshot ->
+                snapshot.answers().isEmpty()
+                    ? gateway.requireQuery(id).compose(exists -> current(id))
+                    : Future.succeededFuture(snapshot.answers().get(0)));
   }
 
   private static Map<String, String> labels(ApiRequest request) {
@@ -74,7 +100,13 @@ public final class AnswerEndpoints {
 
   private Future<Reply> answer(ApiRequest request) {
     String id = request.id("query id");
-    boolean fresh = request.allowing("fresh").flag("fresh");
+    boolean fresh = request.allowing("fresh", "stale").flag("fresh");
+    if (request.flag("stale")) {
+      if (fresh) {
+        throw ApiException.badRequest("give fresh or stale, and not both");
+      }
+      return lastKnown(id).map(this::reply);
+    }
     return gateway
         .requireQuery(id)
         .compose(exists -> fresh ? fresh(id) : current(id))

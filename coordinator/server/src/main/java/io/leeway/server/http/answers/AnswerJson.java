@@ -3,8 +3,10 @@ package io.leeway.server.http.answers;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.Ranked;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
@@ -40,9 +42,12 @@ public record AnswerJson(
   /** All of an estimate but its status, which is put first for whoever reads the JSON. */
   record EstimateJson(
       @Nullable AlertState alert,
+      @Nullable Basis alertOn,
+      @Nullable Basis actOn,
       @Nullable Double lo,
       @Nullable Double hi,
       @Nullable Double allowedWidth,
+      @JsonInclude(Include.NON_DEFAULT) boolean withinBound,
       int members,
       int missing,
       @Nullable Reason reason,
@@ -54,11 +59,15 @@ public record AnswerJson(
     static EstimateJson of(Result estimate) {
       Range range = estimate.range();
       Range reported = estimate.reported();
+      AlertDecision alert = estimate.alertDecision();
       return new EstimateJson(
           estimate.alert(),
+          alert == null ? null : alert.basis(),
+          estimate.actOn(),
           range == null ? null : range.lo(),
           range == null ? null : range.hi(),
           range == null ? null : estimate.allowedWidth(),
+          estimate.withinBound(),
           estimate.members(),
           estimate.missing(),
           estimate.reason(),

@@ -25,7 +25,10 @@ import io.vertx.core.Future;
 import java.util.List;
 import java.util.Map;
 
-/** Reads and writes what users register: queries, metrics and settings. All are linearizable. */
+/**
+ * Reads and writes what users register: queries, metrics and settings. All are linearizable, but
+ * for a list that is asked for as stale.
+ */
 public final class CatalogEndpoints {
   record QueryJson(
       String id,
@@ -66,15 +69,17 @@ public final class CatalogEndpoints {
     routes.add(GET, "/v1/queries/:id", this::getQuery);
     routes.add(PUT, "/v1/queries/:id", this::putQuery);
     routes.add(DELETE, "/v1/queries/:id", this::deleteQuery);
-    routes.add(GET, "/v1/metrics", request -> listMetrics());
+    routes.add(GET, "/v1/metrics", this::listMetrics);
     routes.add(PUT, "/v1/metrics/:id", this::putMetric);
     routes.add(GET, "/v1/settings", request -> getSettings());
     routes.add(PUT, "/v1/settings", this::putSettings);
   }
 
   private Future<Reply> listQueries(ApiRequest request, Routes routes) {
-    return gateway
-        .readCostly(request, catalog -> List.copyOf(catalog.queries().values()))
+    return confirmUnlessStale(request)
+        .compose(
+            ready ->
+                gateway.askCostly(request, api -> List.copyOf(api.catalog().queries().values())))
         .compose(
             queries ->
                 warnings
@@ -148,9 +153,22 @@ public final class CatalogEndpoints {
         .map(done -> Reply.json(new Deletion(id, done.revision())));
   }
 
-  private Future<Reply> listMetrics() {
+  /** A list that may be stale is of this coordinator's copy, and so needs no quorum. */
+  private Future<?> confirmUnlessStale(ApiRequest request) {
+    if (!request.allowing("stale").flag("stale")) {
+      return gateway.read(Catalog::revision);
+    }
+    // A copy that has not been loaded yet would pass for an empty catalog.
     return gateway
-        .read(catalog -> catalog.rosters().latest().metrics())
+        .ask(api -> api.catalog().revision())
+        .compose(
+            revision ->
+                revision > 0 ? Future.succeededFuture(revision) : gateway.read(Catalog::revision));
+  }
+
+  private Future<Reply> listMetrics(ApiRequest request) {
+    return confirmUnlessStale(request)
+        .compose(ready -> gateway.ask(api -> api.catalog().rosters().latest().metrics()))
         .map(metrics -> Reply.json(Map.of("metrics", metrics)));
   }
 

@@ -127,7 +127,11 @@ public final class CoordinatorGateway {
                                 ? Optional.of(question.apply(coordinatorApi.catalog()))
                                 : Optional.empty())));
     return reading.map(
-        result -> result.orElseThrow(() -> ApiException.unavailable("cannot reach the catalog")));
+        result ->
+            result.orElseThrow(
+                () ->
+                    ApiException.unavailable(
+                        "cannot reach the catalog; a watch, or a read with stale=true, gives what was last known")));
   }
 
   /** Fails unless the query exists. What is asked afterwards is of a catalog at least as new. */

@@ -31,23 +31,22 @@ export function sparkline(shown) {
   return svg("svg.sparkline", attributes, marks(shown, x, y, SPARKLINE.height));
 }
 
-/** Widened answers would flatten the bounded ones, so they set the scale only if alone. */
+/** An interval that misses its bound would flatten the others, so it sets the scale only if alone. */
 function extent({ stretches, spikes, threshold: level = [] }) {
-  const endsOf = (status) =>
-    stretches
-      .filter((stretch) => stretch.status === status)
-      .flatMap((stretch) => stretch.answers.flatMap(({ lo, hi }) => [lo, hi]))
-      .filter(Number.isFinite);
-  const bounded = endsOf("bounded");
+  const answers = stretches.flatMap((stretch) => stretch.answers);
+  const endsOf = (intervals) => intervals.flatMap(({ lo, hi }) => [lo, hi]).filter(Number.isFinite);
+  const sharp = endsOf(
+    answers.flatMap((answer) => (answer.within_bound ? answer : (answer.reported ?? []))),
+  );
   return padded(
-    [...(bounded.length > 0 ? bounded : endsOf("widened")), ...spikes.map(levelOf)].concat(level),
+    [...(sharp.length > 0 ? sharp : endsOf(answers)), ...spikes.map(levelOf)].concat(level),
   );
 }
 
 function marks({ stretches, spikes }, x, y, heightPx) {
   const nearY = (value) => Math.min(Math.max(y(value), -OVERSHOOT_PX), heightPx + OVERSHOOT_PX);
   const shade = (stretch) =>
-    svg(`rect.stretch.${stretch.status}`, { ...across(stretch, x), height: heightPx });
+    svg(`rect.stretch.${stretch.usable ? "usable" : stretch.status}`, { ...across(stretch, x), height: heightPx });
   // A query with groups has a status, but no interval of its own.
   const strip = (stretch) =>
     svg(`rect.strip.${stretch.status}`, { ...across(stretch, x), y: heightPx / 2 - 1, height: 2 });
@@ -61,9 +60,22 @@ function marks({ stretches, spikes }, x, y, heightPx) {
     ),
     svg(
       "g",
+      answered.filter(hasReported).map((stretch) => band(overReported(stretch), x, nearY)),
+    ),
+    svg(
+      "g",
       spikes.map((notice) => spike(notice, x, y)),
     ),
   ];
+}
+
+function hasReported({ answers }) {
+  return answers.every((answer) => answer.reported);
+}
+
+function overReported({ answers, untilUs }) {
+  const intervals = answers.map(({ timestamp_us, reported }) => ({ timestamp_us, ...reported }));
+  return { status: "reported", answers: intervals, untilUs };
 }
 
 function across({ fromUs, untilUs }, x) {
@@ -71,11 +83,11 @@ function across({ fromUs, untilUs }, x) {
 }
 
 /** The last answer is held to the stretch's end, or a stretch of one answer could not be seen. */
-function band({ status, answers, untilUs }, x, y) {
+function band({ status, usable, answers, untilUs }, x, y) {
   const held = [...answers, { ...answers.at(-1), timestamp_us: untilUs }];
   const edge = (end) => held.map((answer) => [x(answer.timestamp_us), y(answer[end])]);
   return svg(
-    `g.band.${status}`,
+    `g.band.${status}${usable ? ".usable" : ""}`,
     svg("polygon", { points: points([...edge("hi"), ...edge("lo").reverse()]) }),
     svg("polyline", { points: points(edge("hi")) }),
     svg("polyline", { points: points(edge("lo")) }),

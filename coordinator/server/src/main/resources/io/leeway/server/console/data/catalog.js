@@ -1,4 +1,5 @@
-// The console's copy of the registered queries and metrics.
+// The console's copy of the registered queries and metrics. It is read as the coordinator last knew
+// it, so that the console still works while the catalog has no quorum.
 
 import { compareNames } from "../ui/format.js";
 import { call, describe, get, queryPath } from "./api.js";
@@ -63,7 +64,7 @@ export class Catalog {
     const writesBefore = this.#writes;
     this.#askedAt = moment();
     try {
-      const [{ queries }, { metrics }] = await Promise.all([get("v1/queries"), get("v1/metrics")]);
+      const [{ queries }, { metrics }] = await Promise.all([get("v1/queries?stale=true"), get("v1/metrics?stale=true")]);
       this.metrics = metrics;
       this.problem = null;
       // A list that was read before a write would undo it on the screen.

@@ -25,7 +25,7 @@ export function thresholdOf(text) {
 
 /** Where the amounts after "within" begin and end. */
 export function boundPosition(text) {
-  const found = /(?<= within )[\d.].*?(?= every |$)/.exec(withoutSelectors(text));
+  const found = /(?<= within )[\d.].*?(?= tolerate | every |$)/.exec(withoutSelectors(text));
   return found ? [found.index, found.index + found[0].length] : [text.length, text.length];
 }
 

@@ -34,7 +34,8 @@ export class Timeline {
   }
 
   /**
-   * Cuts the time since `fromUs` into runs of answers with one status and reason. Where an answer
+   * Cuts the time since `fromUs` into runs of answers with one status and reason, of which all
+   * or none are widened but usable. Where an answer
    * expired before the next one came there is a run with no answers, whose status is "gap".
    */
   stretches(fromUs, nowUs) {
@@ -62,8 +63,10 @@ export class Timeline {
 
 function extend(stretches, answer, untilUs) {
   const { status, reason } = answer;
-  if (stretches.at(-1)?.status !== status || stretches.at(-1).reason !== reason) {
-    stretches.push({ status, reason, fromUs: answer.timestamp_us, answers: [] });
+  const usable = status === "widened" && "act_on" in answer;
+  const last = stretches.at(-1);
+  if (last?.status !== status || last.reason !== reason || last.usable !== usable) {
+    stretches.push({ status, reason, usable, fromUs: answer.timestamp_us, answers: [] });
   }
   stretches.at(-1).untilUs = untilUs;
   stretches.at(-1).answers.push(answer);

@@ -106,7 +106,7 @@ export class Watch {
   async #fetchHistory(id) {
     this.#withHistory.add(id);
     try {
-      this.timeline(id).addHistory((await get(queryPath(id, "/history"))).answers);
+      this.timeline(id).addHistory((await get(queryPath(id, "/history?stale=true"))).answers);
     } catch {
       this.#withHistory.delete(id);
     }

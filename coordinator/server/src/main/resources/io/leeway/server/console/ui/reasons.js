@@ -23,9 +23,9 @@ const REASONS = {
   },
   source_silent: {
     title: "Source silent",
-    meaning: "A server that did not report may be anywhere in the metric's range.",
+    meaning: "A server that did not report may be anywhere in the metric's range, up to its own limit.",
     advice:
-      "Check its agent and its network. If it is gone for good, retire it on the Cluster page.",
+      "Check its agent and its network. If it is gone for good, retire it on the Cluster page. To act without it, add a tolerance to the query.",
   },
   duplicate_source: {
     title: "Duplicate source",
@@ -54,7 +54,7 @@ const REASONS = {
   },
   catalog_unconfirmed: {
     title: "Catalog unconfirmed",
-    meaning: "The coordinator could not confirm that it knows the latest queries and servers.",
+    meaning: "The coordinator could not confirm that it knows the latest queries and servers. What is shown is over the servers that it last knew.",
     advice: "Check that most of the catalog's members are running and can be reached.",
   },
   no_current_answer: {

@@ -1,7 +1,7 @@
 // How one answer, or one group of it, is put into words, in the list and in the detail alike.
 
 import { html } from "../ui/dom.js";
-import { counted, middleAndMargin, span } from "../ui/format.js";
+import { counted, fixed, middleAndMargin, span } from "../ui/format.js";
 import { badge } from "../ui/parts.js";
 
 export const DRAW_EVERY_MS = 200;
@@ -17,7 +17,20 @@ export function statusOf(answer) {
   if (!answer) {
     return html("span.badges", badge("quiet", "no current answer"));
   }
-  return html("span.badges", answer.alert && badge(answer.alert), badge(answer.status));
+  const alert = answer.alert_on === "reported" ? `${answer.alert} on reported` : answer.alert;
+  return html(
+    "span.badges",
+    alert && badge(answer.alert, alert),
+    badge(answer.status),
+    answer.status === "widened" && answer.act_on && badge("usable"),
+  );
+}
+
+/** Such as "599 of 600 (99.8%)". The share is rounded down, so only all of them make 100%. */
+export function coverageOf({ members, missing }) {
+  const count = `${fixed(members - missing)} of ${fixed(members)}`;
+  const share = Math.floor((1000 * (members - missing)) / members) / 10;
+  return missing === 0 ? count : `${count} (${fixed(share, 1)}%)`;
 }
 
 /** The middle of a widened interval is not an estimate of anything, so only its ends are given. */
@@ -27,6 +40,8 @@ export function valueOf(answer, unit) {
     return html("span.value", counted(answer.groups.length, "group"));
   } else if (answer?.lo === undefined) {
     return html("span.value", "–");
+  } else if (answer.reported && (answer.act_on === "reported" || answer.lo === -Infinity)) {
+    return html("span.value", span(answer.reported), unitText, html("small", " reported"));
   } else if (answer.status !== "bounded" || isFewWholeNumbers(answer)) {
     return html("span.value", span(answer), unitText);
   }

@@ -7,7 +7,7 @@ import { byId, html, show } from "../ui/dom.js";
 import { span, timeOfDay, withUnit } from "../ui/format.js";
 import { choice, legend } from "../ui/parts.js";
 import { explain } from "../ui/reasons.js";
-import { statusOf } from "./answer.js";
+import { coverageOf, statusOf } from "./answer.js";
 
 const WINDOWS = [
   [120e6, "2 min"],
@@ -17,6 +17,7 @@ const WINDOWS = [
 const KEYS = {
   bounded: "Bounded",
   widened: "Widened",
+  reported: "Those that reported",
   unavailable: "Unavailable",
   gap: "No answer",
   spike: "Spike",
@@ -64,6 +65,8 @@ function readout(answer, unit) {
     html("strong", timeOfDay(answer.timestamp_us)),
     statusOf(answer),
     "lo" in answer && html("span", withUnit(span(answer), unit)),
+    answer.reported && html("span", `reported ${withUnit(span(answer.reported), unit)}`),
+    answer.missing > 0 && html("span", coverageOf(answer)),
     answer.reason && html("span", explain(answer.reason).title),
   );
 }

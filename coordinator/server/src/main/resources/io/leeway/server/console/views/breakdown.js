@@ -3,7 +3,7 @@
 import { html } from "../ui/dom.js";
 import { compareNames, fixed, labelsText, span, withUnit } from "../ui/format.js";
 import { table } from "../ui/parts.js";
-import { statusOf, valueOf } from "./answer.js";
+import { coverageOf, statusOf, valueOf } from "./answer.js";
 
 const GROUPS_SHOWN = 100;
 
@@ -25,7 +25,7 @@ export function groupsTable(groups, unit, chosenName, onChoose) {
     ),
     statusOf(group),
     valueOf(group, unit),
-    `${fixed(group.members - group.missing)} of ${fixed(group.members)}`,
+    coverageOf(group),
   ];
   const cut = groups.length > GROUPS_SHOWN && ` The first ${GROUPS_SHOWN} are listed.`;
   return [
@@ -36,7 +36,7 @@ export function groupsTable(groups, unit, chosenName, onChoose) {
     ),
     html(
       "div.scrolling",
-      table(["Group", "Status", "#Value", "#Servers"], ordered.slice(0, GROUPS_SHOWN).map(row)),
+      table(["Group", "Status", "#Value", "#Coverage"], ordered.slice(0, GROUPS_SHOWN).map(row)),
     ),
   ];
 }

@@ -6,6 +6,7 @@ import { empty } from "../ui/parts.js";
 import { explain } from "../ui/reasons.js";
 
 const MOST_SHOWN = 30;
+const NAMES_SHOWN = 20;
 
 export function incidents({ stretches, spikes }, unit) {
   const all = [
@@ -21,8 +22,9 @@ export function incidents({ stretches, spikes }, unit) {
   ];
 }
 
-/** Empty for an answer from the history, which keeps no names. */
-export function whoIsMissing({ missing, missing_sources: named = [] }) {
+/** Only a count for an answer from the history, which keeps no names. */
+export function whoIsMissing({ missing, missing_sources: all = [] }) {
+  const named = all.slice(0, NAMES_SHOWN);
   if (named.length === 0) {
     return missing > 0 ? fixed(missing) : "";
   }
@@ -41,7 +43,7 @@ function item({ kind, fromUs, title, note, advice }) {
   );
 }
 
-function ofStretch({ status, reason, fromUs, untilUs, answers }) {
+function ofStretch({ status, reason, usable, fromUs, untilUs, answers }) {
   const length = duration(untilUs - fromUs);
   if (status === "gap") {
     const note = "The last answer expired before another reached this page.";
@@ -51,7 +53,8 @@ function ofStretch({ status, reason, fromUs, untilUs, answers }) {
   const worst = answers.reduce((a, b) => ((b.missing ?? 0) > (a.missing ?? 0) ? b : a));
   const missing = whoIsMissing(worst);
   const note = missing ? `Missing: ${missing}` : meaning;
-  return { kind: status, fromUs, title: `${title} for ${length}`, note, advice };
+  const ending = usable ? ", and tolerated" : "";
+  return { kind: status, fromUs, title: `${title} for ${length}${ending}`, note, advice };
 }
 
 function ofSpike(notice, unit) {

@@ -3,16 +3,22 @@
 import { ChosenGroup } from "../data/chosen-group.js";
 import { isGrouped, thresholdOf } from "../data/language.js";
 import { byId, html, show } from "../ui/dom.js";
-import { brief, counted, fixed, labelsText, span, timeOfDay, withUnit } from "../ui/format.js";
+import { brief, counted, labelsText, span, timeOfDay, withUnit } from "../ui/format.js";
 import { expression, labelWarnings } from "../ui/parts.js";
 import { explain } from "../ui/reasons.js";
 import { linkTo } from "../ui/route.js";
-import { currentAnswer, statusOf, valueOf } from "./answer.js";
+import { coverageOf, currentAnswer, statusOf, valueOf } from "./answer.js";
 import { BandPanel } from "./band-panel.js";
 import { groupsTable, rankingTable } from "./breakdown.js";
 import { confirm } from "./confirmation.js";
 import { Filters } from "./filters.js";
 import { incidents, whoIsMissing } from "./incidents.js";
+
+const ACT_ON = {
+  all: "The whole interval. The query tolerates those missing, and it meets the bound.",
+  reported: "The rest. The query tolerates those missing, and that interval meets the bound.",
+  nothing: "Nothing. A controller should hold still.",
+};
 
 export class QueryDetail {
   #data;
@@ -72,7 +78,7 @@ function headline(query, answer, unit) {
     "allowed_width" in answer && fact("Allowed", `± ${brief(answer.allowed_width / 2)}`),
     "peak" in answer && fact("Known peak", brief(answer.peak, 4)),
     answer.members > 0 &&
-      fact("Servers", `${fixed(answer.members - answer.missing)} of ${fixed(answer.members)}`),
+      fact("Coverage", coverageOf(answer)),
     fact("As of", timeOfDay(answer.timestamp_us)),
     answer.revision < query.revision && fact("Answers", "the previous version"),
   ];
@@ -89,16 +95,22 @@ function explanation(answer, unit) {
       "p",
       html("strong", `${title}. `),
       meaning,
-      "lo" in answer && " The interval still holds the true value.",
+      "lo" in answer && answer.reason !== "catalog_unconfirmed" && " The interval still holds the true value.",
     ),
     html(
       "dl",
       line("Missing", whoIsMissing(answer)),
+      line("All servers", answer.reported && answer.missing > 0 && wholeInterval(answer, unit)),
       line(
         "The rest",
         answer.reported && `${withUnit(span(answer.reported), unit)}, over ${reporting}`,
       ),
+      line("Act on", ACT_ON[answer.act_on ?? "nothing"]),
       line("What to do", advice),
     ),
   );
+}
+
+function wholeInterval(answer, unit) {
+  return `${withUnit(span(answer), unit)}, ${answer.within_bound ? "within" : "beyond"} the bound`;
 }

@@ -1,6 +1,9 @@
 package io.leeway.server.http.watch;
 
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Basis;
+import io.leeway.coordinator.answer.Coverage;
+import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.model.metric.Range;
@@ -21,11 +24,11 @@ public final class Answers {
             Status.BOUNDED,
             new Range(1, 2.5),
             2,
-            3,
-            0,
+            new Coverage(3, MissingMembers.NONE, true),
             null,
-            List.of(),
             null,
+            true,
+            Basis.ALL,
             null,
             List.of(),
             null),

@@ -40,11 +40,11 @@ class WatchStreamsTest {
             id: 10
             event: answer
             data: {"query":"a","revision":7,"status":"bounded","timestamp_us":10,\
-            "expires_us":3000010,"lo":1.0,"hi":2.5,"allowed_width":2.0,"members":3,"missing":0}
+            "expires_us":3000010,"act_on":"all","lo":1.0,"hi":2.5,"allowed_width":2.0,"within_bound":true,"members":3,"missing":0}
 
             event: answer
             data: {"query":"c","revision":7,"status":"bounded","timestamp_us":9,\
-            "expires_us":3000009,"lo":1.0,"hi":2.5,"allowed_width":2.0,"members":3,"missing":0}
+            "expires_us":3000009,"act_on":"all","lo":1.0,"hi":2.5,"allowed_width":2.0,"within_bound":true,"members":3,"missing":0}
 
             """);
   }

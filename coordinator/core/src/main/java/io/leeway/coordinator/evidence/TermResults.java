@@ -1,0 +1,125 @@
+package io.leeway.coordinator.evidence;
+
+import io.leeway.coordinator.answer.Absence;
+import io.leeway.coordinator.answer.MissingMembers;
+import io.leeway.coordinator.answer.MissingMembers.Part;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.TermResult;
+import io.leeway.coordinator.answer.TermSummary;
+import io.leeway.coordinator.evidence.Certifier.AbsentZones;
+import io.leeway.model.metric.Interval;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.reduction.AssumedValues;
+import io.leeway.model.reduction.Readings;
+import io.leeway.model.roster.MemberSet;
+import io.leeway.model.roster.MemberSet.Slice;
+import io.leeway.model.roster.Positions;
+import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Completes the merged partials of one instant with the members that they lack. It must not be kept
+ * while partials arrive.
+ */
+final class TermResults {
+  /** Many terms lack the same members of a zone. */
+  private record Key(int zone, Positions sources, int metric) {}
+
+  private final long instantUs;
+  private final long expiresUs;
+  private final Roster roster;
+  private final PartialMerger merger;
+  private final OutlierRegistry outliers;
+  private final AbsentZones absentZones;
+  private final Map<ResolvedTerm, TermResult> results = new HashMap<>();
+  private final Map<Key, AssumedValues> assumptions = new HashMap<>();
+
+  TermResults(
+      long instantUs,
+      long expiresUs,
+      Roster roster,
+      PartialMerger merger,
+      OutlierRegistry outliers,
+      AbsentZones absentZones) {
+    if (!merger.countsOnly(roster)) {
+      throw new IllegalStateException("the partials are those of another roster");
+    }
+    this.instantUs = instantUs;
+    this.expiresUs = expiresUs;
+    this.roster = roster;
+    this.merger = merger;
+    this.outliers = outliers;
+    this.absentZones = absentZones;
+  }
+
+  TermResult of(ResolvedTerm term) {
+    return results.computeIfAbsent(term, this::complete);
+  }
+
+  private TermResult complete(ResolvedTerm term) {
+    MemberSet scope = term.resolveMembers(roster);
+    int index = term.metricIn(roster);
+    Metric metric = roster.metrics().get(index);
+    TermSummary summary = merger.merge(term);
+    int missing = scope.members() - summary.reporting();
+    if (missing == 0) {
+      return TermResult.complete(instantUs, expiresUs, metric, summary);
+    }
+    List<Part> parts = new ArrayList<>();
+    List<Readings> assumed = new ArrayList<>();
+    int unlisted = missing;
+    int givenUp = 0;
+    for (Absence absence : absences(summary, scope)) {
+      Zone zone = roster.zones().get(absence.zone());
+      AssumedValues values = assume(zone, absence.sources(), index);
+      parts.add(new Part(zone, absence.sources(), metric, absence.reason(), values));
+      assumed.add(values);
+      unlisted -= values.size();
+      givenUp += absence.awaited() ? 0 : values.size();
+    }
+    if (unlisted < 0) {
+      throw new IllegalStateException("more members were counted than " + term.term() + " has");
+    } else if (unlisted > 0) {
+      Interval anyMember = widestRange(scope, index);
+      assumed.add(new AssumedValues(unlisted, member -> anyMember));
+    }
+    return new TermResult(
+        instantUs,
+        expiresUs,
+        metric,
+        scope.members(),
+        summary,
+        new MissingMembers(missing, parts),
+        assumed,
+        givenUp == missing);
+  }
+
+  /** Those that the partials list, and those in zones that no partial covers. */
+  private List<Absence> absences(TermSummary summary, MemberSet scope) {
+    List<Absence> absences = new ArrayList<>(summary.absences());
+    boolean awaited = absentZones == AbsentZones.AWAITED;
+    for (Slice slice : merger.uncovered(scope)) {
+      absences.add(
+          new Absence(slice.zone().number(), slice.positions(), Reason.ZONE_SILENT, awaited));
+    }
+    return absences;
+  }
+
+  /** A partial may cover a zone and have no summary yet. Then it is not known who is missing. */
+  private Interval widestRange(MemberSet scope, int metric) {
+    return scope.slices().stream()
+        .map(slice -> assume(slice.zone(), slice.positions(), metric).hull())
+        .reduce(Interval::hull)
+        .orElseThrow();
+  }
+
+  private AssumedValues assume(Zone zone, Positions sources, int metric) {
+    return assumptions.computeIfAbsent(
+        new Key(zone.number(), sources, metric),
+        key -> outliers.assume(zone, sources, roster.metrics().get(metric)));
+  }
+}

@@ -1,0 +1,39 @@
+package io.leeway.server.http.answers;
+
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.MissingMembers.Part;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.model.metric.Range;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Every member that is missing from one answer. The list is made as it is written. */
+record MissingJson(String query, long timestampUs, Iterable<SourceJson> sources) {
+  /** From lo to hi is where the answer takes its value to be. */
+  record SourceJson(String id, String zone, String metric, Reason reason, double lo, double hi) {
+    static SourceJson of(Part part, int member) {
+      Range assumed = part.metric().rangeOfOne(part.assumed().value(member));
+      return new SourceJson(
+          part.id(member),
+          part.zone().name(),
+          part.metric().name(),
+          part.reason(),
+          assumed.lo(),
+          assumed.hi());
+    }
+  }
+
+  static MissingJson of(Answer answer) {
+    List<Part> parts = answer.estimate().coverage().missing().parts();
+    return new MissingJson(
+        answer.query(),
+        answer.timestampUs(),
+        () -> parts.stream().flatMap(MissingJson::sourcesOf).iterator());
+  }
+
+  private static Stream<SourceJson> sourcesOf(Part part) {
+    return IntStream.range(0, part.sources().size())
+        .mapToObj(member -> SourceJson.of(part, member));
+  }
+}

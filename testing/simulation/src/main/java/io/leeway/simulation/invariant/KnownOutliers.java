@@ -1,0 +1,84 @@
+package io.leeway.simulation.invariant;
+
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.MissingMembers.Part;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.metric.Ticks;
+import io.leeway.protocol.time.TimeInterval;
+import io.leeway.simulation.truth.MemberValues;
+import io.leeway.simulation.truth.Truth;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * A member that was last heard above its limit is not assumed to be below it once it is missing.
+ * The promise does not outlast every failover, so it is checked only while the cluster is
+ * unchanged.
+ */
+final class KnownOutliers implements Invariant {
+  /** By then every coordinator that still serves has heard of a change. */
+  private static final long SETTLED_US = 4_000_000;
+
+  private record Series(String source, Metric metric) {}
+
+  private record Sighting(long instantUs, double limit) {}
+
+  private final Truth truth;
+  private final Map<Series, Sighting> heardAbove = new HashMap<>();
+
+  KnownOutliers(Truth truth) {
+    this.truth = truth;
+  }
+
+  @Override
+  public void check(Claim claim) {
+    Answer answer = claim.answer();
+    if (claim.moments().size() != 1 || answer.reason() == Reason.CATALOG_UNCONFIRMED) {
+      return;
+    }
+    for (Part part : answer.estimate().coverage().missing().parts()) {
+      for (int member = 0; member < part.sources().size(); member++) {
+        boolean open = part.assumed().value(member).hi() >= Ticks.LIMIT;
+        require(
+            open || !isKnownAbove(new Series(part.id(member), part.metric()), answer.timestampUs()),
+            part.id(member) + " was last heard above its limit",
+            claim);
+      }
+    }
+    if (claim.namesAllMissing()) {
+      claim
+          .moments()
+          .get(0)
+          .without(claim::missingOf)
+          .sums()
+          .forEach(sum -> noteOutliers(sum, answer.timestampUs()));
+    }
+  }
+
+  private void noteOutliers(MemberValues reported, long instantUs) {
+    reported
+        .values()
+        .forEach(
+            (source, value) -> {
+              double limit = reported.maxOf(source) + reported.metric().tick();
+              if (value > limit) {
+                heardAbove.put(
+                    new Series(source, reported.metric()), new Sighting(instantUs, limit));
+              }
+            });
+  }
+
+  /** If it has been above its limit ever since, it cannot have been heard below. */
+  private boolean isKnownAbove(Series series, long instantUs) {
+    Sighting last = heardAbove.get(series);
+    return last != null
+        && last.instantUs() < instantUs
+        && truth.catalogHistory().clusterChangedUs() < last.instantUs() - SETTLED_US
+        && truth.stayed(
+            series.source(),
+            series.metric(),
+            new TimeInterval(last.instantUs(), truth.nowUs()),
+            value -> value > last.limit());
+  }
+}

@@ -1,0 +1,87 @@
+package io.leeway.simulation.trial;
+
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Result;
+import io.leeway.model.metric.Range;
+import io.leeway.model.query.Query;
+import io.leeway.protocol.time.AnswerTimes;
+import io.leeway.simulation.invariant.Violation;
+import io.leeway.simulation.truth.TrueValue;
+import io.leeway.simulation.world.CoordinatorHost;
+import io.leeway.simulation.world.SourceHost;
+import java.util.Set;
+
+/**
+ * With a few servers dead and no other fault, every query that tolerates them is usable, and every
+ * whole interval meets its bound if the dead leave room for that.
+ */
+final class LivingWithMissing {
+  private static final int MOST_DEAD = 2;
+
+  /** The first beat is the one at which their leases run out. */
+  private static final int BEATS = 2;
+
+  /** The dead leave room if they take no more than this share of the width. */
+  private static final double ROOMY = 0.7;
+
+  private final TrialContext stage;
+
+  LivingWithMissing(TrialContext stage) {
+    this.stage = stage;
+  }
+
+  /** Kills some servers of a cluster that has recovered, and looks at the answers. */
+  void check(Fleet fleet, SeededRandom chance) {
+    for (int left = chance.count(1, MOST_DEAD); left > 0; left--) {
+      SourceHost host = chance.pick(fleet.servers()).host();
+      stage.trace().note("kills", host);
+      host.kill();
+    }
+    for (int beat = 0; beat < BEATS; beat++) {
+      stage
+          .timeline()
+          .runUntil(stage.timetable().beatAfter(stage.nowUs()) + AnswerTimes.LATEST_DEADLINE_US);
+    }
+    for (CoordinatorHost host : stage.world().coordinators()) {
+      for (StandingQuery standing : stage.catalog().queries().values()) {
+        check(standing.query(), host.coordinatorApi().latest(standing));
+      }
+    }
+  }
+
+  private void check(Query query, Answer answer) {
+    if (answer.groups().isEmpty()) {
+      check(query, answer.estimate(), answer);
+    }
+    answer
+        .groups()
+        .forEach(
+            group -> check(TrueValue.ofGroup(query, group.labels()), group.estimate(), answer));
+  }
+
+  private void check(Query query, Result value, Answer answer) {
+    Range range = value.range();
+    if (range == null || value.missing() == 0) {
+      return;
+    }
+    if (value.coverage().tolerated() && value.actOn() == null) {
+      throw new Violation(this, query + " tolerates its dead, yet is not usable: " + answer);
+    }
+    if (!value.withinBound() && !range.isOpen() && leaveRoom(query, value, answer.timestampUs())) {
+      throw new Violation(this, query + " has room for its dead, yet is too wide: " + answer);
+    }
+  }
+
+  /** Of a ranking nothing is asked here, since a dead member may be anywhere in it. */
+  private boolean leaveRoom(Query query, Result value, long instantUs) {
+    Set<String> dead = Set.copyOf(value.missingSources());
+    return value.ranking().isEmpty()
+        && stage.truth().moments(query, instantUs).stream()
+            .map(moment -> moment.forgetting(metric -> dead).span())
+            .allMatch(
+                span ->
+                    span.filter(best -> best.width() <= ROOMY * query.bound().allowedWidth(best))
+                        .isPresent());
+  }
+}
