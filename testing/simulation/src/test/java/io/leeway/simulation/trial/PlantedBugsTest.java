@@ -88,28 +88,16 @@ class PlantedBugsTest {
                 .toList());
             """)),
 
-    /**
-     * A source that this coordinator has not heard of in its own session is not counted as a
-     * member.
-     */
+    /** A source that no session has heard of for the instant is not counted as a member. */
     A_SILENT_SOURCE_IS_FORGOTTEN_AT_FAILOVER(
         "Membership",
         new Patch(
-            "coordinator.evidence.Certifier",
-            "return new TermResult(instantUs, expiresUs(), metric, scope.members(), summary, assumed);",
+            "coordinator.evidence.TermResults",
+            "if (missing == 0) {",
             """
-            int members = scope.members();
-            for (var slice : scope.slices()) {
-              var context = (io.leeway.coordinator.round.RoundContext) view;
-              var relaySession = context.relaySessions().get(slice.zone().number());
-              if (relaySession != null && absentZones == AbsentZones.SILENT && relaySession.matches(roster)) {
-                for (int i = 0; i < slice.positions().size(); i++) {
-                  if (relaySession.last(slice.positions().get(i), 0) == null) members--;
-                }
-              }
-            }
-            if (members != summary.reporting()) members = scope.members();
-            return new TermResult(instantUs, expiresUs(), metric, members, summary, assumed);
+            boolean neverHeard = absentZones == AbsentZones.SILENT && summary.givenUp() == missing
+                && summary.absences().stream().allMatch(one -> one.reason() == Reason.SOURCE_SILENT);
+            if (missing == 0 || neverHeard) {
             """)),
 
     /** The partials of two coordinators that both have a zone are both added in. */
@@ -162,7 +150,7 @@ class PlantedBugsTest {
     A_BOUND_IS_TAKEN_AS_TWICE_AS_LOOSE(
         "Width",
         new Patch(
-            "coordinator.answer.TermResult",
+            "coordinator.answer.Measurement",
             "range.width() <= allowedWidth",
             "range.width() <= 2 * allowedWidth")),
 
@@ -198,6 +186,66 @@ class PlantedBugsTest {
             "catalog.state.Balancer",
             "coordinator.equals(of(zone).owner()) ? load(zone) : 0",
             "0")),
+
+    A_MISSING_MEMBER_IS_GIVEN_ITS_NEIGHBOURS_LIMIT(
+        "OwnRanges|Containment",
+        new Patch(
+            "coordinator.evidence.OutlierRegistry",
+            "outliers == null ? ranges.get(source) :",
+            "outliers == null ? ranges.get(0) :")),
+
+    A_MISSING_MEMBER_COSTS_THE_WHOLE_RANGE_OF_THE_METRIC(
+        "OwnRanges",
+        new Patch(
+            "model.roster.Member",
+            "Math.min(metric.min(), max), max)",
+            "metric.min(), Math.max(max, metric.max()))")),
+
+    A_VALUE_HEARD_ABOVE_ITS_LIMIT_IS_ASSUMED_BELOW_IT_ONCE_MISSING(
+        "KnownOutliers",
+        new Patch(
+            "coordinator.evidence.OutlierRegistry",
+            "value.hi() > ranges.get(source).hi()",
+            "value.hi() > session.metrics().get(metric).anyValue().hi()")),
+
+    THE_INTERVAL_OVER_THOSE_THAT_REPORTED_IS_SAID_TO_BE_THE_WHOLE(
+        "Usable",
+        new Patch(
+            "coordinator.answer.Measurement",
+            "boolean withinBound = meets(range, bound);",
+            "boolean withinBound = meets(reported == null ? range : reported, bound);")),
+
+    ONE_MORE_IS_TOLERATED_THAN_WAS_ASKED(
+        "Usable|TrueAlerts",
+        new Patch("model.query.Tolerance", "missing <= count", "missing <= count + 1")),
+
+    A_SHARE_IS_NOT_HELD_AGAINST_EACH_SUM_OF_A_RATIO(
+        "Usable|TrueAlerts",
+        new Patch("coordinator.answer.Coverage", "&& tolerated && denominator.tolerated", "")),
+
+    AN_AVERAGE_OVER_THOSE_THAT_REPORTED_DIVIDES_BY_ALL(
+        "Containment",
+        new Patch(
+            "coordinator.answer.TermResult", "metric, summary.reporting());", "metric, members);")),
+
+    AN_ALERT_DECIDED_OVER_THOSE_THAT_REPORTED_IS_SAID_TO_BE_CERTAIN(
+        "TrueAlerts",
+        new Patch(
+            "coordinator.answer.AlertDecider", "tolerant, Basis.REPORTED", "tolerant, Basis.ALL")),
+
+    AN_ALERT_IS_DECIDED_BEYOND_ITS_TOLERANCE(
+        "TrueAlerts",
+        new Patch("coordinator.answer.AlertDecider", "&& value.coverage().tolerated()", "")),
+
+    AN_UNCONFIRMED_ANSWER_KEEPS_ITS_ENDS(
+        "Unconfirmed", new Patch("coordinator.answer.Result", "Range.ALL,", "range,")),
+
+    NOTHING_IS_PROBED_WHILE_A_MEMBER_IS_MISSING(
+        "LivingWithMissing",
+        new Patch(
+            "coordinator.evaluation.Shortfall",
+            "value.reason() == Reason.NO_MEMBERS",
+            "value.missing() > 0 || value.reason() == Reason.NO_MEMBERS")),
 
     A_NOTICE_IS_DATED_BY_ITS_ARRIVAL(
         "TrueNotices",
