@@ -7,7 +7,9 @@ import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.workload.Fault;
 import io.leeway.workload.Selector;
+import io.leeway.workload.WorkloadFolder;
 import io.leeway.workload.generator.Generator;
+import io.leeway.workload.generator.Planet;
 import io.leeway.workload.generator.Recipe;
 import io.leeway.workload.judge.Figures;
 import io.leeway.workload.judge.Verdict;
@@ -53,6 +55,21 @@ class ReplayTest {
     assertThat(verdict.offences()).isEmpty();
     assertThat(verdict.figures().answersWidened()).isPositive();
     assertThat(verdict.figures().faults()).hasSize(2).allMatch(fault -> fault.recoveredS() != null);
+  }
+
+  @Test
+  void aNetworkIsCarriedOutAndARegionCutOff() throws IOException {
+    Recipe recipe = Recipe.of(600, 75);
+    Generator.write(recipe, Planet.faults(recipe), folder);
+    WorkloadFolder.writeNetwork(folder, Planet.network());
+
+    Replay.Result result = Replay.run(WorkloadFolder.read(folder), SETUP);
+
+    assertThat(result.verdict().offences()).isEmpty();
+    assertThat(result.messagesPercent()).containsKey("Shard");
+    assertThat(result.verdict().figures().faults())
+        .last()
+        .matches(cut -> cut.flaggedS() != null && cut.recoveredS() != null);
   }
 
   private static double sum(Map<String, Double> parts) {
