@@ -49,7 +49,7 @@ CHECKS = {
     speed.failovers_are_quick: delivered_late(speed.FAILED_OVER_US),
     speed.stranded_zones_move: forgeries.stranded_zone_stays_dark,
     speed.adoptions_are_quick: delivered_late(speed.FAILED_OVER_US),
-    speed.old_owners_are_shunned: forgeries.zones_given_back,
+    speed.adopted_zones_do_not_return: forgeries.zones_given_back,
     speed.lateness_hides_no_silence: forgeries.silences_left_to_expire,
     speed.known_silences_do_not_wait: delivered_late(speed.FLAGGED_US),
     catalog.revisions_are_current: forgeries.replaced_revision,

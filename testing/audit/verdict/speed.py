@@ -107,16 +107,13 @@ def adoptions_are_quick(record):
         yield from _failed_over(record, watches, fault)
 
 
-def old_owners_are_shunned(record):
-    """It loses the zone and gains none, even when the next drill's failover is looking for an heir.
-    Later drills may leave nobody else."""
+def adopted_zones_do_not_return(record):
+    """Not even when the next drill's failover is looking for a successor. Later drills may leave
+    nobody else."""
     before, *later = (p["owners"] for p in record.placements if p["actor"] == "Failovers")
-    fault = next(fault for fault in record.faults if "stranded" in fault)
-    old_owner = before[fault["stranded"]]
+    zone = next(fault for fault in record.faults if "stranded" in fault)["stranded"]
     for owners in later:
-        for zone, owner in owners.items():
-            may_have = zone != fault["stranded"] and before[zone] == old_owner
-            yield owner != old_owner or may_have, (old_owner, before, owners)
+        yield owners[zone] != before[zone], (zone, before, owners)
 
 
 def lateness_hides_no_silence(record):

@@ -60,6 +60,16 @@ final class CoordinatorLinks {
     return route.owner();
   }
 
+  /** Empty if there is none. */
+  String successor() {
+    return route.successor();
+  }
+
+  boolean isAlive(String address) {
+    return links.stream()
+        .anyMatch(link -> link.state() == State.ALIVE && link.address().equals(address));
+  }
+
   boolean isToOwner(CoordinatorLink link) {
     return link.address().equals(route.owner());
   }
@@ -147,9 +157,7 @@ final class CoordinatorLinks {
   }
 
   private boolean isSearching() {
-    return links.stream()
-        .filter(link -> link.state() == State.ALIVE)
-        .noneMatch(link -> isToOwner(link) || link.address().equals(route.successor()));
+    return !isAlive(owner()) && !isAlive(successor());
   }
 
   private boolean isLinkedTo(String address) {

@@ -9,6 +9,7 @@ import io.leeway.link.RelayHeartbeat.Status;
 import io.leeway.link.Route;
 import io.leeway.link.ShortAssignment;
 import io.leeway.protocol.time.Echo;
+import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.relay.CoordinatorLink.State;
 import java.util.HashMap;
@@ -45,6 +46,9 @@ final class Uplink {
   private String rosterHash = "";
   private long beatAtUs = Long.MAX_VALUE;
 
+  /** Since when the owner has been answering and the successor has not. */
+  private long successorSilentSinceUs;
+
   /** Links whose coordinators believe in a session that this relay has left or never began. */
   private final Set<CoordinatorLink> abandoned = new HashSet<>();
 
@@ -72,7 +76,7 @@ final class Uplink {
       return;
     }
     if (frame instanceof Route route) {
-      onRoute(link, route);
+      onRoute(link, route, nowUs);
     }
     link.onHeard(nowUs);
     if (links.isToOwner(link)) {
@@ -112,18 +116,31 @@ final class Uplink {
         close(link);
       }
     }
+    if (links.isAlive(links.successor()) || !links.isAlive(links.owner())) {
+      successorSilentSinceUs = nowUs;
+    }
     links.surplus().forEach(this::close);
     long nextUs = Math.min(links.dial(nowUs), pollBeat(now, nowUs));
     for (CoordinatorLink link : links.all()) {
-      nextUs = Math.min(nextUs, link.pollHeartbeat(statusFor(link), now == null, nowUs));
+      nextUs =
+          Math.min(
+              nextUs,
+              link.pollHeartbeat(
+                  new Status(isActive(), rosterHash, unreachableFor(link, nowUs)),
+                  now == null,
+                  nowUs));
       nextUs = Math.min(nextUs, link.timeoutAtUs());
     }
     return nextUs;
   }
 
-  private void onRoute(CoordinatorLink link, Route route) {
+  private void onRoute(CoordinatorLink link, Route route, long nowUs) {
     String owner = links.owner();
+    String successor = links.successor();
     links.onRoute(link, route);
+    if (!successor.equals(links.successor())) {
+      successorSilentSinceUs = nowUs;
+    }
     if (!owner.equals(links.owner())) {
       ownerFailedAtUs.clear();
     }
@@ -200,10 +217,14 @@ final class Uplink {
     return beatAtUs;
   }
 
-  private Status statusFor(CoordinatorLink link) {
-    boolean ownerUnreachable =
-        link.heardAtUs() > ownerFailedAtUs.getOrDefault(link, Long.MAX_VALUE);
-    return new Status(isActive(), rosterHash, ownerUnreachable ? links.owner() : "");
+  private String unreachableFor(CoordinatorLink link, long nowUs) {
+    if (links.isToOwner(link)) {
+      boolean lost = nowUs - successorSilentSinceUs > LivenessTimes.UNMEASURED.dropAfterUs();
+      return lost ? links.successor() : "";
+    }
+    return link.heardAtUs() > ownerFailedAtUs.getOrDefault(link, Long.MAX_VALUE)
+        ? links.owner()
+        : "";
   }
 
   private boolean isActive() {

@@ -19,7 +19,8 @@ public record RelayHeartbeat(long sentAtUs, Status status, @Nullable Long roundT
    *
    * @param active the zone's agents report to it, so keeping it active disturbs nobody
    * @param rosterHash of the roster that it holds, or empty
-   * @param unreachable the address of the owner if the relay cannot reach it, or empty
+   * @param unreachable the address of a coordinator that the relay cannot reach, or empty. The
+   *     owner is told of the successor, and any other coordinator of the owner
    */
   public record Status(boolean active, String rosterHash, String unreachable) {
     public static final Status NEW = new Status(false, "", "");

@@ -30,6 +30,7 @@ final class LogTarget implements Target {
           new Command.Configure(Settings.DEFAULT),
           new Command.Retire(List.of("a2")),
           new Command.Measure("c2", List.of(new Command.Measure.Distance(0, 80))),
+          new Command.Avoid(1, "c1"),
           new Command.Adopt("c2", "c1", 0),
           new Command.Drain("c2", true),
           new Command.Move("c1", List.of(0, 1)),

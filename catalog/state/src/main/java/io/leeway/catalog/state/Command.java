@@ -32,6 +32,7 @@ public sealed interface Command extends MessageCodec.Message {
           .with(13, Adopt.class, in -> new Adopt(in.text(), in.text(), in.index()))
           .with(20, Measure.class, Measure::read)
           .with(21, Move.class, in -> new Move(in.text(), in.list(WireReader::index)))
+          .with(22, Avoid.class, in -> new Avoid(in.index(), in.text()))
           .with(14, CompleteLeaseChange.class, in -> new CompleteLeaseChange(in.unsigned()))
           .with(15, Refuse.class, in -> new Refuse())
           .with(16, DeclareHeap.class, in -> new DeclareHeap(in.text(), in.unsigned()));
@@ -202,6 +203,14 @@ public sealed interface Command extends MessageCodec.Message {
     @Override
     public void write(WireWriter out) {
       out.text(by).text(from).unsigned(zone);
+    }
+  }
+
+  /** Gives a zone another successor than one that its relays cannot reach. */
+  record Avoid(int zone, String successor) implements Command {
+    @Override
+    public void write(WireWriter out) {
+      out.unsigned(zone).text(successor);
     }
   }
 

@@ -3,6 +3,7 @@ package io.leeway.catalog.state;
 import io.leeway.catalog.state.Command.Activate;
 import io.leeway.catalog.state.Command.Adopt;
 import io.leeway.catalog.state.Command.Announce;
+import io.leeway.catalog.state.Command.Avoid;
 import io.leeway.catalog.state.Command.DeclareHeap;
 import io.leeway.catalog.state.Command.Drain;
 import io.leeway.catalog.state.Command.Evict;
@@ -119,6 +120,8 @@ public final class Placement {
       outcome = drain(drain.coordinator(), drain.draining(), revision);
     } else if (command instanceof Adopt adopt) {
       outcome = adopt(adopt, revision, stampUs);
+    } else if (command instanceof Avoid avoid) {
+      outcome = avoid(avoid, revision, stampUs);
     } else if (command instanceof Measure measure) {
       outcome = measure(measure, revision, stampUs);
     } else if (command instanceof Move move) {
@@ -126,7 +129,7 @@ public final class Placement {
     } else {
       outcome = forget(((Forget) command).coordinator(), revision);
     }
-    settle(zones, zones, stampUs);
+    settle(concerned(command, zones), zones, stampUs);
     return outcome;
   }
 
@@ -137,6 +140,16 @@ public final class Placement {
       opened.forEach(zone -> placements.add(new ZonePlacement()));
       settle(opened, zones, stampUs);
     }
+  }
+
+  /** Commands about one zone can come by the thousand, and so must not each review all. */
+  private static List<Zone> concerned(Command command, List<Zone> zones) {
+    if (command instanceof Adopt adopt && adopt.zone() < zones.size()) {
+      return List.of(zones.get(adopt.zone()));
+    } else if (command instanceof Avoid avoid && avoid.zone() < zones.size()) {
+      return List.of(zones.get(avoid.zone()));
+    }
+    return zones;
   }
 
   /** Gives each of some zones an active owner and the best successor. */
@@ -214,6 +227,15 @@ public final class Placement {
       return Outcome.failed(Kind.CONFLICT, "the adoption was overtaken");
     }
     placements.get(adopt.zone()).adopt(adopt.by(), stampUs);
+    return Outcome.done(revision);
+  }
+
+  private Outcome avoid(Avoid avoid, long revision, long stampUs) {
+    if (avoid.zone() >= placements.size()
+        || !placements.get(avoid.zone()).successor().equals(avoid.successor())) {
+      return Outcome.failed(Kind.CONFLICT, "the zone has another successor already");
+    }
+    placements.get(avoid.zone()).avoid(avoid.successor(), stampUs);
     return Outcome.done(revision);
   }
 

@@ -17,9 +17,13 @@ public final class ZonePlacement {
   private record Measurement(int roundTripMs, long atUs) {}
 
   private final SortedMap<String, Measurement> measurements = new TreeMap<>();
+
+  /** When each coordinator was last found to be out of the relays' reach. */
+  private final SortedMap<String, Long> unreachableAtUs = new TreeMap<>();
+
   private String owner = NOBODY;
   private String successor = NOBODY;
-  private String adoptedFrom = NOBODY;
+
   private Backoff adoptions = Backoff.UNUSED;
 
   /** Empty if no coordinator is active. */
@@ -66,8 +70,8 @@ public final class ZonePlacement {
   }
 
   boolean avoids(String coordinator, long nowUs) {
-    return adoptedFrom.equals(coordinator)
-        && Math.abs(nowUs - adoptions.lastUsedUs()) < CatalogTimes.AVOIDED_US;
+    Long atUs = unreachableAtUs.get(coordinator);
+    return atUs != null && Math.abs(nowUs - atUs) < CatalogTimes.AVOIDED_US;
   }
 
   void measure(String coordinator, int roundTripMs, long nowUs) {
@@ -86,17 +90,19 @@ public final class ZonePlacement {
     successor = coordinator;
   }
 
+  void avoid(String coordinator, long nowUs) {
+    unreachableAtUs.put(coordinator, nowUs);
+  }
+
   void adopt(String by, long nowUs) {
-    adoptedFrom = owner;
+    avoid(owner, nowUs);
     adoptions = adoptions.usedAt(nowUs);
     moveTo(by);
   }
 
   /** The coordinator itself had failed, and not the path to it. */
   void stopAvoiding(String coordinator) {
-    if (adoptedFrom.equals(coordinator)) {
-      adoptedFrom = NOBODY;
-    }
+    unreachableAtUs.remove(coordinator);
   }
 
   void forgetDistance(String coordinator) {
@@ -108,7 +114,8 @@ public final class ZonePlacement {
   }
 
   void write(WireWriter out) {
-    adoptions.write(out.text(owner).text(successor).text(adoptedFrom));
+    adoptions.write(out.text(owner).text(successor));
+    out.list(unreachableAtUs.entrySet(), (one, o) -> o.text(one.getKey()).signed(one.getValue()));
     out.unsigned(measurements.size());
     measurements.forEach((id, one) -> out.text(id).unsigned(one.roundTripMs()).signed(one.atUs()));
   }
@@ -123,8 +130,11 @@ public final class ZonePlacement {
   static ZonePlacement read(WireReader in) {
     ZonePlacement zone = readOwnerAlone(in);
     zone.successor = in.text();
-    zone.adoptedFrom = in.text();
+
     zone.adoptions = Backoff.read(in);
+    for (int left = in.length(); left > 0; left--) {
+      zone.unreachableAtUs.put(in.text(), in.signed());
+    }
     for (int left = in.length(); left > 0; left--) {
       zone.measurements.put(in.text(), new Measurement(in.index(), in.signed()));
     }

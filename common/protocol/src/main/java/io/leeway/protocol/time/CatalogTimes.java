@@ -32,7 +32,7 @@ public final class CatalogTimes {
   /** A coordinator counts as catching up for this long after it applied such an entry. */
   public static final long CATCHING_UP_US = 1_000_000;
 
-  /** An adopted zone avoids the coordinator that it could not reach for this long. */
+  /** A zone avoids a coordinator that it could not reach for this long. */
   public static final long AVOIDED_US = 300_000_000;
 
   /**

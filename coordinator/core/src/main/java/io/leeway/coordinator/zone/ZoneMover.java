@@ -3,6 +3,7 @@ package io.leeway.coordinator.zone;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command.Adopt;
+import io.leeway.catalog.state.Command.Avoid;
 import io.leeway.catalog.state.Command.Measure;
 import io.leeway.catalog.state.Command.Measure.Distance;
 import io.leeway.catalog.state.Command.Move;
@@ -89,6 +90,9 @@ final class ZoneMover {
     if (placement().isServing(self)) {
       recordDistances(now);
     }
+    zones().stream()
+        .filter(zone -> placement().owns(self, zone.number()))
+        .forEach(zone -> maybeReplaceSuccessor(zone, now));
     plan = placement().plannedMoves(zones(), now.time().earliestUs());
     takePlannedZones(beatAtUs, now);
   }
@@ -96,7 +100,7 @@ final class ZoneMover {
   /** Adopts a zone that is silent because its relays cannot reach an owner that is running. */
   void maybeAdopt(Zone zone, TimeFix now) {
     String owner = placement().of(zone).owner();
-    if (cannotReach(zone, addressOf(owner), now.monotonicUs())
+    if (cannotReach(zone, owner, now.monotonicUs())
         && !wasHeard.test(zone)
         && placement().isServing(self)
         && peers.isInTouch(owner, now.monotonicUs())
@@ -110,12 +114,30 @@ final class ZoneMover {
     }
   }
 
+  private void maybeReplaceSuccessor(Zone zone, TimeFix now) {
+    String successor = placement().of(zone).successor();
+    if (peers.isInTouch(successor, now.monotonicUs())
+        && allFindUnreachable(zone, successor, now.monotonicUs())) {
+      decisions.propose(
+          new Avoid(zone.number(), successor),
+          "replaced the successor of zone " + zone.name(),
+          "its relays cannot reach " + successor);
+    }
+  }
+
   /** If only some of the relays say so, the owner first has two beats to turn to another. */
-  private boolean cannotReach(Zone zone, String address, long nowUs) {
+  private boolean cannotReach(Zone zone, String owner, long nowUs) {
     long longAgoUs = nowUs - 2 * replica.catalog().settings().timetable().beatUs();
+    return allFindUnreachable(zone, owner, nowUs)
+        || connections.of(zone.name()).stream()
+            .anyMatch(relay -> relay.hasFoundUnreachable(addressOf(owner), longAgoUs));
+  }
+
+  private boolean allFindUnreachable(Zone zone, String coordinator, long nowUs) {
     List<RelayConnection> relays = connections.of(zone.name());
-    return relays.stream().allMatch(relay -> relay.hasFoundUnreachable(address, nowUs))
-        || relays.stream().anyMatch(relay -> relay.hasFoundUnreachable(address, longAgoUs));
+    return !relays.isEmpty()
+        && relays.stream()
+            .allMatch(relay -> relay.hasFoundUnreachable(addressOf(coordinator), nowUs));
   }
 
   private List<String> candidates(Zone zone, TimeFix now) {

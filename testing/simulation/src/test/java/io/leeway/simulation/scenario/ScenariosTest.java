@@ -245,6 +245,21 @@ class ScenariosTest {
     assertThat(Stream.of("a", "b", "c", "d").map(scene::ownerOf)).doesNotContain(owner);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aCoordinatorThatNoRelayCanReachIsNobodysSuccessor(int killed) {
+    List<CoordinatorHost> coordinators = scene.world.coordinators();
+    cutApart(coordinators.get(0), scene.world.relays());
+    scene.run(15 * BEAT_US);
+
+    coordinators.get(killed).kill();
+    scene.run(SECOND_US / 10);
+
+    assertThat(Stream.of("a", "b", "c", "d").map(scene::ownerOf))
+        .containsOnly(coordinators.get(3 - killed));
+    assertAllBounded(scene.run(5 * BEAT_US));
+  }
+
   @Test
   void aSiteThatLosesItsOwnerJustAfterABeatIsBoundedAgainBeforeTheSecond() {
     scene.runPastBeat(100_000);
