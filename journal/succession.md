@@ -1,5 +1,8 @@
 # Who decides that a coordinator is dead
 
+Evictions and takeovers are still settled as below. The waits and the moves were replaced: see
+[suspect, then drop](suspect-then-drop.md) and [placement by distance](placement-by-distance.md).
+
 ## The problem
 
 Recovery must take under 3 s, and a ZooKeeper session cannot safely be shorter than 4 s. So peers must judge each other
