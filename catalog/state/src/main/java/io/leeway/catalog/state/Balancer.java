@@ -1,7 +1,8 @@
 package io.leeway.catalog.state;
 
 import static io.leeway.catalog.state.ZonePlacement.NOBODY;
-import static io.leeway.catalog.state.ZonePlacement.TOLERANCE_MS;
+import static io.leeway.protocol.time.CatalogTimes.DISTANCE_PER_SHARE_MS;
+import static io.leeway.protocol.time.CatalogTimes.DISTANCE_TOLERANCE_MS;
 
 import io.leeway.model.roster.Zone;
 import java.util.ArrayList;
@@ -22,9 +23,6 @@ import java.util.function.ToDoubleFunction;
  * series of them can lead back to where it began.
  */
 final class Balancer {
-  /** A coordinator that has one more fair share of the load counts as this much farther. */
-  private static final double MS_PER_SHARE = 60;
-
   /** A zone costs a connection and a digest whatever its size: about as much as so many sources. */
   private static final int ZONE_OVERHEAD = 10;
 
@@ -62,7 +60,8 @@ final class Balancer {
     if (!eligible.contains(target) || !eligible.contains(owner)) {
       return eligible.contains(target);
     }
-    return !of(zone).avoids(target, nowUs) && cost(zone, target) + TOLERANCE_MS < cost(zone, owner);
+    return !of(zone).avoids(target, nowUs)
+        && cost(zone, target) + DISTANCE_TOLERANCE_MS < cost(zone, owner);
   }
 
   void move(Zone zone, String target) {
@@ -119,7 +118,7 @@ final class Balancer {
               id ->
                   cost(zone, id)
                       + chargeMs(inherited.getOrDefault(id, 0))
-                      - (id.equals(placed.successor()) ? TOLERANCE_MS : 0)));
+                      - (id.equals(placed.successor()) ? DISTANCE_TOLERANCE_MS : 0)));
       inherited.merge(placed.successor(), load(zone), Integer::sum);
     }
   }
@@ -128,7 +127,7 @@ final class Balancer {
   private int distanceToSaveMs(Zone zone) {
     int nearestMs = eligible.stream().mapToInt(of(zone)::distanceMs).min().orElse(0);
     int savedMs = of(zone).distanceMs(of(zone).owner()) - nearestMs;
-    return savedMs - savedMs % TOLERANCE_MS;
+    return savedMs - savedMs % DISTANCE_TOLERANCE_MS;
   }
 
   private double cost(Zone zone, String coordinator) {
@@ -137,7 +136,7 @@ final class Balancer {
   }
 
   private double chargeMs(int load) {
-    return MS_PER_SHARE * load / fairShare;
+    return (double) DISTANCE_PER_SHARE_MS * load / fairShare;
   }
 
   private void shiftLoad(Zone zone, String target) {

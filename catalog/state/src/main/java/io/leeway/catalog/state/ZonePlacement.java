@@ -1,5 +1,7 @@
 package io.leeway.catalog.state;
 
+import static io.leeway.protocol.time.CatalogTimes.DISTANCE_TOLERANCE_MS;
+
 import io.leeway.protocol.time.Backoff;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.wire.WireReader;
@@ -10,9 +12,6 @@ import java.util.TreeMap;
 /** One zone's owner and successor, and how far it is from each coordinator. */
 public final class ZonePlacement {
   static final String NOBODY = "";
-
-  /** Round trips that differ by less than this are as good as each other. */
-  static final int TOLERANCE_MS = 10;
 
   private record Measurement(int roundTripMs, long atUs) {}
 
@@ -44,16 +43,17 @@ public final class ZonePlacement {
   public boolean isNews(String coordinator, int roundTripMs, long nowUs) {
     Measurement last = measurements.get(coordinator);
     return last == null
-        || roundTripMs + TOLERANCE_MS <= last.roundTripMs()
-        || (isOld(last, nowUs) && Math.max(roundTripMs, last.roundTripMs()) >= TOLERANCE_MS);
+        || roundTripMs + DISTANCE_TOLERANCE_MS <= last.roundTripMs()
+        || (isOld(last, nowUs)
+            && Math.max(roundTripMs, last.roundTripMs()) >= DISTANCE_TOLERANCE_MS);
   }
 
   /** A zone whose owner and successor are both next to it need not look for nearer ones. */
   boolean shouldMeasure(String coordinator, long nowUs) {
     Measurement last = measurements.get(coordinator);
     return last == null
-        ? Math.max(distanceMs(owner), distanceMs(successor)) >= TOLERANCE_MS
-        : isOld(last, nowUs) && last.roundTripMs() >= TOLERANCE_MS;
+        ? Math.max(distanceMs(owner), distanceMs(successor)) >= DISTANCE_TOLERANCE_MS
+        : isOld(last, nowUs) && last.roundTripMs() >= DISTANCE_TOLERANCE_MS;
   }
 
   /** A coordinator that has not been measured is taken to be as far as the farthest that has. */

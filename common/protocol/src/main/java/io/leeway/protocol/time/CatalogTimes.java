@@ -40,6 +40,12 @@ public final class CatalogTimes {
    */
   public static final long DISTANCE_LASTS_US = 600_000_000;
 
+  /** In placing zones, round trips that differ by less than this are as good as each other. */
+  public static final int DISTANCE_TOLERANCE_MS = 10;
+
+  /** And a coordinator that has one more fair share of the load counts as this much farther. */
+  public static final int DISTANCE_PER_SHARE_MS = 60;
+
   private CatalogTimes() {}
 
   /**
