@@ -23,6 +23,7 @@ import io.leeway.coordinator.cluster.Failover;
 import io.leeway.coordinator.cluster.Health;
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.delivery.LatestAnswers;
+import io.leeway.coordinator.evaluation.Retries;
 import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.RelaySession;
@@ -90,6 +91,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
   private final LatestAnswers latestAnswers;
   private final Rounds rounds;
   private final OutlierRegistry outliers = new OutlierRegistry();
+  private final Retries retries;
   private final LeaseChangeTimer leaseChangeTimer;
   private final SpikeNotifier spikeNotifier;
   private final Planner planner;
@@ -131,6 +133,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     this.budget = new QueryBudget(capacity(), replica.scanner(), busyHeartbeats);
     this.registry = new TermRegistry(budget, replica.scanner());
     this.latestAnswers = new LatestAnswers(answerListener);
+    this.retries = new Retries(latestAnswers);
     this.rounds = new Rounds(wiring, registry, latestAnswers);
     this.leaseChangeTimer = new LeaseChangeTimer(replica);
     this.spikeNotifier = new SpikeNotifier(registry, answerListener);
@@ -376,6 +379,11 @@ public final class Coordinator implements StateMachine, Link.Listener {
     @Override
     public OutlierRegistry outliers() {
       return outliers;
+    }
+
+    @Override
+    public Retries retries() {
+      return retries;
     }
 
     @Override

@@ -39,9 +39,24 @@ public final class ClockTimes {
   /** A coordinator that has just started waits this long for a peer's clock to compare with. */
   public static final long COMPARISON_WAIT_US = 1_500_000;
 
+  /**
+   * An answer that clock uncertainty keeps too wide is tried again this long after its beat. That
+   * is between two instants of fresh answers, so a retry can be told by its instant.
+   */
+  public static final long RETRY_INSTANT_US =
+      Timetable.LONGEST_ROUND_TRIP_US + AnswerTimes.FRESH_GRID_US / 2;
+
   private ClockTimes() {}
 
   static void check(long beatUs) {
+    require(
+        Timetable.LONGEST_ROUND_TRIP_US,
+        RETRY_INSTANT_US,
+        "one jump of a value cannot widen both a beat and its retry");
+    require(
+        RETRY_INSTANT_US + Timetable.LONGEST_ROUND_TRIP_US,
+        new AnswerTimes(Timetable.LONGEST_ROUND_TRIP_US, 0).deadlineUs(),
+        "the farthest zone can answer a retry by the beat's deadline");
     require(
         ReportTimes.SITE_ROUND_TRIP_US,
         SHORTEST_HELLO_RETRY_US,

@@ -4,6 +4,7 @@ import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Status;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -39,6 +40,12 @@ public final class LatestAnswers {
     Answer none = Answer.unavailable(query, timestampUs, nowUs, Reason.NO_CURRENT_ANSWER);
     latest.putIfAbsent(query.id(), none);
     return none;
+  }
+
+  /** Whether the query's latest answer, however old, is widened or unavailable. */
+  public boolean fellShort(String query) {
+    Answer last = latest.get(query);
+    return last != null && last.status() != Status.BOUNDED;
   }
 
   public void delete(String query) {

@@ -19,6 +19,8 @@ public interface EvaluationContext extends FailureListener, Certifier.CatalogVie
 
   OutlierRegistry outliers();
 
+  Retries retries();
+
   /** Does nothing if the session has ended. */
   void sendToRelay(RelaySession relaySession, Frame frame);
 

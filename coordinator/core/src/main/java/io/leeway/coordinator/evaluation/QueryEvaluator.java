@@ -163,7 +163,7 @@ public final class QueryEvaluator {
                 roster, deadline.isEvidenceDue() ? AbsentZones.SILENT : AbsentZones.AWAITED));
     for (LiveQuery query : queue.takeSome(registry)) {
       if (queries.includes(query)) {
-        answerOrGiveUp(query, builder, pacing.nowUs());
+        answerOrGiveUp(query, builder, pacing);
         context.progress().onStep();
       }
     }
@@ -185,9 +185,9 @@ public final class QueryEvaluator {
             });
   }
 
-  private void answerOrGiveUp(LiveQuery query, AnswerBuilder builder, long nowUs) {
+  private void answerOrGiveUp(LiveQuery query, AnswerBuilder builder, Pacing pacing) {
     try {
-      answer(query, builder, nowUs);
+      answer(query, builder, pacing);
     } catch (RuntimeException e) {
       context.onFailure("answering the query " + query.standing().id(), e);
       latestAnswers.offer(
@@ -197,7 +197,7 @@ public final class QueryEvaluator {
     }
   }
 
-  private void answer(LiveQuery query, AnswerBuilder builder, long nowUs) {
+  private void answer(LiveQuery query, AnswerBuilder builder, Pacing pacing) {
     boolean mayWait = deadline.isOverdue() && !isBadNews(query);
     if (mayWait && (!isConfirmed() || members.isAnyAwaited(query, roster))) {
       queue.markHeld(query.number());
@@ -211,9 +211,12 @@ public final class QueryEvaluator {
     } else if (isWorthDrafting(query)) {
       AnswerBuilder.Draft draft = builder.of(standing, groups.get());
       boolean bounded = draft.answer().status() == Status.BOUNDED;
-      if (mayWait && !bounded && awaitsAProbe(query, builder, nowUs)) {
+      if (!bounded && draft.narrowable() && awaitsARetry(query, pacing)) {
+        // The beat may close meanwhile, since the retry has a round of its own.
+        narrowAgainAtUs = Math.min(narrowAgainAtUs, pacing.deadlineAtUs());
+      } else if (mayWait && !bounded && awaitsAProbe(query, builder, pacing.nowUs())) {
         queue.markHeld(query.number());
-      } else if (draft.settled() || deadline.isEvidenceDue()) {
+      } else if (mayGive(query, draft)) {
         latestAnswers.offer(draft.answer());
       }
       if (draft.narrowable()) {
@@ -235,6 +238,22 @@ public final class QueryEvaluator {
   private boolean isBadNews(LiveQuery query) {
     return members.isAnyDark(query, roster)
         || (!latestAnswers.lacksMembers(query.standing().id()) && members.isAnyMissing(query));
+  }
+
+  /** A retry gives a bounded answer or none, since the beat's own answer says what is wrong. */
+  private boolean mayGive(LiveQuery query, AnswerBuilder.Draft draft) {
+    if (context.retries().isRetryOf(query, instantUs)) {
+      return draft.answer().status() == Status.BOUNDED;
+    }
+    return draft.settled() || deadline.isEvidenceDue();
+  }
+
+  /** Until the deadline, clients can keep a bounded answer while another instant is tried. */
+  private boolean awaitsARetry(LiveQuery query, Pacing pacing) {
+    return context.retries().isWorthWaitingFor(query, instantUs)
+        && pacing.nowUs() < pacing.deadlineAtUs()
+        && !isBadNews(query)
+        && !members.isAnyAwaited(query, roster);
   }
 
   private boolean awaitsAProbe(LiveQuery query, AnswerBuilder builder, long nowUs) {
@@ -288,6 +307,12 @@ public final class QueryEvaluator {
               narrowAgainAtUs,
               probePlanner.narrow(term, target.interval(), target.ticks(), pacing));
       context.progress().onStep();
+    }
+    if (queries.isBeat()
+        && termResult.missing() == 0
+        && builder.isTooWide(term)
+        && probePlanner.isBeyondProbes(term, value, allowedTicks(term, termResult))) {
+      context.retries().propose(queue.tooWideAmong(term.groups()), instantUs, roster);
     }
   }
 

@@ -84,6 +84,13 @@ final class QueryQueue {
     tooWide.set(query);
   }
 
+  List<LiveQuery> tooWideAmong(Collection<LiveGroup> groups) {
+    return groups.stream()
+        .map(LiveGroup::query)
+        .filter(query -> tooWide.get(query.number()))
+        .toList();
+  }
+
   /** The query's answer is held back, until it is next taken. */
   void markHeld(int query) {
     held.set(query);

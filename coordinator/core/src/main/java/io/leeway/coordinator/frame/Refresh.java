@@ -4,7 +4,7 @@ import io.leeway.link.Frame;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 
-/** A client wants this query answered for an instant between beats. */
+/** Asks for this query to be answered at an instant between beats, for a client or as a retry. */
 public record Refresh(long instantUs, String query) implements Frame {
   @Override
   public void write(WireWriter out) {

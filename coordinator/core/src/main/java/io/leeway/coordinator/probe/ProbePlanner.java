@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -104,6 +105,38 @@ public final class ProbePlanner {
     }
     attempts.put(term, new Attempt(pass, nowUs + pacing.passUs()));
     return nowUs + pacing.passUs();
+  }
+
+  /**
+   * Whether readings that this coordinator already has keep the term too wide, whatever is probed.
+   * Rounding gives each reading one tick of width, which is no more likely to go at another
+   * instant.
+   */
+  public boolean isBeyondProbes(LiveTerm term, Interval merged, double allowed) {
+    LongSummaryStatistics widths = new LongSummaryStatistics();
+    boolean selective = term.reduction() instanceof SelectiveReduction;
+    forEachGroup(
+        term,
+        (zone, group) -> {
+          if (selective) {
+            widths.accept(widestReadingAtAnEnd(zone, group, merged) - 1);
+          } else if (zone.isSharp(group)) {
+            widths.accept(Math.max(0, zone.of(group).sum().width() - group.sources().size()));
+          }
+        });
+    return (selective ? widths.getMax() : widths.getSum()) > allowed;
+  }
+
+  private static long widestReadingAtAnEnd(ZoneEvidence zone, SourceSet group, Interval merged) {
+    long widest = 0;
+    for (int i = 0; i < group.sources().size(); i++) {
+      int source = group.sources().get(i);
+      Interval value = zone.isSharp(source) ? zone.value(source, group.metric()) : null;
+      if (value != null && (value.lo() == merged.lo() || value.hi() == merged.hi())) {
+        widest = Math.max(widest, value.width());
+      }
+    }
+    return widest;
   }
 
   /** Sends what has been chosen since the last call, as one probe for each zone. */

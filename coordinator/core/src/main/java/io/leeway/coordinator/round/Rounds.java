@@ -46,9 +46,10 @@ public final class Rounds {
   }
 
   public void onRefresh(Refresh refresh, TimeFix now) {
-    Round round = open(refresh.instantUs(), now);
-    if (round != null) {
-      round.want(refresh.query(), now.monotonicUs());
+    Round round = want(refresh, now);
+    LiveQuery query = registry.query(refresh.query());
+    if (round != null && query != null && refresh.instantUs() == context.retries().instantUs()) {
+      context.retries().onRetry(query, round.roster());
     }
   }
 
@@ -131,14 +132,34 @@ public final class Rounds {
     long beatUs = timetable().beatAtOrBefore(earliestUs);
     // The one before too, if it was slept through or held back: its answers may still be current.
     open(beatUs - timetable().beatUs(), now);
-    open(beatUs, now);
+    Round beat = open(beatUs, now);
+    context.retries().onBeat(beatUs);
     long nextUs = now.monotonicAfter(scheduleFrequent(now));
     rounds.values().removeIf(round -> !isAlive(round.instantUs(), now));
     for (Round round : rounds.values()) {
       nextUs = Math.min(nextUs, round.advance(now));
     }
     latestAnswers.flush();
-    return nextUs;
+    return beat != null && startRetries(beat.roster(), now) ? now.monotonicUs() + 1 : nextUs;
+  }
+
+  /** Returns whether there were any. */
+  private boolean startRetries(Roster roster, TimeFix now) {
+    List<String> queries = context.retries().choose(roster);
+    for (String query : queries) {
+      Refresh refresh = new Refresh(context.retries().instantUs(), query);
+      context.sendToPeers(refresh);
+      want(refresh, now);
+    }
+    return !queries.isEmpty();
+  }
+
+  private @Nullable Round want(Refresh refresh, TimeFix now) {
+    Round round = open(refresh.instantUs(), now);
+    if (round != null) {
+      round.want(refresh.query(), now.monotonicUs());
+    }
+    return round;
   }
 
   /** Opens the instant that has just passed, if a query is due at it, and returns the next. */
@@ -152,7 +173,7 @@ public final class Rounds {
     for (StandingQuery query : registry.frequent()) {
       int parts = timetable().partsNoLongerThan(query.query().everyUs());
       if (isAlive(dueUs, now) && timetable().subBeatAfter(dueUs - 1, parts) == dueUs) {
-        onRefresh(new Refresh(dueUs, query.id()), now);
+        want(new Refresh(dueUs, query.id()), now);
       }
       scheduledUntilUs = Math.min(scheduledUntilUs, timetable().subBeatAfter(earliestUs, parts));
     }

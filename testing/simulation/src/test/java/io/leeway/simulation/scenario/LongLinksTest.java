@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Settings;
 import io.leeway.coordinator.answer.Status;
+import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
@@ -15,6 +16,7 @@ import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.RelayHost;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,6 +72,53 @@ class LongLinksTest {
     scene.put("all", "sum(load) within 0.1%");
 
     assertAllBounded(scene.run(3 * BEAT_US));
+  }
+
+  @Test
+  void aJumpWhileTheClockIsUncertainCostsNoAnswer() {
+    ScenarioCluster scene = farApart(150);
+    scene.runPastBeat(10 * MS);
+
+    scene.set("a1", 500);
+
+    List<Told> told = scene.run(BEAT_US - 20 * MS);
+    assertAllBounded(told);
+    assertThat(told)
+        .filteredOn(each -> isOf(each, "a"))
+        .extracting(Told::by)
+        .containsAll(scene.world.coordinators());
+  }
+
+  /** With relays and peers all this far, the retry's partial comes just after the deadline. */
+  @Test
+  void overTheLongestLinksSuchAJumpIsBoundedBeforeTheNextBeat() {
+    ScenarioCluster scene = farApart(340);
+    scene.runPastBeat(10 * MS);
+
+    scene.set("a1", 500);
+
+    assertThat(scene.run(1_200 * MS))
+        .filteredOn(each -> isOf(each, "a") && isBounded(each))
+        .extracting(Told::by)
+        .containsAll(scene.world.coordinators());
+  }
+
+  @Test
+  void aValueThatNeverRestsIsWidenedInTime() {
+    ScenarioCluster scene = farApart(150);
+    SplittableRandom random = new SplittableRandom(1);
+    scene.world.timeline().every(20 * MS, () -> scene.set("a1", random.nextDouble(200, 900)));
+    Host watched = scene.world.coordinators().get(0);
+    scene.runPastBeat(10 * MS);
+
+    List<Told> told = scene.run(12 * BEAT_US);
+
+    assertThat(told)
+        .filteredOn(each -> each.by() == watched && isOf(each, "a"))
+        .allMatch(each -> each.answer().status() == Status.WIDENED)
+        .allMatch(
+            each -> each.atUs() - each.answer().timestampUs() < AnswerTimes.LATEST_DEADLINE_US)
+        .hasSize(12);
   }
 
   @Test
