@@ -33,3 +33,17 @@ class GroupsAndAlerts(unittest.TestCase):
         for alert in ("unknown", "firing", "unknown"):
             latest.admit(Held(grouped(alert), float("inf")))
         self.assertEqual(latest.current("q").answer.alert, "firing")
+
+
+class MissingMembers(unittest.TestCase):
+    BODY = {"query": "q", "revision": 1, "status": "widened", "lo": 7, "hi": "Infinity"}
+
+    def test_an_open_end_is_a_number(self) -> None:
+        self.assertEqual(Answer.from_json(self.BODY).interval, Interval(7, float("inf")))
+
+    def test_a_usable_answer_replaces_one_that_is_not_for_the_same_instant(self) -> None:
+        rest = self.BODY | {"reported": {"lo": 7, "hi": 8}}
+        latest = LatestAnswers()
+        for body in (rest, rest | {"act_on": "reported"}, rest):
+            latest.admit(Held(Answer.from_json(body), float("inf")))
+        self.assertEqual(latest.current("q").answer.usable, Interval(7, 8))

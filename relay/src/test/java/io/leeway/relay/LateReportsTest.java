@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.link.Assignment;
 import io.leeway.link.Assignment.Enrolled;
+import io.leeway.link.evidence.Digest;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.time.ReportTimes;
@@ -68,13 +69,29 @@ class LateReportsTest {
     assertThat(collector.lagUs()).isEqualTo(200 * MS - ReportTimes.SPREAD_US);
   }
 
+  @Test
+  void aSourceThatIsKnownToBeDeadDelaysNoDigestButIsStillAsked() {
+    open(0, SOURCES - 1);
+    hear(0, SOURCES - 1, 10 * MS);
+    List<Digest> digests = new ArrayList<>();
+
+    collector.advance(10 * MS, requester, digests::add);
+
+    assertThat(digests).singleElement().matches(Digest::complete);
+    assertThat(asked).hasSize(1);
+  }
+
   private void open(long lagUs) {
+    open(lagUs, SOURCES);
+  }
+
+  private void open(long lagUs, int alive) {
     List<Enrolled> sources =
         IntStream.range(0, SOURCES).mapToObj(source -> new Enrolled("s" + source, 0)).toList();
     Assignment assignment =
         new Assignment(1, true, Timetable.DEFAULT, ReportTimes.SPREAD_US, List.of(), sources);
     sourceTable.assign(sources, 0);
-    sourceTable.roster().forEach(state -> state.await(0, Timetable.DEFAULT));
+    sourceTable.roster().subList(0, alive).forEach(state -> state.await(0, Timetable.DEFAULT));
     ReportSchedule slots = ReportSchedule.of("z", SOURCES, ReportTimes.SPREAD_US);
     collector.expectAll(
         new Session(assignment, sourceTable.roster(), slots, new DigestBuilder(assignment)),

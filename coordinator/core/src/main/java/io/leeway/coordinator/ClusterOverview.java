@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param problem why clients should turn to another coordinator, or null if they need not
  * @param joiningSources how many more the roster will have, once the changes so far count
  * @param answers how many queries now have each status
+ * @param usableAnswers how many may be acted on, the bounded ones included
  * @param outOfRange the metrics whose declared ranges are exceeded
  */
 public record ClusterOverview(
@@ -23,6 +24,7 @@ public record ClusterOverview(
     @Nullable String problem,
     int joiningSources,
     Map<Status, Integer> answers,
+    int usableAnswers,
     MemoryUse queryMemory,
     List<CoordinatorStatus> coordinators,
     List<ZoneState> zones,

@@ -183,8 +183,11 @@ public final class CoordinatorApi {
     for (Status status : Status.values()) {
       answers.put(status, 0);
     }
+    int usable = 0;
     for (StandingQuery query : catalog().queries().values()) {
-      answers.merge(latestAnswers.serve(query, nowUs).status(), 1, Integer::sum);
+      Answer answer = latestAnswers.serve(query, nowUs);
+      answers.merge(answer.status(), 1, Integer::sum);
+      usable += answer.estimate().actOn() == null ? 0 : 1;
     }
     List<CoordinatorStatus> coordinatorStatuses =
         placement.coordinators().stream()
@@ -206,6 +209,7 @@ public final class CoordinatorApi {
         problem(),
         Math.max(0, growth),
         answers,
+        usable,
         admission.use(),
         coordinatorStatuses,
         zones,

@@ -29,6 +29,7 @@ class ConfigFileTest {
         .hasSize(4)
         .contains("host", "nginx", "statsd");
     assertThat(config.retireOnStop()).isFalse();
+    assertThat(config.source().limits().byMetric()).containsEntry("connections", 65_536.0);
   }
 
   @Test
@@ -63,6 +64,8 @@ class ConfigFileTest {
           [[prometheus]];url='http://a'               | has no metrics
           [[prometheus]];url='http://a';rates.x='y{'  | line 5: prometheus.rates.x: expected a series
           [host];[statsd];gauges.connections='c'      | a gauge is named twice
+          [limits];load=1;[host]                      | limits are given for
+          [limits];cpu_pct='all';[host]               | line 4: limits.cpu_pct: give a number
           [host];[relay];zone='z';listen='a:1'        | relay.coordinators is missing
           """)
   void aMistakeIsRefusedWithAdvice(String lines, String advice) {

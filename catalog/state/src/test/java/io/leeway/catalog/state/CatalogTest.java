@@ -18,8 +18,10 @@ import io.leeway.model.query.Query;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.RosterScanner;
+import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.time.Timetable;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -120,6 +122,17 @@ class CatalogTest {
       assertThat(restored.apply(next, nowUs)).isEqualTo(catalog.apply(next, nowUs));
     }
     assertThat(restored.toSnapshot()).isEqualTo(catalog.toSnapshot());
+  }
+
+  @Test
+  void aSourcesLimitsOutlastASnapshot() {
+    Member limited = new Member("s", new TreeMap<>(), Limits.of(Map.of("load", 25.0)));
+    apply(new Enrol("ams", List.of(limited)));
+
+    Catalog restored =
+        Catalog.fromSnapshot(catalog.toSnapshot(), new RosterScanner(Progress.IGNORED));
+
+    assertThat(restored.rosters().latest().zones().get(0).members()).containsExactly(limited);
   }
 
   private Outcome apply(Command command) {

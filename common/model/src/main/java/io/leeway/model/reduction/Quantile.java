@@ -25,6 +25,12 @@ public record Quantile(BigDecimal q) implements BandedReduction {
 
   private static final double TOLERANCE = 0.5;
 
+  /**
+   * With the missing all low a result is at most {@code downTo}, and all high at least {@code
+   * upTo}.
+   */
+  public record Shift(long downTo, long upTo) {}
+
   public Quantile {
     q = q.stripTrailingZeros();
   }
@@ -54,12 +60,17 @@ public record Quantile(BigDecimal q) implements BandedReduction {
   /** The missing move the rank, so the result spans at least the values between two ranks. */
   @Override
   public long leastWidthWith(PartialAggregate reported, List<Readings> missing, Metric metric) {
+    Shift shift = shiftBy(reported, missing, metric);
+    return Math.max(0, shift.upTo() - shift.downTo());
+  }
+
+  /** How far down and up the missing members can certainly move the result. */
+  public Shift shiftBy(PartialAggregate reported, List<Readings> missing, Metric metric) {
     Spread known = (Spread) reported;
     Spread assumed = (Spread) reduce(missing, metric, reported.value());
     int rank = rankAmong(known.lows().size() + assumed.lows().size());
-    long ifAllHigh = known.lows().plus(assumed.highs()).at(rank);
-    long ifAllLow = known.highs().plus(assumed.lows()).at(rank);
-    return Math.max(0, ifAllHigh - ifAllLow);
+    return new Shift(
+        known.highs().plus(assumed.lows()).at(rank), known.lows().plus(assumed.highs()).at(rank));
   }
 
   /** A result is never wider than the widest of the intervals that reach into it. */

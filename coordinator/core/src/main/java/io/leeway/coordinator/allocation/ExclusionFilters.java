@@ -1,11 +1,13 @@
 package io.leeway.coordinator.allocation;
 
+import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermStatistics;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.reduction.BandedReduction;
 import io.leeway.model.reduction.ExclusionBand;
+import io.leeway.model.reduction.Quantile;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Roster;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * side of its band, and so stay silent however they move.
  */
 final class ExclusionFilters {
+  /** A band is stretched for at most so many missing members. More are a failure that will pass. */
+  private static final int MOST_MISSING = 100;
+
   private ExclusionFilters() {}
 
   static void allocate(LiveTerm term, BandedReduction reduction, ZonePlanBuilders zones) {
@@ -33,6 +38,9 @@ final class ExclusionFilters {
     Interval level = new Interval(lately.middle(), lately.middle());
     ExclusionBand band =
         reduction.band(lately, term.allowance(level, metric, scope.members()), metric);
+    if (reduction instanceof Quantile quantile) {
+      band = stretchForMissing(band, quantile, lately, term.statistics().latest());
+    }
     for (Slice slice : own) {
       ZonePlanBuilder zone = zones.of(slice);
       for (int i = 0; i < slice.positions().size(); i++) {
@@ -42,6 +50,24 @@ final class ExclusionFilters {
         }
       }
     }
+  }
+
+  /**
+   * Each missing member can move a quantile by one rank. The members at those ranks must not roam,
+   * or the whole interval would reach as far as they may, and every member would be probed.
+   */
+  private static ExclusionBand stretchForMissing(
+      ExclusionBand band, Quantile quantile, Interval lately, @Nullable TermResult latest) {
+    if (latest == null || latest.missing() == 0 || latest.missing() > MOST_MISSING) {
+      return band;
+    }
+    Quantile.Shift shift =
+        quantile.shiftBy(latest.summary().partial(), latest.assumed(), latest.metric());
+    return new ExclusionBand(
+        band.bottom() - Math.max(0, lately.lo() - shift.downTo()),
+        band.top() + Math.max(0, shift.upTo() - lately.hi()),
+        band.tolerance(),
+        band.close());
   }
 
   /** From the least to the greatest of the recent results' middles; null if there are none. */

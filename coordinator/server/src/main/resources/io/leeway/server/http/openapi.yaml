@@ -990,6 +990,7 @@ components:
             bounded: {type: integer}
             widened: {type: integer}
             unavailable: {type: integer}
+        usable_answers: {type: integer, description: "Those that may be acted on, bounded or not."}
         query_memory:
           type: object
           description: The heap that each coordinator sets aside for queries.

@@ -150,13 +150,17 @@ final class ScenarioCluster {
 
   /** Starts an agent with a steady value, and a label that tells this run of it from others. */
   SourceHost startRun(String id, String site, int run) {
+    return startRun(id, site, run, 100);
+  }
+
+  SourceHost startRun(String id, String site, int run, double value) {
     SourceConfig.Builder config =
         SourceConfig.builder(id).label("site", site).label("run", "r" + run).gauges(LOAD.name());
     world.relaysOf(site).forEach(relay -> config.relay(relay.address()));
     SourceHost host = world.addSource(id, config.build());
     host.start();
-    host.set(0, 100);
-    truth.values().open(id, nowUs()).add(LOAD.name(), nowUs(), 100);
+    host.set(0, value);
+    truth.values().open(id, nowUs()).add(LOAD.name(), nowUs(), value);
     return host;
   }
 

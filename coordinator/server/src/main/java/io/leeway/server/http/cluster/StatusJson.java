@@ -5,7 +5,6 @@ import io.leeway.coordinator.ClusterOverview;
 import io.leeway.coordinator.ClusterOverview.CoordinatorStatus;
 import io.leeway.coordinator.ClusterOverview.ZoneState;
 import io.leeway.coordinator.admission.MemoryUse;
-import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.evidence.OutlierRegistry.Breach;
 import java.util.List;
@@ -23,17 +22,18 @@ record StatusJson(
     int joiningSources,
     int queries,
     Answers answers,
+    int usableAnswers,
     MemoryUse queryMemory,
     List<CoordinatorJson> coordinators,
     List<ZoneJson> zones,
     List<OutOfRangeJson> outOfRange) {
   record OutOfRangeJson(String metric, int sources, List<String> examples) {
+    private static final int MAX_EXAMPLES = 10;
+
     static OutOfRangeJson of(Breach breach) {
       List<String> sources = breach.sources();
       return new OutOfRangeJson(
-          breach.metric(),
-          sources.size(),
-          sources.stream().limit(MissingMembers.MAX_NAMES).toList());
+          breach.metric(), sources.size(), sources.stream().limit(MAX_EXAMPLES).toList());
     }
   }
 
@@ -67,6 +67,7 @@ record StatusJson(
             answers.getOrDefault(Status.BOUNDED, 0),
             answers.getOrDefault(Status.WIDENED, 0),
             answers.getOrDefault(Status.UNAVAILABLE, 0)),
+        overview.usableAnswers(),
         overview.queryMemory(),
         overview.coordinators().stream().map(status -> describe(status, zones)).toList(),
         zones,

@@ -48,6 +48,7 @@ public final class Meters implements AnswerListener {
           "not scraped yet",
           0,
           Map.of(),
+          0,
           new MemoryUse(0, 0, 0, 0),
           List.of(),
           List.of(),
@@ -124,6 +125,10 @@ public final class Meters implements AnswerListener {
   }
 
   private void addClusterGauges() {
+    addGauge(
+        "leeway.usable.queries",
+        "Queries whose current answer may be acted on.",
+        ClusterOverview::usableAnswers);
     addGauge(
         "leeway.healthy",
         "1 if this coordinator is fit to serve clients.",

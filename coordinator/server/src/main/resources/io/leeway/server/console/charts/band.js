@@ -46,7 +46,10 @@ function extent({ stretches, spikes, threshold: level = [] }) {
 function marks({ stretches, spikes }, x, y, heightPx) {
   const nearY = (value) => Math.min(Math.max(y(value), -OVERSHOOT_PX), heightPx + OVERSHOOT_PX);
   const shade = (stretch) =>
-    svg(`rect.stretch.${stretch.usable ? "usable" : stretch.status}`, { ...across(stretch, x), height: heightPx });
+    svg(`rect.stretch.${stretch.usable ? "usable" : stretch.status}`, {
+      ...across(stretch, x),
+      height: heightPx,
+    });
   // A query with groups has a status, but no interval of its own.
   const strip = (stretch) =>
     svg(`rect.strip.${stretch.status}`, { ...across(stretch, x), y: heightPx / 2 - 1, height: 2 });

@@ -64,7 +64,10 @@ export class Catalog {
     const writesBefore = this.#writes;
     this.#askedAt = moment();
     try {
-      const [{ queries }, { metrics }] = await Promise.all([get("v1/queries?stale=true"), get("v1/metrics?stale=true")]);
+      const [{ queries }, { metrics }] = await Promise.all([
+        get("v1/queries?stale=true"),
+        get("v1/metrics?stale=true"),
+      ]);
       this.metrics = metrics;
       this.problem = null;
       // A list that was read before a write would undo it on the screen.

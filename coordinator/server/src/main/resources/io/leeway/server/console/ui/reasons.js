@@ -14,7 +14,8 @@ const REASONS = {
   value_too_large: {
     title: "Value too large",
     meaning: "A value is infinite, or too large to add up exactly, so one end is open.",
-    advice: "Check that server's input. If the value is real, declare a wider range for the metric.",
+    advice:
+      "Check that server's input. If the value is real, declare a wider range for the metric.",
   },
   value_unknown: {
     title: "Value unknown",
@@ -23,9 +24,10 @@ const REASONS = {
   },
   source_silent: {
     title: "Source silent",
-    meaning: "A server that did not report may be anywhere in the metric's range, up to its own limit.",
+    meaning:
+      "A server that did not report may be anywhere in the metric's range, up to its own limit.",
     advice:
-      "Check its agent and its network. If it is gone for good, retire it on the Cluster page. To act without it, add a tolerance to the query.",
+      "Check its agent and its network. If it is gone for good, retire it on the Cluster page. ",
   },
   duplicate_source: {
     title: "Duplicate source",
@@ -54,7 +56,8 @@ const REASONS = {
   },
   catalog_unconfirmed: {
     title: "Catalog unconfirmed",
-    meaning: "The coordinator could not confirm that it knows the latest queries and servers. What is shown is over the servers that it last knew.",
+    meaning:
+      "The coordinator could not confirm that it knows the latest queries and servers. What is shown is over the servers that it last knew.",
     advice: "Check that most of the catalog's members are running and can be reached.",
   },
   no_current_answer: {

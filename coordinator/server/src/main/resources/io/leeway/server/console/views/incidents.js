@@ -50,7 +50,7 @@ function ofStretch({ status, reason, usable, fromUs, untilUs, answers }) {
     return { kind: status, fromUs, title: `No answer for ${length}`, note };
   }
   const { title, meaning, advice } = explain(reason);
-  const worst = answers.reduce((a, b) => ((b.missing ?? 0) > (a.missing ?? 0) ? b : a));
+  const worst = answers.reduce((a, b) => ((b.missing ?? 0) >= (a.missing ?? 0) ? b : a));
   const missing = whoIsMissing(worst);
   const note = missing ? `Missing: ${missing}` : meaning;
   const ending = usable ? ", and tolerated" : "";

@@ -17,7 +17,8 @@ import { incidents, whoIsMissing } from "./incidents.js";
 const ACT_ON = {
   all: "The whole interval. The query tolerates those missing, and it meets the bound.",
   reported: "The rest. The query tolerates those missing, and that interval meets the bound.",
-  nothing: "Nothing. A controller should hold still.",
+  nothing:
+    "Nothing. To act while servers are missing, a query needs a “tolerate” that covers them.",
 };
 
 export class QueryDetail {
@@ -77,8 +78,7 @@ function headline(query, answer, unit) {
     answer.labels && fact("Group", labelsText(answer)),
     "allowed_width" in answer && fact("Allowed", `± ${brief(answer.allowed_width / 2)}`),
     "peak" in answer && fact("Known peak", brief(answer.peak, 4)),
-    answer.members > 0 &&
-      fact("Coverage", coverageOf(answer)),
+    answer.members > 0 && fact("Coverage", coverageOf(answer)),
     fact("As of", timeOfDay(answer.timestamp_us)),
     answer.revision < query.revision && fact("Answers", "the previous version"),
   ];
@@ -95,7 +95,9 @@ function explanation(answer, unit) {
       "p",
       html("strong", `${title}. `),
       meaning,
-      "lo" in answer && answer.reason !== "catalog_unconfirmed" && " The interval still holds the true value.",
+      "lo" in answer &&
+        answer.reason !== "catalog_unconfirmed" &&
+        " The interval still holds the true value.",
     ),
     html(
       "dl",
@@ -105,7 +107,7 @@ function explanation(answer, unit) {
         "The rest",
         answer.reported && `${withUnit(span(answer.reported), unit)}, over ${reporting}`,
       ),
-      line("Act on", ACT_ON[answer.act_on ?? "nothing"]),
+      line("Act on", answer.reported && answer.missing > 0 && ACT_ON[answer.act_on ?? "nothing"]),
       line("What to do", advice),
     ),
   );

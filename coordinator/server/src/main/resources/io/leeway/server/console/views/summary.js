@@ -11,7 +11,7 @@ export function drawSummary({ cluster, watch }) {
   const orUnknown = (figure) => figure || ["–", ""];
   show(
     byId("summary"),
-    stat("Bounded answers", ...orUnknown(status && answers(status))),
+    stat("Usable answers", ...orUnknown(status && answers(status))),
     stat("Sources reporting", ...orUnknown(status && sources(status))),
     stat("Coordinators", ...orUnknown(status && coordinators(status))),
     stat(
@@ -23,10 +23,10 @@ export function drawSummary({ cluster, watch }) {
   );
 }
 
-function answers({ queries, answers: { bounded, widened, unavailable } }) {
+function answers({ queries, usable_answers: usable, answers: { bounded, widened, unavailable } }) {
   return [
-    `${fixed(bounded)} of ${fixed(queries)}`,
-    `${fixed(widened)} widened, ${fixed(unavailable)} unavailable`,
+    `${fixed(usable)} of ${fixed(queries)}`,
+    `${fixed(bounded)} bounded, ${fixed(widened)} widened, ${fixed(unavailable)} unavailable`,
   ];
 }
 
