@@ -9,6 +9,9 @@ meetings a minute, and never the same one twice.
 
 - **The production classes, and real bytes.** Every message is encoded and decoded, so codecs are under test and no
   object is shared between hosts. A frame that its receiver calls malformed fails the seed: no process here lies.
+- **TCP is simulated packet by packet**, with handshakes, slow start, a congestion window and a timer that backs off. The first model
+  resent a lost frame every 200 ms and had no handshake, which hid what long links cost. With the new one an existing scenario
+  failed, through a race between adopting a zone and swapping its relays. Bandwidth is unlimited, and nothing is encrypted.
 - **Truth is worked out apart from the system**: each value is recorded as it is set, and each query is evaluated by brute
   force in `BigDecimal`. The roster is the exception. It comes from the production fold over the log, in a replica that
   nothing can disturb, so `RosterRetention` and `Durability` check that fold against what users asked for and were told.
