@@ -100,6 +100,11 @@ public record AnswerTimes(long relayRoundTripUs, long peerRoundTripUs) {
     return PROBE_WORK_US + relayRoundTripUs + peerRoundTripUs;
   }
 
+  /** Whether a probe that waited for the peers' partials could miss the deadline. */
+  public boolean isShortOfTime() {
+    return digestWaitUs(relayRoundTripUs) + probePassUs() > deadlineUs();
+  }
+
   /** How long a coordinator waits for its relays before it replies with statistics. */
   public long explainProbeUs() {
     return PROBE_WORK_US + relayRoundTripUs;

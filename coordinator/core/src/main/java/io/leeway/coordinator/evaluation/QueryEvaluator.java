@@ -9,6 +9,7 @@ import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.delivery.LatestAnswers;
 import io.leeway.coordinator.evidence.Certifier;
 import io.leeway.coordinator.evidence.Certifier.AbsentZones;
+import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.PartialMerger;
 import io.leeway.coordinator.probe.ProbePlanner;
 import io.leeway.coordinator.probe.ProbePlanner.Pacing;
@@ -46,6 +47,7 @@ public final class QueryEvaluator {
   private final LatestAnswers latestAnswers;
   private final QueryQueue queue = new QueryQueue();
   private final AwaitedMembers members;
+  private final EarlyProbes earlyProbes;
   private Roster roster;
   private ProbePlanner probePlanner;
 
@@ -63,6 +65,7 @@ public final class QueryEvaluator {
     this.queries = queries;
     this.merger = merger;
     this.members = new AwaitedMembers(merger);
+    this.earlyProbes = new EarlyProbes(queries, context);
     this.deadline = deadline;
     this.context = context;
     this.registry = registry;
@@ -100,6 +103,19 @@ public final class QueryEvaluator {
     LiveTerm term = registry.withKey(key);
     if (term != null && isWorthDrafting(term)) {
       term.groups().forEach(group -> queue.add(group.query().number()));
+      if (!isConfirmed() && term.metricIn(roster) >= 0) {
+        earlyProbes.onUnconfirmed(term);
+      }
+    }
+  }
+
+  /** This coordinator has made a partial, and has no other zone to wait for. */
+  public void onOwnPartial(Partial partial) {
+    for (Partial.Entry entry : partial.entries()) {
+      LiveTerm term = registry.withKey(entry.term());
+      if (term != null && !members.areAllAccountedFor(term, roster)) {
+        earlyProbes.onOwnSummary(term, entry.summary());
+      }
     }
   }
 
@@ -144,9 +160,15 @@ public final class QueryEvaluator {
         context.trustsClock()
             && now.time().latestUs() < certifier.expiresUs()
             && context.catalog().leaseChange() == null;
+    long deadlineAtUs = now.monotonicAfter(instantUs + times.deadlineUs());
+    Pacing pacing = new Pacing(nowUs, times.probePassUs(), deadlineAtUs);
+    if (mayAnswer && !earlyProbes.isEmpty()) {
+      registry.admit(roster);
+      earlyProbes.probe(certifier.batch(roster, AbsentZones.AWAITED), probePlanner, pacing);
+      probePlanner.flush(instantUs, context::sendToRelay);
+    }
     if (mayAnswer && (isConfirmed() || deadline.isEvidenceDue()) && !queue.isEmpty()) {
-      long deadlineAtUs = now.monotonicAfter(instantUs + times.deadlineUs());
-      conclude(new Pacing(nowUs, times.probePassUs(), deadlineAtUs));
+      conclude(pacing);
       probePlanner.flush(instantUs, context::sendToRelay);
       if (!queue.isEmpty()) {
         return nowUs + 1;

@@ -159,6 +159,9 @@ final class Round {
       Partial partial = own.amend(queries.terms(), nowUs);
       context.sendToPeers(partial);
       onPartial(context.self(), partial);
+      if (isBeat() && times.isShortOfTime() && !zoneTimeouts.isWaiting()) {
+        evaluator.onOwnPartial(partial);
+      }
     }
     if (isBeat()) {
       reportDarkZones(nowUs);

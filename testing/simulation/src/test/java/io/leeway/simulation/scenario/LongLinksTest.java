@@ -63,15 +63,20 @@ class LongLinksTest {
         .containsAll(scene.world.coordinators());
   }
 
-  @Test
-  void aTightBoundIsMetByProbesWithNoWidenedAnswer() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 400})
+  void aTighterBoundIsMetByProbesWithNoWidenedAnswer(int slowerCatalogMs) {
     ScenarioCluster scene = farApart(340);
-    scene.runPastBeat(BEAT_US - 600 * MS);
+    scene.world.log().impair((host, way) -> true, Conditions.delayed(slowerCatalogMs * MS / 2, 0));
+    List.of("a", "b", "c", "d").forEach(id -> scene.submit(new Command.DeleteQuery(id)));
+    scene.put("all", "sum(load) within 20%");
+    scene.run(10 * BEAT_US);
+    scene.runPastBeat(BEAT_US - 500 * MS);
 
     // Too late for a new plan to reach the relays.
     scene.put("all", "sum(load) within 0.1%");
 
-    assertAllBounded(scene.run(3 * BEAT_US));
+    assertThat(scene.run(3 * BEAT_US)).isNotEmpty().allMatch(LongLinksTest::isBounded);
   }
 
   @Test

@@ -1,0 +1,97 @@
+package io.leeway.coordinator.evaluation;
+
+import io.leeway.coordinator.answer.Absence;
+import io.leeway.coordinator.answer.TermResult;
+import io.leeway.coordinator.answer.TermSummary;
+import io.leeway.coordinator.evidence.Certifier;
+import io.leeway.coordinator.failure.FailureListener;
+import io.leeway.coordinator.probe.ProbePlanner;
+import io.leeway.coordinator.probe.ProbePlanner.Pacing;
+import io.leeway.coordinator.terms.LiveTerm;
+import io.leeway.model.metric.Interval;
+import io.leeway.model.reduction.Reduction;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Probes terms that are sure to be too wide before their answers can be drafted. Over long links
+ * there is no time for a probe after the other coordinators' partials, or the catalog's
+ * confirmation, have arrived.
+ */
+final class EarlyProbes {
+  private final RoundQueries queries;
+  private final FailureListener failures;
+  private final Map<LiveTerm, Interval> ownSums = new LinkedHashMap<>();
+  private final Set<LiveTerm> unconfirmed = new LinkedHashSet<>();
+
+  EarlyProbes(RoundQueries queries, FailureListener failures) {
+    this.queries = queries;
+    this.failures = failures;
+  }
+
+  /** This coordinator has summarised the term over all its zones. */
+  void onOwnSummary(LiveTerm term, TermSummary summary) {
+    if (term.reduction() == Reduction.SUM
+        && summary.reporting() > 0
+        && summary.absences().stream().noneMatch(Absence::awaited)) {
+      ownSums.put(term, summary.value());
+    }
+  }
+
+  /** All of the term's members are accounted for, but the catalog has not been confirmed. */
+  void onUnconfirmed(LiveTerm term) {
+    unconfirmed.add(term);
+  }
+
+  boolean isEmpty() {
+    return ownSums.isEmpty() && unconfirmed.isEmpty();
+  }
+
+  /** Looks at the terms that were added since the last call. */
+  void probe(Certifier.Batch batch, ProbePlanner planner, Pacing pacing) {
+    for (LiveTerm term : unconfirmed) {
+      isolate(term, () -> probeMerged(term, batch.resultOf(term), planner, pacing));
+    }
+    ownSums.forEach((term, own) -> isolate(term, () -> probeOwn(term, own, planner, pacing)));
+    unconfirmed.clear();
+    ownSums.clear();
+  }
+
+  private void probeMerged(LiveTerm term, TermResult result, ProbePlanner planner, Pacing pacing) {
+    if (result.isSettled() && result.summary().reporting() > 0) {
+      probeIfTooWide(term, result.summary().value(), allowedTicks(term, result), planner, pacing);
+    }
+  }
+
+  /** A sum is at least as wide as any part. What its bound allows is judged by the last beat. */
+  private void probeOwn(LiveTerm term, Interval own, ProbePlanner planner, Pacing pacing) {
+    TermResult last = term.statistics().latest();
+    if (last != null) {
+      probeIfTooWide(term, own, allowedTicks(term, last), planner, pacing);
+    }
+  }
+
+  private void probeIfTooWide(
+      LiveTerm term, Interval value, double allowed, ProbePlanner planner, Pacing pacing) {
+    if (value.width() > allowed) {
+      if (queries.isBeat()) {
+        term.statistics().onWidth(queries.instantUs(), false);
+      }
+      planner.narrow(term, value, allowed, pacing);
+    }
+  }
+
+  private void isolate(LiveTerm term, Runnable work) {
+    try {
+      work.run();
+    } catch (RuntimeException e) {
+      failures.onFailure("narrowing " + term.term(), e);
+    }
+  }
+
+  private static double allowedTicks(LiveTerm term, TermResult result) {
+    return term.allowance(result.summary().value(), result.metric(), result.members()).ticks();
+  }
+}
