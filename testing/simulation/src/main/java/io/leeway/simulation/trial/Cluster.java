@@ -33,7 +33,7 @@ final class Cluster {
     this.allocator = chance.of(0.5) ? Allocator.POOLED : chance.pick(ALLOCATORS);
     this.clockErrorUs = Clocks.declaredErrorUs(chance);
     IntStream.range(0, chance.pick(List.of(1, 2, 3, 3, 3, 4, 4, 5))).forEach(unused -> grow());
-    if (chance.of(0.25)) {
+    if (chance.of(0.25) && !stage.scale().isFar()) {
       stage.trace().note("the relays are 80 ms from the coordinators");
       stage.world().network().lengthenUplinks(80_000);
     }

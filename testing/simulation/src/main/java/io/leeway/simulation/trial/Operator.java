@@ -35,6 +35,9 @@ final class Operator {
 
   /** Declares the metrics, calls back, and then gets on with a seeded choice of its chores. */
   void start(Runnable whenDeclared) {
+    if (stage.scale().hasLongLease()) {
+      submit(new Command.Configure(new Settings(stage.scale().timetable(), 0)), () -> {});
+    }
     declare(fleet.metrics(), whenDeclared);
     List<Runnable> chores =
         chance.some(

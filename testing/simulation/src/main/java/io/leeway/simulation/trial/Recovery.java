@@ -14,6 +14,7 @@ import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.AnswerTimes;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.invariant.Violation;
 import io.leeway.simulation.truth.TrueValue;
 import io.leeway.simulation.world.CoordinatorHost;
@@ -52,7 +53,7 @@ final class Recovery {
     int goodBeats = 0;
     while (goodBeats < BEATS_TO_PROVE_IT) {
       long beatUs = stage.timetable().beatAfter(stage.nowUs());
-      stage.timeline().runUntil(beatUs + LOOK_AFTER_US);
+      stage.timeline().runUntil(beatUs + lookAfterUs());
       Optional<String> complaint = complaints(beatUs).findFirst();
       goodBeats = complaint.isEmpty() ? goodBeats + 1 : 0;
       long deadlineUs =
@@ -62,6 +63,12 @@ final class Recovery {
             this, "faults stopped at " + stage.calmFromUs() + ", yet " + complaint.get());
       }
     }
+  }
+
+  /** Long links get longer, but never past the expiry of the previous beat's answers. */
+  private long lookAfterUs() {
+    long pathUs = 2 * stage.scale().longestRoundTripUs();
+    return Math.min(LOOK_AFTER_US + pathUs, Timetable.PREVIOUS_EXPIRY_US);
   }
 
   private Stream<String> complaints(long beatUs) {

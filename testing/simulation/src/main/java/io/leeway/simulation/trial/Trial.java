@@ -1,5 +1,6 @@
 package io.leeway.simulation.trial;
 
+import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.time.WallClock;
 import io.leeway.simulation.invariant.Violation;
 import io.leeway.simulation.truth.Truth;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class Trial {
   private static final long SHORTEST_STORM_US = 15_000_000;
   private static final long LONGEST_STORM_US = 35_000_000;
+  private static final int EXTRA_BEATS_OF_A_LONG_LEASE = 4;
   private static final long LAST_LISTING_US = 100_000;
 
   private final TrialContext stage;
@@ -26,8 +28,18 @@ public final class Trial {
     World world = new World(random.nextLong());
     Trace trace = new Trace(world.timeline(), reader);
     this.chance = new SeededRandom(random);
-    long calmFromUs = World.START_US + chance.between(SHORTEST_STORM_US, LONGEST_STORM_US);
-    this.stage = new TrialContext(world, Truth.of(world), trace, calmFromUs);
+    // Drawn apart from the rest, so that a seed keeps its cluster and faults at any scale.
+    SeededRandom scaleChance = new SeededRandom(new SplittableRandom(~seed));
+    Scale scale = Scale.draw(scaleChance);
+    long stormUs = chance.between(SHORTEST_STORM_US, LONGEST_STORM_US);
+    if (scale.hasLongLease()) {
+      stormUs += EXTRA_BEATS_OF_A_LONG_LEASE * scale.timetable().beatUs();
+    }
+    this.stage = new TrialContext(world, Truth.of(world), trace, scale, World.START_US + stormUs);
+    if (scale.isFar()) {
+      trace.note("round trips are up to", scale.longestRoundTripUs(), "us");
+      Geography.layOut(world, scaleChance, scale.longestRoundTripUs());
+    }
     world.network().tap(trace);
     stage.truth().catalogHistory().follow(command -> trace.note("the catalog commits", command));
   }
@@ -61,11 +73,19 @@ public final class Trial {
 
     stage.trace().note("all is calm");
     new Recovery(stage, fleet, () -> users.isIdle() && operator.isIdle())
-        .await(storm.hasCoordinatorClockJumped() ? WallClock.PROBATION_US : 0);
+        .await(recoveryGraceUs(storm));
     ownership.await();
     new LivingWithMissing(stage).check(fleet, chance.split());
     stage.world().coordinators().forEach(users::list);
     stage.timeline().runUntil(stage.nowUs() + LAST_LISTING_US);
+  }
+
+  /** After a change from a long lease, no answer is given until the earlier ones have expired. */
+  private long recoveryGraceUs(FaultSchedule storm) {
+    Timetable first = stage.scale().timetable();
+    boolean shortened = stage.timetable().leaseUs() < first.leaseUs();
+    return (storm.hasCoordinatorClockJumped() ? WallClock.PROBATION_US : 0)
+        + (shortened ? first.answerLifetimeUs() : 0);
   }
 
   private TrialResults failure(long seed, String invariant, @Nullable String complaint) {

@@ -8,7 +8,7 @@ import io.leeway.simulation.world.Timeline;
 import io.leeway.simulation.world.World;
 
 /** What all the parts of a trial share. */
-record TrialContext(World world, Truth truth, Trace trace, long calmFromUs) {
+record TrialContext(World world, Truth truth, Trace trace, Scale scale, long calmFromUs) {
   Timeline timeline() {
     return world.timeline();
   }

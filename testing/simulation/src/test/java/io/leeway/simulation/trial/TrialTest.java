@@ -10,8 +10,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TrialTest {
-  /** So that over 300 have the usual spread. The others have the widest. */
-  private static final int SEEDS = 410;
+  /** So that over 300 have the usual spread, lease and distances. */
+  private static final int SEEDS = 580;
 
   @Test
   void everyPromiseHoldsAndTheClusterRecovers() throws InterruptedException {
