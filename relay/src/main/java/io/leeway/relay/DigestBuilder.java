@@ -5,22 +5,29 @@ import io.leeway.link.Probe;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Digest.ScaleFactor;
 import io.leeway.link.evidence.PoolPlan;
+import io.leeway.link.evidence.PoolPlan.Band;
 import io.leeway.link.evidence.Sample;
 import io.leeway.link.evidence.SessionState;
 import io.leeway.link.evidence.SourceSet;
+import io.leeway.model.metric.Interval;
+import io.leeway.model.roster.Positions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.relay.evidence.DigestChecker;
 import io.leeway.relay.evidence.DigestChecker.Proposal;
 import io.leeway.relay.evidence.InstantSamples;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Proposes which reports reach the coordinator: those whose filter has moved, that have spiked, or
- * that a pool cannot be kept without. {@link DigestChecker} then decides what is claimed.
+ * Proposes which reports reach the coordinator: sources whose filters have moved, and the sources
+ * or groups without which a sum, a max or a min would leave its bounds. {@link DigestChecker} then
+ * decides what is claimed.
  */
 final class DigestBuilder {
   /**
@@ -31,36 +38,104 @@ final class DigestBuilder {
   /** Noise below this share of a value takes too little width to be worth a report. */
   private static final double NEGLIGIBLE_NOISE = 200.0;
 
+  /** Groups are tried again once sampling has cost this many times as much as they would. */
+  private static final int SAMPLING_PATIENCE = 5;
+
   private final DigestChecker checker;
   private final SessionState sent;
-  private PoolPlan plan = PoolPlan.NONE;
-  private UpdateSelector selector;
+  private PoolIndex pools;
+
+  /** The reports spent on passing every source on, since groups were last reported. */
+  private long spentOnSampling;
 
   DigestBuilder(Assignment assignment) {
     int sources = assignment.sources().size();
     this.checker = new DigestChecker(assignment.session(), sources, assignment.metrics().size());
     this.sent = checker.sent();
-    this.selector = new UpdateSelector(plan, sources);
+    this.pools = new PoolIndex(PoolPlan.NONE, sources);
   }
 
   void follow(PoolPlan next) {
     next.pools().forEach(pool -> check(pool.group()));
-    plan = next;
-    selector = new UpdateSelector(next, sent.sources());
+    next.bands().forEach(band -> check(band.of().group()));
+    next.filtered().forEach(this::check);
+    pools = new PoolIndex(next, sent.sources());
   }
 
   /** The next digest for an instant, which includes whatever a probe asks for. */
   Digest digest(InstantSamples samples, Probe probe, BitSet twins, boolean complete, long nowUs) {
     probe.groups().forEach(this::check);
-    BitSet updates = new BitSet();
-    samples.present().stream()
-        .filter(source -> !samples.isUpdated(source))
-        .filter(source -> probe.sources().get(source) || hasChanged(samples, source))
-        .forEach(updates::set);
-    List<ScaleFactor> scaleFactors = findScaleFactors(samples);
-    selector.addUpdates(samples, scaledCentres(scaleFactors), updates);
-    Proposal proposal = new Proposal(scaleFactors, updates, plan, probe.groups());
-    return checker.digest(samples, proposal, twins, complete, nowUs);
+    BitSet unsent = new BitSet();
+    samples.present().stream().filter(source -> !samples.isUpdated(source)).forEach(unsent::set);
+    DigestDraft draft =
+        draft(samples, unsent, probe, complete ? samples.expected() : samples.present());
+    return checker.digest(samples, cheaper(draft, unsent), twins, complete, nowUs);
+  }
+
+  /** The metrics of a source for which the plan uses its agent's filters. */
+  IntPredicate filteredMetrics(int source) {
+    return metric -> pools.isFiltered(source, metric);
+  }
+
+  /**
+   * Where few sources are in many groups, passing every source on can be cheaper than the draft.
+   * But that renews no group's filter, so it could stay cheaper for ever unless groups are retried.
+   */
+  private Proposal cheaper(DigestDraft draft, BitSet unsent) {
+    boolean retry = spentOnSampling >= (long) SAMPLING_PATIENCE * draft.reports();
+    if (draft.reports() <= unsent.cardinality() || retry) {
+      spentOnSampling = 0;
+      return draft.proposal();
+    }
+    spentOnSampling += unsent.cardinality();
+    return new Proposal(List.of(), unsent, List.of(), pools.plan());
+  }
+
+  private DigestDraft draft(InstantSamples samples, BitSet unsent, Probe probe, BitSet settled) {
+    List<ScaleFactor> factors = findScaleFactors(samples);
+    Map<Positions, List<Integer>> groups = groupsToReport(samples, settled, probe);
+    if (!factors.isEmpty()) {
+      // The factors are a report of the whole zone, so its sums and extremes cost nothing more.
+      groups.putIfAbsent(Positions.of(samples.present()), List.of());
+    }
+    DigestDraft draft = new DigestDraft(pools, samples, settled, sent.copyOfCentres(), factors);
+    for (int source : unsent.stream().toArray()) {
+      if (probe.sources().get(source)
+          || hasChanged(samples, source)
+          || groups.containsKey(Positions.only(source))) {
+        draft.addSource(source);
+      }
+    }
+    draft.close(groups.keySet());
+    UpdateSelector.addSources(draft);
+    groups.forEach(draft::addGroup);
+    UpdateSelector.addGroups(draft);
+    return draft;
+  }
+
+  /** Those whose max or min needs a report and those that are probed, with the metrics probed. */
+  private Map<Positions, List<Integer>> groupsToReport(
+      InstantSamples samples, BitSet settled, Probe probe) {
+    Map<Positions, List<Integer>> groups = new LinkedHashMap<>();
+    for (Band band : pools.plan().bands()) {
+      Positions members = band.of().group().sources();
+      if (members.allIn(settled) && needsReport(band, samples)) {
+        groups.put(members, new ArrayList<>());
+      }
+    }
+    for (SourceSet group : probe.groups()) {
+      groups.computeIfAbsent(group.sources(), absent -> new ArrayList<>()).add(group.metric());
+    }
+    return groups;
+  }
+
+  private boolean needsReport(Band band, InstantSamples samples) {
+    Interval value = samples.extreme(band.of());
+    if (value == null || samples.hasExtremum(band.of())) {
+      return false;
+    }
+    BandFilters filters = new BandFilters(band, value);
+    return !filters.accepts(sent.filter(band.of())) || filters.isNews(samples.peak(band.of()));
   }
 
   /** Only once for an instant, and only when most of the zone is there to be compared. */
@@ -68,27 +143,12 @@ final class DigestBuilder {
     if (2 * samples.present().cardinality() < sent.sources() || !samples.markScaled()) {
       return List.of();
     }
-    return plan.pools().stream()
+    return pools.plan().pools().stream()
         .map(pool -> pool.group().metric())
         .distinct()
         .map(metric -> ScaleFactors.find(metric, samples, sent))
         .filter(Objects::nonNull)
         .toList();
-  }
-
-  /** By metric and source. */
-  private long[][] scaledCentres(List<ScaleFactor> scaleFactors) {
-    long[][] centres = new long[sent.metrics()][sent.sources()];
-    for (int metric = 0; metric < centres.length; metric++) {
-      for (int source = 0; source < sent.sources(); source++) {
-        centres[metric][source] = sent.centre(source, metric);
-      }
-    }
-    for (ScaleFactor factor : scaleFactors) {
-      long[] ofMetric = centres[factor.metric()];
-      Arrays.setAll(ofMetric, source -> factor.scale(ofMetric[source]));
-    }
-    return centres;
   }
 
   private boolean hasChanged(InstantSamples samples, int source) {
@@ -104,9 +164,7 @@ final class DigestBuilder {
     if (was == null || now == null) {
       return was != null || now != null;
     }
-    return !was.filter().equals(now.filter())
-        || !now.extremes().equals(now.reading())
-        || isMuchQuieter(was, now);
+    return !was.filter().equals(now.filter()) || isMuchQuieter(was, now);
   }
 
   private static boolean isMuchQuieter(Sample was, Sample now) {

@@ -293,7 +293,10 @@ final class ReportCollector {
     SourceState source = sourceAt(position);
     awaited.clear(position);
     if (!samples.isPresent(position) && !source.isTwinned(nowUs)) {
-      samples.add(position, requireNonNull(reports.get(source)));
+      samples.add(
+          position,
+          requireNonNull(reports.get(source)),
+          session().digestBuilder().filteredMetrics(position));
     }
   }
 

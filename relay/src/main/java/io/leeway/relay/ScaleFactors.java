@@ -20,7 +20,7 @@ final class ScaleFactors {
    * A factor that differs from 1 by less than about its own standard error is as likely to be
    * noise.
    */
-  private static final double SIGNIFICANT = 1.5;
+  private static final double SIGNIFICANT = 2;
 
   private ScaleFactors() {}
 

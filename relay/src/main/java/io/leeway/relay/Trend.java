@@ -14,9 +14,6 @@ final class Trend implements SourceReport.Forecast {
   /** A value this many typical moves from its level has jumped to a new one. */
   private static final double JUMP = 6;
 
-  /** How far ahead a forecast looks: about how long a centre lasts. */
-  private static final double FORECAST_BEATS = 1.5;
-
   /** The deviation of a normal variable over its mean absolute value. */
   private static final double MEAN_TO_DEVIATION = 1.25;
 
@@ -55,7 +52,7 @@ final class Trend implements SourceReport.Forecast {
   @Override
   public double forecast(double value) {
     double persistence = Math.max(0, Math.min(1, lagProduct / lagSquare));
-    double forecast = level + (value - level) * Math.pow(persistence, FORECAST_BEATS);
+    double forecast = level + (value - level) * persistence;
     return Double.isFinite(forecast) ? forecast : value;
   }
 

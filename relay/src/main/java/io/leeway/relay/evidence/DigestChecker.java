@@ -5,30 +5,47 @@ import static java.util.Objects.requireNonNull;
 import io.leeway.link.evidence.Claims;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Digest.ScaleFactor;
-import io.leeway.link.evidence.Digest.Sum;
 import io.leeway.link.evidence.Digest.Update;
+import io.leeway.link.evidence.GroupExtreme;
+import io.leeway.link.evidence.GroupReport;
+import io.leeway.link.evidence.GroupReport.Extremum;
+import io.leeway.link.evidence.GroupReport.Subtotal;
 import io.leeway.link.evidence.PoolPlan;
+import io.leeway.link.evidence.PoolPlan.Band;
 import io.leeway.link.evidence.PoolPlan.Pool;
 import io.leeway.link.evidence.Sample;
 import io.leeway.link.evidence.SessionState;
 import io.leeway.link.evidence.SourceSet;
+import io.leeway.model.metric.Interval;
+import io.leeway.model.roster.Positions;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
 
 /**
  * Makes a session's digests, and so decides what a relay claims. Other code proposes what to pass
- * on. This class adds every source whose filter does not hold its reading, and calls a pool kept
- * only if the coordinator's own calculation holds the true sum.
+ * on. This class adds every source whose filter does not hold its reading, and calls a group kept
+ * only if the coordinator's own calculation holds its true sum, max or min.
  */
 public final class DigestChecker {
   /**
    * What would make a digest cheap and useful. Any proposal gives a true digest.
    *
    * @param updates the sources whose readings to pass on
-   * @param sums the groups whose exact sums to pass on
    */
   public record Proposal(
-      List<ScaleFactor> scaleFactors, BitSet updates, PoolPlan plan, List<SourceSet> sums) {}
+      List<ScaleFactor> scaleFactors, BitSet updates, List<GroupUpdate> groups, PoolPlan plan) {}
+
+  /**
+   * A group to report as one.
+   *
+   * @param shifts for each metric whose sum to give, how far to shift the members' centres
+   * @param filters for each max or min to give, its next filter
+   */
+  public record GroupUpdate(
+      Positions sources, SortedMap<Integer, Long> shifts, Map<GroupExtreme, Interval> filters) {}
 
   private final long session;
   private final SessionState sent;
@@ -56,8 +73,10 @@ public final class DigestChecker {
             .filter(source -> proposal.updates().get(source) || needsUpdate(samples, source))
             .mapToObj(samples::update)
             .toList();
-    sent.apply(proposal.scaleFactors(), updates);
-    claims.add(present, updates);
+    List<GroupReport> groups =
+        proposal.groups().stream().map(group -> report(samples, group)).toList();
+    sent.apply(present, proposal.scaleFactors(), updates, groups);
+    claims.add(present, updates, groups);
 
     return new Digest(
         session,
@@ -70,8 +89,8 @@ public final class DigestChecker {
         proposal.scaleFactors(),
         updates,
         proposal.plan().id(),
-        keptPools(samples, claims, proposal.plan().pools()),
-        sums(samples, proposal.sums()));
+        kept(samples, claims, proposal.plan()),
+        groups);
   }
 
   /** Whether the coordinator would be misled if the source were only marked present. */
@@ -90,22 +109,41 @@ public final class DigestChecker {
     return !sent.hasUpdateOf(source);
   }
 
-  private static BitSet keptPools(InstantSamples samples, Claims claims, List<Pool> pools) {
+  private static BitSet kept(InstantSamples samples, Claims claims, PoolPlan plan) {
     BitSet kept = new BitSet();
-    for (int index = 0; index < pools.size(); index++) {
-      Pool pool = pools.get(index);
-      kept.set(
-          index,
-          pool.group().sources().allIn(samples.expected())
-              && claims.sumIfKept(pool).contains(samples.sum(pool.group())));
+    int index = 0;
+    for (Pool pool : plan.pools()) {
+      kept.set(index++, claims.sumIfKept(pool).contains(samples.sum(pool.group())));
+    }
+    for (Band band : plan.bands()) {
+      Interval truth = samples.extreme(band.of());
+      kept.set(index++, truth != null && claims.extremeIfKept(band.of()).contains(truth));
     }
     return kept;
   }
 
-  private static List<Sum> sums(InstantSamples samples, List<SourceSet> groups) {
-    return groups.stream()
-        .filter(samples::knowsAll)
-        .map(group -> new Sum(group, samples.sum(group)))
-        .toList();
+  private static GroupReport report(InstantSamples samples, GroupUpdate group) {
+    List<Subtotal> subtotals = new ArrayList<>();
+    group
+        .shifts()
+        .forEach(
+            (metric, shift) -> {
+              Interval sum = samples.sum(new SourceSet(metric, group.sources()));
+              subtotals.add(new Subtotal(metric, sum, shift));
+            });
+    List<Extremum> extrema = new ArrayList<>();
+    group
+        .filters()
+        .forEach(
+            (proposed, filter) -> {
+              int metric = proposed.group().metric();
+              GroupExtreme of =
+                  new GroupExtreme(new SourceSet(metric, group.sources()), proposed.extreme());
+              Interval value = samples.extreme(of);
+              if (value != null) {
+                extrema.add(new Extremum(metric, of.extreme(), value, samples.peak(of), filter));
+              }
+            });
+    return new GroupReport(group.sources(), subtotals, extrema);
   }
 }

@@ -3,6 +3,7 @@ package io.leeway.relay.evidence;
 import io.leeway.link.Assignment.Enrolled;
 import io.leeway.link.evidence.Claims;
 import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.GroupExtreme;
 import io.leeway.link.evidence.Sample;
 import io.leeway.link.evidence.SourceSet;
 import io.leeway.model.metric.Interval;
@@ -10,7 +11,8 @@ import io.leeway.model.metric.Metric;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The readings that a zone's sources gave for one instant, by their positions in one session. */
@@ -33,14 +35,18 @@ public final class InstantSamples {
     this.samples = new Sample[sources.size()][];
   }
 
-  /** Takes a source's first report for the instant. */
-  public void add(int source, SourceReport said) {
+  /**
+   * Takes a source's first report for the instant.
+   *
+   * @param filtered the metrics for which its agent's filters are of use
+   */
+  public void add(int source, SourceReport said, IntPredicate filtered) {
     if (said.report().instantUs() != instantUs
         || !said.report().source().equals(sources.get(source).id())
         || samples[source] != null) {
       throw new IllegalArgumentException("a report was filed under the wrong source or instant");
     }
-    samples[source] = said.samples(metrics);
+    samples[source] = said.samples(metrics, filtered);
     present.set(source);
   }
 
@@ -62,6 +68,16 @@ public final class InstantSamples {
     return claims != null && claims.isUpdated(source);
   }
 
+  /** Whether the coordinator has been sent the sum of the group's present members. */
+  public boolean hasSubtotal(SourceSet group) {
+    return claims != null && claims.subtotal(group) != null;
+  }
+
+  /** Likewise, for their max or min. */
+  public boolean hasExtremum(GroupExtreme of) {
+    return claims != null && claims.extremum(of) != null;
+  }
+
   /** Returns false if a scale factor has been sought for this instant before. */
   public boolean markScaled() {
     boolean first = !scaled;
@@ -78,22 +94,33 @@ public final class InstantSamples {
     return instantUs;
   }
 
-  Digest.Update update(int source) {
+  /** The source must be present. */
+  public Digest.Update update(int source) {
     return new Digest.Update(source, Arrays.asList(samples[source].clone()));
   }
 
-  boolean knowsAll(SourceSet group) {
-    return IntStream.range(0, group.sources().size())
-        .allMatch(i -> sample(group.sources().get(i), group.metric()) != null);
+  /** The max or min of those members whose values are known; null if there are none. */
+  public @Nullable Interval extreme(GroupExtreme of) {
+    return of.given(source -> reading(source, of.group().metric()));
+  }
+
+  /** The furthest that any of them certainly went since the last beat. There must be some. */
+  public long peak(GroupExtreme of) {
+    return of.group().sources().stream()
+        .mapToObj(source -> sample(source, of.group().metric()))
+        .filter(Objects::nonNull)
+        .mapToLong(sample -> of.extreme().reached(sample.reading(), sample.extremes()))
+        .reduce(of.extreme()::further)
+        .orElseThrow();
   }
 
   /** Of those members whose values are known. */
   Interval sum(SourceSet group) {
-    Interval sum = Interval.ZERO;
-    for (int i = 0; i < group.sources().size(); i++) {
-      Sample sample = sample(group.sources().get(i), group.metric());
-      sum = sample == null ? sum : sum.plus(sample.reading());
-    }
-    return sum;
+    return group.sumGiven(source -> reading(source, group.metric()));
+  }
+
+  private @Nullable Interval reading(int source, int metric) {
+    Sample sample = sample(source, metric);
+    return sample == null ? null : sample.reading();
   }
 }

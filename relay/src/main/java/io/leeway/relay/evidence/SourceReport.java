@@ -8,6 +8,7 @@ import io.leeway.model.roster.Member;
 import io.leeway.protocol.datagram.Reading;
 import io.leeway.protocol.datagram.Report;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,16 +30,29 @@ public record SourceReport(
   }
 
   /** In ticks, rounded outwards, with null for each metric whose value is unknown. */
-  @Nullable Sample[] samples(List<Metric> metrics) {
+  @Nullable Sample[] samples(List<Metric> metrics, IntPredicate filtered) {
     @Nullable Sample[] samples = new Sample[metrics.size()];
     for (int index = 0; index < samples.length; index++) {
       Metric metric = metrics.get(index);
       int gauge = gauges.indexOf(metric.name());
       if (gauge >= 0) {
-        samples[index] = sample(metric, report.readings().get(gauge), forecasts.get(gauge));
+        Reading reading = report.readings().get(gauge);
+        samples[index] =
+            sample(
+                metric, filtered.test(index) ? reading : unfiltered(reading), forecasts.get(gauge));
       }
     }
     return samples;
+  }
+
+  private static Reading unfiltered(Reading reading) {
+    return new Reading(
+        reading.lo(),
+        reading.hi(),
+        Float.NEGATIVE_INFINITY,
+        Float.POSITIVE_INFINITY,
+        reading.peak(),
+        reading.trough());
   }
 
   private @Nullable Sample sample(Metric metric, Reading reading, Forecast trend) {

@@ -8,6 +8,7 @@ import io.leeway.link.Assignment.Enrolled;
 import io.leeway.link.evidence.Claims;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Digest.ScaleFactor;
+import io.leeway.link.evidence.GroupExtreme;
 import io.leeway.link.evidence.PoolPlan;
 import io.leeway.link.evidence.PoolPlan.Pool;
 import io.leeway.link.evidence.Sample;
@@ -15,14 +16,18 @@ import io.leeway.link.evidence.SessionState;
 import io.leeway.link.evidence.SourceSet;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
+import io.leeway.model.reduction.Reduction;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.datagram.Reading;
 import io.leeway.protocol.datagram.Report;
+import io.leeway.relay.evidence.DigestChecker.GroupUpdate;
 import io.leeway.relay.evidence.DigestChecker.Proposal;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -47,13 +52,19 @@ class DigestCheckerTest {
       Proposal proposal = randomProposal();
       Digest digest = checker.digest(samples, proposal, new BitSet(), true, 0);
 
-      coordinator.apply(digest.scaleFactors(), digest.updates());
+      coordinator.apply(digest.present(), digest.scaleFactors(), digest.updates(), digest.groups());
       Claims claims = new Claims(coordinator);
-      claims.add(digest.present(), digest.updates());
+      claims.add(digest.present(), digest.updates(), digest.groups());
       for (int source = 0; source < SOURCES; source++) {
         assertHolds(claims.value(source, 0), samples.sample(source, 0));
       }
       Pool pool = proposal.plan().pools().get(0);
+      assertThat(claims.sum(pool.group()).contains(samples.sum(pool.group()))).isTrue();
+      GroupExtreme max = proposal.plan().bands().get(0).of();
+      if (digest.kept().get(1)) {
+        assertThat(claims.extremeIfKept(max).contains(requireNonNull(samples.extreme(max))))
+            .isTrue();
+      }
       if (digest.kept().get(0)) {
         kept++;
         assertThat(claims.sumIfKept(pool).contains(samples.sum(pool.group()))).isTrue();
@@ -66,10 +77,36 @@ class DigestCheckerTest {
   void aReportCannotBeFiledUnderAnotherInstantOrSource() {
     InstantSamples samples = new InstantSamples(5, ROSTER, METRICS);
 
-    assertThatThrownBy(() -> samples.add(0, report(0, 6)))
+    assertThatThrownBy(() -> samples.add(0, report(0, 6), metric -> true))
         .isInstanceOf(IllegalArgumentException.class);
-    assertThatThrownBy(() -> samples.add(0, report(1, 5)))
+    assertThatThrownBy(() -> samples.add(0, report(1, 5), metric -> true))
         .isInstanceOf(IllegalArgumentException.class);
+  }
+
+  @Test
+  void aSubtotalIsNotTakenToCountAMemberThatReportsLater() {
+    DigestChecker checker = new DigestChecker(1, SOURCES, 1);
+    SourceSet pair = new SourceSet(0, Positions.of(BitSet.valueOf(new long[] {0b11})));
+    GroupUpdate both = new GroupUpdate(pair.sources(), new TreeMap<>(Map.of(0, 0L)), Map.of());
+    InstantSamples samples = new InstantSamples(0, ROSTER, METRICS);
+    samples.add(0, report(0, 0), metric -> true);
+    checker.digest(
+        samples,
+        new Proposal(List.of(), new BitSet(), List.of(both), PoolPlan.NONE),
+        new BitSet(),
+        false,
+        0);
+    assertThat(samples.hasSubtotal(pair)).isTrue();
+
+    samples.add(1, report(1, 0), metric -> true);
+    checker.digest(
+        samples,
+        new Proposal(List.of(), new BitSet(), List.of(), PoolPlan.NONE),
+        new BitSet(),
+        true,
+        0);
+
+    assertThat(samples.hasSubtotal(pair)).isFalse();
   }
 
   private static void assertHolds(@Nullable Interval claim, @Nullable Sample truth) {
@@ -85,7 +122,7 @@ class DigestCheckerTest {
     samples.expected().set(0, SOURCES);
     for (int source = 0; source < SOURCES; source++) {
       if (random.nextInt(10) > 0) {
-        samples.add(source, report(source, instantUs));
+        samples.add(source, report(source, instantUs), metric -> random.nextBoolean());
       }
     }
     return samples;
@@ -109,7 +146,19 @@ class DigestCheckerTest {
     SourceSet group = new SourceSet(0, Positions.of(someSources()));
     Pool pool = new Pool(group, new HalfWidth(random.nextFloat(0.2f), true));
     ScaleFactor factor = new ScaleFactor(0, random.nextFloat(0.9f, 1.1f));
-    return new Proposal(List.of(factor), someSources(), new PoolPlan(1, List.of(pool)), List.of());
+    GroupExtreme max = new GroupExtreme(group, Reduction.MAX);
+    PoolPlan.Band band = new PoolPlan.Band(max, OptionalLong.empty(), HalfWidth.NONE);
+    GroupUpdate report =
+        new GroupUpdate(
+            group.sources(),
+            new TreeMap<>(Map.of(0, random.nextLong(-999, 999))),
+            Map.of(max, new Interval(0, random.nextLong(256 * 130))));
+    List<GroupUpdate> reports = random.nextBoolean() ? List.of(report) : List.of();
+    return new Proposal(
+        List.of(factor),
+        someSources(),
+        reports,
+        new PoolPlan(1, List.of(pool), List.of(band), List.of()));
   }
 
   private BitSet someSources() {

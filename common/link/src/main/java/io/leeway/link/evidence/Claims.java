@@ -1,11 +1,17 @@
 package io.leeway.link.evidence;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.link.evidence.Digest.Update;
+import io.leeway.link.evidence.GroupReport.Extremum;
+import io.leeway.link.evidence.GroupReport.Subtotal;
 import io.leeway.link.evidence.PoolPlan.Pool;
 import io.leeway.model.metric.Interval;
 import io.leeway.protocol.wire.WireReader;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * checks this same class against its sources' readings before it sends a digest.
  */
 public final class Claims {
+  /** What was reported of a group, which holds until more of its members have values. */
+  private record Reported<T>(int members, T value) {}
+
   private final SessionState state;
   private final BitSet present = new BitSet();
   private final BitSet updated = new BitSet();
@@ -21,19 +30,35 @@ public final class Claims {
   /** By metric and source. Null for a source that is absent or whose value is unknown. */
   private final @Nullable Interval[][] values;
 
+  private final Map<SourceSet, Reported<Subtotal>> subtotals = new HashMap<>();
+  private final Map<GroupExtreme, Reported<Extremum>> extrema = new HashMap<>();
+
   public Claims(SessionState state) {
     this.state = state;
     this.values = new Interval[state.metrics()][state.sources()];
   }
 
+  /** Two true claims about one value overlap, so a relay whose claims do not has a fault. */
+  public static Interval intersect(@Nullable Interval one, @Nullable Interval other) {
+    WireReader.require(
+        one != null && other != null && one.overlaps(other),
+        "two claims about one value do not overlap");
+    return requireNonNull(one).intersection(requireNonNull(other));
+  }
+
   /** Takes in a digest that the session's state has just applied. */
-  public void add(BitSet nowPresent, List<Update> updates) {
+  public void add(BitSet nowPresent, List<Update> updates, List<GroupReport> groups) {
     BitSet arrived = (BitSet) nowPresent.clone();
     arrived.andNot(present);
     arrived.stream().forEach(source -> claim(source, Sample::filter));
     for (Update update : updates) {
       claim(update.position(), Sample::reading);
       updated.set(update.position());
+    }
+    for (GroupReport report : groups) {
+      if (subtotals.size() + extrema.size() < state.maxGroupValues()) {
+        claim(report);
+      }
     }
   }
 
@@ -49,6 +74,35 @@ public final class Claims {
   /** Where a source's value was, or null if nothing is claimed. */
   public @Nullable Interval value(int source, int metric) {
     return values[metric][source];
+  }
+
+  /** Null unless one has been reported that counts all of the group's known values. */
+  public @Nullable Subtotal subtotal(SourceSet group) {
+    return current(subtotals.get(group), group);
+  }
+
+  /** Likewise. */
+  public @Nullable Extremum extremum(GroupExtreme of) {
+    return current(extrema.get(of), of.group());
+  }
+
+  /** Where the sum of a group's known values is, going by its members and by its subtotal. */
+  public Interval sum(SourceSet group) {
+    Interval ofMembers = group.sumGiven(source -> value(source, group.metric()));
+    Subtotal reported = subtotal(group);
+    return reported == null ? ofMembers : intersect(ofMembers, reported.sum());
+  }
+
+  /** Likewise, for their max or min. Null if none is known. */
+  public @Nullable Interval extreme(GroupExtreme of) {
+    Interval ofMembers = of.given(source -> value(source, of.group().metric()));
+    Extremum reported = extremum(of);
+    return reported == null ? ofMembers : intersect(ofMembers, reported.value());
+  }
+
+  /** Where the max or min of a group's known values is, if the latest digest says it is kept. */
+  public Interval extremeIfKept(GroupExtreme of) {
+    return state.filter(of);
   }
 
   /**
@@ -80,11 +134,30 @@ public final class Claims {
       Sample sample = state.last(source, metric);
       Interval value = sample == null ? null : part.apply(sample);
       Interval earlier = values[metric][source];
-      WireReader.require(
-          earlier == null || (value != null && value.overlaps(earlier)),
-          "two claims about one value do not overlap");
-      values[metric][source] = value;
+      values[metric][source] = earlier == null ? value : intersect(earlier, value);
     }
     present.set(source);
+  }
+
+  private void claim(GroupReport report) {
+    for (Subtotal subtotal : report.subtotals()) {
+      SourceSet group = report.groupOf(subtotal);
+      intersect(sum(group), subtotal.sum());
+      subtotals.put(group, new Reported<>(known(group), subtotal));
+    }
+    for (Extremum extremum : report.extrema()) {
+      GroupExtreme of = report.groupOf(extremum);
+      intersect(extreme(of), extremum.value());
+      extrema.put(of, new Reported<>(known(of.group()), extremum));
+    }
+  }
+
+  private <T> @Nullable T current(@Nullable Reported<T> reported, SourceSet group) {
+    return reported != null && reported.members() == known(group) ? reported.value() : null;
+  }
+
+  private int known(SourceSet group) {
+    return (int)
+        group.sources().stream().filter(source -> value(source, group.metric()) != null).count();
   }
 }

@@ -1,13 +1,14 @@
 package io.leeway.link.evidence;
 
 import io.leeway.link.Frame;
-import io.leeway.model.metric.Interval;
-import io.leeway.model.metric.Ticks;
+import io.leeway.model.roster.Positions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,9 +21,9 @@ import org.jspecify.annotations.Nullable;
  * @param complete no more reports are expected
  * @param scaleFactors scale every centre, before the updates set some of them anew
  * @param plan the id of the plan whose pools are meant
- * @param kept the pools of that plan whose present sources, less those updated for this instant,
- *     add up to their centres give or take the slack
- * @param sums what a probe asked for
+ * @param kept that plan's pools and then its bands. A pool that is kept adds up to its centres give
+ *     or take the slack, and a band's max or min is inside the filter last passed on for it
+ * @param groups those that have left their slack or their filter, or that a probe asked for
  */
 public record Digest(
     long session,
@@ -36,14 +37,11 @@ public record Digest(
     List<Update> updates,
     long plan,
     BitSet kept,
-    List<Sum> sums)
+    List<GroupReport> groups)
     implements Frame {
 
   /** The whole zone's values of a metric have moved by about this factor. */
   public record ScaleFactor(int metric, float factor) {
-    public long scale(long centre) {
-      return Ticks.clamp(Math.round(centre * (double) factor));
-    }
 
     void write(WireWriter out) {
       out.unsigned(metric).float32(factor);
@@ -56,44 +54,59 @@ public record Digest(
 
   /** A source's sample of each metric, or null where its value is unknown. */
   public record Update(int position, List<@Nullable Sample> samples) {
-    void write(WireWriter out) {
-      out.unsigned(position).unsigned(samples.size());
-      samples.forEach(sample -> out.optional(sample, Sample::write));
-    }
+    private static final Update NONE = new Update(0, List.of());
 
-    static Update read(WireReader in) {
-      int position = in.index();
-      List<@Nullable Sample> samples = new ArrayList<>();
-      for (int left = in.length(); left > 0; left--) {
-        samples.add(in.optional(Sample::read));
+    private static void writeAll(List<Update> updates, WireWriter out) {
+      out.unsigned(updates.size());
+      Update previous = NONE;
+      for (Update update : updates) {
+        out.unsigned(update.position).unsigned(update.samples.size());
+        for (int metric = 0; metric < update.samples.size(); metric++) {
+          Sample.write(update.samples.get(metric), previous.sampleIfAny(metric), out);
+        }
+        previous = update;
       }
-      return new Update(position, samples);
+    }
+
+    private static List<Update> readAll(WireReader in) {
+      List<Update> updates = new ArrayList<>();
+      Update previous = NONE;
+      for (int left = in.length(); left > 0; left--) {
+        int position = in.index();
+        List<@Nullable Sample> samples = new ArrayList<>();
+        for (int metrics = in.length(); samples.size() < metrics; ) {
+          samples.add(Sample.read(previous.sampleIfAny(samples.size()), in));
+        }
+        previous = new Update(position, samples);
+        updates.add(previous);
+      }
+      return updates;
+    }
+
+    private @Nullable Sample sampleIfAny(int metric) {
+      return metric < samples.size() ? samples.get(metric) : null;
     }
   }
 
-  /** The sum of the readings of a whole group. */
-  public record Sum(SourceSet group, Interval value) {
-    void write(WireWriter out) {
-      group.write(out);
-      value.write(out);
-    }
-
-    static Sum read(WireReader in) {
-      return new Sum(SourceSet.read(in), Interval.read(in));
-    }
-  }
-
+  /** One for each source or group. Scale factors are a statistic of the group of all present. */
   @Override
   public int reports() {
-    return updates.size() + sums.size() + (scaleFactors.isEmpty() ? 0 : 1);
+    Set<Positions> reported = new HashSet<>();
+    updates.forEach(update -> reported.add(Positions.only(update.position())));
+    groups.forEach(group -> reported.add(group.sources()));
+    if (!scaleFactors.isEmpty()) {
+      reported.add(Positions.of(present));
+    }
+    return reported.size();
   }
 
   @Override
   public void write(WireWriter out) {
     out.unsigned(session).signed(sentAtUs).signed(instantUs).flag(first);
     out.bits(present).bits(twins).flag(complete);
-    out.list(scaleFactors, ScaleFactor::write).list(updates, Update::write);
-    out.unsigned(plan).bits(kept).list(sums, Sum::write);
+    out.list(scaleFactors, ScaleFactor::write);
+    Update.writeAll(updates, out);
+    out.unsigned(plan).bits(kept).list(groups, GroupReport::write);
   }
 
   public static Digest read(WireReader in) {
@@ -106,9 +119,9 @@ public record Digest(
         in.bits(),
         in.flag(),
         in.list(ScaleFactor::read),
-        in.list(Update::read),
+        Update.readAll(in),
         in.unsigned(),
         in.bits(),
-        in.list(Sum::read));
+        in.list(GroupReport::read));
   }
 }

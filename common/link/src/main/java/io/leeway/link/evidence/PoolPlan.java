@@ -1,14 +1,21 @@
 package io.leeway.link.evidence;
 
 import io.leeway.link.Frame;
+import io.leeway.model.reduction.Reduction;
 import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
+import java.util.OptionalLong;
 
-/** The pools that a relay is to keep from now on. A session starts with none, as plan 0. */
-public record PoolPlan(long id, List<Pool> pools) implements Frame {
-  public static final PoolPlan NONE = new PoolPlan(0, List.of());
+/**
+ * How closely a relay is to follow each group from now on. A session starts with none, as plan 0.
+ *
+ * @param filtered the values whose agents' own filters are needed, as by a quantile
+ */
+public record PoolPlan(long id, List<Pool> pools, List<Band> bands, List<SourceSet> filtered)
+    implements Frame {
+  public static final PoolPlan NONE = new PoolPlan(0, List.of(), List.of(), List.of());
 
   /**
    * A group whose sum the relay keeps near the sum of its centres, so that opposite moves cancel.
@@ -33,12 +40,40 @@ public record PoolPlan(long id, List<Pool> pools) implements Frame {
     }
   }
 
+  /**
+   * A group whose max or min is wanted. It only guides the relay's choice of a filter.
+   *
+   * @param level in ticks, the least extreme that the whole query's result has lately been. A group
+   *     that falls short of it cannot affect the result. Empty if the group is the whole query
+   * @param halfWidth half of what the query allows, in ticks
+   */
+  public record Band(GroupExtreme of, OptionalLong level, HalfWidth halfWidth) {
+    void write(WireWriter out) {
+      of.group().write(out);
+      halfWidth.write(out.flag(of.extreme().direction() > 0).flag(level.isPresent()));
+      level.ifPresent(out::signed);
+    }
+
+    static Band read(WireReader in) {
+      GroupExtreme of =
+          new GroupExtreme(SourceSet.read(in), in.flag() ? Reduction.MAX : Reduction.MIN);
+      boolean hasLevel = in.flag();
+      HalfWidth halfWidth = HalfWidth.read(in);
+      return new Band(
+          of, hasLevel ? OptionalLong.of(in.signed()) : OptionalLong.empty(), halfWidth);
+    }
+  }
+
   @Override
   public void write(WireWriter out) {
-    out.unsigned(id).list(pools, Pool::write);
+    out.unsigned(id)
+        .list(pools, Pool::write)
+        .list(bands, Band::write)
+        .list(filtered, SourceSet::write);
   }
 
   public static PoolPlan read(WireReader in) {
-    return new PoolPlan(in.unsigned(), in.list(Pool::read));
+    return new PoolPlan(
+        in.unsigned(), in.list(Pool::read), in.list(Band::read), in.list(SourceSet::read));
   }
 }

@@ -3,6 +3,7 @@ package io.leeway.link.evidence;
 import io.leeway.model.metric.Interval;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One metric of one source as a relay passes it on, in ticks.
@@ -16,22 +17,74 @@ import io.leeway.protocol.wire.WireWriter;
 public record Sample(
     Interval reading, Interval filter, long centre, float noise, Interval extremes) {
 
-  /** Everything is written relative to the reading, so most numbers are short. */
-  void write(WireWriter out) {
-    reading.write(out);
-    writeAround(filter, out);
-    out.signed(centre - reading.lo()).float32(noise);
-    writeAround(extremes, out);
+  private static final int KNOWN = 1;
+  private static final int WIDE_READING = 2;
+  private static final int NEW_FILTER = 4;
+  private static final int SPIKED = 8;
+
+  /** The noise is only a guide, so it keeps just the upper half of a float's bits. */
+  private static final int NOISE_SHIFT = 16;
+
+  public Sample {
+    noise = Float.intBitsToFloat(Float.floatToIntBits(noise) >>> NOISE_SHIFT << NOISE_SHIFT);
   }
 
-  static Sample read(WireReader in) {
-    Interval reading = Interval.read(in);
+  /**
+   * Writes a sample, or that the value is unknown. A session's first digest has one for every
+   * source, so it is kept short: about 10 bytes.
+   *
+   * <pre>
+   * flags | lo | width if any | filter if it is not the previous one | centre | noise | extremes if any
+   * </pre>
+   *
+   * @param previous of the same metric, in the update before this one
+   */
+  static void write(@Nullable Sample sample, @Nullable Sample previous, WireWriter out) {
+    if (sample == null) {
+      out.octet(0);
+    } else {
+      sample.write(previous, out);
+    }
+  }
+
+  static @Nullable Sample read(@Nullable Sample previous, WireReader in) {
+    int flags = in.octet();
+    if (!has(flags, KNOWN)) {
+      return null;
+    }
+    long lo = in.signed();
+    Interval reading = new Interval(lo, has(flags, WIDE_READING) ? lo + in.unsigned() : lo);
+    Interval filter =
+        has(flags, NEW_FILTER) || previous == null ? readAround(reading, in) : previous.filter;
+    WireReader.require(filter.contains(reading), "a reading is outside its filter");
+    long centre = lo + in.signed();
+    float noise = Float.intBitsToFloat((in.octet() << Byte.SIZE | in.octet()) << NOISE_SHIFT);
     return new Sample(
-        reading,
-        readAround(reading, in),
-        reading.lo() + in.signed(),
-        in.float32(),
-        readAround(reading, in));
+        reading, filter, centre, noise, has(flags, SPIKED) ? readAround(reading, in) : reading);
+  }
+
+  private void write(@Nullable Sample previous, WireWriter out) {
+    int flags =
+        KNOWN
+            | (reading.width() > 0 ? WIDE_READING : 0)
+            | (previous != null && previous.filter.equals(filter) ? 0 : NEW_FILTER)
+            | (extremes.equals(reading) ? 0 : SPIKED);
+    out.octet(flags).signed(reading.lo());
+    if (has(flags, WIDE_READING)) {
+      out.unsigned(reading.width());
+    }
+    if (has(flags, NEW_FILTER)) {
+      writeAround(filter, out);
+    }
+    int noiseBits = Float.floatToIntBits(noise) >>> NOISE_SHIFT;
+    out.signed(centre - reading.lo()).octet(noiseBits >>> Byte.SIZE).octet(noiseBits & 0xFF);
+    if (has(flags, SPIKED)) {
+      writeAround(extremes, out);
+    }
+  }
+
+  private static boolean has(int flags, int flag) {
+    return (flags & flag) != 0;
   }
 
   private void writeAround(Interval outer, WireWriter out) {

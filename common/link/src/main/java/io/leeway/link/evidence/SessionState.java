@@ -1,10 +1,14 @@
 package io.leeway.link.evidence;
 
+import io.leeway.link.Probe;
 import io.leeway.link.evidence.Digest.ScaleFactor;
 import io.leeway.link.evidence.Digest.Update;
+import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Ticks;
-import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,17 +16,20 @@ import org.jspecify.annotations.Nullable;
  * the same digests in the same order, so the two are always equal.
  */
 public final class SessionState {
+  private static final int GROUP_VALUES_PER_VALUE = 4;
+
   private final int metrics;
 
   /** By source and metric. A source's row is null until its first update. */
   private final @Nullable Sample[][] samples;
 
-  private final long[][] centres;
+  private final Centres centres;
+  private final Map<GroupExtreme, Interval> filters = new HashMap<>();
 
   public SessionState(int sources, int metrics) {
     this.metrics = metrics;
     this.samples = new Sample[sources][];
-    this.centres = new long[metrics][sources];
+    this.centres = new Centres(sources, metrics);
   }
 
   public int sources() {
@@ -44,20 +51,40 @@ public final class SessionState {
 
   /** What stands in for a value in pools. */
   public long centre(int source, int metric) {
-    return centres[metric][source];
+    return centres.of(source, metric);
   }
 
-  public void apply(List<ScaleFactor> scaleFactors, List<Update> updates) {
-    for (ScaleFactor factor : scaleFactors) {
-      long[] ofMetric = centres[factor.metric()];
-      Arrays.setAll(ofMetric, source -> factor.scale(ofMetric[source]));
-    }
+  /** The last one passed on, or all ticks if there is none. By itself it proves nothing. */
+  public Interval filter(GroupExtreme group) {
+    return filters.getOrDefault(group, Ticks.ALL);
+  }
+
+  public Centres copyOfCentres() {
+    return centres.copy();
+  }
+
+  public void apply(
+      BitSet present, List<ScaleFactor> factors, List<Update> updates, List<GroupReport> groups) {
+    factors.forEach(centres::scale);
+    BitSet movable = (BitSet) present.clone();
     for (Update update : updates) {
       samples[update.position()] = update.samples().toArray(new Sample[0]);
-      for (int metric = 0; metric < metrics; metric++) {
-        Sample sample = update.samples().get(metric);
-        centres[metric][update.position()] = sample == null ? 0 : Ticks.clamp(sample.centre());
-      }
+      centres.set(update);
+      movable.clear(update.position());
     }
+    if (filters.size() > maxGroupValues()) {
+      filters.clear();
+    }
+    for (GroupReport report : groups) {
+      report
+          .subtotals()
+          .forEach(part -> centres.shift(report.groupOf(part), part.shift(), movable::get));
+      report.extrema().forEach(part -> filters.put(report.groupOf(part), part.filter()));
+    }
+  }
+
+  /** Limits the memory that a relay's reports of groups can take. Forgetting one is always safe. */
+  int maxGroupValues() {
+    return GROUP_VALUES_PER_VALUE * metrics * (sources() + Probe.SPARE_GROUPS);
   }
 }

@@ -54,18 +54,18 @@ public record Extreme(int direction) implements SelectiveReduction {
   }
 
   /** The furthest that a member certainly went. */
-  private long reached(Interval value, Interval extremes) {
+  public long reached(Interval value, Interval extremes) {
     if (direction > 0) {
       return extremes.hi() > value.hi() ? extremes.hi() : value.lo();
     }
     return extremes.lo() < value.lo() ? extremes.lo() : value.hi();
   }
 
-  private Interval further(Interval a, Interval b) {
+  public Interval further(Interval a, Interval b) {
     return new Interval(further(a.lo(), b.lo()), further(a.hi(), b.hi()));
   }
 
-  private long further(long a, long b) {
+  public long further(long a, long b) {
     return direction > 0 ? Math.max(a, b) : Math.min(a, b);
   }
 }

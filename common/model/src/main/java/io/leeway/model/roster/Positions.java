@@ -4,6 +4,7 @@ import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Some sources of one zone, by their positions in its roster, in rising order. */
@@ -35,6 +36,10 @@ public final class Positions {
 
   public int get(int index) {
     return positions[index];
+  }
+
+  public IntStream stream() {
+    return Arrays.stream(positions);
   }
 
   public boolean contains(int position) {

@@ -3,6 +3,7 @@ package io.leeway.coordinator.allocation;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermStatistics;
+import io.leeway.link.evidence.SourceSet;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.reduction.BandedReduction;
@@ -43,6 +44,7 @@ final class ExclusionFilters {
     }
     for (Slice slice : own) {
       ZonePlanBuilder zone = zones.of(slice);
+      zone.useFilters(new SourceSet(index, slice.positions()));
       for (int i = 0; i < slice.positions().size(); i++) {
         FilterConstraints limits = zone.limits(slice.positions().get(i), index);
         if (limits != null) {

@@ -1,10 +1,13 @@
 package io.leeway.coordinator.allocation;
 
 import io.leeway.coordinator.terms.LiveTerm;
+import io.leeway.link.evidence.GroupExtreme;
+import io.leeway.link.evidence.PoolPlan.Band;
+import io.leeway.link.evidence.SourceSet;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.reduction.AllowedWidth;
-import io.leeway.model.reduction.Reduction;
+import io.leeway.model.reduction.Extreme;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.datagram.HalfWidth;
@@ -12,17 +15,14 @@ import java.util.List;
 import java.util.OptionalLong;
 
 /**
- * The filters for a max, and with signs turned for a min. The answer is sharp enough while nobody's
- * filter reaches above a band as wide as the bound, and one witness's does not reach below it.
+ * What a max needs, and with signs turned a min: a band for each zone's relay, which keeps the
+ * answer sharp, and a ceiling for each agent, above which it raises an alarm.
  *
- * <p>The band is set by the lowest that the max has lately been, not by where it is. A leader that
- * spikes is above its ceiling, where its filter fits closely by itself; when it falls back, the
- * ceilings and the witness are still in place, and nothing need be asked or ordered.
+ * <p>Both are set by the lowest that the max has lately been, not by where it is. So when a leader
+ * spikes and falls back, they are still in place, and nothing need be asked or ordered.
  */
 final class ExtremeFilters {
-  /**
-   * Of the allowed width: a close filter's reach, the band's height, and the ceilings' tolerance.
-   */
+  /** Of the allowed width: a close filter's reach, the ceilings' height, and their tolerance. */
   private static final double CLOSE = 0.45;
 
   private static final double HEIGHT = 0.85;
@@ -31,75 +31,52 @@ final class ExtremeFilters {
   /** A spike of twice the bound above the answer must clear a close filter and this margin too. */
   private static final double ALARM = 0.4;
 
-  private final int direction;
-  private final int metric;
-  private final double bottom;
-  private final double width;
-  private final HalfWidth close;
-  private final HalfWidth alarm;
+  private ExtremeFilters() {}
 
-  private ExtremeFilters(
-      int direction, int metric, double bottom, AllowedWidth allowance, double tick) {
-    this.direction = direction;
-    this.metric = metric;
-    this.bottom = bottom;
-    this.width = allowance.ticks();
-    this.close = HalfWidth.of(CLOSE * width * tick, bottom * tick, allowance.relative());
-    this.alarm = HalfWidth.of(ALARM * width * tick, bottom * tick, allowance.relative());
-  }
-
-  static void allocate(LiveTerm term, ZonePlanBuilders zones) {
+  static void allocate(LiveTerm term, Extreme extreme, ZonePlanBuilders zones) {
     List<Slice> own = zones.slicesOf(term);
-    if (own.isEmpty()) {
-      return;
-    }
-    Roster roster = zones.roster();
-    int direction = term.reduction() == Reduction.MAX ? 1 : -1;
-    int index = term.metricIn(roster);
-    Metric metric = roster.metrics().get(index);
-
+    int direction = extreme.direction();
     OptionalLong bottom =
         term.statistics()
             .recent()
-            .mapToLong(value -> direction > 0 ? value.lo() : -value.hi())
+            .mapToLong(value -> direction > 0 ? value.middle() : -value.middle())
             .min();
-    if (bottom.isEmpty()) {
+    if (own.isEmpty() || bottom.isEmpty()) {
       return;
     }
+    Roster roster = zones.roster();
+    int index = term.metricIn(roster);
+    Metric metric = roster.metrics().get(index);
     long level = direction * bottom.getAsLong();
     AllowedWidth allowance = term.allowance(new Interval(level, level), metric, 1);
-    ExtremeFilters band =
-        new ExtremeFilters(direction, index, bottom.getAsLong(), allowance, metric.tick());
-    Interval any = metric.anyValue();
-    // At the end of the metric's range the relay's cut of each filter shows the max is no lower.
-    boolean needsWitness = bottom.getAsLong() != (direction > 0 ? any.lo() : -any.hi());
-    band.apply(own, zones, needsWitness);
-  }
+    double width = allowance.ticks();
+    boolean alone = term.resolveMembers(roster).slices().size() == 1;
+    // A relative bound is a share of the interval's nearer end, not of its middle.
+    double usable = allowance.relative() ? width / (1 + width / 2 / Math.abs(level)) : width;
+    HalfWidth halfWidth = HalfWidth.of(usable / 2, (double) level, allowance.relative());
 
-  private void apply(List<Slice> slices, ZonePlanBuilders zones, boolean needsWitness) {
-    double top = bottom + HEIGHT * width;
-    FilterConstraints witness = null;
-    double witnessAt = bottom;
-    for (Slice slice : slices) {
+    double tick = metric.tick();
+    HalfWidth close = HalfWidth.of(CLOSE * width * tick, level * tick, allowance.relative());
+    HalfWidth alarm = HalfWidth.of(ALARM * width * tick, level * tick, allowance.relative());
+    long least =
+        term.statistics()
+            .recent()
+            .mapToLong(value -> direction > 0 ? value.lo() : -value.hi())
+            .min()
+            .orElseThrow();
+    for (Slice slice : own) {
       ZonePlanBuilder zone = zones.of(slice);
+      GroupExtreme group = new GroupExtreme(new SourceSet(index, slice.positions()), extreme);
+      zone.follow(
+          new Band(group, alone ? OptionalLong.empty() : OptionalLong.of(level), halfWidth));
       for (int i = 0; i < slice.positions().size(); i++) {
-        int source = slice.positions().get(i);
-        FilterConstraints limits = zone.limits(source, metric);
-        if (limits == null) {
-          continue;
-        }
-        limits.side(direction).stopAt(top, TOLERANCE * width);
-        limits.side(direction).alarmWithin(alarm);
-        limits.closeReachAtMost(close);
-        double position = limits.side(direction).position();
-        if (witnessAt <= position && position <= top) {
-          witness = limits;
-          witnessAt = position;
+        FilterConstraints limits = zone.limits(slice.positions().get(i), index);
+        if (limits != null) {
+          limits.side(direction).stopAt(least + HEIGHT * width, TOLERANCE * width);
+          limits.side(direction).alarmWithin(alarm);
+          limits.closeReachAtMost(close);
         }
       }
-    }
-    if (witness != null && needsWitness) {
-      witness.side(-direction).stopAt(-bottom, TOLERANCE * width);
     }
   }
 }

@@ -8,6 +8,7 @@ import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.coordinator.zone.OwnedZone;
 import io.leeway.model.reduction.BandedReduction;
+import io.leeway.model.reduction.Extreme;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
@@ -109,6 +110,7 @@ public final class Planner {
         || plansSinceChange % POOL_PLAN_BEATS == 0) {
       sums.allocate(requireNonNull(byBeingSum.get(true)), zones, tasks);
     }
+    tasks.forEach(zones.all(), ZONES_PER_TASK, ZonePlanBuilder::sendPlan);
     orderBudgets
         .keySet()
         .retainAll(
@@ -130,8 +132,8 @@ public final class Planner {
     }
     if (term.reduction() instanceof BandedReduction banded) {
       ExclusionFilters.allocate(term, banded, zones);
-    } else {
-      ExtremeFilters.allocate(term, zones);
+    } else if (term.reduction() instanceof Extreme extreme) {
+      ExtremeFilters.allocate(term, extreme, zones);
     }
   }
 

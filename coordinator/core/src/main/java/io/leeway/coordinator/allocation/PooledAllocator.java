@@ -27,7 +27,7 @@ final class PooledAllocator implements Allocator {
 
   @Override
   public void grant(ZonePlanBuilder zone) {
-    zone.sendPools();
+    zone.poolUnits();
   }
 
   @Override

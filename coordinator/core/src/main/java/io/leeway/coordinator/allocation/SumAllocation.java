@@ -68,8 +68,8 @@ final class SumAllocation {
       width /= 1 + width / 2 / Math.abs(total);
     }
     double share = claimShare(term.statistics(), units, memberShare);
-    WidthBudget budget =
-        new WidthBudget(term, units, Math.max(1, width / 2 * share * term.statistics().trust()));
+    double booked = term.statistics().bookWidth(scope.slices().size());
+    WidthBudget budget = new WidthBudget(term, units, Math.max(1, width / 2 * share * booked));
     for (AllocationUnit unit : units) {
       unit.budgets.add(budget);
       unit.relative &= allowance.relative();

@@ -6,19 +6,26 @@ import io.leeway.coordinator.allocation.FilterConstraints.Need;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.zone.OwnedZone;
 import io.leeway.link.FilterRules.ForSource;
+import io.leeway.link.evidence.GroupExtreme;
+import io.leeway.link.evidence.PoolPlan;
+import io.leeway.link.evidence.PoolPlan.Band;
 import io.leeway.link.evidence.PoolPlan.Pool;
 import io.leeway.link.evidence.Sample;
 import io.leeway.link.evidence.SourceSet;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.metric.Ticks;
+import io.leeway.model.roster.Positions;
 import io.leeway.protocol.datagram.FilterRule;
 import io.leeway.protocol.time.TokenBucket;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** One zone's part of a plan, while it is being drawn up. */
@@ -33,6 +40,9 @@ public final class ZonePlanBuilder {
   private final @Nullable FilterConstraints[][] limits;
 
   private final Map<SourceSet, AllocationUnit> units = new LinkedHashMap<>();
+  private final Map<GroupExtreme, Band> bands = new LinkedHashMap<>();
+  private final Map<Integer, BitSet> filtered = new TreeMap<>();
+  private List<Pool> pools;
 
   /** By source. Both are copied at the start, since digests go on arriving while a plan is made. */
   private final @Nullable Sample[][] samples;
@@ -42,6 +52,7 @@ public final class ZonePlanBuilder {
   ZonePlanBuilder(OwnedZone ownedZone, RelaySession relaySession) {
     this.ownedZone = ownedZone;
     this.relaySession = relaySession;
+    this.pools = relaySession.latestPlan().pools();
     this.limits = new FilterConstraints[relaySession.metrics().size()][relaySession.zone().size()];
     this.samples = new Sample[relaySession.zone().size()][limits.length];
     for (int source = 0; source < samples.length; source++) {
@@ -87,13 +98,44 @@ public final class ZonePlanBuilder {
     return units.computeIfAbsent(group, this::measure);
   }
 
-  /** Each unit is a pool. Like orders, they are dropped if the session has ended meanwhile. */
-  void sendPools() {
-    if (ownedZone.relaySession() == relaySession) {
-      ownedZone.send(
-          relaySession.record(
-              units().stream().map(unit -> new Pool(unit.group, unit.reach(1))).toList()));
+  /** Makes each unit a pool. Otherwise the last plan's pools stay. */
+  void poolUnits() {
+    pools = units().stream().map(unit -> new Pool(unit.group, unit.reach(1))).toList();
+  }
+
+  /** Queries that have the same members here share the strictest of their bands. */
+  void follow(Band band) {
+    bands.merge(band.of(), band, ZonePlanBuilder::stricter);
+  }
+
+  /** Has the relay pass on these values' own filters. */
+  public void useFilters(SourceSet group) {
+    group.sources().addTo(filtered.computeIfAbsent(group.metric(), metric -> new BitSet()));
+  }
+
+  /** Like orders, it is dropped if the session has ended meanwhile. */
+  void sendPlan() {
+    List<SourceSet> values = new ArrayList<>();
+    filtered.forEach((metric, sources) -> values.add(new SourceSet(metric, Positions.of(sources))));
+    PoolPlan last = relaySession.latestPlan();
+    PoolPlan wanted = new PoolPlan(last.id(), pools, List.copyOf(bands.values()), values);
+    if (ownedZone.relaySession() == relaySession && !wanted.equals(last)) {
+      ownedZone.send(relaySession.record(wanted.pools(), wanted.bands(), wanted.filtered()));
     }
+  }
+
+  private static Band stricter(Band one, Band other) {
+    OptionalLong level = OptionalLong.empty();
+    if (one.level().isPresent() && other.level().isPresent()) {
+      long a = one.level().getAsLong();
+      long b = other.level().getAsLong();
+      level = OptionalLong.of(one.of().extreme().direction() > 0 ? Math.min(a, b) : Math.max(a, b));
+    }
+    double at = one.level().orElse(other.level().orElse(1));
+    return new Band(
+        one.of(),
+        level,
+        one.halfWidth().at(at) <= other.halfWidth().at(at) ? one.halfWidth() : other.halfWidth());
   }
 
   /** Sends the orders that the budget allows, the urgent ones first. */

@@ -77,7 +77,7 @@ final class EarlyProbes {
       LiveTerm term, Interval value, double allowed, ProbePlanner planner, Pacing pacing) {
     if (value.width() > allowed) {
       if (queries.isBeat()) {
-        term.statistics().onWidth(queries.instantUs(), false);
+        term.statistics().onWidth(queries.instantUs(), false, value.width() / allowed);
       }
       planner.narrow(term, value, allowed, pacing);
     }

@@ -316,11 +316,10 @@ public final class QueryEvaluator {
       term.statistics().expectNear(value, allowedTicks(term, termResult));
     }
     if (queries.isBeat()) {
+      double planned = allowedTicks(term, termResult) * term.shareBesideMissing();
       boolean asPlanned =
-          termResult.missing() == 0
-              ? !builder.isTooWide(term)
-              : value.width() <= allowedTicks(term, termResult) * term.shareBesideMissing();
-      term.statistics().onWidth(instantUs, asPlanned);
+          termResult.missing() == 0 ? !builder.isTooWide(term) : value.width() <= planned;
+      term.statistics().onWidth(instantUs, asPlanned, value.width() / planned);
     }
     ProbeTarget target = builder.targetOf(term);
     if (target != null) {

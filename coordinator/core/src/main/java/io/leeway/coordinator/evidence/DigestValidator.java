@@ -3,6 +3,7 @@ package io.leeway.coordinator.evidence;
 import static io.leeway.protocol.wire.WireReader.require;
 
 import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.GroupReport;
 import io.leeway.link.evidence.Sample;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Ticks;
@@ -29,11 +30,23 @@ final class DigestValidator {
       require(update.samples().size() == metrics, "an update of other metrics");
       update.samples().forEach(DigestValidator::check);
     }
-    for (Digest.Sum sum : digest.sums()) {
-      require(sum.group().fits(sources, metrics), "a sum of unknown sources");
+    digest.groups().forEach(report -> check(report, sources, metrics));
+  }
+
+  private static void check(GroupReport report, int sources, int metrics) {
+    require(report.sources().allBelow(sources), "a group of unknown sources");
+    require(
+        report.subtotals().size() + report.extrema().size() <= 3 * metrics,
+        "more values than a group has");
+    for (GroupReport.Subtotal subtotal : report.subtotals()) {
+      require(subtotal.metric() < metrics, "a sum of an unknown metric");
       require(
-          Ticks.ALL.times(sum.group().sources().size()).contains(sum.value()),
-          "a sum is too large");
+          Ticks.ALL.times(report.sources().size()).contains(subtotal.sum()), "a sum is too large");
+    }
+    for (GroupReport.Extremum extremum : report.extrema()) {
+      require(extremum.metric() < metrics, "an extreme of an unknown metric");
+      require(extremum.peak() == Ticks.clamp(extremum.peak()), "a peak is too large");
+      checkAround(extremum.value(), extremum.filter());
     }
   }
 

@@ -3,14 +3,13 @@ package io.leeway.coordinator.evidence;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.Absence;
+import io.leeway.link.evidence.GroupExtreme;
 import io.leeway.link.evidence.SourceSet;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Sides;
 import io.leeway.model.reduction.Extreme;
 import io.leeway.model.reduction.PartialAggregate.Peaked;
 import io.leeway.model.reduction.Readings;
-import io.leeway.model.roster.Positions;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -56,16 +55,6 @@ public final class GroupEvidence implements Readings {
     return absences;
   }
 
-  /** The members that have values. */
-  public SourceSet reporting() {
-    if (absences.isEmpty()) {
-      return group;
-    }
-    BitSet sources = new BitSet();
-    Arrays.stream(known, 0, size).forEach(sources::set);
-    return new SourceSet(group.metric(), Positions.of(sources));
-  }
-
   @Override
   public int size() {
     return size;
@@ -103,7 +92,7 @@ public final class GroupEvidence implements Readings {
   public Peaked furthest(Extreme extreme) {
     int side = extreme.direction() > 0 ? 1 : 0;
     if (furthest[side] == null) {
-      furthest[side] = extreme.of(this);
+      furthest[side] = zone.sharpen(new GroupExtreme(group, extreme), extreme.of(this));
     }
     return requireNonNull(furthest[side]);
   }

@@ -5,6 +5,7 @@ import io.leeway.link.evidence.Digest.Update;
 import io.leeway.link.evidence.PoolPlan;
 import io.leeway.link.evidence.Sample;
 import io.leeway.link.evidence.SessionState;
+import io.leeway.link.evidence.SourceSet;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Positions;
@@ -101,8 +102,9 @@ public final class RelaySession {
   /**
    * Numbers a plan that is about to be sent, and keeps it to make sense of digests that name it.
    */
-  public PoolPlan record(List<PoolPlan.Pool> pools) {
-    PoolPlan plan = new PoolPlan(plans.lastKey() + 1, pools);
+  public PoolPlan record(
+      List<PoolPlan.Pool> pools, List<PoolPlan.Band> bands, List<SourceSet> filtered) {
+    PoolPlan plan = new PoolPlan(plans.lastKey() + 1, pools, bands, filtered);
     plans.put(plan.id(), plan);
     if (plans.size() > PLANS_KEPT) {
       plans.pollFirstEntry();
@@ -124,7 +126,7 @@ public final class RelaySession {
     plans.headMap(Math.min(digest.plan(), plans.lastKey())).clear();
 
     digest.updates().forEach(this::countEscapes);
-    state.apply(digest.scaleFactors(), digest.updates());
+    state.apply(digest.present(), digest.scaleFactors(), digest.updates(), digest.groups());
     WireReader.require(
         digest.present().stream().allMatch(state::hasUpdateOf),
         "a source is vouched for that was never passed on");

@@ -4,24 +4,26 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.Absence;
 import io.leeway.coordinator.answer.Reason;
-import io.leeway.link.Probe;
 import io.leeway.link.evidence.Claims;
 import io.leeway.link.evidence.Digest;
-import io.leeway.link.evidence.Digest.Sum;
 import io.leeway.link.evidence.Digest.Update;
+import io.leeway.link.evidence.GroupExtreme;
+import io.leeway.link.evidence.GroupReport.Extremum;
+import io.leeway.link.evidence.PoolPlan;
+import io.leeway.link.evidence.PoolPlan.Band;
 import io.leeway.link.evidence.PoolPlan.Pool;
 import io.leeway.link.evidence.Sample;
 import io.leeway.link.evidence.SourceSet;
 import io.leeway.model.metric.Interval;
+import io.leeway.model.reduction.Extreme;
+import io.leeway.model.reduction.PartialAggregate.Peaked;
 import io.leeway.model.roster.Positions;
-import io.leeway.protocol.wire.WireReader;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** All that one session's digests have said of one instant. */
@@ -32,11 +34,11 @@ public final class ZoneEvidence {
   /** The updates for this instant, by source. */
   private final @Nullable Update[] updates;
 
-  /** The sums that the latest digest's pools give. */
-  private final Map<SourceSet, Interval> pooled = new HashMap<>();
+  /** For each of the latest digest's kept pools, the sharpest that is known of its sum. */
+  private final Map<SourceSet, Interval> sums = new HashMap<>();
 
-  /** Limited to twice what probes ask for, since a change of roster starts them afresh. */
-  private final Map<SourceSet, Interval> probed = new HashMap<>();
+  /** Likewise, for its kept bands. */
+  private final Map<GroupExtreme, Interval> extremes = new HashMap<>();
 
   private final Map<SourceSet, GroupEvidence> groups = new HashMap<>();
   private Digest latest;
@@ -65,20 +67,23 @@ public final class ZoneEvidence {
   void add(Digest digest) {
     relaySession.stateAfter(digest);
     latest = digest;
-    claims.add(digest.present(), digest.updates());
+    claims.add(digest.present(), digest.updates(), digest.groups());
     digest.updates().forEach(update -> updates[update.position()] = update);
     groups.clear();
-    pooled.clear();
-    List<Pool> pools = relaySession.plan(digest.plan()).pools();
-    for (int index = 0; index < pools.size(); index++) {
-      if (digest.kept().get(index)) {
-        Pool pool = pools.get(index);
-        pooled.put(pool.group(), checked(pool.group(), claims.sumIfKept(pool)));
+    sums.clear();
+    extremes.clear();
+    PoolPlan plan = relaySession.plan(digest.plan());
+    int index = 0;
+    for (Pool pool : plan.pools()) {
+      if (digest.kept().get(index++)) {
+        sums.put(pool.group(), Claims.intersect(claims.sum(pool.group()), claims.sumIfKept(pool)));
       }
     }
-    for (Sum sum : digest.sums()) {
-      if (probed.size() < 2 * (updates.length + Probe.SPARE_GROUPS)) {
-        probed.put(sum.group(), checked(sum.group(), sum.value()));
+    for (Band band : plan.bands()) {
+      if (digest.kept().get(index++)) {
+        extremes.put(
+            band.of(),
+            Claims.intersect(claims.extreme(band.of()), claims.extremeIfKept(band.of())));
       }
     }
   }
@@ -108,10 +113,11 @@ public final class ZoneEvidence {
   }
 
   public boolean isSharp(SourceSet group) {
-    return probed.containsKey(group)
-        || IntStream.range(0, group.sources().size())
-            .map(group.sources()::get)
-            .allMatch(this::isSharp);
+    return claims.subtotal(group) != null || group.sources().stream().allMatch(this::isSharp);
+  }
+
+  public boolean isSharp(GroupExtreme of) {
+    return claims.extremum(of) != null || of.group().sources().stream().allMatch(this::isSharp);
   }
 
   /** Valid until the next digest. Terms that have the same members here share it. */
@@ -121,8 +127,18 @@ public final class ZoneEvidence {
 
   /** The sharpest that is known of the sum of a group's members that have values. */
   Interval sum(SourceSet group) {
-    Interval sum = sharpen(sumOfValues(group), pooled.get(group));
-    return probed.isEmpty() ? sum : sharpen(sum, probed.get(of(group).reporting()));
+    Interval pooled = sums.get(group);
+    return pooled != null ? pooled : claims.sum(group);
+  }
+
+  /** Sharpens the max or min that a group's members give by what was claimed of the group. */
+  Peaked sharpen(GroupExtreme of, Peaked ofMembers) {
+    Extreme extreme = of.extreme();
+    Extremum reported = claims.extremum(of);
+    Interval value =
+        extremes.containsKey(of) ? extremes.get(of) : requireNonNull(claims.extreme(of));
+    long peak = extreme.further(ofMembers.peak(), extreme.reached(value, value));
+    return new Peaked(value, reported == null ? peak : extreme.further(peak, reported.peak()));
   }
 
   /** A known value, stretched to take in any spikes since the last beat. */
@@ -153,26 +169,5 @@ public final class ZoneEvidence {
       return Reason.VALUE_UNKNOWN;
     }
     return latest.twins().get(source) ? Reason.DUPLICATE_SOURCE : Reason.SOURCE_SILENT;
-  }
-
-  /** Two true claims about one sum overlap, so a relay whose claims do not has a fault. */
-  private Interval checked(SourceSet group, Interval claim) {
-    WireReader.require(claim.overlaps(sum(group)), "two claims about one sum do not overlap");
-    return claim;
-  }
-
-  private Interval sumOfValues(SourceSet group) {
-    long lo = 0;
-    long hi = 0;
-    for (int i = 0; i < group.sources().size(); i++) {
-      Interval value = value(group.sources().get(i), group.metric());
-      lo += value == null ? 0 : value.lo();
-      hi += value == null ? 0 : value.hi();
-    }
-    return new Interval(lo, hi);
-  }
-
-  private static Interval sharpen(Interval known, @Nullable Interval other) {
-    return other != null && other.overlaps(known) ? known.intersection(other) : known;
   }
 }

@@ -66,10 +66,8 @@ final class CostModel {
   }
 
   /**
-   * Units share the width by the cube roots of their variances. In a pool, a member is passed on
-   * when it and the quieter ones together have used up the slack. That alone overstates a large
-   * pool, where a few members with much drift built up can mend it for the rest; dividing by the
-   * root of its size is a rule of thumb that fits what was measured.
+   * Units share the width by the cube roots of their variances. A pool that leaves its slack costs
+   * one report, which is put down to its members by their variances.
    */
   private void priceSum(
       List<MeasuredMember> members, double width, Map<MeasuredMember, Double> rates) {
@@ -84,11 +82,11 @@ final class CostModel {
     double demand = units.values().stream().mapToDouble(CostModel::demandOf).sum();
     for (List<MeasuredMember> unit : units.values()) {
       double slack = width / 2 * demandOf(unit) / demand;
-      double variance = 0;
+      double variance = unit.stream().mapToDouble(member -> member.noise() * member.noise()).sum();
+      double rate = escapes(slack, Math.sqrt(variance));
       for (MeasuredMember member : unit) {
-        variance += member.noise() * member.noise();
-        double rate = escapes(slack, Math.sqrt(variance)) / Math.sqrt(unit.size());
-        rates.merge(member, rate, Math::max);
+        double share = variance == 0 ? 0 : member.noise() * member.noise() / variance;
+        rates.merge(member, rate * share, Math::max);
       }
     }
   }

@@ -1,14 +1,17 @@
 package io.leeway.coordinator.probe;
 
 import io.leeway.coordinator.aggregation.LocalAggregator;
+import io.leeway.coordinator.evidence.GroupEvidence;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.evidence.ZoneEvidence;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.link.Frame;
 import io.leeway.link.Probe;
+import io.leeway.link.evidence.GroupExtreme;
 import io.leeway.link.evidence.SourceSet;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
+import io.leeway.model.reduction.Extreme;
 import io.leeway.model.reduction.SelectiveReduction;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Positions;
@@ -96,7 +99,10 @@ public final class ProbePlanner {
     // Each pass aims lower, and the last asks for everything that could help.
     int pass = pacing.hasTimeForTwoPasses() ? last.passes() + 1 : AnswerTimes.PROBE_PASSES;
     double aim = allowed * AIM * (AnswerTimes.PROBE_PASSES - pass) / (AnswerTimes.PROBE_PASSES - 1);
-    if (term.reduction() instanceof SelectiveReduction selective) {
+    if (term.reduction() instanceof Extreme extreme) {
+      Metric metric = roster.metrics().get(term.metricIn(roster));
+      probeExtremes(term, extreme, extreme.worthProbing(merged, aim / AIM, metric));
+    } else if (term.reduction() instanceof SelectiveReduction selective) {
       Metric metric = roster.metrics().get(term.metricIn(roster));
       probeEach(term, selective.worthProbing(merged, aim / AIM, metric));
       own.refocus(term, merged, nowUs);
@@ -118,13 +124,25 @@ public final class ProbePlanner {
     forEachGroup(
         term,
         (zone, group) -> {
-          if (selective) {
+          if (term.reduction() instanceof Extreme extreme) {
+            widths.accept(
+                widthOfExtremeAtAnEnd(zone, new GroupExtreme(group, extreme), merged) - 1);
+          } else if (selective) {
             widths.accept(widestReadingAtAnEnd(zone, group, merged) - 1);
           } else if (zone.isSharp(group)) {
             widths.accept(Math.max(0, zone.of(group).sum().width() - group.sources().size()));
           }
         });
     return (selective ? widths.getMax() : widths.getSum()) > allowed;
+  }
+
+  private static long widthOfExtremeAtAnEnd(ZoneEvidence zone, GroupExtreme of, Interval merged) {
+    GroupEvidence group = zone.of(of.group());
+    if (group.size() == 0 || !zone.isSharp(of)) {
+      return 0;
+    }
+    Interval value = group.furthest(of.extreme()).value();
+    return value.lo() == merged.lo() || value.hi() == merged.hi() ? value.width() : 0;
   }
 
   private static long widestReadingAtAnEnd(ZoneEvidence zone, SourceSet group, Interval merged) {
@@ -155,8 +173,7 @@ public final class ProbePlanner {
         term,
         (zone, group) -> {
           if (bySums) {
-            // A relay can add up only the members that reported.
-            addPiece(pieces, zone, zone.of(group).reporting());
+            addPiece(pieces, zone, group);
           } else {
             for (int i = 0; i < group.sources().size(); i++) {
               Positions one = Positions.only(group.sources().get(i));
@@ -167,7 +184,7 @@ public final class ProbePlanner {
     pieces.sort(Comparator.comparingLong(Piece::width).reversed());
     double shed = 0;
     for (int i = 0; i < pieces.size() && shed < toShed; i++) {
-      ask(pieces.get(i));
+      ask(pieces.get(i).zone(), pieces.get(i).group());
       shed += pieces.get(i).width();
     }
   }
@@ -178,15 +195,28 @@ public final class ProbePlanner {
     }
   }
 
-  private void ask(Piece piece) {
-    Zone zone = piece.zone().relaySession().zone();
-    Positions sources = piece.group().sources();
+  private void ask(ZoneEvidence evidence, SourceSet group) {
+    Zone zone = evidence.relaySession().zone();
+    Positions sources = group.sources();
     if (sources.size() > 1
         && sumsAsked.merge(zone.number(), 1, Integer::sum) <= zone.size() + Probe.SPARE_GROUPS) {
-      requestTo(piece.zone()).groups.add(piece.group());
+      requestTo(evidence).groups.add(group);
     } else {
-      sources.addTo(requestTo(piece.zone()).sources);
+      sources.addTo(requestTo(evidence).sources);
     }
+  }
+
+  private void probeExtremes(LiveTerm term, Extreme extreme, Predicate<Interval> blurring) {
+    forEachGroup(
+        term,
+        (zone, group) -> {
+          GroupEvidence evidence = zone.of(group);
+          if (evidence.size() > 0
+              && !zone.isSharp(new GroupExtreme(group, extreme))
+              && blurring.test(evidence.furthest(extreme).value())) {
+            ask(zone, group);
+          }
+        });
   }
 
   private void probeEach(LiveTerm term, Predicate<Interval> worthProbing) {

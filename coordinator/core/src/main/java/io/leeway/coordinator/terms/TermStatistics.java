@@ -13,7 +13,7 @@ public final class TermStatistics {
   private static final double LEAST_TRUST = 0.3;
   private static final double MOST_TRUST = 0.99;
   private static final double TRUST_LOST = 0.96;
-  private static final double TRUST_REGAINED = 1.01;
+  private static final double TRUST_REGAINED = 1.003;
 
   /** More ticks than any metric has, and too few to overflow. */
   private static final double FURTHEST_FOCUS = 0x1p42;
@@ -28,6 +28,8 @@ public final class TermStatistics {
   private @Nullable TermResult latest;
   private long measuredUs = Long.MIN_VALUE;
   private double trust = MOST_TRUST;
+  private final Overbooking overbooking = new Overbooking();
+  private double booked = MOST_TRUST;
   private Interval focus = Interval.ZERO;
   private double ownDemand;
   private double othersDemand = Double.NaN;
@@ -71,20 +73,27 @@ public final class TermStatistics {
   }
 
   /**
-   * The share of the allowed width that can be given out without needing probes. It learns what no
-   * model here covers: width lost to clock error, orders not yet obeyed, totals that fall.
+   * Decides what share of the allowed width to give out to a sum's groups in so many zones. It is
+   * more than 1 if some is {@link Overbooking overbooked}. It falls whenever probes are needed, and
+   * so learns what no model here covers: clock error, plans not yet followed, totals that fall.
    */
-  public double trust() {
-    return trust;
+  public double bookWidth(int zones) {
+    booked = trust * overbooking.factor(zones);
+    return booked;
   }
 
   /**
    * Whether a beat's evidence was sharp enough. Only the first call for a beat counts, since it
    * comes before any probe.
+   *
+   * @param shareOfAllowed its width as a share of what is allowed; NaN if nothing is allowed
    */
-  public void onWidth(long beatUs, boolean fitted) {
+  public void onWidth(long beatUs, boolean fitted, double shareOfAllowed) {
     if (beatUs > measuredUs) {
       measuredUs = beatUs;
+      if (!Double.isNaN(shareOfAllowed)) {
+        overbooking.observe(shareOfAllowed / booked);
+      }
       trust =
           Math.max(
               LEAST_TRUST, Math.min(MOST_TRUST, trust * (fitted ? TRUST_REGAINED : TRUST_LOST)));

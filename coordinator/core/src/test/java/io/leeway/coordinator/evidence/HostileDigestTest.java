@@ -3,11 +3,12 @@ package io.leeway.coordinator.evidence;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.GroupReport;
 import io.leeway.link.evidence.Sample;
-import io.leeway.link.evidence.SourceSet;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.metric.Ticks;
+import io.leeway.model.reduction.Reduction;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
@@ -24,7 +25,7 @@ class HostileDigestTest {
   private static final Metric LOAD = new Metric("load", "", 0, 100, 1);
   private static final Interval RANGE = Ticks.ALL;
   private static final Interval BEYOND = new Interval(RANGE.lo(), RANGE.hi() + 1);
-  private static final SourceSet WHOLE_ZONE = new SourceSet(0, Positions.only(0));
+  private static final Positions WHOLE_ZONE = Positions.only(0);
 
   private final RelaySession relaySession =
       new RelaySession(
@@ -37,20 +38,19 @@ class HostileDigestTest {
 
   @Test
   void theWholeRangeIsAccepted() {
-    relaySession.apply(digest(RANGE, RANGE, new Digest.Sum(WHOLE_ZONE, RANGE)));
+    relaySession.apply(digest(RANGE, RANGE, subtotal(0, RANGE)));
   }
 
   @Test
   void oneTickMoreIsMalformed() {
     assertMalformed(digest(BEYOND, RANGE));
     assertMalformed(digest(RANGE, BEYOND));
-    assertMalformed(digest(RANGE, RANGE, new Digest.Sum(WHOLE_ZONE, BEYOND)));
+    assertMalformed(digest(RANGE, RANGE, subtotal(0, BEYOND)));
   }
 
   @Test
   void aSumOfAnUnknownMetricIsMalformed() {
-    assertMalformed(
-        digest(RANGE, RANGE, new Digest.Sum(new SourceSet(1, Positions.only(0)), RANGE)));
+    assertMalformed(digest(RANGE, RANGE, subtotal(1, RANGE)));
   }
 
   @Test
@@ -78,16 +78,38 @@ class HostileDigestTest {
         new Digest(1, 0, 0, true, none, none, true, scaleFactors, List.of(), 0, none, List.of()));
   }
 
+  @Test
+  void anExtremeMustBeOfAKnownMetricWithinTheTicksAndInsideItsFilter() {
+    relaySession.apply(digest(RANGE, RANGE, extremum(0, 0, RANGE)));
+
+    assertMalformed(digest(RANGE, RANGE, extremum(1, 0, RANGE)));
+    assertMalformed(digest(RANGE, RANGE, extremum(0, BEYOND.hi(), RANGE)));
+    assertMalformed(digest(RANGE, RANGE, extremum(0, 0, BEYOND)));
+    assertMalformed(digest(RANGE, RANGE, extremum(0, 0, new Interval(5, 6))));
+  }
+
+  private static GroupReport subtotal(int metric, Interval sum) {
+    return new GroupReport(
+        WHOLE_ZONE, List.of(new GroupReport.Subtotal(metric, sum, Long.MAX_VALUE)), List.of());
+  }
+
+  private static GroupReport extremum(int metric, long peak, Interval filter) {
+    return new GroupReport(
+        WHOLE_ZONE,
+        List.of(),
+        List.of(new GroupReport.Extremum(metric, Reduction.MAX, Interval.ZERO, peak, filter)));
+  }
+
   private void assertMalformed(Digest digest) {
     assertThatThrownBy(() -> relaySession.apply(digest))
         .isInstanceOf(MalformedMessageException.class);
   }
 
-  private static Digest digest(Interval filter, Interval extremes, Digest.Sum... sums) {
+  private static Digest digest(Interval filter, Interval extremes, GroupReport... sums) {
     return digest(new Sample(Interval.ZERO, filter, 0, 1, extremes), sums);
   }
 
-  private static Digest digest(Sample sample, Digest.Sum... sums) {
+  private static Digest digest(Sample sample, GroupReport... sums) {
     List<Digest.Update> updates = List.of(new Digest.Update(0, List.of(sample)));
     BitSet none = new BitSet();
     BitSet first = BitSet.valueOf(new long[] {1});

@@ -31,7 +31,9 @@ class PooledSumTest {
         new RelaySession(1, zone, List.of(new Metric("load", "", 0, 100, 1)));
     PoolPlan plan =
         relaySession.record(
-            List.of(new PoolPlan.Pool(new SourceSet(0, ONE), new HalfWidth(200, false))));
+            List.of(new PoolPlan.Pool(new SourceSet(0, ONE), new HalfWidth(200, false))),
+            List.of(),
+            List.of());
     Interval reading = new Interval(10, 10);
     Sample sample = new Sample(reading, new Interval(0, 1_000), 10, 1, reading);
     relaySession.apply(digest(plan, List.of(new Digest.Update(0, List.of(sample)))));
@@ -51,7 +53,9 @@ class PooledSumTest {
         new RelaySession(1, zone, List.of(new Metric("load", "", 0, 100, 1)));
     PoolPlan plan =
         relaySession.record(
-            List.of(new PoolPlan.Pool(new SourceSet(0, ONE), new HalfWidth(5, false))));
+            List.of(new PoolPlan.Pool(new SourceSet(0, ONE), new HalfWidth(5, false))),
+            List.of(),
+            List.of());
     Interval reading = new Interval(10, 10);
     Sample sample = new Sample(reading, new Interval(0, 20), 500, 1, reading);
     relaySession.apply(digest(plan, List.of(new Digest.Update(0, List.of(sample)))));

@@ -44,6 +44,7 @@ public record PerSourceAllocator(String id, Supplier<WidthPolicy> policy) implem
   @Override
   public void grant(ZonePlanBuilder zone) {
     for (AllocationUnit unit : zone.units()) {
+      zone.useFilters(unit.group);
       int metric = unit.group.metric();
       requireNonNull(zone.limits(unit.group.sources().get(0), metric))
           .reachAtMost(unit.reach(zone.relaySession().metrics().get(metric).tick()));

@@ -59,7 +59,7 @@ final class Traffic implements Wiretap {
     addReports(REDUNDANT, -frame.reports());
     if (frame instanceof Digest digest) {
       addReports("updates", digest.updates().size());
-      addReports("probe sums", digest.reports() - digest.updates().size());
+      addReports("groups", digest.reports() - digest.updates().size());
     } else if (frame.reports() > 0) {
       addReports(frame.getClass().getSimpleName().toLowerCase(Locale.ROOT), frame.reports());
     }

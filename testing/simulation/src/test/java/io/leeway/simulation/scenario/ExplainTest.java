@@ -21,13 +21,14 @@ class ExplainTest {
   private final ScenarioCluster scene = new ScenarioCluster();
 
   @Test
-  void aTightBoundCostsMostReportsAndALooserOneFewer() {
+  void aTightBoundCostsAReportOfEachZoneAndALooserOneFewer() {
     Explanation explained = explain("sum(load) within 0.1%");
 
     List<Double> costs = explained.costs().stream().map(Cost::reportsPerS).toList();
     assertThat(explained.measured()).isEqualTo(8);
     assertThat(costs.get(0))
-        .isBetween(0.5 * explained.unfilteredReportsPerS(), explained.unfilteredReportsPerS());
+        .isBetween(
+            0.4 * explained.unfilteredReportsPerS(), 0.5 * explained.unfilteredReportsPerS());
     assertThat(costs).isSortedAccordingTo(Comparator.reverseOrder()).doesNotHaveDuplicates();
     assertThat(explained.clockShare()).isLessThan(0.01);
   }

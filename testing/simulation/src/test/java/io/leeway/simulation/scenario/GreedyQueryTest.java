@@ -42,6 +42,6 @@ class GreedyQueryTest implements Wiretap {
   @Override
   public void onSent(Host from, Host to, MessageCodec.Message message) {
     reports += message instanceof Report ? 1 : 0;
-    passedOn += message instanceof Digest digest ? digest.updates().size() : 0;
+    passedOn += message instanceof Digest digest ? digest.reports() : 0;
   }
 }

@@ -24,14 +24,14 @@ class PlantedBugsTest {
         "Containment|Lease|Membership",
         new Patch(
             "coordinator.evidence.ZoneEvidence",
-            "claims.add(digest.present(), digest.updates());",
+            "claims.add(digest.present(), digest.updates(), digest.groups());",
             """
             BitSet vouched = (BitSet) digest.present().clone();
             for (int source = 0; source < relaySession.zone().size(); source++) {
               boolean known = !relaySession.metrics().isEmpty() && relaySession.last(source, 0) != null;
               if (digest.complete() && known) vouched.set(source);
             }
-            claims.add(vouched, digest.updates());
+            claims.add(vouched, digest.updates(), digest.groups());
             """)),
 
     /** A filter is taken to be as narrow as was ordered, though the order may never arrive. */
@@ -85,8 +85,33 @@ class PlantedBugsTest {
             return new PoolPlan(id, confirmed.pools().stream()
                 .map(old -> ordered.stream().filter(pool -> pool.group().equals(old.group()))
                     .findAny().orElse(old))
-                .toList());
+                .toList(), confirmed.bands(), confirmed.filtered());
             """)),
+
+    /** The two ends disagree: the coordinator keeps the centres from before a report. */
+    A_GROUPS_REPORT_IS_FORGOTTEN_AFTER_ITS_INSTANT(
+        "Containment",
+        new Patch(
+            "coordinator.evidence.RelaySession",
+            "digest.updates(), digest.groups());",
+            "digest.updates(), digest.groups().stream().map(group -> new io.leeway.link.evidence.GroupReport(group.sources(), List.of(), group.extrema())).toList());")),
+
+    A_SUBTOTAL_LEAVES_OUT_A_MEMBER(
+        "Containment",
+        new Patch(
+            "relay.evidence.InstantSamples",
+            "return group.sumGiven(source -> reading(source, group.metric()));",
+            """
+            int left = group.sources().size() > 2 ? group.sources().get(0) : -1;
+            return group.sumGiven(source -> source == left ? null : reading(source, group.metric()));
+            """)),
+
+    A_GROUPS_MAX_IS_TAKEN_TO_BE_AT_ITS_CEILING(
+        "Containment",
+        new Patch(
+            "coordinator.evidence.ZoneEvidence",
+            "Claims.intersect(claims.extreme(band.of()), claims.extremeIfKept(band.of()))",
+            "new Interval(claims.extremeIfKept(band.of()).hi(), claims.extremeIfKept(band.of()).hi())")),
 
     /** A source that no session has heard of for the instant is not counted as a member. */
     A_SILENT_SOURCE_IS_FORGOTTEN_AT_FAILOVER(

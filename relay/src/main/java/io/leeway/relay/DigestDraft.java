@@ -1,0 +1,202 @@
+package io.leeway.relay;
+
+import io.leeway.link.evidence.Centres;
+import io.leeway.link.evidence.Digest.ScaleFactor;
+import io.leeway.link.evidence.GroupExtreme;
+import io.leeway.link.evidence.PoolPlan.Band;
+import io.leeway.link.evidence.PoolPlan.Pool;
+import io.leeway.link.evidence.Sample;
+import io.leeway.link.evidence.SourceSet;
+import io.leeway.model.metric.Interval;
+import io.leeway.model.metric.Ticks;
+import io.leeway.model.reduction.Reduction;
+import io.leeway.model.roster.Positions;
+import io.leeway.relay.evidence.DigestChecker.GroupUpdate;
+import io.leeway.relay.evidence.DigestChecker.Proposal;
+import io.leeway.relay.evidence.InstantSamples;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reports chosen so far for one digest, and how far they would leave each pool from its
+ * centres. Sources must be added before groups, since a digest is applied in that order.
+ */
+final class DigestDraft {
+  private final PoolIndex index;
+  private final InstantSamples samples;
+  private final List<ScaleFactor> scaleFactors;
+  private final Centres centres;
+  private final BitSet updates = new BitSet();
+  private final List<GroupUpdate> groups = new ArrayList<>();
+  private final Set<Positions> reported = new HashSet<>();
+
+  /** The pools that are still to be kept within their slack. */
+  private final BitSet open = new BitSet();
+
+  // By pool: what the coordinator would add up, and the least and most that the truth is above it.
+  private final long[] totals;
+  private final long[] leastDrifts;
+  private final long[] mostDrifts;
+
+  /**
+   * Starts with no reports.
+   *
+   * @param settled the sources that have reported, or are no longer waited for. A pool with any
+   *     other member is left for a later digest, or it would be reported twice
+   */
+  DigestDraft(
+      PoolIndex index,
+      InstantSamples samples,
+      BitSet settled,
+      Centres centres,
+      List<ScaleFactor> scaleFactors) {
+    this.index = index;
+    this.samples = samples;
+    this.scaleFactors = scaleFactors;
+    this.centres = centres;
+    scaleFactors.forEach(centres::scale);
+    int pools = index.pools().size();
+    this.totals = new long[pools];
+    this.leastDrifts = new long[pools];
+    this.mostDrifts = new long[pools];
+    for (int pool = 0; pool < pools; pool++) {
+      open.set(pool, group(pool).sources().allIn(settled) && !samples.hasSubtotal(group(pool)));
+    }
+    samples.present().stream().forEach(source -> count(source, 1));
+  }
+
+  int reports() {
+    return reported.size();
+  }
+
+  Proposal proposal() {
+    return new Proposal(scaleFactors, updates, groups, index.plan());
+  }
+
+  int pools() {
+    return totals.length;
+  }
+
+  SourceSet group(int pool) {
+    return index.pools().get(pool).group();
+  }
+
+  /** How far beyond its slack a pool may be: positive above, negative below, or zero. */
+  long excess(int pool) {
+    return excess(pool, 0, 0);
+  }
+
+  /** What a pool's excess would be if one of its members were passed on. */
+  long excessWithout(int pool, int source) {
+    Sample sample = estimated(source, group(pool).metric());
+    if (sample == null) {
+      return excess(pool);
+    }
+    long centre = centres.of(source, group(pool).metric());
+    return excess(pool, sample.reading().lo() - centre, sample.reading().hi() - centre);
+  }
+
+  int[] poolsContaining(int source) {
+    return index.containing(source);
+  }
+
+  /** Whether the coordinator would use the source's centre, for want of its reading. */
+  boolean isEstimated(int source, int metric) {
+    return estimated(source, metric) != null;
+  }
+
+  /** These groups are going to be reported, so their pools need no other help. */
+  void close(Collection<Positions> reportedAnyway) {
+    reportedAnyway.forEach(sources -> index.over(sources).forEach(open::clear));
+  }
+
+  void addSource(int source) {
+    count(source, -1);
+    updates.set(source);
+    reported.add(Positions.only(source));
+    centres.set(samples.update(source));
+    count(source, 1);
+  }
+
+  /**
+   * Reports all that the plan wants of a group, and the sum, max and min of some probed metrics.
+   */
+  void addGroup(Positions sources, Collection<Integer> probed) {
+    SortedMap<Integer, Long> shifts = new TreeMap<>();
+    Map<GroupExtreme, Interval> filters = new LinkedHashMap<>();
+    for (int metric : probed) {
+      shifts.put(metric, 0L);
+      filters.put(new GroupExtreme(new SourceSet(metric, sources), Reduction.MAX), Ticks.ALL);
+      filters.put(new GroupExtreme(new SourceSet(metric, sources), Reduction.MIN), Ticks.ALL);
+    }
+    for (Band band : index.bandsOver(sources)) {
+      Interval value = samples.extreme(band.of());
+      if (value != null) {
+        filters.put(band.of(), new BandFilters(band, value).next());
+      }
+    }
+    for (int pool : index.over(sources)) {
+      shifts.put(group(pool).metric(), 0L);
+      open.clear(pool);
+    }
+    sources.stream().forEach(source -> count(source, -1));
+    shifts.replaceAll((metric, none) -> recentre(new SourceSet(metric, sources)));
+    sources.stream().forEach(source -> count(source, 1));
+    if (!shifts.isEmpty() || !filters.isEmpty()) {
+      groups.add(new GroupUpdate(sources, shifts, filters));
+    }
+    reported.add(sources);
+  }
+
+  /** Moves a group's centres to where its sum is likely to be soon, and returns how far. */
+  private long recentre(SourceSet group) {
+    IntPredicate movable = source -> samples.isPresent(source) && !updates.get(source);
+    long shift = 0;
+    for (int source : group.sources().stream().filter(movable).toArray()) {
+      Sample sample = samples.sample(source, group.metric());
+      shift += sample == null ? 0 : sample.centre() - centres.of(source, group.metric());
+    }
+    centres.shift(group, shift, movable);
+    return shift;
+  }
+
+  private long excess(int pool, long leastRemoved, long mostRemoved) {
+    if (!open.get(pool)) {
+      return 0;
+    }
+    Pool planned = index.pools().get(pool);
+    long slack = planned.slackAt(totals[pool] + leastRemoved);
+    long above = mostDrifts[pool] - mostRemoved - slack;
+    return above > 0 ? above : Math.min(0, leastDrifts[pool] - leastRemoved + slack);
+  }
+
+  /** Adds a source to the totals of its pools, or with a sign of -1 takes it out. */
+  private void count(int source, int sign) {
+    for (int pool : index.containing(source)) {
+      int metric = group(pool).metric();
+      Sample sample = samples.sample(source, metric);
+      if (sample != null && isEstimated(source, metric)) {
+        long centre = centres.of(source, metric);
+        totals[pool] += sign * centre;
+        leastDrifts[pool] += sign * (sample.reading().lo() - centre);
+        mostDrifts[pool] += sign * (sample.reading().hi() - centre);
+      } else if (sample != null) {
+        totals[pool] += sign * sample.reading().lo();
+      }
+    }
+  }
+
+  private @Nullable Sample estimated(int source, int metric) {
+    return updates.get(source) || samples.isUpdated(source) ? null : samples.sample(source, metric);
+  }
+}

@@ -1,0 +1,78 @@
+package io.leeway.relay;
+
+import io.leeway.link.evidence.PoolPlan;
+import io.leeway.link.evidence.PoolPlan.Band;
+import io.leeway.link.evidence.PoolPlan.Pool;
+import io.leeway.link.evidence.SourceSet;
+import io.leeway.model.roster.Positions;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A plan, arranged by source and by group, with its pools smallest first. */
+final class PoolIndex {
+  private final PoolPlan plan;
+  private final List<Pool> pools;
+  private final int[][] bySource;
+  private final BitSet[] filteredMetrics;
+  private final Map<Positions, List<Band>> bandsByGroup = new HashMap<>();
+  private final Map<Positions, List<Integer>> byGroup = new HashMap<>();
+
+  PoolIndex(PoolPlan plan, int sources) {
+    this.plan = plan;
+    this.pools =
+        plan.pools().stream()
+            .sorted(Comparator.comparingInt(pool -> pool.group().sources().size()))
+            .toList();
+    List<IntStream.Builder> ofSource = Stream.generate(IntStream::builder).limit(sources).toList();
+    for (int pool = 0; pool < pools.size(); pool++) {
+      Positions members = pools.get(pool).group().sources();
+      byGroup.computeIfAbsent(members, absent -> new ArrayList<>()).add(pool);
+      for (int i = 0; i < members.size(); i++) {
+        ofSource.get(members.get(i)).add(pool);
+      }
+    }
+    this.bySource =
+        ofSource.stream().map(builder -> builder.build().toArray()).toArray(int[][]::new);
+    for (Band band : plan.bands()) {
+      bandsByGroup
+          .computeIfAbsent(band.of().group().sources(), absent -> new ArrayList<>())
+          .add(band);
+    }
+    this.filteredMetrics = Stream.generate(BitSet::new).limit(sources).toArray(BitSet[]::new);
+    for (SourceSet group : plan.filtered()) {
+      group.sources().stream().forEach(source -> filteredMetrics[source].set(group.metric()));
+    }
+  }
+
+  PoolPlan plan() {
+    return plan;
+  }
+
+  /** The other methods name pools by their places in this list. */
+  List<Pool> pools() {
+    return pools;
+  }
+
+  List<Band> bandsOver(Positions sources) {
+    return bandsByGroup.getOrDefault(sources, List.of());
+  }
+
+  boolean isFiltered(int source, int metric) {
+    return filteredMetrics[source].get(metric);
+  }
+
+  int[] containing(int source) {
+    return bySource[source];
+  }
+
+  /** One for each metric that is summed over exactly these sources. */
+  List<Integer> over(Positions sources) {
+    return byGroup.getOrDefault(sources, List.of());
+  }
+}
