@@ -2,10 +2,13 @@ package io.leeway.catalog.zookeeper;
 
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.util.Optional;
+import java.util.Queue;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
+import org.apache.zookeeper.server.quorum.FastLeaderElection;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
@@ -122,6 +125,7 @@ final class GuardedPeer extends QuorumPeer {
         promiseAtLeast(survey.get().greatestPromisedEpoch());
         setCurrentVote(vote);
         setPeerState(role);
+        discardNotifications(election);
         return vote;
       }
       Thread.sleep(REELECTION_PAUSE_MS);
@@ -164,6 +168,21 @@ final class GuardedPeer extends QuorumPeer {
         throw new IOException("the leader's disk is behind its proposals");
       }
       Thread.sleep(1);
+    }
+  }
+
+  /**
+   * While the guard decides, this member is still looking, so ZooKeeper queues the others' late
+   * replies. It would read them at the next election, and follow the leader that had just failed.
+   * It offers no way to empty that queue.
+   */
+  private static void discardNotifications(Election election) {
+    try {
+      Field queue = FastLeaderElection.class.getDeclaredField("recvqueue");
+      queue.setAccessible(true);
+      ((Queue<?>) queue.get(election)).clear();
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this is not the ZooKeeper that Leeway was built with", e);
     }
   }
 

@@ -78,6 +78,7 @@ final class PeerSettings {
             ? CatalogTimes.followerSilenceUs(roundTripUs)
             : CatalogTimes.leaderSilenceUs(roundTripUs);
     peer.setSyncLimit(ticks(silenceUs));
+    peer.setConnectToLearnerMasterLimit(ticks(CatalogTimes.leaderConnectUs(roundTripUs)));
     peer.setInitLimit(ticks(CatalogTimes.memberCatchUpUs(roundTripUs)));
   }
 

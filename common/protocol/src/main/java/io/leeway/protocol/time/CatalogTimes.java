@@ -85,6 +85,11 @@ public final class CatalogTimes {
     return leaderSilenceUs(roundTripUs) + 12 * roundTripUs;
   }
 
+  /** How long a follower tries to connect to a new leader: five attempts, and one lost packet. */
+  public static long leaderConnectUs(long roundTripUs) {
+    return 1_500_000 + 5 * roundTripUs;
+  }
+
   /** How long a follower may take to fetch the leader's state. */
   public static long memberCatchUpUs(long roundTripUs) {
     return 5_000_000 + 30 * roundTripUs;
