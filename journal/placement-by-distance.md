@@ -44,12 +44,18 @@ Considered, and not built:
 - **Starting a planned move's session from the previous beat's reports.** The first real digest would then be small, but if the plan
   of pools arrived after it, sums would be too wide and need a probe. A full digest is exact.
 
+With real processes, the full-size workload (seed 1, a busy machine, no offence) went from the figures above to 4.1 and 1.7 s for the kills,
+3.0 s for the cut, 99.6% of its independent queries and 95.8% in the calm. That was this change alone, with every beat still closed at 550 ms. On one
+network, a replay of `kestrel` with 6,000 sources pays for the second link with 0.54% of messages in place of 0.51%.
+
 ## Wrong guesses
 
 - **That taking zones made it needless to avoid anybody.** It covers planned moves. But an eviction gives a zone to its successor unseen,
   and the audit's check that an unreachable owner inherits nothing made us see that. Relays now report a successor that they cannot reach, and the
   owner has it replaced. Before, one zone's complaint barred a coordinator from *all* zones for five minutes. In our first full-size run three zones were adopted
   during the rush of enrolment, which would have barred three of the four coordinators.
+- **That a complaint and a silent zone always mean a broken path.** On a starved machine, relays found running coordinators unreachable during enrolment, and their
+  zones then avoided the nearest one. While a coordinator may only be busy, a complaint must now stand for two beats.
 - **That any relay's complaint should start an adoption.** If only the active relay is cut off, the other can take over and the zone need not move.
 
 ## What is left

@@ -130,7 +130,7 @@ public final class Peers {
    * Whether its silence may be no more than the rush that is making this coordinator late too, as
    * when thousands of queries are put at once. To move its zones would add to everyone's work.
    */
-  boolean mayOnlyBeBusy(String id, long nowUs) {
+  public boolean mayOnlyBeBusy(String id, long nowUs) {
     return nowUs < strainedUntilUs && peers.containsKey(id) && peer(id).isConnected();
   }
 

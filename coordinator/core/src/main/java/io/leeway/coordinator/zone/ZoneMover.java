@@ -117,6 +117,7 @@ final class ZoneMover {
   private void maybeReplaceSuccessor(Zone zone, TimeFix now) {
     String successor = placement().of(zone).successor();
     if (peers.isInTouch(successor, now.monotonicUs())
+        && !peers.mayOnlyBeBusy(successor, now.monotonicUs())
         && allFindUnreachable(zone, successor, now.monotonicUs())) {
       decisions.propose(
           new Avoid(zone.number(), successor),
@@ -125,10 +126,13 @@ final class ZoneMover {
     }
   }
 
-  /** If only some of the relays say so, the owner first has two beats to turn to another. */
+  /**
+   * If only some of the relays say so, the owner first has two beats to turn to another. It has as
+   * long if it may only be busy.
+   */
   private boolean cannotReach(Zone zone, String owner, long nowUs) {
     long longAgoUs = nowUs - 2 * replica.catalog().settings().timetable().beatUs();
-    return allFindUnreachable(zone, owner, nowUs)
+    return (allFindUnreachable(zone, owner, nowUs) && !peers.mayOnlyBeBusy(owner, nowUs))
         || connections.of(zone.name()).stream()
             .anyMatch(relay -> relay.hasFoundUnreachable(addressOf(owner), longAgoUs));
   }

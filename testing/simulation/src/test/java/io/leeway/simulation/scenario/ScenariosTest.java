@@ -261,6 +261,39 @@ class ScenariosTest {
   }
 
   @Test
+  void whileTheOwnerMayOnlyBeBusyASiteIsAdoptedOnlyAfterTwoBeats() {
+    // With no query, a cluster expects the rush of an enrolment.
+    List.copyOf(scene.catalog().queries().keySet())
+        .forEach(id -> scene.submit(new Command.DeleteQuery(id)));
+    scene.run(BEAT_US);
+    CoordinatorHost owner = scene.ownerOf("a");
+    cutApart(owner, scene.world.relaysOf("a"));
+
+    scene.run(2 * BEAT_US);
+    assertThat(scene.ownerOf("a")).isSameAs(owner);
+    scene.run(2 * BEAT_US);
+    assertThat(scene.ownerOf("a")).isNotSameAs(owner);
+  }
+
+  @Test
+  void aReturningCoordinatorTakesItsShareInSteps() {
+    CoordinatorHost returning = scene.world.coordinators().get(1);
+    scene.world.coordinators().get(2).kill();
+    returning.kill();
+    scene.run(4 * BEAT_US);
+    returning.start();
+
+    List<Long> shares = new ArrayList<>();
+    for (int beat = 0; beat < 4; beat++) {
+      scene.run(BEAT_US);
+      shares.add(
+          Stream.of("a", "b", "c", "d").map(scene::ownerOf).filter(returning::equals).count());
+    }
+
+    assertThat(shares).containsSequence(1L, 2L);
+  }
+
+  @Test
   void aSiteThatLosesItsOwnerJustAfterABeatIsBoundedAgainBeforeTheSecond() {
     scene.runPastBeat(100_000);
     cutApart(scene.ownerOf("a"), scene.world.relays());
