@@ -3,7 +3,7 @@ package io.leeway.simulation.trial;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Result;
-import io.leeway.model.metric.Range;
+import io.leeway.model.metric.Sides;
 import io.leeway.model.query.Query;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.simulation.invariant.Violation;
@@ -61,16 +61,23 @@ final class LivingWithMissing {
   }
 
   private void check(Query query, Result value, Answer answer) {
-    Range range = value.range();
-    if (range == null || value.missing() == 0) {
+    if (value.range() == null || value.missing() == 0) {
       return;
     }
     if (value.coverage().tolerated() && value.actOn() == null) {
       throw new Violation(this, query + " tolerates its dead, yet is not usable: " + answer);
     }
-    if (!value.withinBound() && !range.isOpen() && leaveRoom(query, value, answer.timestampUs())) {
+    if (!value.withinBound()
+        && !isAnyOutlier(value)
+        && leaveRoom(query, value, answer.timestampUs())) {
       throw new Violation(this, query + " has room for its dead, yet is too wide: " + answer);
     }
+  }
+
+  /** A dead member that was last heard outside its range may be anywhere, and so leaves no room. */
+  private static boolean isAnyOutlier(Result value) {
+    return value.coverage().missing().parts().stream()
+        .anyMatch(part -> part.assumed().openSides() != Sides.NONE);
   }
 
   /** Of a ranking nothing is asked here, since a dead member may be anywhere in it. */
