@@ -44,7 +44,7 @@ export class ChosenGroup {
 /** Without the history the band is only shorter, so a failure is left at that. */
 function fillIn(timeline, id, { labels }) {
   const wanted = Object.entries(labels).map((pair) => ["label", pair.join("=")]);
-  get(queryPath(id, `/history?stale=true&${new URLSearchParams(wanted)}`)).then(
+  get(queryPath(id, `/history?${new URLSearchParams(wanted)}&stale=true`)).then(
     ({ answers }) => timeline.addHistory(answers),
     () => {},
   );
