@@ -57,9 +57,6 @@ public record AnswerTimes(long relayRoundTripUs, long peerRoundTripUs) {
   /** An explanation probes the previous beat until the present beat's reports are in. */
   public static final long EXPLAIN_REPORTS_US = 2 * ReportTimes.SPREAD_US;
 
-  /** Selects a rival rule, to be measured against the one in use. */
-  public static final String RIVAL = System.getProperty("leeway.rival", "");
-
   public AnswerTimes {
     relayRoundTripUs = designedFor(relayRoundTripUs);
     peerRoundTripUs = designedFor(peerRoundTripUs);
@@ -72,11 +69,6 @@ public record AnswerTimes(long relayRoundTripUs, long peerRoundTripUs) {
 
   /** The round trip of the farthest zone that is summarised together with one at this distance. */
   public static long batchReachUs(long roundTripUs) {
-    if (RIVAL.equals("one-partial")) {
-      return LONGEST_ROUND_TRIP_US;
-    } else if (RIVAL.equals("no-batches")) {
-      return 0;
-    }
     return roundTripUs * 3 / 2 + DIGEST_GAP_US;
   }
 
@@ -92,9 +84,6 @@ public record AnswerTimes(long relayRoundTripUs, long peerRoundTripUs) {
 
   /** How long after a beat all its evidence has arrived, unless something is lost or has failed. */
   public long dueUs() {
-    if (RIVAL.equals("one-deadline")) {
-      return deadlineUs();
-    }
     return Math.min(LOCAL_DUE_US + relayRoundTripUs + peerRoundTripUs / 2, deadlineUs());
   }
 
@@ -103,9 +92,6 @@ public record AnswerTimes(long relayRoundTripUs, long peerRoundTripUs) {
    * answers expire. Clients are taken to be no farther than the farthest relay or peer.
    */
   public long deadlineUs() {
-    if (RIVAL.equals("fixed")) {
-      return LOCAL_DUE_US;
-    }
     return LATEST_DEADLINE_US - Math.max(relayRoundTripUs, peerRoundTripUs) / 2;
   }
 
@@ -142,9 +128,6 @@ public record AnswerTimes(long relayRoundTripUs, long peerRoundTripUs) {
   }
 
   void checkOrder() {
-    if (!RIVAL.isEmpty()) {
-      return;
-    }
     long partialArrivesUs = digestWaitUs(relayRoundTripUs) + peerRoundTripUs / 2;
     require(partialArrivesUs, dueUs(), "a peer's partial arrives before it is due");
     require(

@@ -48,7 +48,7 @@ public final class ProbePlanner {
    */
   public record Pacing(long nowUs, long passUs, long deadlineAtUs) {
     boolean hasTimeForTwoPasses() {
-      return AnswerTimes.RIVAL.equals("three-passes") || nowUs + 2 * passUs <= deadlineAtUs;
+      return nowUs + 2 * passUs <= deadlineAtUs;
     }
   }
 
