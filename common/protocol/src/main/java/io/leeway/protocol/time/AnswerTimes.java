@@ -69,7 +69,7 @@ public record AnswerTimes(long relayRoundTripUs, long peerRoundTripUs) {
 
   /** The round trip of the farthest zone that is summarised together with one at this distance. */
   public static long batchReachUs(long roundTripUs) {
-    return roundTripUs * 3 / 2 + DIGEST_GAP_US;
+    return roundTripUs * 5 / 4 + DIGEST_GAP_US;
   }
 
   /** A zone with no digest for this long is dark. The second round trip is to resend a packet. */

@@ -50,7 +50,7 @@ final class EarlyProbes {
   }
 
   /** Looks at the terms that were added since the last call. */
-  void probe(Certifier.Batch batch, ProbePlanner planner, Pacing pacing) {
+  void probeAll(Certifier.Batch batch, ProbePlanner planner, Pacing pacing) {
     for (LiveTerm term : unconfirmed) {
       isolate(term, () -> probeMerged(term, batch.resultOf(term), planner, pacing));
     }
@@ -61,25 +61,28 @@ final class EarlyProbes {
 
   private void probeMerged(LiveTerm term, TermResult result, ProbePlanner planner, Pacing pacing) {
     if (result.isSettled() && result.summary().reporting() > 0) {
-      probeIfTooWide(term, result.summary().value(), allowedTicks(term, result), planner, pacing);
+      double allowed = allowedTicks(term, result);
+      Interval value = result.summary().value();
+      if (value.width() > allowed) {
+        noteTooWide(term, value.width() / allowed);
+        planner.narrow(term, value, allowed, pacing);
+      }
     }
   }
 
   /** A sum is at least as wide as any part. What its bound allows is judged by the last beat. */
   private void probeOwn(LiveTerm term, Interval own, ProbePlanner planner, Pacing pacing) {
     TermResult last = term.statistics().latest();
-    if (last != null) {
-      probeIfTooWide(term, own, allowedTicks(term, last), planner, pacing);
+    if (last != null && own.width() > allowedTicks(term, last)) {
+      noteTooWide(term, own.width() / allowedTicks(term, last));
+      // The other parts are not known yet, so this one is made as narrow as it can be.
+      planner.narrow(term, own, 0, pacing);
     }
   }
 
-  private void probeIfTooWide(
-      LiveTerm term, Interval value, double allowed, ProbePlanner planner, Pacing pacing) {
-    if (value.width() > allowed) {
-      if (queries.isBeat()) {
-        term.statistics().onWidth(queries.instantUs(), false, value.width() / allowed);
-      }
-      planner.narrow(term, value, allowed, pacing);
+  private void noteTooWide(LiveTerm term, double excess) {
+    if (queries.isBeat()) {
+      term.statistics().onWidth(queries.instantUs(), false, excess);
     }
   }
 

@@ -164,7 +164,7 @@ public final class QueryEvaluator {
     Pacing pacing = new Pacing(nowUs, times.probePassUs(), deadlineAtUs);
     if (mayAnswer && !earlyProbes.isEmpty()) {
       registry.admit(roster);
-      earlyProbes.probe(certifier.batch(roster, AbsentZones.AWAITED), probePlanner, pacing);
+      earlyProbes.probeAll(certifier.batch(roster, AbsentZones.AWAITED), probePlanner, pacing);
       probePlanner.flush(instantUs, context::sendToRelay);
     }
     if (mayAnswer && (isConfirmed() || deadline.isEvidenceDue()) && !queue.isEmpty()) {

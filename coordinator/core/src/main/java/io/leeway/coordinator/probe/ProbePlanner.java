@@ -96,8 +96,10 @@ public final class ProbePlanner {
       return Long.MAX_VALUE;
     }
     own.onProbed(term, nowUs);
-    // Each pass aims lower, and the last asks for everything that could help.
-    int pass = pacing.hasTimeForTwoPasses() ? last.passes() + 1 : AnswerTimes.PROBE_PASSES;
+    // Each pass aims lower, and the last asks for everything that could help. The first usually
+    // succeeds, so it is never skipped.
+    boolean skipToLast = last.passes() > 0 && !pacing.hasTimeForTwoPasses();
+    int pass = skipToLast ? AnswerTimes.PROBE_PASSES : last.passes() + 1;
     double aim = allowed * AIM * (AnswerTimes.PROBE_PASSES - pass) / (AnswerTimes.PROBE_PASSES - 1);
     if (term.reduction() instanceof Extreme extreme) {
       Metric metric = roster.metrics().get(term.metricIn(roster));

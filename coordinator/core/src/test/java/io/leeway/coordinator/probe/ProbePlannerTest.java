@@ -87,9 +87,12 @@ class ProbePlannerTest {
   }
 
   @Test
-  void withTimeForOnlyOnePassItAsksForEverything() {
-    narrow(new ProbePlanner(own, true), "sum(load) within 1", 150, DEADLINE_US - PASS_US);
+  void withLittleTimeLeftTheSecondPassAsksForEverything() {
+    ProbePlanner planner = new ProbePlanner(own, true);
+    long againAtUs = narrow(planner, "sum(load) within 1", 150, DEADLINE_US - 2 * PASS_US + 1);
+    assertThat(probes).containsOnlyKeys(1);
 
+    narrow(planner, "sum(load) within 1", 150, againAtUs);
     assertThat(probes).containsOnlyKeys(0, 1, 2);
   }
 
