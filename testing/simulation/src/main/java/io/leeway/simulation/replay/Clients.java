@@ -7,6 +7,7 @@ import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.answer.Notice;
+import io.leeway.coordinator.answer.Status;
 import io.leeway.model.metric.Range;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.World;
@@ -100,9 +101,22 @@ final class Clients {
   private void resume(int client, CoordinatorApi coordinatorApi) {
     for (StandingQuery query : coordinatorApi.catalog().queries().values()) {
       if (clientOf(query.id()) == client) {
-        receive(coordinatorApi.latest(query));
+        Answer latest = coordinatorApi.latest(query);
+        if (!repeatsBounded(latest)) {
+          receive(latest);
+        }
       }
     }
+  }
+
+  /** A new stream starts with the latest answers, and the real client drops those that it has. */
+  private boolean repeatsBounded(Answer answer) {
+    Answer last = shown.get(answer.query());
+    return last != null
+        && last.status() == Status.BOUNDED
+        && answer.status() == Status.BOUNDED
+        && last.timestampUs() == answer.timestampUs()
+        && last.revision() == answer.revision();
   }
 
   private void receive(Answer answer) {
