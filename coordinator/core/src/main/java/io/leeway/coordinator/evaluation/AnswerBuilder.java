@@ -31,6 +31,7 @@ final class AnswerBuilder {
   private final Certifier.Batch batch;
   private final Map<LiveTerm, TermResult> termResults = new LinkedHashMap<>();
   private final Set<LiveTerm> tooWide = new HashSet<>();
+  private final Set<LiveTerm> beyondBound = new HashSet<>();
   private final Map<LiveTerm, ProbeTarget> targets = new HashMap<>();
 
   AnswerBuilder(Certifier.Batch batch) {
@@ -67,6 +68,11 @@ final class AnswerBuilder {
     return tooWide.contains(term);
   }
 
+  /** Whether probes of the term could bring some interval within its bound. */
+  boolean isBeyondBound(LiveTerm term) {
+    return beyondBound.contains(term);
+  }
+
   /** Null unless probes of the term could better some value. */
   @Nullable ProbeTarget targetOf(LiveTerm term) {
     return targets.get(term);
@@ -84,6 +90,9 @@ final class AnswerBuilder {
       for (LiveTerm term : group.terms()) {
         targets.merge(term, shortfall.target(group, term, find(term)), ProbeTarget::and);
       }
+    }
+    if (shortfalls.stream().anyMatch(shortfall -> shortfall != Shortfall.UNDECIDED)) {
+      beyondBound.addAll(group.terms());
     }
     if (shortfalls.contains(Shortfall.TOO_WIDE)) {
       tooWide.addAll(group.terms());

@@ -280,7 +280,7 @@ public final class QueryEvaluator {
 
   private boolean awaitsAProbe(LiveQuery query, AnswerBuilder builder, long nowUs) {
     return query.terms().stream()
-        .anyMatch(term -> builder.targetOf(term) != null && probePlanner.mayYetNarrow(term, nowUs));
+        .anyMatch(term -> builder.isBeyondBound(term) && probePlanner.mayYetNarrow(term, nowUs));
   }
 
   private boolean isWorthDrafting(LiveQuery query) {

@@ -127,6 +127,19 @@ class LongLinksTest {
   }
 
   @Test
+  void anUndecidedAlertDoesNotHoldAnAnswerPastItsDueTime() {
+    ScenarioCluster scene = farApart(150);
+    scene.put("odd", "sum(load) by (id) / sum(load{site=\"a\"}) by (id) > 1 within 0.5");
+    scene.run(3 * BEAT_US);
+
+    long dueUs = new AnswerTimes(160 * MS, 160 * MS).dueUs() + 10 * MS;
+    assertThat(scene.run(3 * BEAT_US))
+        .filteredOn(told -> isOf(told, "odd"))
+        .isNotEmpty()
+        .allMatch(told -> told.atUs() - told.answer().timestampUs() < dueUs);
+  }
+
+  @Test
   void aChangeOfTheRosterWidensNothing() {
     ScenarioCluster scene = farApart(340);
 
