@@ -46,7 +46,7 @@ def chart(name, title, header, rows):
     points.parent.mkdir(exist_ok=True)
     with open(points, "w", newline="") as file:
         csv.writer(file, lineterminator="\n").writerows([header, *rows])
-    plot = [sys.executable, ROOT / "tools" / "plot.py", "--log-x", "--title", title]
+    plot = [sys.executable, Path(__file__).with_name("plot.py"), "--log-x", "--title", title]
     subprocess.run([*plot, points, points.with_suffix(".svg")], check=True)
 
 

@@ -18,6 +18,7 @@ from ._model import (
     Notice,
     Query,
     Ranked,
+    Result,
     Status,
     Unavailable,
 )
@@ -41,6 +42,7 @@ __all__ = [
     "Notice",
     "Query",
     "Ranked",
+    "Result",
     "Status",
     "Unavailable",
     "Watch",

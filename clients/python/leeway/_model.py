@@ -50,7 +50,7 @@ class Ranked:
 
 
 @dataclass(frozen=True, kw_only=True)
-class Estimate:
+class Result:
     """What is known of one value: a whole answer's, or that of one group in it.
 
     The true value lies in `interval`, which an unavailable one lacks. When members are missing,
@@ -92,14 +92,14 @@ class Estimate:
 
 
 @dataclass(frozen=True, kw_only=True)
-class Group(Estimate):
+class Group(Result):
     """The members that share these values of the labels in a query's `by`."""
 
     labels: dict[str, str]
 
 
 @dataclass(frozen=True, kw_only=True)
-class Answer(Estimate):
+class Answer(Result):
     """What is known of a query at `timestamp_us`.
 
     A query with `by` has `groups` and no interval of its own. It is bounded only if all of them
@@ -210,6 +210,26 @@ class Notice:
         value = body.get("lo"), body.get("hi")
         return Notice(
             body["query"], body["source"], *span, *value, body.get("labels", {}), body.get("alert")
+        )
+
+
+@dataclass(frozen=True)
+class Estimate:
+    """A guess at a query's value since the answer stamped `answer_us`. It promises nothing.
+
+    It stands until the next estimate or answer. `labels` are the group's, for a query with `by`.
+    """
+
+    query: str
+    at_us: int
+    answer_us: int
+    value: float
+    labels: dict[str, str] = field(default_factory=dict, hash=False)
+
+    @staticmethod
+    def from_json(body: Json) -> Estimate:
+        return Estimate(
+            body["query"], body["at_us"], body["answer_us"], body["value"], body.get("labels", {})
         )
 
 

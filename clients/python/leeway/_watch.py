@@ -8,7 +8,7 @@ from collections import deque
 
 from ._coordinators import Coordinators
 from ._latest import Held, LatestAnswers, ServerTime, local_s
-from ._model import Answer, Deleted, Json, Notice
+from ._model import Answer, Deleted, Estimate, Json, Notice
 from ._stream import StreamReader
 
 _MAX_NOTICES = 10_000
@@ -17,11 +17,11 @@ _LONGEST_WAIT_S = 1.0
 
 
 class Watch:
-    """Yields each change of a query's current answer, and notices and deletions, until closed.
+    """Yields each change of a query's current answer, and estimates, notices and deletions.
 
     An answer stands until the next one for the same query, which is an unavailable one if nothing
-    newer comes before it expires. A slow consumer skips to the newest answers, and beyond 10,000
-    waiting notices it loses the oldest. Use it in a `with` block, or call `close`.
+    newer comes before it expires. A slow consumer skips to the newest answers and estimates, and
+    beyond 10,000 waiting notices it loses the oldest. Use it in a `with` block, or call `close`.
     """
 
     def __init__(self, coordinators: Coordinators, latest: LatestAnswers, ids: list[str]) -> None:
@@ -30,6 +30,7 @@ class Watch:
         self._changed = threading.Condition()  # Guards all that follows.
         self._notices: deque[Notice] = deque(maxlen=_MAX_NOTICES)
         self._recent: deque[Json] = deque(maxlen=_NOTICES_REMEMBERED)  # A move repeats some.
+        self._estimates: dict[tuple[str, frozenset[tuple[str, str]]], Estimate] = {}
         self._due: dict[str, bool] = {}  # Queries to look at, in turn, and whether each exists.
         self._shown: dict[str, Held] = {}
         self._next_expiry_s = math.inf
@@ -44,7 +45,7 @@ class Watch:
     def __iter__(self) -> Watch:
         return self
 
-    def __next__(self) -> Answer | Notice | Deleted:
+    def __next__(self) -> Answer | Estimate | Notice | Deleted:
         with self._changed:
             while not self._closed.is_set():
                 self._find_expired()
@@ -53,6 +54,10 @@ class Watch:
                         return change
                 elif self._notices:
                     return self._notices.popleft()
+                elif self._estimates:
+                    estimate = self._estimates.pop(next(iter(self._estimates)))
+                    if self._follows_shown_answer(estimate):
+                        return estimate
                 else:
                     self._changed.wait(min(_LONGEST_WAIT_S, self._next_expiry_s - local_s()))
         raise StopIteration
@@ -73,7 +78,14 @@ class Watch:
             elif name == "notice" and data not in self._recent:
                 self._recent.append(data)
                 self._notices.append(Notice.from_json(data))
+            elif name == "estimate":
+                estimate = Estimate.from_json(data)
+                self._estimates[estimate.query, frozenset(estimate.labels.items())] = estimate
             self._changed.notify_all()
+
+    def _follows_shown_answer(self, estimate: Estimate) -> bool:
+        held = self._shown.get(estimate.query)
+        return bool(held and held.answer.bounded and held.answer.timestamp_us == estimate.answer_us)
 
     def _find_expired(self) -> None:
         now_s = local_s()

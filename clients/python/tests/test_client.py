@@ -6,7 +6,18 @@ import time
 import unittest
 from unittest import mock
 
-from leeway import Answer, BadRequest, Client, Deleted, Denied, Notice, Query, Unavailable, Watch
+from leeway import (
+    Answer,
+    BadRequest,
+    Client,
+    Deleted,
+    Denied,
+    Estimate,
+    Notice,
+    Query,
+    Unavailable,
+    Watch,
+)
 
 from .fake_coordinator import FakeCoordinator, answer
 
@@ -177,6 +188,17 @@ class WatchTest(WithTwoCoordinators):
         self.first.events.append(("answer", answer("a", 200, life_s=-7)))
 
         self.expect(watch, "a unavailable 200")
+
+    def test_passes_on_only_estimates_that_follow_the_current_answer(self) -> None:
+        self.first.events.append(("answer", answer("a", 100)))
+        watch = self.watch()
+        self.expect(watch, "a bounded 100")
+        stale = {"query": "a", "at_us": 150, "answer_us": 50, "value": 1, "labels": {"x": "y"}}
+        current = {"query": "a", "at_us": 160, "answer_us": 100, "value": 7.5}
+
+        self.first.events += [("estimate", stale), ("estimate", current)]
+
+        self.assertEqual(next(watch), Estimate("a", 160, 100, 7.5))
 
     def test_passes_on_notices_and_deletions(self) -> None:
         spike = {"query": "a", "source": "s", "from_us": 1, "until_us": 2, "lo": 7.5}

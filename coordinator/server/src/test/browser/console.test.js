@@ -248,6 +248,18 @@ test("a spike is marked", async (t) => {
   await see("#band circle.spike");
 });
 
+test("an estimate is shown beside the answer", async (t) => {
+  const settings = { lease_ms: 2000, retire_after_ms: 0 };
+  await cluster.put("settings", { ...settings, estimate_budget: 120 });
+  t.after(() => cluster.put("settings", settings));
+  await cluster.put("queries/followed", { query: "max(load) within 1" });
+  await visit("queries/followed");
+  keepSetting(t, "s1", (tick) => (tick % 20 < 7 ? 80 : 10));
+
+  await see(".headline", /bounded.*Estimate since/);
+  await see("#band circle.estimate");
+});
+
 test("traffic gives reports beside messages, and the sources' floor", async () => {
   await visit("traffic");
   await see("#traffic-table tr", /^Streaming15100%/);

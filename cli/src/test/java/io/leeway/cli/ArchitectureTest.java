@@ -33,6 +33,7 @@ class ArchitectureTest {
     "io.leeway.link..",
     "io.leeway.relay",
     "io.leeway.relay.evidence",
+    "io.leeway.relay.estimate",
     "io.leeway.catalog.state..",
     "io.leeway.coordinator.."
   };
@@ -54,6 +55,17 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage("..coordinator.allocation..", "..coordinator.zone..")
+        .check(LEEWAY);
+  }
+
+  @Test
+  void onlyTheWiringKnowsOfEstimates() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages("..estimate", "io.leeway.coordinator", "io.leeway.relay")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("io.leeway..estimate")
         .check(LEEWAY);
   }
 

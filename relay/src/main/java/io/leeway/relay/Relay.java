@@ -9,6 +9,7 @@ import io.leeway.link.FilterRules;
 import io.leeway.link.FilterRules.ForSource;
 import io.leeway.link.Frame;
 import io.leeway.link.Link;
+import io.leeway.link.MovePlan;
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
 import io.leeway.link.RosterRequests;
@@ -20,6 +21,7 @@ import io.leeway.protocol.datagram.Alarm;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.Hello;
+import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.ReportRequest;
@@ -33,6 +35,8 @@ import io.leeway.protocol.time.StateMachine;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.relay.SourceState.Incarnation;
+import io.leeway.relay.estimate.AgentRun;
+import io.leeway.relay.estimate.MoveForwarder;
 import io.leeway.relay.evidence.SourceReport;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -53,6 +57,7 @@ public final class Relay implements StateMachine, Link.Listener {
   private final Uplink uplink;
   private final SourceTable sourceTable = new SourceTable();
   private final ReportCollectors collectors;
+  private final MoveForwarder moves;
   private final List<Spike> spikes = new ArrayList<>();
 
   /** The latest one. Agents are still served by it while the link is down. */
@@ -77,6 +82,7 @@ public final class Relay implements StateMachine, Link.Listener {
     this.time = new ClockSync(clock, config.clockError());
     this.uplink = new Uplink(config, dialer, random, new UplinkListener());
     this.collectors = new ReportCollectors(clock, port);
+    this.moves = new MoveForwarder(port);
     this.rosterBatchSentAtUs = clock.monotonicUs();
     this.spikesSentAtUs = clock.monotonicUs() - NoticeTimes.ALARM_BATCH_US;
   }
@@ -103,6 +109,8 @@ public final class Relay implements StateMachine, Link.Listener {
       onHello(from, hello, assignment, now);
     } else if (datagram instanceof Alarm alarm) {
       onAlarm(alarm, assignment, now);
+    } else if (datagram instanceof Move move) {
+      onMove(move, now);
     }
   }
 
@@ -123,6 +131,10 @@ public final class Relay implements StateMachine, Link.Listener {
     long nextUs = Math.min(uplink.poll(now, nowUs), pollSpikes(nowUs));
     if (now != null && isActive()) {
       nextUs = Math.min(nextUs, collectors.poll(now, uplink::send));
+    }
+    // A move must not overtake the spike that it ends.
+    if (spikes.isEmpty()) {
+      nextUs = Math.min(nextUs, moves.poll(nowUs, uplink::send));
     }
     return Math.min(nextUs, pollRosterBatch(nowUs));
   }
@@ -173,7 +185,24 @@ public final class Relay implements StateMachine, Link.Listener {
     if (!collected || report.wantsTime() || report.orderId() != source.orderId(assigned)) {
       order(source, assigned, now);
     }
+    AgentRun agent = source.trustedRun(nowUs);
+    if (collected && agent != null) {
+      moves.onReport(agent, report, now);
+    }
     scheduleRosterBatch(nowUs);
+  }
+
+  private void onMove(Move move, TimeFix now) {
+    SourceState source = sourceTable.find(move.source());
+    if (source == null) {
+      return;
+    }
+    AgentRun agent = source.trustedRun(now.monotonicUs());
+    if (agent != null
+        && agent.incarnation() == move.incarnation()
+        && source.limits().mayMove(now.monotonicUs())) {
+      moves.onMove(agent, move, now);
+    }
   }
 
   private void onAlarm(Alarm alarm, Assignment assigned, TimeFix now) {
@@ -190,6 +219,10 @@ public final class Relay implements StateMachine, Link.Listener {
         && spikes.size() < Zone.MAX_SOURCES
         && source.limits().mayPassOnAlarm(now.monotonicUs())) {
       spikes.add(new Spike(source.id(), gauges.get(alarm.gauge()), alarm.value(), alarm.when()));
+      AgentRun agent = source.trustedRun(now.monotonicUs());
+      if (agent != null) {
+        moves.onAlarm(agent, alarm, now);
+      }
     }
   }
 
@@ -206,6 +239,7 @@ public final class Relay implements StateMachine, Link.Listener {
             ? new Session(next, sourceTable.roster(), slots(next), new DigestBuilder(next))
             : null;
     collectors.attach(session);
+    moves.endSession();
     if (!assignedOnThisLink) {
       assignedOnThisLink = true;
       sourceTable.markAddressesUnsent();
@@ -237,6 +271,8 @@ public final class Relay implements StateMachine, Link.Listener {
     TimeFix now = time.read();
     if (frame instanceof PoolPlan plan) {
       current.digestBuilder().follow(plan);
+    } else if (frame instanceof MovePlan plan) {
+      moves.onPlan(current.assignment(), plan, clock.monotonicUs());
     } else if (frame instanceof Probe probe) {
       collectors.onProbe(probe, uplink::send);
     } else if (frame instanceof Poll poll && now != null) {
@@ -271,6 +307,7 @@ public final class Relay implements StateMachine, Link.Listener {
     session = null;
     assignedOnThisLink = false;
     collectors.attach(null);
+    moves.endSession();
   }
 
   private boolean isActive() {

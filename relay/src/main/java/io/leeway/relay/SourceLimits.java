@@ -14,12 +14,19 @@ final class SourceLimits {
 
   private static final int ALARMS_PER_SECOND = 1;
 
+  /** Enough for several gauges in a surge. */
+  private static final int MOVES_AT_ONCE = 32;
+
+  private static final int MOVES_PER_SECOND = 16;
+
   private final TokenBucket asks;
   private final TokenBucket alarms;
+  private final TokenBucket moves;
 
   SourceLimits(long nowUs) {
     this.asks = new TokenBucket(ASKS_AT_ONCE, ASKS_PER_SECOND, nowUs);
     this.alarms = new TokenBucket(ALARMS_AT_ONCE, ALARMS_PER_SECOND, nowUs);
+    this.moves = new TokenBucket(MOVES_AT_ONCE, MOVES_PER_SECOND, nowUs);
   }
 
   boolean mayAskAgain(long nowUs) {
@@ -28,5 +35,9 @@ final class SourceLimits {
 
   boolean mayPassOnAlarm(long nowUs) {
     return alarms.tryTake(nowUs);
+  }
+
+  boolean mayMove(long nowUs) {
+    return moves.tryTake(nowUs);
   }
 }

@@ -11,6 +11,7 @@ import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
+import io.leeway.relay.estimate.AgentRun;
 import io.leeway.relay.evidence.Lease;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -125,6 +126,14 @@ final class SourceState {
 
   boolean isTwinned(long nowUs) {
     return nowUs < twinnedUntilUs;
+  }
+
+  /** Null unless the source is enrolled, and one agent speaks for it. */
+  @Nullable AgentRun trustedRun(long nowUs) {
+    if (current == null || address == null || position < 0 || isTwinned(nowUs)) {
+      return null;
+    }
+    return new AgentRun(position, address, current.id(), current.gauges());
   }
 
   void onHeard(long sentAtUs, long nowUs) {

@@ -3,14 +3,13 @@ package io.leeway.agent;
 /** One number that a server tracks. Any thread may set it. It is unknown until it is first set. */
 public final class Gauge {
   private final History history;
-  private final Runnable wakeUp;
-  private volatile double tripBelow = Double.NEGATIVE_INFINITY;
-  private volatile double tripAbove = Double.POSITIVE_INFINITY;
-  private volatile boolean tripped;
+  private final TripPoints spikeTripPoints;
+  private final TripPoints moveTripPoints;
 
   Gauge(History history, Runnable wakeUp) {
     this.history = history;
-    this.wakeUp = wakeUp;
+    this.spikeTripPoints = new TripPoints(wakeUp);
+    this.moveTripPoints = new TripPoints(wakeUp);
   }
 
   /**
@@ -19,10 +18,8 @@ public final class Gauge {
    */
   public void set(double value) {
     history.add(Math.max(-Double.MAX_VALUE, Math.min(Double.MAX_VALUE, value)));
-    if ((value > tripAbove || value < tripBelow) && !tripped) {
-      tripped = true;
-      wakeUp.run();
-    }
+    spikeTripPoints.check(value);
+    moveTripPoints.check(value);
   }
 
   /** Says that the value is unknown, so that answers are widened and not frozen. */
@@ -34,25 +31,11 @@ public final class Gauge {
     return history;
   }
 
-  double tripBelow() {
-    return tripBelow;
+  TripPoints spikeTripPoints() {
+    return spikeTripPoints;
   }
 
-  double tripAbove() {
-    return tripAbove;
-  }
-
-  void tripOutside(double below, double above) {
-    tripBelow = below;
-    tripAbove = above;
-  }
-
-  /** Whether a value has gone outside the trip points since the last call. */
-  boolean takeTripped() {
-    if (!tripped) {
-      return false;
-    }
-    tripped = false;
-    return true;
+  TripPoints moveTripPoints() {
+    return moveTripPoints;
   }
 }

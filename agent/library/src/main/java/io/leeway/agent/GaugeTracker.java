@@ -13,6 +13,7 @@ final class GaugeTracker {
   record Spike(double value, long fromUs, long untilUs) {}
 
   private final Gauge gauge;
+  private final TripPoints tripPoints;
   private final long maxAgeUs;
   private final Filter filter = new Filter();
   private @Nullable Hull latest;
@@ -29,6 +30,7 @@ final class GaugeTracker {
 
   GaugeTracker(Gauge gauge, long maxAgeUs) {
     this.gauge = gauge;
+    this.tripPoints = gauge.spikeTripPoints();
     this.maxAgeUs = maxAgeUs;
   }
 
@@ -76,21 +78,21 @@ final class GaugeTracker {
    * trip point moves beyond it, so a steady climb wakes the agent once for each margin climbed.
    */
   @Nullable Spike takeSpike(long nowUs) {
-    if (!gauge.takeTripped()) {
+    if (!tripPoints.takeTripped()) {
       return null;
     }
     Spike spike = null;
     for (Slot slot : gauge.history().since(searchedUntilUs)) {
-      if (slot.min() < gauge.tripBelow()) {
+      if (slot.min() < tripPoints.below()) {
         spike = new Spike(slot.min(), slot.firstUs(), slot.lastUs());
-        gauge.tripOutside(tripBelow(slot.min()), gauge.tripAbove());
+        tripPoints.set(tripBelow(slot.min()), tripPoints.above());
         if (!(sinceBeat.trough().value() < spike.value())) {
           sinceBeat = new Extremes(sinceBeat.peak(), spike);
         }
       }
-      if (slot.max() > gauge.tripAbove()) {
+      if (slot.max() > tripPoints.above()) {
         spike = new Spike(slot.max(), slot.firstUs(), slot.lastUs());
-        gauge.tripOutside(gauge.tripBelow(), tripAbove(slot.max()));
+        tripPoints.set(tripPoints.below(), tripAbove(slot.max()));
         if (!(sinceBeat.peak().value() > spike.value())) {
           sinceBeat = new Extremes(spike, sinceBeat.trough());
         }
@@ -107,7 +109,7 @@ final class GaugeTracker {
   private void resetTripPoints() {
     if (latest != null) {
       boolean exact = Float.isNaN(filter.lo());
-      gauge.tripOutside(
+      tripPoints.set(
           tripBelow(exact ? latest.lo() : filter.lo()),
           tripAbove(exact ? latest.hi() : filter.hi()));
     }

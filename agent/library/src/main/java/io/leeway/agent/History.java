@@ -112,6 +112,12 @@ final class History {
     return null;
   }
 
+  /** The value last set; NaN if there is none. */
+  double latest() {
+    Slot slot = newest();
+    return slot == null ? Double.NaN : slot.last();
+  }
+
   /** The slots written to since a time, newest first. */
   List<Slot> since(long fromUs) {
     List<Slot> recent = new ArrayList<>();

@@ -5,6 +5,7 @@ import io.leeway.protocol.datagram.Alarm;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.Hello;
+import io.leeway.protocol.datagram.MoveOrder;
 import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Reading;
 import io.leeway.protocol.datagram.Report;
@@ -44,6 +45,7 @@ public final class Source implements StateMachine {
   private final ClockSync time;
   private final AlarmBudget alarms;
   private final List<GaugeTracker> trackers = new ArrayList<>();
+  private final MoveSender moves;
   private final long incarnation;
   private final long lookAheadUs;
 
@@ -95,6 +97,10 @@ public final class Source implements StateMachine {
       Gauge gauge = new Gauge(new History(clock, config.historySlots()), wakeUp);
       trackers.add(new GaugeTracker(gauge, config.maxAgeUs()));
     }
+    List<Gauge> gauges = trackers.stream().map(GaugeTracker::gauge).toList();
+    this.moves =
+        new MoveSender(
+            config.id(), incarnation, gauges, move -> port.send(relay, move), clock.monotonicUs());
   }
 
   String id() {
@@ -133,6 +139,8 @@ public final class Source implements StateMachine {
     } else if (datagram instanceof Order order && order.incarnation() == incarnation) {
       relay = from;
       obey(order);
+    } else if (datagram instanceof MoveOrder order) {
+      moves.obey(order, clock.monotonicUs());
     } else if (datagram instanceof StandbyReply && from.equals(relay)) {
       sendHello(config.relays());
     }
@@ -145,7 +153,8 @@ public final class Source implements StateMachine {
       return pollHello();
     }
     raiseAlarms(now);
-    return Math.min(pollBeat(now), pollReportRequest(now));
+    long reportAtUs = Math.min(pollBeat(now), pollReportRequest(now));
+    return Math.min(reportAtUs, moves.poll(now));
   }
 
   private void onReportRequest(InetSocketAddress from, ReportRequest request) {
@@ -217,7 +226,7 @@ public final class Source implements StateMachine {
           new BeatPhase(timetable, now.monotonicBefore(lastBeatUs), now.monotonicAfter(lastBeatUs));
       trackers.forEach(tracker -> tracker.closeBeat(now.monotonicUs()));
       boolean wantsTime = wantsTime(now);
-      report(now, lastBeatUs, wantsTime);
+      moves.onReport(report(now, lastBeatUs, wantsTime), now.monotonicUs());
       if (wantsTime && ++unansweredBeats > UNANSWERED_BEATS_LIMIT) {
         sendHello(config.relays());
       }
@@ -258,7 +267,7 @@ public final class Source implements StateMachine {
         || now.time().widthUs() > usualUncertaintyUs + ClockTimes.TOLERABLE_DRIFT_US;
   }
 
-  private void report(TimeFix now, long instantUs, boolean wantsTime) {
+  private Report report(TimeFix now, long instantUs, boolean wantsTime) {
     long fromUs = now.monotonicBefore(instantUs);
     // If the host has slept since the instant, that was at a later reading than it now seems.
     long untilUs = Math.max(now.monotonicAfter(instantUs), time.awakeSinceUs());
@@ -271,10 +280,11 @@ public final class Source implements StateMachine {
     }
     reportedForUs = instantUs;
     reportedAtUs = clock.monotonicUs();
-    port.send(
-        relay,
+    Report report =
         new Report(
-            id(), incarnation, reportedAtUs, instantUs, orderId, wantsTime, leaving, readings));
+            id(), incarnation, reportedAtUs, instantUs, orderId, wantsTime, leaving, readings);
+    port.send(relay, report);
+    return report;
   }
 
   private void raiseAlarms(TimeFix now) {
@@ -286,7 +296,9 @@ public final class Source implements StateMachine {
         TimeInterval when =
             new TimeInterval(
                 now.at(spike.fromUs()).earliestUs(), now.at(spike.untilUs()).latestUs());
-        port.send(relay, new Alarm(id(), incarnation, i, spike.value(), when));
+        Alarm alarm = new Alarm(id(), incarnation, i, spike.value(), when);
+        port.send(relay, alarm);
+        moves.onAlarm(alarm, now.monotonicUs());
       }
     }
   }

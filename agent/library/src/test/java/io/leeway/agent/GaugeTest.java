@@ -22,12 +22,12 @@ class GaugeTest {
         Agent agent =
             Agent.start(SourceConfig.builder("s1").relay(relay.address()).gauges("g").build())) {
       Gauge gauge = agent.gauge("g");
-      gauge.tripOutside(0, 1);
+      gauge.spikeTripPoints().set(0, 1);
       gauge.set(2);
 
       long beforeBytes = threads.getCurrentThreadAllocatedBytes();
       for (int i = 0; i < sets; i++) {
-        gauge.takeTripped();
+        gauge.spikeTripPoints().takeTripped();
         gauge.set(i);
       }
       long bytes = threads.getCurrentThreadAllocatedBytes() - beforeBytes;
@@ -56,7 +56,7 @@ class GaugeTest {
   @Test
   void manySpikesWakeTheAgentOnce() {
     Gauge gauge = new Gauge(new History(new ManualClock(), 4), wakeUps::incrementAndGet);
-    gauge.tripOutside(0, 10);
+    gauge.spikeTripPoints().set(0, 10);
     gauge.set(10);
     assertThat(wakeUps).hasValue(0);
 

@@ -3,6 +3,7 @@ package io.leeway.cli.client;
 import io.leeway.cli.Table;
 import io.leeway.client.Answer;
 import io.leeway.client.Basis;
+import io.leeway.client.Estimate;
 import io.leeway.client.Group;
 import io.leeway.client.Interval;
 import io.leeway.client.Notice;
@@ -138,6 +139,11 @@ final class AnswerText {
       addRanking(ranking, group, labels);
     }
     return Stream.of(groups, ranking).filter(table -> !table.isEmpty()).toList();
+  }
+
+  static String guess(Estimate estimate) {
+    return words(
+        labels(estimate.labels()), "about", rounded(estimate.value(), RoundingMode.HALF_EVEN));
   }
 
   private static String rounded(double value, RoundingMode direction) {

@@ -27,6 +27,13 @@ public final class SettingsCommand implements Runnable {
       description = "Retire a source that has been silent for this long, or never if 0.")
   @Nullable Duration retireAfter;
 
+  @Option(
+      names = "--estimate-budget",
+      paramLabel = "N",
+      description =
+          "How many messages a minute estimates may cost, on average for each source. 0 turns them off.")
+  @Nullable Double estimateBudget;
+
   @Mixin ClientOptions options;
 
   @Override
@@ -36,8 +43,9 @@ public final class SettingsCommand implements Runnable {
     Settings after =
         new Settings(
             lease == null ? before.leaseMs() : lease.toMillis(),
-            retireAfter == null ? before.retireAfterMs() : retireAfter.toMillis());
-    if (lease != null || retireAfter != null) {
+            retireAfter == null ? before.retireAfterMs() : retireAfter.toMillis(),
+            estimateBudget == null ? before.estimateBudget() : estimateBudget);
+    if (lease != null || retireAfter != null || estimateBudget != null) {
       client.putSettings(after);
     }
     Table table =
@@ -45,7 +53,12 @@ public final class SettingsCommand implements Runnable {
             .row("lease", seconds(after.leaseMs()))
             .row(
                 "retire-after",
-                after.retireAfterMs() == 0 ? "never" : seconds(after.retireAfterMs()));
+                after.retireAfterMs() == 0 ? "never" : seconds(after.retireAfterMs()))
+            .row(
+                "estimate-budget",
+                after.estimateBudget() == 0
+                    ? "off"
+                    : AnswerText.number(after.estimateBudget()) + " a minute for each source");
     options.print(after, table::toString);
   }
 

@@ -4,6 +4,7 @@ import io.leeway.cli.CommandFailure;
 import io.leeway.cli.Exit;
 import io.leeway.cli.Table;
 import io.leeway.client.Answer;
+import io.leeway.client.Estimate;
 import io.leeway.client.LeewayClient;
 import io.leeway.client.LeewayException;
 import io.leeway.client.Notice;
@@ -27,9 +28,9 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "watch",
-    description = "Print answers and spikes as they come, until Ctrl-C.",
+    description = "Print answers, estimates and spikes as they come, until Ctrl-C.",
     footer = {
-      "%nThe watch moves to another coordinator when it must. An answer that expires before the next one comes is followed by an unavailable one. With --json, each line is an object whose one key is answer, notice or deleted.",
+      "%nThe watch moves to another coordinator when it must. An answer that expires before the next one comes is followed by an unavailable one. With --json, each line is an object whose one key is answer, estimate, notice or deleted.",
       "%nExamples:",
       "  leeway watch eu-egress worst",
       "  leeway watch eu-egress --json | jq '.answer | select(.status == \"bounded\") | .hi'"
@@ -147,6 +148,19 @@ public final class WatchCommand implements Callable<Integer> {
       if (++printed == count) {
         done.countDown();
       }
+    }
+
+    @Override
+    public void onEstimate(Estimate estimate) {
+      print(
+          "estimate",
+          estimate,
+          line(
+              AnswerText.timeOfDay(estimate.atUs()),
+              estimate.query(),
+              "faint",
+              "estimate",
+              AnswerText.guess(estimate)));
     }
 
     @Override

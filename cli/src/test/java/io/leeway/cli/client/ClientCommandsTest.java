@@ -115,13 +115,18 @@ class ClientCommandsTest {
   }
 
   @Test
-  void changingOneSettingKeepsTheOther() {
-    coordinator.reply("GET /v1/settings", 200, "{\"lease_ms\":2000,\"retire_after_ms\":60000}");
+  void changingOneSettingKeepsTheOthers() {
+    coordinator.reply(
+        "GET /v1/settings",
+        200,
+        "{\"lease_ms\":2000,\"retire_after_ms\":60000,\"estimate_budget\":2.5}");
     coordinator.reply("PUT /v1/settings", 200, "{}");
 
     assertThat(coordinator.leeway("settings", "--lease", "4.5s").exit()).isZero();
     assertThat(coordinator.received)
-        .containsEntry("PUT /v1/settings", "{\"lease_ms\":4500,\"retire_after_ms\":60000}");
+        .containsEntry(
+            "PUT /v1/settings",
+            "{\"lease_ms\":4500,\"retire_after_ms\":60000,\"estimate_budget\":2.5}");
   }
 
   @Test

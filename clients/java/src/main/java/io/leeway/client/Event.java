@@ -9,6 +9,8 @@ sealed interface Event {
 
   record Answered(Answer answer) implements Event {}
 
+  record Estimated(Estimate estimate) implements Event {}
+
   record Noticed(Notice notice) implements Event {}
 
   record Deleted(String query) implements Event {}
@@ -18,6 +20,7 @@ sealed interface Event {
     return switch (name) {
       case "heartbeat" -> Json.read(data, Heartbeat.class);
       case "answer" -> new Answered(Json.read(data, Answer.class));
+      case "estimate" -> new Estimated(Json.read(data, Estimate.class));
       case "notice" -> new Noticed(Json.read(data, Notice.class));
       case "deleted" -> Json.read(data, Deleted.class);
       default -> null;

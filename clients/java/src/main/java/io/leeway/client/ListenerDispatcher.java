@@ -39,6 +39,8 @@ final class ListenerDispatcher {
   void show(Event event, ServerTime time) {
     if (event instanceof Event.Answered answered) {
       showAnswer(Held.of(answered.answer(), time));
+    } else if (event instanceof Event.Estimated estimated) {
+      showEstimate(estimated.estimate());
     } else if (event instanceof Event.Noticed noticed) {
       showNotice(noticed.notice());
     } else if (event instanceof Event.Deleted deleted) {
@@ -79,6 +81,18 @@ final class ListenerDispatcher {
     nextExpiryUs = Math.min(nextExpiryUs, now.goodUntilUs());
     if (before == null || !before.answer().equals(now.answer())) {
       tell(() -> listener.onAnswer(now.answer()));
+    }
+  }
+
+  /** Only while the listener holds the answer that it follows, and that has not expired. */
+  private void showEstimate(Estimate estimate) {
+    Held held = shown.get(estimate.query());
+    if (held == null) {
+      return;
+    }
+    Answer answer = held.at(clock.nowUs()).answer();
+    if (answer.status() == Answer.Status.BOUNDED && answer.timestampUs() == estimate.answerUs()) {
+      tellOf(estimate.query(), () -> listener.onEstimate(estimate));
     }
   }
 

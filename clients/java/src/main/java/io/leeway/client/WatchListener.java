@@ -14,6 +14,9 @@ public interface WatchListener {
    */
   void onAnswer(Answer answer);
 
+  /** A guess at how the current answer has moved. It stands until the next estimate or answer. */
+  default void onEstimate(Estimate estimate) {}
+
   default void onNotice(Notice notice) {}
 
   /** The query was deleted, so its last answer no longer stands. It is still watched. */

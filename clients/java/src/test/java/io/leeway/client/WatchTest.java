@@ -31,6 +31,11 @@ class WatchTest {
         }
 
         @Override
+        public void onEstimate(Estimate estimate) {
+          heard.add(estimate.query() + " about " + estimate.value());
+        }
+
+        @Override
         public void onNotice(Notice notice) {
           heard.add(notice.query() + " spike " + notice.lo());
         }
@@ -267,6 +272,24 @@ class WatchTest {
     first.send(spike + spike + event("novelty", "{}") + event("deleted", "{\"query\":\"a\"}"));
 
     expect("a spike 7.5", "a deleted");
+  }
+
+  @Test
+  void passesOnOnlyEstimatesThatFollowTheBoundedAnswerThatIsHeld() throws InterruptedException {
+    first.opening.addAll(List.of(answered("a", "bounded", 200), answered("b", "widened", 200)));
+    client.watch(List.of("a", "b"), listener);
+    expect("a bounded 200", "b widened 200");
+
+    first.send(estimated("a", 100, 1) + estimated("b", 200, 2) + estimated("a", 200, 3));
+
+    expect("a about 3.0");
+  }
+
+  private static String estimated(String query, long answerUs, int value) {
+    return event(
+        "estimate",
+        "{\"query\":\"%s\",\"at_us\":300,\"answer_us\":%d,\"value\":%d}"
+            .formatted(query, answerUs, value));
   }
 
   @Test

@@ -26,6 +26,8 @@ public interface Frame extends MessageCodec.Message {
         .with(12, Probe.class, Probe::read)
         .with(13, Spikes.class, Spikes::read)
         .with(17, ShortAssignment.class, ShortAssignment::read)
+        .with(18, MovePlan.class, MovePlan::read)
+        .with(19, Moves.class, Moves::read)
         .with(20, PeerHello.class, PeerHello::read);
   }
 

@@ -23,6 +23,8 @@ import io.leeway.coordinator.cluster.Failover;
 import io.leeway.coordinator.cluster.Health;
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.delivery.LatestAnswers;
+import io.leeway.coordinator.estimate.EstimateContext;
+import io.leeway.coordinator.estimate.Estimator;
 import io.leeway.coordinator.evaluation.Retries;
 import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.Partial;
@@ -31,7 +33,7 @@ import io.leeway.coordinator.explain.StatisticsRequests;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.frame.DarkZones;
 import io.leeway.coordinator.frame.PeerHeartbeat;
-import io.leeway.coordinator.frame.PeerSpikes;
+import io.leeway.coordinator.frame.PeerMoves;
 import io.leeway.coordinator.frame.Refresh;
 import io.leeway.coordinator.frame.StatisticsReply;
 import io.leeway.coordinator.frame.StatisticsRequest;
@@ -45,6 +47,7 @@ import io.leeway.coordinator.zone.RelayManager;
 import io.leeway.coordinator.zone.RosterUpdater;
 import io.leeway.link.Frame;
 import io.leeway.link.Link;
+import io.leeway.link.Moves;
 import io.leeway.link.PeerHello;
 import io.leeway.link.Spike;
 import io.leeway.link.evidence.Digest;
@@ -95,6 +98,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
   private final LeaseChangeTimer leaseChangeTimer;
   private final SpikeNotifier spikeNotifier;
   private final Planner planner;
+  private final Estimator estimator;
   private final StatisticsRequests statisticsRequests;
   private final CoordinatorApi coordinatorApi;
   private long maintainedBeatUs = Long.MIN_VALUE;
@@ -132,7 +136,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
     this.busyHeartbeats = new BusyHeartbeats(clock, wallClock, peers, health, relayManager);
     this.budget = new QueryBudget(capacity(), replica.scanner(), busyHeartbeats);
     this.registry = new TermRegistry(budget, replica.scanner());
-    this.latestAnswers = new LatestAnswers(answerListener);
+    this.estimator = new Estimator(wiring, registry, answerListener);
+    this.latestAnswers = new LatestAnswers(estimator);
     this.retries = new Retries(latestAnswers);
     this.rounds = new Rounds(wiring, registry, latestAnswers);
     this.leaseChangeTimer = new LeaseChangeTimer(replica);
@@ -182,8 +187,9 @@ public final class Coordinator implements StateMachine, Link.Listener {
       rounds.onDarkZones(dark);
     } else if (frame instanceof Refresh refresh) {
       rounds.onRefresh(refresh, now);
-    } else if (frame instanceof PeerSpikes peerSpikes) {
-      notice(peerSpikes.spikes());
+    } else if (frame instanceof PeerMoves moves) {
+      notice(moves.spikes());
+      estimator.onPeerMoves(peer, moves, now);
     } else if (frame instanceof StatisticsRequest request) {
       statisticsRequests.onRequest(peer, request, rounds.rosterInFocus(now), now);
     } else if (frame instanceof StatisticsReply reply) {
@@ -213,6 +219,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     Roster roster = rounds.rosterInFocus(now);
     nextUs = Math.min(nextUs, relayManager.poll(now, roster));
     nextUs = Math.min(nextUs, planner.poll(now, timetable(), roster, relayManager.ownedZones()));
+    nextUs = Math.min(nextUs, estimator.poll(now, roster));
     nextUs = Math.min(nextUs, leaseChangeTimer.poll(now));
     nextUs = Math.min(nextUs, statisticsRequests.poll(now.monotonicUs()));
     return Math.min(nextUs, replica.poll(now.time().earliestUs()));
@@ -284,7 +291,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
    * Implements the parts' listeners and contexts, so that the parts need not refer to each other.
    */
   private final class Wiring
-      implements CatalogReplica.Observer, RelayManager.Listener, RoundContext {
+      implements CatalogReplica.Observer, RelayManager.Listener, RoundContext, EstimateContext {
     @Override
     public void onApplied(Command command) {
       if (command instanceof PutQuery put) {
@@ -335,10 +342,12 @@ public final class Coordinator implements StateMachine, Link.Listener {
 
     @Override
     public void onSpikes(List<Spike> spikes) {
-      List<Spike> noticed = notice(spikes);
-      if (!noticed.isEmpty()) {
-        peers.broadcast(new PeerSpikes(noticed));
-      }
+      estimator.onSpikes(spikes, notice(spikes));
+    }
+
+    @Override
+    public void onMoves(RelaySession relaySession, Moves moves) {
+      estimator.onMoves(relaySession, moves);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.leeway.server;
 
+import static io.leeway.catalog.state.Settings.DEFAULT_ESTIMATE_BUDGET;
 import static io.leeway.server.Cluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -228,7 +229,7 @@ class ApiTest {
     assertThat(page.sources()).extracting(SourcePage.Source::id).containsExactly("s1", "s2");
     assertThat(client.listSources(new SourcePage.Filter(false, "lhr", 2)).total()).isZero();
     assertThat(client.listMetrics()).containsExactly(Cluster.LOAD);
-    assertThat(client.getSettings()).isEqualTo(new Settings(2_000, 0));
+    assertThat(client.getSettings()).isEqualTo(new Settings(2_000, 0, DEFAULT_ESTIMATE_BUDGET));
     assertThat(client.status().coordinators()).hasSize(2);
     assertThat(cluster.meter.total(Counter.COORDINATOR_REPORTS))
         .isGreaterThan(cluster.meter.total(Counter.COORDINATOR_MESSAGES));

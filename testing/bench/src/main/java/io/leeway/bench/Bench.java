@@ -25,6 +25,7 @@ import io.leeway.workload.record.RecordFolder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.function.Consumer;
 
 /**
@@ -59,6 +60,7 @@ public final class Bench {
   private final Parts parts;
   private boolean rollingRestart;
   private boolean fromCold;
+  private OptionalDouble estimateBudget = OptionalDouble.empty();
 
   /**
    * Prepares a run.
@@ -106,6 +108,11 @@ public final class Bench {
     fromCold = true;
   }
 
+  /** In place of the cluster's default. Not for a cold start, which times the defaults. */
+  public void setEstimateBudget(double budget) {
+    estimateBudget = OptionalDouble.of(budget);
+  }
+
   public Outcome run(Launcher.Program program) throws IOException, InterruptedException {
     Path scratch = record.path().resolve(SCRATCH);
     Folders.delete(scratch);
@@ -144,6 +151,7 @@ public final class Bench {
       throws IOException, InterruptedException {
     Background<ColdStart.Launch> launch = launchCore(cluster);
     launch.await();
+    estimateBudget.ifPresent(cluster::setEstimateBudget);
     cluster.startRelays(workloadFolder);
     long firstPuts =
         workload.operations().stream().filter(operation -> operation.step() == 0).count();

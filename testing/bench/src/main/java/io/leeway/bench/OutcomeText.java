@@ -3,6 +3,7 @@ package io.leeway.bench;
 import io.leeway.workload.judge.Figures;
 import java.util.List;
 import java.util.Locale;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** Lays an {@link Outcome} out for a person to read. */
@@ -49,6 +50,7 @@ public final class OutcomeText {
     pair("  large sums", share(missing.largeSumsInBoundShare()));
     pair("usable", share(missing.usableShare()));
     pair("missing without cause", share(missing.missingWithoutCause()));
+    pair("off the present truth", offShares(figures.tracked()));
     pair("age on arrival", delays(figures.age()));
     pair("write to ack", delays(figures.ack()));
     pair("ack to bounded answer", delays(figures.putToBounded()));
@@ -135,6 +137,18 @@ public final class OutcomeText {
 
   private static String withPeak(double mean, double peak) {
     return percent(mean) + " (" + percent(peak) + " in the busiest second)";
+  }
+
+  private static String offShares(Figures.@Nullable Tracked tracked) {
+    if (tracked == null) {
+      return NOTHING;
+    }
+    StringJoiner each = new StringJoiner(", ");
+    tracked
+        .offShareByAggregate()
+        .forEach((aggregate, off) -> each.add(aggregate.text() + " " + share(off)));
+    return "%s (%s), with %,d estimates"
+        .formatted(share(tracked.offShare()), each, tracked.estimates());
   }
 
   private static String delays(Figures.@Nullable Seconds delays) {

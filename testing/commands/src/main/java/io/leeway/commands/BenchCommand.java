@@ -103,6 +103,13 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Launch the cluster at the first step, and time how soon all is bounded.")
   boolean coldStart;
 
+  @Option(
+      names = "--estimate-budget",
+      paramLabel = "N",
+      description =
+          "Messages a minute for each source; 0 for no estimates. Default: the cluster's.")
+  @Nullable Double estimateBudget;
+
   @Mixin FleetOptions fleet;
   @Mixin OutputOption output;
 
@@ -123,6 +130,8 @@ public final class BenchCommand implements Callable<Integer> {
       }
       if (coldStart) {
         bench.startFromCold();
+      } else if (estimateBudget != null) {
+        bench.setEstimateBudget(estimateBudget);
       }
       return output.print(
           bench.run(new Launcher.Program(spec.root().userObject().getClass(), javaOptions)));

@@ -2,6 +2,7 @@ package io.leeway.commands;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import io.leeway.catalog.state.Settings;
 import io.leeway.cli.Exit;
 import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.protocol.time.Timetable;
@@ -56,6 +57,13 @@ public final class ReplayCommand implements Callable<Integer> {
       description = "Added to the round trip of relays to coordinators. Default: ${DEFAULT-VALUE}.")
   Duration roundTrip;
 
+  @Option(
+      names = "--estimate-budget",
+      paramLabel = "N",
+      description =
+          "Messages a minute for each source; 0 for no estimates. Default: ${DEFAULT-VALUE}.")
+  double estimateBudget = Settings.DEFAULT_ESTIMATE_BUDGET;
+
   @Option(names = "--record", paramLabel = "DIR", description = "Keep the run's record here.")
   @Nullable Path recordDir;
 
@@ -68,7 +76,7 @@ public final class ReplayCommand implements Callable<Integer> {
         new Replay.Setup(
             allocator,
             MICROSECONDS.convert(clockError),
-            new Timetable(MICROSECONDS.convert(lease)),
+            new Settings(new Timetable(MICROSECONDS.convert(lease)), 0, estimateBudget),
             MICROSECONDS.convert(roundTrip));
     Workload workload = workloadOption.read();
     Replay.Result result =

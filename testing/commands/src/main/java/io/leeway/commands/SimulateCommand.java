@@ -39,7 +39,7 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(
       names = "--seed",
       paramLabel = "S",
-      description = "The first seed. Default: ${DEFAULT-VALUE}.")
+      description = "The first seed. A negative one turns estimates on. Default: ${DEFAULT-VALUE}.")
   long firstSeed = 1;
 
   @Option(
@@ -67,12 +67,13 @@ final class SimulateCommand implements Callable<Integer> {
             : Campaign.run(firstSeed, seeds, threads, this::showProgress);
     CheckCounts checked = findings.checked();
     out.printf(
-        "Through %,d faults: %,d bounded, %,d widened and %,d unavailable answers, and %,d notices.%n",
+        "Through %,d faults: %,d bounded, %,d widened and %,d unavailable answers, %,d notices and %,d estimates.%n",
         checked.faults(),
         checked.bounded(),
         checked.widened(),
         checked.unavailable(),
-        checked.notices());
+        checked.notices(),
+        checked.estimates());
     if (findings.failures().isEmpty()) {
       out.printf("Seeds %d to %d kept every promise.%n", firstSeed, firstSeed + seeds - 1);
       return Exit.OK.code();

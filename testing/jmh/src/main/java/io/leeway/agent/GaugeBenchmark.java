@@ -45,7 +45,7 @@ public class GaugeBenchmark {
     }
     steady = agent.gauge("steady");
     spiking = agent.gauge("spiking");
-    spiking.tripOutside(0, 1);
+    spiking.spikeTripPoints().set(0, 1);
   }
 
   @TearDown
@@ -73,7 +73,7 @@ public class GaugeBenchmark {
   /** The worst case: every call is a new spike, and wakes the agent's thread unless it is awake. */
   @Benchmark
   public void setSpike() {
-    spiking.takeTripped();
+    spiking.spikeTripPoints().takeTripped();
     spiking.set(42);
   }
 }

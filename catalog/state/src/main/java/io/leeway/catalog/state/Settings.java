@@ -1,6 +1,7 @@
 package io.leeway.catalog.state;
 
 import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 
@@ -8,22 +9,40 @@ import io.leeway.protocol.wire.WireWriter;
  * What an operator can set for the whole cluster.
  *
  * @param retireAfterUs how long a source may be silent before it is retired, or 0 for ever
+ * @param estimateBudget how many messages a minute estimates may cost, on average for each source;
+ *     0 for no estimates
  */
-public record Settings(Timetable timetable, long retireAfterUs) {
+public record Settings(Timetable timetable, long retireAfterUs, double estimateBudget) {
+  public static final double DEFAULT_ESTIMATE_BUDGET = 0;
+
   public static final Settings DEFAULT = new Settings(Timetable.DEFAULT, 0);
+
+  /** More would cost about as much as streaming. */
+  private static final double MAX_ESTIMATE_BUDGET = 120;
 
   public Settings {
     if (retireAfterUs != 0 && retireAfterUs < 2 * timetable.leaseUs()) {
       throw new IllegalArgumentException(
           "sources can be retired after no less than two leases; give 0 for never");
     }
+    if (!(estimateBudget >= 0 && estimateBudget <= MAX_ESTIMATE_BUDGET)) {
+      throw new IllegalArgumentException(
+          "the budget for estimates must be from 0 to 120 messages a minute for each source");
+    }
+  }
+
+  public Settings(Timetable timetable, long retireAfterUs) {
+    this(timetable, retireAfterUs, DEFAULT_ESTIMATE_BUDGET);
   }
 
   void write(WireWriter out) {
-    out.unsigned(timetable.leaseUs()).unsigned(retireAfterUs);
+    out.unsigned(timetable.leaseUs()).unsigned(retireAfterUs).float64(estimateBudget);
   }
 
   static Settings read(WireReader in) {
-    return new Settings(new Timetable(in.unsigned()), in.unsigned());
+    return new Settings(
+        new Timetable(in.unsigned()),
+        in.unsigned(),
+        in.version() >= Versions.BASELINE ? in.float64() : DEFAULT_ESTIMATE_BUDGET);
   }
 }

@@ -12,6 +12,10 @@ public record Range(double lo, double hi) {
     return lo == hi ? 0 : Math.nextUp(hi - lo);
   }
 
+  public double middle() {
+    return lo / 2 + hi / 2;
+  }
+
   public boolean isOpen() {
     return Double.isInfinite(lo) || Double.isInfinite(hi);
   }

@@ -7,9 +7,15 @@ import org.jspecify.annotations.Nullable;
  * A parsed query. Its {@code toString} is its canonical text, which parses back to an equal query.
  *
  * @param everyUs the longest wanted between answers, or {@link #EVERY_BEAT}
+ * @param withoutEstimates whether it has opted out of them
  */
 public record Query(
-    Expression expression, @Nullable Alert alert, Bound bound, Tolerance tolerance, long everyUs) {
+    Expression expression,
+    @Nullable Alert alert,
+    Bound bound,
+    Tolerance tolerance,
+    long everyUs,
+    boolean withoutEstimates) {
   public static final long EVERY_BEAT = Long.MAX_VALUE;
 
   /** Throws {@link QuerySyntaxException}, which says where and what was expected. */
@@ -28,6 +34,14 @@ public record Query(
     return expression.aggregate();
   }
 
+  /** Whether clients are to be told of its value between answers. Only some aggregates can be. */
+  public boolean hasEstimates() {
+    return switch (aggregate()) {
+      case SUM, AVG, MIN, MAX -> !withoutEstimates && !expression.isRatio();
+      case QUANTILE, COUNT, TOPK, BOTTOMK -> false;
+    };
+  }
+
   /**
    * Whether an answer to one is an answer to the other, though perhaps not a bounded one. An
    * alert's tolerance is part of what it asks, since it decides when the alert fires.
@@ -42,6 +56,13 @@ public record Query(
   public String toString() {
     String every = everyUs == EVERY_BEAT ? "" : " every " + everyUs / 1_000 + "ms";
     String tolerate = tolerance.isNone() ? "" : " " + tolerance;
-    return expression + (alert == null ? "" : " " + alert) + " " + bound + tolerate + every;
+    String estimates = withoutEstimates ? " without estimates" : "";
+    return expression
+        + (alert == null ? "" : " " + alert)
+        + " "
+        + bound
+        + tolerate
+        + every
+        + estimates;
   }
 }

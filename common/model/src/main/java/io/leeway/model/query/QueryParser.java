@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * query     = expression [threshold ["for" time]] [bound] [tolerance] ["every" time]
+ *             ["without" "estimates"]
  * bound     = ("within" | "width") amount ["or" amount]
  * tolerance = "tolerate" amount ["or" amount] ["missing"]
  * amount    = number ["%"]
@@ -54,10 +55,14 @@ final class QueryParser {
     Bound bound = bound(expression, alert);
     Tolerance tolerance = cursor.takeWord("tolerate") ? tolerance() : Tolerance.NONE;
     long everyUs = cursor.takeWord("every") ? timeUs() : Query.EVERY_BEAT;
+    boolean withoutEstimates = cursor.takeWord("without");
+    if (withoutEstimates && !cursor.takeWord("estimates")) {
+      throw cursor.expected("\"estimates\"");
+    }
     if (!cursor.atEnd()) {
       throw cursor.expected("the end of the query");
     }
-    return new Query(expression, alert, bound, tolerance, everyUs);
+    return new Query(expression, alert, bound, tolerance, everyUs, withoutEstimates);
   }
 
   Selector loneSelector() {

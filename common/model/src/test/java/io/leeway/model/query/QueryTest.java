@@ -32,6 +32,7 @@ class QueryTest {
       textBlock =
           """
       sum(m) within 1%                         | sum(m) within 1%
+      max(m) within 1 without  estimates       | max(m) within 1 without estimates
       avg(m{b='2',a!='1',}) width 1 every 1s   | avg(m{a!="1", b="2"}) within 0.5 every 1000ms
       quantile(.990, m) within 5 or 1%         | quantile(0.99, m) within 1% or 5
       max by (site, pool, site) (m) within 1   | max(m) by (pool, site) within 1

@@ -31,6 +31,11 @@ public record Reading(
     return lo <= hi;
   }
 
+  /** NaN if it is not known. */
+  public double middle() {
+    return lo / 2 + hi / 2;
+  }
+
   public boolean hasFilter() {
     return filterLo <= lo && hi <= filterHi;
   }

@@ -63,7 +63,15 @@ final class Datagrams implements ArbitrarySupplier<Datagram> {
                 unsigned,
                 rules().list().ofMaxSize(Datagram.MAX_GAUGES))
             .as(Order::new),
-        id.map(StandbyReply::new));
+        id.map(StandbyReply::new),
+        combine(id, signed, Arbitraries.integers().greaterOrEqual(0), Arbitraries.doubles(), signed)
+            .as(Move::new),
+        combine(id, signed, moveRules().list().ofMaxSize(Datagram.MAX_GAUGES)).as(MoveOrder::new));
+  }
+
+  private Arbitrary<MoveRule> moveRules() {
+    Arbitrary<MoveRule.Tail> tail = combine(level, level).as(MoveRule.Tail::new);
+    return combine(level, tail, tail).as(MoveRule::new);
   }
 
   private Arbitrary<Reading> readings() {

@@ -15,5 +15,8 @@ public interface AnswerListener {
 
   void onNotice(Notice notice);
 
+  /** Each follows the latest answer to its query. */
+  default void onEstimates(List<Estimate> estimates) {}
+
   void onDeleted(String query);
 }

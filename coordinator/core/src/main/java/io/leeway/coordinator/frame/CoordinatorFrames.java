@@ -11,7 +11,7 @@ public final class CoordinatorFrames {
           .with(21, PeerHeartbeat.class, PeerHeartbeat::read)
           .with(22, Partial.class, Partial::read)
           .with(23, Refresh.class, Refresh::read)
-          .with(24, PeerSpikes.class, PeerSpikes::read)
+          .with(24, PeerMoves.class, PeerMoves::read)
           .with(25, StatisticsRequest.class, StatisticsRequest::read)
           .with(26, StatisticsReply.class, StatisticsReply::read)
           .with(31, DarkZones.class, DarkZones::read);

@@ -71,6 +71,11 @@ public final class LiveQuery {
         : Optional.of(ungrouped);
   }
 
+  /** In any of the rosters that are in use. */
+  public Collection<LiveGroup> groups() {
+    return groups.values();
+  }
+
   /** Of all its groups. */
   public List<LiveTerm> terms() {
     return terms;

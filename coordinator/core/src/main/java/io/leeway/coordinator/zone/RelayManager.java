@@ -16,6 +16,7 @@ import io.leeway.link.AgentAddresses;
 import io.leeway.link.FilterRules;
 import io.leeway.link.Frame;
 import io.leeway.link.Link;
+import io.leeway.link.Moves;
 import io.leeway.link.RelayHeartbeat;
 import io.leeway.link.RelayHello;
 import io.leeway.link.RosterRequests;
@@ -51,6 +52,8 @@ public final class RelayManager {
     void onDigest(RelaySession relaySession, Digest digest);
 
     void onSpikes(List<Spike> spikes);
+
+    void onMoves(RelaySession relaySession, Moves moves);
 
     /** Whether any coordinator had a digest of the zone at the last deadline. */
     boolean wasHeard(Zone zone);
@@ -252,6 +255,11 @@ public final class RelayManager {
       ownedZone.onDirectory(connection, directory);
     } else if (frame instanceof RosterRequests applications && health.isHealthy()) {
       rosterUpdater.onApplications(connection.hello().zone(), applications, nowUs);
+    } else if (frame instanceof Moves moves) {
+      RelaySession relaySession = ownedZone.sessionOf(connection, moves.session());
+      if (relaySession != null) {
+        listener.onMoves(relaySession, moves);
+      }
     } else if (frame instanceof Spikes spikes) {
       RosterHistory rosters = replica.catalog().rosters();
       Zone zone = rosters.zoneNamed(connection.hello().zone());

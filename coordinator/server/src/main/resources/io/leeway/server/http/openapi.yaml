@@ -563,8 +563,8 @@ components:
           schema: {type: object, required: [status], properties: {status: {type: string}}}
     Events:
       description: >-
-        Server-sent events named answer, notice, deleted and heartbeat. The data of each is the
-        schema of that name.
+        Server-sent events named answer, estimate, notice, deleted and heartbeat. The data of each
+        is the schema of that name.
       content: {text/event-stream: {schema: {type: string}}}
     ConsoleFile:
       description: One of the console's scripts, styles or images.
@@ -830,6 +830,22 @@ components:
         lo: {type: number}
         hi: {type: number}
 
+    Estimate:
+      type: object
+      description: >-
+        A guess at a query's value since its latest answer. It promises nothing, and stands until
+        the next estimate or answer for the query.
+      required: [query, at_us, answer_us, value]
+      properties:
+        query: {type: string}
+        labels: {type: object, additionalProperties: {type: string}, description: Of the group.}
+        at_us: {type: integer, format: int64, description: When it was made.}
+        answer_us:
+          type: integer
+          format: int64
+          description: The timestamp of the answer that it follows. Ignore it if you hold another.
+        value: {type: number}
+
     Deleted:
       type: object
       required: [query]
@@ -907,6 +923,13 @@ components:
           type: integer
           format: int64
           description: How long a source may be silent before it is retired, or 0 for ever.
+        estimate_budget:
+          type: number
+          minimum: 0
+          maximum: 120
+          description: >-
+            How many messages a minute estimates may cost, on average for each source, or 0 for no
+            estimates. If it is left out, the default applies.
 
     Traffic:
       type: object

@@ -7,6 +7,7 @@ import io.leeway.bench.network.Host;
 import io.leeway.client.ClusterStatus;
 import io.leeway.client.LeewayClient;
 import io.leeway.client.LeewayException;
+import io.leeway.client.Settings;
 import io.leeway.security.authority.KeyFolder;
 import io.leeway.workload.Workload;
 import java.io.IOException;
@@ -262,6 +263,14 @@ public final class LocalCluster {
     int held = relays().seatsOfHost(host).stream().mapToInt(s -> s.zone().sources().size()).sum();
     return launcher.start(
         ProcessRole.RELAYS, name, group.host(), sizing.heapMegabytes(held), arguments);
+  }
+
+  /** The coordinators must be healthy. */
+  public void setEstimateBudget(double budget) {
+    try (LeewayClient client = secrets.client(urls()).build()) {
+      Settings settings = client.getSettings();
+      client.putSettings(new Settings(settings.leaseMs(), settings.retireAfterMs(), budget));
+    }
   }
 
   private Path newTrafficFile(String name) {

@@ -41,6 +41,7 @@ public record Merger(Workload workload, Parts parts, RecordFolder record) {
     }
     concatenate(found, RecordFolder::answers);
     concatenate(found, RecordFolder::notices);
+    concatenate(found, RecordFolder::estimates);
     concatenate(found, RecordFolder::operations);
     concatenate(found, RecordFolder::catalog);
     Offset offsets = mergeFleet(timeline);

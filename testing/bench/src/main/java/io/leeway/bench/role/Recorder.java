@@ -2,11 +2,13 @@ package io.leeway.bench.role;
 
 import io.leeway.bench.fleet.Timeline;
 import io.leeway.client.Answer;
+import io.leeway.client.Estimate;
 import io.leeway.client.Interval;
 import io.leeway.client.Notice;
 import io.leeway.client.WatchListener;
 import io.leeway.workload.files.JsonLines;
 import io.leeway.workload.record.AnswerRow;
+import io.leeway.workload.record.EstimateRow;
 import io.leeway.workload.record.NoticeRow;
 import io.leeway.workload.record.RecordFolder;
 import java.io.IOException;
@@ -44,6 +46,11 @@ final class Recorder {
       }
 
       @Override
+      public void onEstimate(Estimate estimate) {
+        note(new EstimateRow(client, estimate.query(), Timeline.nowUs(), estimate.value()));
+      }
+
+      @Override
       public void onNotice(Notice notice) {
         note(
             new NoticeRow(
@@ -61,7 +68,8 @@ final class Recorder {
   /** Blocks until all that was received by the given time has been written. */
   void write(RecordFolder part, long untilUs) throws IOException, InterruptedException {
     try (JsonLines.Writer<AnswerRow> answers = part.answers().writer();
-        JsonLines.Writer<NoticeRow> notices = part.notices().writer()) {
+        JsonLines.Writer<NoticeRow> notices = part.notices().writer();
+        JsonLines.Writer<EstimateRow> estimates = part.estimates().writer()) {
       while (Timeline.nowUs() < untilUs || !backlog.isEmpty()) {
         // Napping and draining, so that no listener spends time on waking this thread.
         Thread.sleep(IDLE_MS);
@@ -70,6 +78,8 @@ final class Recorder {
             answers.add(answer);
           } else if (row instanceof NoticeRow notice) {
             notices.add(notice);
+          } else if (row instanceof EstimateRow estimate) {
+            estimates.add(estimate);
           }
         }
       }

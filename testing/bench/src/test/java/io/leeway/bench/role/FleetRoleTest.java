@@ -86,6 +86,7 @@ class FleetRoleTest {
     RecordFolder part = parts.create(Parts.Role.CLIENTS, "all");
     part.answers().write(List.of());
     part.notices().write(List.of());
+    part.estimates().write(List.of());
     part.catalog().write(List.of());
     part.operations().write(List.of(new OperationRow(0, timeline.startUs(), null, null)));
     part.writeRun(new Run(timeline.startUs(), timeline.endUs(), 0));

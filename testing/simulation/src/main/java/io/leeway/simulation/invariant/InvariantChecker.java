@@ -2,6 +2,7 @@ package io.leeway.simulation.invariant;
 
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerListener;
+import io.leeway.coordinator.answer.Estimate;
 import io.leeway.coordinator.answer.Notice;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
@@ -22,6 +23,7 @@ public final class InvariantChecker implements AnswerListener {
   private final List<Invariant> invariants;
   private final TrueNotices notices;
   private final TrueGroups groups;
+  private final EstimatesFollowAnswers estimates;
 
   /** By query, the groups of its last answer. */
   private final Map<String, List<SortedMap<String, String>>> shown = new HashMap<>();
@@ -29,6 +31,7 @@ public final class InvariantChecker implements AnswerListener {
   public InvariantChecker(Truth truth) {
     this.truth = truth;
     this.notices = new TrueNotices(truth);
+    this.estimates = new EstimatesFollowAnswers(truth);
     this.groups = new TrueGroups(truth);
     this.invariants =
         List.of(
@@ -64,6 +67,7 @@ public final class InvariantChecker implements AnswerListener {
         check(answer, revision, Map.of());
       }
       checkGroups(answer, revision);
+      estimates.onAnswer(answer);
     }
   }
 
@@ -73,7 +77,13 @@ public final class InvariantChecker implements AnswerListener {
   }
 
   @Override
+  public void onEstimates(List<Estimate> news) {
+    news.forEach(estimates::check);
+  }
+
+  @Override
   public void onDeleted(String query) {
+    estimates.onDeleted(query);
     if (truth.catalogHistory().revisionsOf(query).stream()
         .allMatch(r -> r.untilUs() > truth.nowUs())) {
       throw new Violation(new CurrentRevision(), query + " is said to be deleted, but never was");
@@ -82,12 +92,12 @@ public final class InvariantChecker implements AnswerListener {
 
   /** A group that was shown and no longer is has become unavailable. */
   private void checkGroups(Answer answer, CatalogHistory.Revision revision) {
-    Map<SortedMap<String, String>, Result> estimates = new LinkedHashMap<>();
+    Map<SortedMap<String, String>, Result> results = new LinkedHashMap<>();
     Result gone = Answer.unavailable(revision.standing(), 0, 0, Reason.NO_MEMBERS).estimate();
-    shown.getOrDefault(answer.query(), List.of()).forEach(labels -> estimates.put(labels, gone));
-    answer.groups().forEach(group -> estimates.put(group.labels(), group.estimate()));
+    shown.getOrDefault(answer.query(), List.of()).forEach(labels -> results.put(labels, gone));
+    answer.groups().forEach(group -> results.put(group.labels(), group.estimate()));
     shown.put(answer.query(), answer.groups().stream().map(Answer.Group::labels).toList());
-    estimates.forEach(
+    results.forEach(
         (labels, estimate) ->
             check(
                 new Answer(

@@ -6,6 +6,7 @@ import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerListener;
+import io.leeway.coordinator.answer.Estimate;
 import io.leeway.coordinator.answer.Notice;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.model.metric.Range;
@@ -13,6 +14,7 @@ import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.World;
 import io.leeway.workload.Workload;
 import io.leeway.workload.record.AnswerRow;
+import io.leeway.workload.record.EstimateRow;
 import io.leeway.workload.record.NoticeRow;
 import io.leeway.workload.record.RecordFolder;
 import java.io.IOException;
@@ -39,6 +41,7 @@ final class Clients {
   private final Map<String, Answer> shown = new HashMap<>();
   private final List<AnswerRow> answers = new ArrayList<>();
   private final List<NoticeRow> notices = new ArrayList<>();
+  private final List<EstimateRow> estimates = new ArrayList<>();
   private final int[] turns = IntStream.range(0, Workload.CLIENTS).toArray();
   private final long[] heardAtUs = new long[Workload.CLIENTS];
 
@@ -71,6 +74,13 @@ final class Clients {
       }
 
       @Override
+      public void onEstimates(List<Estimate> news) {
+        news.stream()
+            .filter(estimate -> isWatchedAt(host, estimate.query()))
+            .forEach(Clients.this::receive);
+      }
+
+      @Override
       public void onDeleted(String query) {
         if (isWatchedAt(host, query)) {
           shown.remove(query);
@@ -82,6 +92,7 @@ final class Clients {
   void write(RecordFolder record) throws IOException {
     record.answers().write(answers);
     record.notices().write(notices);
+    record.estimates().write(estimates);
   }
 
   private void checkOn(int client) {
@@ -177,6 +188,14 @@ final class Clients {
             notice.when().latestUs(),
             notice.atLeast() ? notice.value() : null,
             notice.atLeast() ? null : notice.value()));
+  }
+
+  private void receive(Estimate estimate) {
+    String query = estimate.query();
+    Answer answer = shown.get(query);
+    if (answer != null && answer.timestampUs() == estimate.answerUs()) {
+      estimates.add(new EstimateRow(clientOf(query), query, nowUs(), estimate.value()));
+    }
   }
 
   private boolean isWatchedAt(CoordinatorHost host, String query) {

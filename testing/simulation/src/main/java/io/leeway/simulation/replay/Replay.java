@@ -5,7 +5,6 @@ import io.leeway.catalog.state.Settings;
 import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Roster;
-import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.Timeline;
 import io.leeway.simulation.world.World;
@@ -40,7 +39,7 @@ public final class Replay {
    * @param roundTripUs between a relay and a coordinator, on top of a local network's
    */
   public record Setup(
-      Allocator allocator, long clockErrorUs, Timetable timetable, long roundTripUs) {}
+      Allocator allocator, long clockErrorUs, Settings settings, long roundTripUs) {}
 
   /**
    * What a run showed. The breakdowns cover the verdict's window, in percent of streaming.
@@ -82,7 +81,7 @@ public final class Replay {
   /** Runs the workload, fills the record's folder, and judges it. */
   public static Result run(Workload workload, Setup setup, RecordFolder record) throws IOException {
     Replay replay = new Replay(workload, setup);
-    replay.enrolFleet(setup.timetable());
+    replay.enrolFleet(setup.settings());
     replay.play(record);
     Outline outline = workload.outline();
     double streamed = (double) workload.fleet().size() * (outline.steps() - outline.warmupSteps());
@@ -92,9 +91,9 @@ public final class Replay {
         replay.traffic.reportsPercent(streamed));
   }
 
-  private void enrolFleet(Timetable timetable) {
+  private void enrolFleet(Settings settings) {
     world.coordinators().forEach(Host::start);
-    writes.submit(new Command.Configure(new Settings(timetable, 0)), outcome -> {});
+    writes.submit(new Command.Configure(settings), outcome -> {});
     for (var declared : outline.metrics()) {
       Metric metric =
           new Metric(declared.name(), "", declared.min(), declared.max(), declared.resolution());
@@ -111,7 +110,7 @@ public final class Replay {
       timeline.runUntil(timeline.nowUs() + SECOND_US);
     }
     // Starts part of the way through a beat, as a real run would.
-    timeline.runUntil(timeline.nowUs() + timetable.leaseUs() + 12_345);
+    timeline.runUntil(timeline.nowUs() + settings.timetable().leaseUs() + 12_345);
   }
 
   private int enrolled() {

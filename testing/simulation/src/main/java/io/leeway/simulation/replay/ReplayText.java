@@ -45,6 +45,13 @@ public final class ReplayText {
         figures.notices());
     addFigure("bounded_share", figures.boundedShare());
     addFigure("bounded_share_calm", figures.boundedShareCalm());
+    Figures.Tracked tracked = figures.tracked();
+    if (tracked != null) {
+      addFigure("off_share_all", tracked.offShare());
+      tracked
+          .offShareByAggregate()
+          .forEach((aggregate, off) -> addFigure("off_share_" + aggregate.text(), off));
+    }
     addDelays("age_s", figures.age());
     addDelays("put_to_bounded_s", figures.putToBounded());
     add("%-24s %8d", "operations_unacked", figures.operationsUnacked());

@@ -45,6 +45,8 @@ public final class Rivals {
     }
   }
 
+  private static final List<Integer> OTHER_SAMPLING_STEPS = List.of(2, 3, 5, 18);
+
   private final Trace trace;
   private final AccuracyJudge examiner;
   private final List<Budgets> budgets;
@@ -83,6 +85,7 @@ public final class Rivals {
             () -> classic("classic, tuned", best),
             () -> classic("classic, tuned, totals only", attempt(totalsOnly, best), null));
     List<Cost> costs = new ArrayList<>(replays.parallelStream().map(Supplier::get).toList());
+    OTHER_SAMPLING_STEPS.forEach(steps -> costs.add(samplingEvery(steps)));
     costs.addAll(hindsight("hindsight", budgets));
     costs.addAll(hindsight("hindsight, totals only", totalsOnly));
     return costs;
@@ -94,6 +97,17 @@ public final class Rivals {
 
   private Cost sampling(String name, double outsidePercent) {
     return new Cost(name, trace.everyBeatPercent(), trace.everyBeatPercent(), 0, outsidePercent);
+  }
+
+  private Cost samplingEvery(int steps) {
+    Trace sampled = trace.withBeat(steps * trace.stepUs());
+    double sent = sampled.everyBeatPercent();
+    return new Cost(
+        "sampling, every %d steps".formatted(steps),
+        sent,
+        sent,
+        0,
+        Sampling.alignedOutsidePercent(sampled, examiner));
   }
 
   private Cost classic(String name, Tuning tuning) {

@@ -27,6 +27,11 @@ record Trace(float[][][] values, int firstStep, long stepUs, long beatUs) {
     return new Trace(values, outline.warmupSteps(), outline.stepUs(), beatUs);
   }
 
+  /** The same values, for a rival that samples at another rate. */
+  Trace withBeat(long newBeatUs) {
+    return new Trace(values, firstStep, stepUs, newBeatUs);
+  }
+
   int steps() {
     return values.length;
   }

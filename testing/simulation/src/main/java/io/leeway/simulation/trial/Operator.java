@@ -35,8 +35,9 @@ final class Operator {
 
   /** Declares the metrics, calls back, and then gets on with a seeded choice of its chores. */
   void start(Runnable whenDeclared) {
-    if (stage.scale().hasLongLease()) {
-      submit(new Command.Configure(new Settings(stage.scale().timetable(), 0)), () -> {});
+    Settings first = new Settings(stage.scale().timetable(), 0, stage.estimateBudget());
+    if (!first.equals(Settings.DEFAULT)) {
+      submit(new Command.Configure(first), () -> {});
     }
     declare(fleet.metrics(), whenDeclared);
     List<Runnable> chores =
@@ -123,7 +124,9 @@ final class Operator {
   private void configure() {
     Timetable timetable = new Timetable(chance.pick(LEASES_US));
     long retireAfterUs = chance.of(0.3) ? 2 * timetable.leaseUs() : 0;
-    submit(new Command.Configure(new Settings(timetable, retireAfterUs)), () -> {});
+    submit(
+        new Command.Configure(new Settings(timetable, retireAfterUs, stage.estimateBudget())),
+        () -> {});
   }
 
   /** In the calm, does what only a person can: ends drains, and retires the dead and the twins. */

@@ -2,6 +2,7 @@ package io.leeway.simulation.trial;
 
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerListener;
+import io.leeway.coordinator.answer.Estimate;
 import io.leeway.coordinator.answer.Notice;
 import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.world.Host;
@@ -71,6 +72,12 @@ final class Trace implements Wiretap {
       public void onNotice(Notice notice) {
         count(CheckCounts.NOTICE, host, "says", notice);
         answerListener.onNotice(notice);
+      }
+
+      @Override
+      public void onEstimates(List<Estimate> estimates) {
+        estimates.forEach(estimate -> count(CheckCounts.ESTIMATE, host, "says", estimate));
+        answerListener.onEstimates(estimates);
       }
 
       @Override

@@ -1,5 +1,6 @@
 package io.leeway.simulation.trial;
 
+import io.leeway.catalog.state.Settings;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.time.WallClock;
 import io.leeway.simulation.invariant.Violation;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One seed's run. The same seed and the same code always give the same run. */
 public final class Trial {
+  /** A negative seed has the cluster and faults of the positive one, with this for estimates. */
+  private static final double AMPLE_ESTIMATE_BUDGET = 30;
+
   private static final long SHORTEST_STORM_US = 15_000_000;
   private static final long LONGEST_STORM_US = 35_000_000;
   private static final int EXTRA_BEATS_OF_A_LONG_LEASE = 4;
@@ -23,7 +27,10 @@ public final class Trial {
   private final TrialContext stage;
   private final SeededRandom chance;
 
-  private Trial(long seed, @Nullable Consumer<String> reader) {
+  private Trial(long signedSeed, @Nullable Consumer<String> reader) {
+    long seed = Math.abs(signedSeed);
+    double estimateBudget =
+        signedSeed < 0 ? AMPLE_ESTIMATE_BUDGET : Settings.DEFAULT_ESTIMATE_BUDGET;
     SplittableRandom random = new SplittableRandom(seed);
     World world = new World(random.nextLong());
     Trace trace = new Trace(world.timeline(), reader);
@@ -35,7 +42,9 @@ public final class Trial {
     if (scale.hasLongLease()) {
       stormUs += EXTRA_BEATS_OF_A_LONG_LEASE * scale.timetable().beatUs();
     }
-    this.stage = new TrialContext(world, Truth.of(world), trace, scale, World.START_US + stormUs);
+    this.stage =
+        new TrialContext(
+            world, Truth.of(world), trace, scale, estimateBudget, World.START_US + stormUs);
     if (scale.isFar()) {
       trace.note("round trips are up to", scale.longestRoundTripUs(), "us");
       Geography.layOut(world, scaleChance, scale.longestRoundTripUs());

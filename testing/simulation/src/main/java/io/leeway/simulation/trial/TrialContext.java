@@ -8,7 +8,8 @@ import io.leeway.simulation.world.Timeline;
 import io.leeway.simulation.world.World;
 
 /** What all the parts of a trial share. */
-record TrialContext(World world, Truth truth, Trace trace, Scale scale, long calmFromUs) {
+record TrialContext(
+    World world, Truth truth, Trace trace, Scale scale, double estimateBudget, long calmFromUs) {
   Timeline timeline() {
     return world.timeline();
   }

@@ -59,7 +59,8 @@ public final class TrueValue {
         query.alert(),
         query.bound(),
         query.tolerance(),
-        query.everyUs());
+        query.everyUs(),
+        query.withoutEstimates());
   }
 
   /**

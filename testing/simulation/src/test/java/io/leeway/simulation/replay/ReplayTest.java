@@ -3,8 +3,8 @@ package io.leeway.simulation.replay;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.leeway.catalog.state.Settings;
 import io.leeway.coordinator.allocation.Allocator;
-import io.leeway.protocol.time.Timetable;
 import io.leeway.workload.Fault;
 import io.leeway.workload.Selector;
 import io.leeway.workload.WorkloadFolder;
@@ -22,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ReplayTest {
   private static final Replay.Setup SETUP =
-      new Replay.Setup(Allocator.POOLED, 100, Timetable.DEFAULT, 0);
+      new Replay.Setup(Allocator.POOLED, 100, Settings.DEFAULT, 0);
 
   @TempDir Path folder;
 

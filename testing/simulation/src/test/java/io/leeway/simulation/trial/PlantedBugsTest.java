@@ -211,6 +211,9 @@ class PlantedBugsTest {
             "catalog.state.Balancer",
             "coordinator.equals(of(zone).owner()) ? load(zone) : 0",
             "0")),
+    AN_ESTIMATE_HIDES_A_MISSING_MEMBER(
+        "EstimatesFollowAnswers",
+        new Patch("coordinator.estimate.ShownValues", "&& result.status() == Status.BOUNDED", "")),
 
     A_MISSING_MEMBER_IS_GIVEN_ITS_NEIGHBOURS_LIMIT(
         "OwnRanges|Containment",
@@ -293,7 +296,8 @@ class PlantedBugsTest {
     int maxSeeds =
         bug == Bug.A_POOL_SHRINKS_BEFORE_IT_IS_CONFIRMED ? MAX_SEEDS_FOR_A_POOL : MAX_SEEDS;
     try (Mutant mutant = new Mutant(bug.patch, scratch)) {
-      for (long seed = 1; seed <= maxSeeds; seed++) {
+      for (long tried = 1; tried <= maxSeeds; tried++) {
+        long seed = bug == Bug.AN_ESTIMATE_HIDES_A_MISSING_MEMBER ? -tried : tried;
         if (mutant.brokenBy(seed).filter(name -> name.matches(bug.caughtBy)).isPresent()) {
           assertThat(Trial.run(seed, null).failures())
               .as("seed %d without the bug", seed)

@@ -13,6 +13,8 @@ class TrialTest {
   /** So that over 300 have the usual spread, lease and distances. */
   private static final int SEEDS = 580;
 
+  private static final int SEEDS_WITH_ESTIMATES = 150;
+
   @Test
   void everyPromiseHoldsAndTheClusterRecovers() throws InterruptedException {
     int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
@@ -26,6 +28,17 @@ class TrialTest {
     assertThat(checked.bounded()).isGreaterThan(checked.unavailable());
     assertThat(List.of(checked.faults(), checked.widened(), checked.notices()))
         .allMatch(count -> count > SEEDS);
+  }
+
+  @Test
+  void theyHoldWithEstimatesToo() throws InterruptedException {
+    int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
+
+    TrialResults findings =
+        Campaign.run(-SEEDS_WITH_ESTIMATES, SEEDS_WITH_ESTIMATES, threads, finished -> {});
+
+    assertThat(findings.failures()).isEmpty();
+    assertThat(findings.checked().estimates()).isGreaterThan(SEEDS_WITH_ESTIMATES);
   }
 
   @ParameterizedTest

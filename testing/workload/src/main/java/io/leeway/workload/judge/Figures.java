@@ -1,7 +1,9 @@
 package io.leeway.workload.judge;
 
+import io.leeway.workload.Aggregate;
 import io.leeway.workload.Fault;
 import java.util.List;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,7 @@ public record Figures(
     @Nullable Double boundedShare,
     @Nullable Double boundedShareCalm,
     WhileMissing whileMissing,
+    @Nullable Tracked tracked,
     @Nullable Seconds age,
     @Nullable Seconds ack,
     @Nullable Seconds putToBounded,
@@ -35,6 +38,18 @@ public record Figures(
 
   /** A distribution of delays. */
   public record Seconds(double p50, double p99, double max) {}
+
+  /**
+   * How well clients followed the truth of the moment.
+   *
+   * @param offShare of the looks that found a number, those at which it was further off than its
+   *     bound
+   */
+  public record Tracked(
+      int estimates,
+      double looksWithANumber,
+      double offShare,
+      SortedMap<Aggregate, Double> offShareByAggregate) {}
 
   /** Percentages are of what streaming every change would send. */
   public record Traffic(

@@ -39,7 +39,10 @@ public final class Judge {
         workload.outline().name(),
         offences.counts(),
         offences.examples(),
-        measurer.figures(notices.size(), worstLagUs));
+        measurer.figures(
+            notices.size(),
+            Tracking.measure(history, truth, record.estimates().read()),
+            worstLagUs));
   }
 
   private static void checkOrder(List<ReceivedAnswer> stream, Offences offences) {

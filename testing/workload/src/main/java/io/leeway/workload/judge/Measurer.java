@@ -26,7 +26,7 @@ final class Measurer {
     this.measured = history.measured();
   }
 
-  Figures figures(int notices, long worstLagUs) {
+  Figures figures(int notices, Figures.@Nullable Tracked tracked, long worstLagUs) {
     List<RecordedFault> foreground =
         history.incidents.stream()
             .filter(incident -> !history.workload.faults().get(incident.line()).background())
@@ -40,6 +40,7 @@ final class Measurer {
         HeldAnswers.boundedShare(queries, List.of(measured)),
         HeldAnswers.boundedShare(queries, measured.without(troubled)),
         AbsenceFigures.of(history),
+        tracked,
         seconds(
             answers()
                 .filter(answer -> answer.bounded() && measured.holds(answer.receivedUs()))

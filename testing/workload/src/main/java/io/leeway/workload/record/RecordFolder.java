@@ -40,6 +40,11 @@ public record RecordFolder(Path path) {
     return new JsonLines<>(path.resolve("notices.jsonl"), NoticeRow.class);
   }
 
+  /** A record need not have any. */
+  public JsonLines<EstimateRow> estimates() {
+    return new JsonLines<>(path.resolve("estimates.jsonl"), EstimateRow.class);
+  }
+
   /** One row for each of the workload's operations. */
   public JsonLines<OperationRow> operations() {
     return new JsonLines<>(path.resolve("operations.jsonl"), OperationRow.class);

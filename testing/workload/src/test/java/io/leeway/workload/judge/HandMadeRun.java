@@ -17,6 +17,7 @@ import io.leeway.workload.record.AnswerRow;
 import io.leeway.workload.record.AnswerRow.Status;
 import io.leeway.workload.record.Applied;
 import io.leeway.workload.record.CatalogRow;
+import io.leeway.workload.record.EstimateRow;
 import io.leeway.workload.record.FaultRow;
 import io.leeway.workload.record.NoticeRow;
 import io.leeway.workload.record.OperationRow;
@@ -50,6 +51,7 @@ final class HandMadeRun {
   private final List<Fault> faults = new ArrayList<>();
   private final List<FaultRow> faultRows = new ArrayList<>();
   private final List<AnswerRow> answers = new ArrayList<>();
+  private final List<EstimateRow> estimates = new ArrayList<>();
   private final List<NoticeRow> notices = new ArrayList<>();
   private long slackUs;
   private int tolerate;
@@ -120,6 +122,11 @@ final class HandMadeRun {
     return this;
   }
 
+  HandMadeRun estimate(double gotS, double value) {
+    estimates.add(new EstimateRow(0, "q", us(gotS), value));
+    return this;
+  }
+
   HandMadeRun cut(double fromS, double untilS) {
     return silence(Fault.ofSources((int) fromS, 1, Fault.Kind.CUT_SOURCES, ONE), fromS, untilS);
   }
@@ -160,6 +167,7 @@ final class HandMadeRun {
     record.writeRun(new Run(START_US, us(STEPS), slackUs));
     record.answers().write(answers);
     record.notices().write(notices);
+    record.estimates().write(estimates);
     record.operations().write(outcomes);
     record.catalog().write(catalog);
     record.faults().write(faultRows);

@@ -6,8 +6,10 @@ import static io.vertx.core.http.HttpMethod.PUT;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Settings;
@@ -19,6 +21,7 @@ import io.leeway.model.roster.LabelWarnings;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.server.http.gateway.CoordinatorGateway;
 import io.leeway.server.http.request.ApiRequest;
+import io.leeway.server.http.request.Body;
 import io.leeway.server.http.request.Routes;
 import io.leeway.server.http.request.Routes.Reply;
 import io.vertx.core.Future;
@@ -43,16 +46,36 @@ public final class CatalogEndpoints {
 
   record Deletion(String id, long revision) {}
 
-  record SettingsJson(long leaseMs, long retireAfterMs) {
+  record SettingsJson(long leaseMs, long retireAfterMs, double estimateBudget) {
+    private static final List<String> FIELDS =
+        List.of("lease_ms", "retire_after_ms", "estimate_budget");
+
+    /** The budget may be left out, as it is by older clients and backups. */
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    static SettingsJson read(JsonNode json) {
+      return of(new Body(json.toString(), FIELDS));
+    }
+
+    static SettingsJson of(Body body) {
+      double budget =
+          body.has("estimate_budget")
+              ? body.number("estimate_budget")
+              : Settings.DEFAULT_ESTIMATE_BUDGET;
+      return new SettingsJson(body.whole("lease_ms"), body.whole("retire_after_ms"), budget);
+    }
+
     static SettingsJson of(Settings settings) {
       return new SettingsJson(
           MICROSECONDS.toMillis(settings.timetable().leaseUs()),
-          MICROSECONDS.toMillis(settings.retireAfterUs()));
+          MICROSECONDS.toMillis(settings.retireAfterUs()),
+          settings.estimateBudget());
     }
 
     Settings toSettings() {
       return new Settings(
-          new Timetable(MILLISECONDS.toMicros(leaseMs)), MILLISECONDS.toMicros(retireAfterMs));
+          new Timetable(MILLISECONDS.toMicros(leaseMs)),
+          MILLISECONDS.toMicros(retireAfterMs),
+          estimateBudget);
     }
   }
 
@@ -195,11 +218,8 @@ public final class CatalogEndpoints {
 
   private Future<Reply> putSettings(ApiRequest request) {
     return request
-        .body("lease_ms", "retire_after_ms")
-        .map(
-            body ->
-                new SettingsJson(body.whole("lease_ms"), body.whole("retire_after_ms"))
-                    .toSettings())
+        .body(SettingsJson.FIELDS.toArray(String[]::new))
+        .map(body -> SettingsJson.of(body).toSettings())
         .compose(
             settings ->
                 gateway

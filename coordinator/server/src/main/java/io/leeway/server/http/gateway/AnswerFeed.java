@@ -2,6 +2,7 @@ package io.leeway.server.http.gateway;
 
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerListener;
+import io.leeway.coordinator.answer.Estimate;
 import io.leeway.coordinator.answer.Notice;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -45,6 +46,12 @@ public final class AnswerFeed implements AnswerListener {
   @Override
   public void onNotice(Notice notice) {
     pass(1, follower -> follower.onNotice(notice));
+  }
+
+  @Override
+  public void onEstimates(List<Estimate> estimates) {
+    List<Estimate> batch = List.copyOf(estimates);
+    pass(batch.size(), follower -> follower.onEstimates(batch));
   }
 
   @Override

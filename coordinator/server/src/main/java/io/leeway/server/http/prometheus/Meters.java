@@ -4,6 +4,7 @@ import io.leeway.coordinator.ClusterOverview;
 import io.leeway.coordinator.admission.MemoryUse;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerListener;
+import io.leeway.coordinator.answer.Estimate;
 import io.leeway.coordinator.answer.Notice;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.server.http.request.ApiClock;
@@ -39,6 +40,7 @@ public final class Meters implements AnswerListener {
   private final ApiClock clock;
   private final Map<Status, Counter> answers = new EnumMap<>(Status.class);
   private final Counter notices;
+  private final Counter estimates;
   private final Timer answerAge;
 
   /** As of the scrape that is being served. */
@@ -62,6 +64,8 @@ public final class Meters implements AnswerListener {
         .forEach(binder -> binder.bindTo(registry));
     notices =
         Counter.builder("leeway.notices").description("Notices published.").register(registry);
+    estimates =
+        Counter.builder("leeway.estimates").description("Estimates published.").register(registry);
     answerAge =
         Timer.builder("leeway.answer.age")
             .description("How old answers were when they were published.")
@@ -92,6 +96,11 @@ public final class Meters implements AnswerListener {
   @Override
   public void onNotice(Notice notice) {
     notices.increment();
+  }
+
+  @Override
+  public void onEstimates(List<Estimate> news) {
+    estimates.increment(news.size());
   }
 
   @Override

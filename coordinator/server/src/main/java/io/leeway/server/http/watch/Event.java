@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Estimate;
 import io.leeway.coordinator.answer.Notice;
 import io.leeway.server.http.answers.AnswerJson;
 import io.leeway.server.http.request.Json;
@@ -34,6 +35,9 @@ record Event(byte[] bytes, long timestampUs, long expiresUs) {
       @Nullable Double hi,
       @Nullable AlertState alert) {}
 
+  record EstimateJson(
+      String query, @Nullable Map<String, String> labels, long atUs, long answerUs, double value) {}
+
   static Event answer(Answer answer) {
     return new Event(
         encode("answer", AnswerJson.of(answer)), answer.timestampUs(), answer.expiresUs());
@@ -51,6 +55,17 @@ record Event(byte[] bytes, long timestampUs, long expiresUs) {
             notice.atLeast() ? notice.value() : null,
             notice.atLeast() ? null : notice.value(),
             notice.firing() ? AlertState.FIRING : null));
+  }
+
+  static Event estimate(Estimate estimate) {
+    EstimateJson json =
+        new EstimateJson(
+            estimate.query(),
+            estimate.labels().isEmpty() ? null : estimate.labels(),
+            estimate.atUs(),
+            estimate.answerUs(),
+            estimate.value());
+    return new Event(encode("estimate", json), UNORDERED, estimate.expiresUs());
   }
 
   static Event deleted(String query) {

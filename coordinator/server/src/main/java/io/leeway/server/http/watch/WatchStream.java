@@ -22,6 +22,9 @@ final class WatchStream {
   /** Beyond this the oldest go. An answer's peak still tells of the worst spike. */
   static final int MAX_NOTICES = 256;
 
+  /** A client that is this far behind is sent no more estimates until it catches up. */
+  private static final int MAX_QUERIES_WITH_ESTIMATES = 8_192;
+
   /** More than the catalog holds, so only a long run of deletions can reach it. */
   private static final int MAX_QUERIES_WAITING = 250_000;
 
@@ -38,6 +41,11 @@ final class WatchStream {
   private final long afterUs;
   private final Map<String, Event> newestByQuery = new LinkedHashMap<>();
   private final Deque<Event> notices = new ArrayDeque<>();
+
+  /** By query, and by the labels of the group. */
+  private final Map<String, Map<Map<String, String>, Event>> newestEstimates =
+      new LinkedHashMap<>();
+
   private @Nullable Event heartbeat;
   private long greatestSentUs;
   private boolean writing;
@@ -60,6 +68,7 @@ final class WatchStream {
     boolean tooOld = event.timestampUs() != Event.UNORDERED && event.timestampUs() < afterUs;
     if (!closed && !tooOld) {
       newestByQuery.put(query, event);
+      newestEstimates.remove(query);
     }
     if (newestByQuery.size() > MAX_QUERIES_WAITING) {
       close();
@@ -71,6 +80,15 @@ final class WatchStream {
       notices.remove();
     }
     notices.add(notice);
+  }
+
+  /** Estimates wait behind answers, so a slow client's answers are not held up by them. */
+  void offerEstimate(String query, Map<String, String> labels, Event estimate) {
+    if (!closed
+        && (newestEstimates.size() < MAX_QUERIES_WITH_ESTIMATES
+            || newestEstimates.containsKey(query))) {
+      newestEstimates.computeIfAbsent(query, none -> new LinkedHashMap<>(2)).put(labels, estimate);
+    }
   }
 
   void offerHeartbeat(Event newest) {
@@ -113,6 +131,8 @@ final class WatchStream {
     }
     moveInto(piece, notices.iterator());
     moveInto(piece, newestByQuery.values().iterator());
+    newestEstimates.values().forEach(byGroup -> moveInto(piece, byGroup.values().iterator()));
+    newestEstimates.values().removeIf(Map::isEmpty);
     return piece;
   }
 

@@ -2,6 +2,7 @@ package io.leeway.server.http.watch;
 
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerListener;
+import io.leeway.coordinator.answer.Estimate;
 import io.leeway.coordinator.answer.Notice;
 import io.leeway.server.http.request.ApiException;
 import java.util.ArrayList;
@@ -125,6 +126,20 @@ public final class WatchStreams implements AnswerListener {
       unflushed.addAll(watchers);
       flush();
     }
+  }
+
+  @Override
+  public void onEstimates(List<Estimate> estimates) {
+    for (Estimate estimate : estimates) {
+      List<WatchStream> watchers = watchersOf(estimate.query());
+      if (!watchers.isEmpty()) {
+        Event event = Event.estimate(estimate);
+        watchers.forEach(
+            stream -> stream.offerEstimate(estimate.query(), estimate.labels(), event));
+        unflushed.addAll(watchers);
+      }
+    }
+    flush();
   }
 
   @Override

@@ -9,7 +9,7 @@ const SPARKLINE = { width: 84, height: 30 };
 /** A widened interval can reach a million times further than the plot does. */
 const OVERSHOOT_PX = 4;
 
-/** `shown` has the `stretches` and `spikes` from `fromUs` to `untilUs`, and maybe a `threshold`. */
+/** `shown` is what `recent` returns, and maybe a `threshold`. */
 export function bandChart(frame, shown, pointedAt) {
   const x = time(shown.fromUs, shown.untilUs, 0, frame.width);
   const y = linear(...extent(shown), frame.height, 0);
@@ -19,6 +19,10 @@ export function bandChart(frame, shown, pointedAt) {
     x,
     y,
     marks(shown, x, y, frame.height),
+    svg(
+      "g",
+      shown.estimates.map((estimate) => dot(estimate, x, y)),
+    ),
     shown.threshold !== undefined && threshold(y(shown.threshold), frame.width),
     pointedAt && svg("line.cursor", { x1: cursorX, x2: cursorX, y2: frame.height }),
   );
@@ -32,15 +36,14 @@ export function sparkline(shown) {
 }
 
 /** An interval that misses its bound would flatten the others, so it sets the scale only if alone. */
-function extent({ stretches, spikes, threshold: level = [] }) {
+function extent({ stretches, spikes, estimates, threshold: level = [] }) {
   const answers = stretches.flatMap((stretch) => stretch.answers);
   const endsOf = (intervals) => intervals.flatMap(({ lo, hi }) => [lo, hi]).filter(Number.isFinite);
   const sharp = endsOf(
     answers.flatMap((answer) => (answer.within_bound ? answer : (answer.reported ?? []))),
   );
-  return padded(
-    [...(sharp.length > 0 ? sharp : endsOf(answers)), ...spikes.map(levelOf)].concat(level),
-  );
+  const between = [...spikes.map(levelOf), ...estimates.map(({ value }) => value)];
+  return padded([...(sharp.length > 0 ? sharp : endsOf(answers)), ...between].concat(level));
 }
 
 function marks({ stretches, spikes }, x, y, heightPx) {
@@ -110,6 +113,10 @@ function spike(notice, x, y) {
   return svg("circle.spike", { transform, r: 3.5 });
 }
 
+function dot({ at_us, value }, x, y) {
+  return svg("circle.estimate", { cx: x(at_us), cy: y(value), r: 2 });
+}
+
 function levelOf(notice) {
   return notice.lo ?? notice.hi;
 }
@@ -122,5 +129,6 @@ export function recent(timeline, lengthUs, nowUs) {
     untilUs: nowUs,
     stretches: timeline.stretches(fromUs, nowUs),
     spikes: timeline.spikes.filter((notice) => notice.from_us >= fromUs),
+    estimates: timeline.estimates.filter((estimate) => estimate.at_us >= fromUs),
   };
 }

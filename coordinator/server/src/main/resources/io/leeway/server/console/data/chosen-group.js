@@ -35,7 +35,9 @@ export class ChosenGroup {
         fillIn(this.#timeline, id, group);
       }
       this.#timeline.addAnswer({ ...group, revision, timestamp_us, expires_us });
-      this.#timeline.spikes = whole.spikes.filter((notice) => labelsText(notice) === this.#name);
+      const isOfGroup = (event) => labelsText(event) === this.#name;
+      this.#timeline.spikes = whole.spikes.filter(isOfGroup);
+      this.#timeline.estimates = whole.estimates.filter(isOfGroup);
     }
     return id === this.#id ? this.#timeline : whole;
   }

@@ -2,11 +2,13 @@
 
 const MAX_ANSWERS = 5000;
 const MAX_SPIKES = 200;
+const MAX_ESTIMATES = 1000;
 
 export class Timeline {
   /** Oldest first, and one for each timestamp. Groups and rankings are too large to keep. */
   answers = [];
   spikes = [];
+  estimates = [];
 
   /** The last answer from the stream. It may have expired. */
   latest = null;
@@ -26,6 +28,15 @@ export class Timeline {
 
   addSpike(notice) {
     this.spikes = [...this.spikes, notice].slice(-MAX_SPIKES);
+  }
+
+  addEstimate(estimate) {
+    this.estimates = [...this.estimates, estimate].slice(-MAX_ESTIMATES);
+  }
+
+  /** The newest estimate that follows an answer, if there is one. */
+  estimateAfter(answer) {
+    return this.estimates.findLast((estimate) => estimate.answer_us === answer.timestamp_us);
   }
 
   /** The answer that may be shown as current at this time, or null. */

@@ -118,6 +118,8 @@ export class Watch {
     } else if (name === "answer") {
       this.timeline(data.query).addAnswer(data);
       this.#listener.onAnswer(data);
+    } else if (name === "estimate") {
+      this.timeline(data.query).addEstimate(data);
     } else if (name === "notice") {
       this.timeline(data.query).addSpike(data);
     } else if (name === "deleted") {

@@ -21,6 +21,7 @@ const KEYS = {
   unavailable: "Unavailable",
   gap: "No answer",
   spike: "Spike",
+  estimate: "Estimate",
 };
 
 export class BandPanel {

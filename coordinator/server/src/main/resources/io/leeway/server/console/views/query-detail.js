@@ -40,9 +40,10 @@ export class QueryDetail {
     const whole = watch.timeline(query.id);
     const timeline = isGrouped(query.query) ? this.#group.follow(query.id, whole) : whole;
     const answer = currentAnswer(watch, timeline);
+    const estimate = answer?.status === "bounded" && timeline.estimateAfter(answer);
     const groups = currentAnswer(watch, whole)?.groups;
     const choose = (group) => this.#group.choose(query.id, group);
-    show(byId("detail-head"), this.#title(query), headline(query, answer, unit));
+    show(byId("detail-head"), this.#title(query), headline(query, answer, estimate, unit));
     const shown = this.#band.draw(timeline, unit, thresholdOf(query.query));
     show(byId("detail-more"), labelWarnings(query), answer?.reason && explanation(answer, unit));
     show(byId("ranking"), answer?.ranking && rankingTable(answer.ranking, unit));
@@ -72,7 +73,7 @@ export class QueryDetail {
   }
 }
 
-function headline(query, answer, unit) {
+function headline(query, answer, estimate, unit) {
   const fact = (name, text) => html("div", html("dt", name), html("dd", text));
   const known = answer && [
     answer.labels && fact("Group", labelsText(answer)),
@@ -80,6 +81,7 @@ function headline(query, answer, unit) {
     "peak" in answer && fact("Known peak", brief(answer.peak, 4)),
     answer.members > 0 && fact("Coverage", coverageOf(answer)),
     fact("As of", timeOfDay(answer.timestamp_us)),
+    estimate && fact("Estimate since", `about ${brief(estimate.value, 4)}`),
     answer.revision < query.revision && fact("Answers", "the previous version"),
   ];
   return html("div.headline", valueOf(answer, unit), statusOf(answer), html("dl", known));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Estimate;
 import io.leeway.coordinator.answer.Notice;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.server.http.gateway.AnswerFeed;
@@ -106,6 +107,24 @@ class WatchStreamsTest {
     assertThat(slow.writes.get(1)).startsWith("event: heartbeat");
     assertThat(slow.writes).allMatch(write -> write.length() < 2 * WatchStream.PIECE_BYTES);
     assertThat(slow.answers()).hasSize(5_000);
+  }
+
+  @Test
+  void aSlowClientGetsOnlyTheNewestEstimateOfTheNewestAnswer() {
+    Client slow = new Client(0).stall();
+    streams.onHeartbeat(Event.heartbeat(0, true));
+
+    streams.onEstimates(List.of(estimate("a", 1, 5), estimate("b", 1, 6), estimate("b", 1, 7)));
+    streams.onAnswers(List.of(bounded("a", 2)));
+    slow.catchUp();
+
+    assertThat(slow.writes.get(1))
+        .containsOnlyOnce("event: estimate")
+        .endsWith("data: {\"query\":\"b\",\"at_us\":9,\"answer_us\":1,\"value\":7.0}\n\n");
+  }
+
+  private static Estimate estimate(String query, long answerUs, double value) {
+    return new Estimate(query, new TreeMap<>(), 9, answerUs, Answers.SHELF_LIFE_US, value);
   }
 
   @Test

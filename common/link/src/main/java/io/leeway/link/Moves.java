@@ -1,0 +1,59 @@
+package io.leeway.link;
+
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.List;
+
+/**
+ * What a relay passes on between beats, for estimates. It is evidence for no answer.
+ *
+ * @param beatUs the beat since which sums have changed
+ * @param heard how many moves the relay has received since it last said, passed on or not
+ */
+public record Moves(long session, long beatUs, int heard, List<OfSource> sources, List<OfZone> zone)
+    implements Frame {
+
+  /**
+   * One source's move.
+   *
+   * @param value what it is now; NaN if that is not known
+   * @param change what is to be added to each sum that it is in
+   */
+  public record OfSource(int position, int metric, double value, float change) {
+    void write(WireWriter out) {
+      out.unsigned(position).unsigned(metric).float64(value).float32(change);
+    }
+
+    static OfSource read(WireReader in) {
+      return new OfSource(in.index(), in.index(), in.float64(), in.float32());
+    }
+  }
+
+  /** Every source's value of a metric has risen by this share of what it was at the beat. */
+  public record OfZone(int metric, float share) {
+    void write(WireWriter out) {
+      out.unsigned(metric).float32(share);
+    }
+
+    static OfZone read(WireReader in) {
+      return new OfZone(in.index(), in.float32());
+    }
+  }
+
+  @Override
+  public int reports() {
+    return (int) sources.stream().mapToInt(OfSource::position).distinct().count()
+        + Math.min(1, zone.size());
+  }
+
+  @Override
+  public void write(WireWriter out) {
+    out.unsigned(session).signed(beatUs).unsigned(heard);
+    out.list(sources, OfSource::write).list(zone, OfZone::write);
+  }
+
+  static Moves read(WireReader in) {
+    return new Moves(
+        in.unsigned(), in.signed(), in.index(), in.list(OfSource::read), in.list(OfZone::read));
+  }
+}

@@ -1,0 +1,41 @@
+package io.leeway.protocol.time;
+
+/** When the work on estimates is done. No promise depends on any of it. */
+public final class EstimateTimes {
+  /** An agent's rules for moves lapse after this long, and are repeated after half of it. */
+  public static final long RULE_LIFETIME_US = 400_000_000;
+
+  /** A relay passes a lone move on at once, and those that follow it in batches this far apart. */
+  public static final long BATCH_US = 15_000;
+
+  /** A relay looks through a beat's reports once they have paused this long, after its digest. */
+  public static final long REVIEW_LULL_US = 20_000;
+
+  /** While a coordinator is giving answers, it puts off estimates by this long at a time. */
+  public static final long ANSWERS_FIRST_US = 1_000;
+
+  private static final long SHARING_GAP_PER_COORDINATOR_US = 10_000;
+  private static final long SHARING_GAP_PER_PART_US = 100;
+  private static final int BEATS_PER_PLAN = 2;
+
+  private EstimateTimes() {}
+
+  /**
+   * How long a coordinator waits after sending the others a batch of its parts. It grows with the
+   * batch and with the cluster, so that this traffic has a limit whatever happens.
+   */
+  public static long sharingGapUs(int coordinators, int parts) {
+    return SHARING_GAP_PER_COORDINATOR_US * coordinators + SHARING_GAP_PER_PART_US * parts;
+  }
+
+  /**
+   * When the next plan is due: in every second beat, when its answers are surely out. One that has
+   * only just been missed is still due, until it could hold up the next beat.
+   */
+  public static long planDueUs(Timetable timetable, long nowUs) {
+    long periodUs = BEATS_PER_PLAN * timetable.beatUs();
+    long beatUs = nowUs - Math.floorMod(nowUs, periodUs);
+    boolean tooLate = nowUs >= beatUs + timetable.beatUs() - PlanningTimes.LAST_PLAN_US;
+    return beatUs + AnswerTimes.LATEST_DEADLINE_US + (tooLate ? periodUs : 0);
+  }
+}

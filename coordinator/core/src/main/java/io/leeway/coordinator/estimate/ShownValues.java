@@ -1,0 +1,80 @@
+package io.leeway.coordinator.estimate;
+
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Estimate;
+import io.leeway.coordinator.answer.Result;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.coordinator.terms.LiveGroup;
+import io.leeway.coordinator.terms.LiveQuery;
+import io.leeway.coordinator.terms.LiveTerm;
+import io.leeway.model.metric.Range;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The values that may be given estimates: those whose latest answer is bounded. While members are
+ * missing, a bare number would hide that.
+ */
+final class ShownValues {
+  private final Map<String, Map<LiveGroup, ShownValue>> byQuery = new HashMap<>();
+  private List<Estimate> news = new ArrayList<>();
+
+  /** An answer is some way behind by the time it is given, so an estimate may follow at once. */
+  void onAnswer(
+      LiveQuery query,
+      Answer answer,
+      long beatUs,
+      LongFunction<@Nullable TermEstimate> terms,
+      long nowUs) {
+    Map<SortedMap<String, String>, Result> results = new HashMap<>();
+    answer.groups().forEach(group -> results.put(group.labels(), group.estimate()));
+    Map<LiveGroup, ShownValue> values = new HashMap<>(2);
+    byQuery.put(answer.query(), values);
+    for (LiveGroup group : query.groups()) {
+      Result result = group.labels().isEmpty() ? answer.estimate() : results.get(group.labels());
+      Range range = result != null && result.status() == Status.BOUNDED ? result.range() : null;
+      TermEstimate term = terms.apply(group.terms().get(0).key());
+      if (result != null && range != null && term != null) {
+        ShownValue value = new ShownValue(group, answer, result, range, beatUs, term);
+        values.put(group, value);
+        update(value, term, nowUs);
+      }
+    }
+  }
+
+  void onChanged(TermEstimate estimate, long nowUs) {
+    LiveTerm term = estimate.term();
+    for (LiveGroup group : term.groups()) {
+      ShownValue value = byQuery.getOrDefault(group.query().standing().id(), Map.of()).get(group);
+      if (value != null) {
+        update(value, estimate, nowUs);
+      }
+    }
+  }
+
+  void forget(String query) {
+    byQuery.remove(query);
+  }
+
+  void forgetAll() {
+    byQuery.clear();
+  }
+
+  List<Estimate> takeNews() {
+    List<Estimate> taken = news;
+    news = new ArrayList<>();
+    return taken;
+  }
+
+  private void update(ShownValue value, TermEstimate term, long nowUs) {
+    Estimate estimate = value.update(term, nowUs);
+    if (estimate != null) {
+      news.add(estimate);
+    }
+  }
+}

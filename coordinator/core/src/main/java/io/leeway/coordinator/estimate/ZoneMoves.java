@@ -1,0 +1,111 @@
+package io.leeway.coordinator.estimate;
+
+import io.leeway.coordinator.evidence.RelaySession;
+import io.leeway.link.Moves;
+import io.leeway.link.Spike;
+import io.leeway.model.metric.Metric;
+import io.leeway.protocol.wire.WireReader;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+
+/** The values that a relay has passed on between beats in one session, and the terms they move. */
+final class ZoneMoves {
+  private final RelaySession session;
+
+  /** By metric and source; NaN where none has been passed on. */
+  private final double[][] values;
+
+  private List<ZoneGroup> groups = List.of();
+
+  /** Until the relay shows that it has a plan, it would not tell of a spike's end. */
+  private boolean relayFollows;
+
+  ZoneMoves(RelaySession session) {
+    this.session = session;
+    this.values = new double[session.metrics().size()][session.zone().size()];
+    for (double[] ofMetric : values) {
+      Arrays.fill(ofMetric, Double.NaN);
+    }
+  }
+
+  RelaySession session() {
+    return session;
+  }
+
+  boolean hasGroups() {
+    return !groups.isEmpty();
+  }
+
+  void follow(List<ZoneGroup> newGroups) {
+    groups = newGroups;
+    groups.stream().filter(group -> !group.isSum()).forEach(this::findExtreme);
+  }
+
+  /** Adds to {@code moved} the terms whose own parts may have changed. */
+  void apply(Moves moves, Set<TermEstimate> moved) {
+    relayFollows = true;
+    for (Moves.OfSource move : moves.sources()) {
+      WireReader.require(
+          move.metric() < values.length && move.position() < session.zone().size(),
+          "a move of an unknown source");
+      apply(move, moves.beatUs(), moved);
+    }
+    for (Moves.OfZone move : moves.zone()) {
+      for (ZoneGroup group : groups) {
+        if (group.isSum() && group.metric() == move.metric()) {
+          addToSums(group, moves.beatUs(), move.share() * usualTotal(group), moved);
+        }
+      }
+    }
+  }
+
+  /** A spike gives a value, and says nothing of sums. */
+  void apply(Spike spike, Set<TermEstimate> moved) {
+    int position = session.zone().positionOf(spike.source());
+    int metric = session.metrics().stream().map(Metric::name).toList().indexOf(spike.metric());
+    if (relayFollows && position >= 0 && metric >= 0) {
+      apply(new Moves.OfSource(position, metric, spike.value(), 0), 0, moved);
+    }
+  }
+
+  private void apply(Moves.OfSource move, long beatUs, Set<TermEstimate> moved) {
+    values[move.metric()][move.position()] = move.value();
+    for (ZoneGroup group : groups) {
+      if (group.metric() != move.metric() || !group.sources().contains(move.position())) {
+        continue;
+      }
+      if (group.isSum()) {
+        addToSums(group, beatUs, move.change(), moved);
+      } else if (findExtreme(group)) {
+        group.terms().forEach(TermEstimate::findOwnExtreme);
+        moved.addAll(group.terms());
+      }
+    }
+  }
+
+  private static void addToSums(
+      ZoneGroup group, long beatUs, double change, Set<TermEstimate> moved) {
+    if (change != 0 && Double.isFinite(change)) {
+      group.terms().forEach(term -> term.addToOwnSum(beatUs, change));
+      moved.addAll(group.terms());
+    }
+  }
+
+  /** Returns whether it has changed. */
+  private boolean findExtreme(ZoneGroup group) {
+    double before = group.extreme();
+    double[] ofMetric = values[group.metric()];
+    group.findExtreme(source -> ofMetric[source]);
+    return group.extreme() != before;
+  }
+
+  /** About what the group added up to at the last beat. */
+  private double usualTotal(ZoneGroup group) {
+    double ticks = 0;
+    for (int i = 0; i < group.sources().size(); i++) {
+      ticks += (double) session.centre(group.sources().get(i), group.metric());
+    }
+    return ticks * session.metrics().get(group.metric()).tick();
+  }
+}

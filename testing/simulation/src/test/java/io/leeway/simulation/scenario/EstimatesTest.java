@@ -1,0 +1,220 @@
+package io.leeway.simulation.scenario;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.leeway.agent.SourceConfig;
+import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.Settings;
+import io.leeway.coordinator.allocation.Allocator;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.AnswerListener;
+import io.leeway.coordinator.answer.Estimate;
+import io.leeway.coordinator.answer.Notice;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.query.Query;
+import io.leeway.protocol.time.Timetable;
+import io.leeway.simulation.invariant.InvariantChecker;
+import io.leeway.simulation.truth.Truth;
+import io.leeway.simulation.truth.Values;
+import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.RelayHost;
+import io.leeway.simulation.world.SourceHost;
+import io.leeway.simulation.world.World;
+import io.leeway.simulation.world.Writes;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Two coordinators, and sites a and b with 20 sources each. Source a0 holds 200 and the others 100.
+ * Each story starts half a second after a beat, and is over before the next.
+ */
+class EstimatesTest {
+  private static final long BEAT_US = Timetable.DEFAULT.beatUs();
+  private static final long MOMENT_US = 150_000;
+  private static final int SITE_SIZE = 20;
+
+  private final World world = new World(1);
+  private final Truth truth = Truth.of(world);
+  private final Writes writes = new Writes(world);
+  private final Map<String, SourceHost> sources = new HashMap<>();
+  private final Map<String, Values.Series> series = new HashMap<>();
+
+  /** By query, each coordinator's latest estimate since its latest answer. */
+  private final Map<String, Map<Host, Double>> estimates = new HashMap<>();
+
+  @BeforeEach
+  void settle() {
+    for (int i = 0; i < 2; i++) {
+      world.addCoordinator(1_000, Allocator.POOLED, this::listenTo).start();
+    }
+    submit(new Command.DeclareMetric(new Metric("load", "", 0, 10_000, 0.1)));
+    setBudget(30);
+    List.of("a", "b").forEach(this::addSite);
+    set("a0", 200);
+    passBeats(4);
+    put("max", "max(load) within 5");
+    put("min", "min(load) within 5");
+    put("sum", "sum(load) within 2%");
+    put("avg", "avg(load) by (site) within 2%");
+    put("private", "max(load) within 5 without estimates");
+    passBeats(12);
+  }
+
+  @Test
+  void aMaxFollowsASpikeUpAndBackToTheRunnerUp() {
+    set("b3", 500);
+    expect("max", 500);
+
+    set("b3", 100);
+    expect("max", 200);
+  }
+
+  @Test
+  void aMinFollowsADip() {
+    set("a7", 40);
+    expect("min", 40);
+  }
+
+  @Test
+  void aSumAddsUpTheLargeMovesOfEveryZone() {
+    set("a3", 400);
+    set("b3", 300);
+    expect("sum", 4_600);
+  }
+
+  @Test
+  void aGroupOfAnAverageFollowsItsOwnMembers() {
+    set("b3", 300);
+    expect("avg{site=b}", 110);
+    assertThat(estimates.get("avg{site=a}")).isNullOrEmpty();
+  }
+
+  @Test
+  void aMoveThatIsTooSmallForAnyOneSourceToSendIsInferredForItsZone() {
+    IntStream.range(0, SITE_SIZE).forEach(i -> set("b" + i, 110));
+    expect("sum", 4_300);
+  }
+
+  @Test
+  void aQueryCanOptOut() {
+    set("b3", 500);
+    expect("max", 500);
+    assertThat(estimates.get("private")).isNullOrEmpty();
+  }
+
+  @Test
+  void thereAreNoneWhileAMemberIsMissing() {
+    requireNonNull(sources.get("a5")).kill();
+    passBeats(2);
+
+    set("b3", 300);
+
+    expect("avg{site=b}", 110);
+    assertThat(estimates.get("sum")).isNullOrEmpty();
+  }
+
+  @Test
+  void aBudgetOfNothingTurnsThemOff() {
+    setBudget(0);
+    passBeats(4);
+
+    set("b3", 500);
+    pass(MOMENT_US);
+
+    assertThat(estimates.values()).allMatch(Map::isEmpty);
+  }
+
+  private void expect(String query, double value) {
+    pass(MOMENT_US);
+    assertThat(requireNonNull(estimates.get(query)).values())
+        .hasSize(2)
+        .allSatisfy(estimate -> assertThat(estimate).isCloseTo(value, within(value / 100)));
+  }
+
+  private void addSite(String site) {
+    RelayHost relay = world.addRelay(site, OptionalLong.empty());
+    relay.start();
+    for (int i = 0; i < SITE_SIZE; i++) {
+      String id = site + i;
+      SourceConfig config =
+          SourceConfig.builder(id)
+              .label("site", site)
+              .gauges("load")
+              .relay(relay.address())
+              .build();
+      SourceHost source = world.addSource(id, config);
+      sources.put(id, source);
+      series.put(id, truth.values().open(id, world.timeline().nowUs()));
+      source.start();
+      set(id, 100);
+    }
+  }
+
+  private void set(String source, double value) {
+    requireNonNull(series.get(source)).add("load", world.timeline().nowUs(), value);
+    requireNonNull(sources.get(source)).set(0, value);
+  }
+
+  private void setBudget(double budget) {
+    submit(new Command.Configure(new Settings(Timetable.DEFAULT, 0, budget)));
+  }
+
+  private void put(String id, String query) {
+    submit(new Command.PutQuery(id, Query.parse(query)));
+  }
+
+  private void submit(Command command) {
+    writes.submit(command, outcome -> {});
+  }
+
+  private void passBeats(int beats) {
+    long beatUs = Timetable.DEFAULT.beatAtOrBefore(world.timeline().nowUs());
+    world.timeline().runUntil(beatUs + beats * BEAT_US + 500_000);
+  }
+
+  private void pass(long us) {
+    world.timeline().runUntil(world.timeline().nowUs() + us);
+  }
+
+  private AnswerListener listenTo(Host host) {
+    InvariantChecker checker = new InvariantChecker(truth);
+    return new AnswerListener() {
+      @Override
+      public void onAnswers(List<Answer> answers) {
+        checker.onAnswers(answers);
+        for (Answer answer : answers) {
+          estimates.forEach(
+              (name, byHost) -> {
+                if (name.startsWith(answer.query())) {
+                  byHost.remove(host);
+                }
+              });
+        }
+      }
+
+      @Override
+      public void onEstimates(List<Estimate> news) {
+        checker.onEstimates(news);
+        for (Estimate estimate : news) {
+          String name = estimate.query() + (estimate.labels().isEmpty() ? "" : estimate.labels());
+          estimates.computeIfAbsent(name, none -> new HashMap<>()).put(host, estimate.value());
+        }
+      }
+
+      @Override
+      public void onNotice(Notice notice) {
+        checker.onNotice(notice);
+      }
+
+      @Override
+      public void onDeleted(String query) {}
+    };
+  }
+}
