@@ -69,6 +69,11 @@ public final class WallClock {
     return errorKnown;
   }
 
+  /** How much of the last {@link #read}'s width may be drift since a step, and not the step. */
+  public long driftSinceStepUs() {
+    return beforeStep == null ? 0 : 2 * TimeFix.driftUs(lastReading.monotonicUs() - lastStepAtUs);
+  }
+
   /** How many steps {@link #read} has seen. */
   public int steps() {
     return steps;

@@ -121,10 +121,14 @@ public final class Health {
         agreeing > 0
             || peers.isAlone()
             || now.monotonicUs() - loadedAtUs > ClockTimes.COMPARISON_WAIT_US;
+    // Drift is left out, or a step that is tolerated now could cost an eviction many seconds later.
+    long stepUs =
+        now.time().widthUs()
+            - wallClock.wallClockOnly().time().widthUs()
+            - wallClock.driftSinceStepUs();
     return compared
         && wallClock.isErrorKnown()
         && disagreeing <= agreeing
-        && now.time().widthUs()
-            <= wallClock.wallClockOnly().time().widthUs() + ClockTimes.TOLERABLE_STEP_US;
+        && stepUs <= ClockTimes.TOLERABLE_STEP_US;
   }
 }
