@@ -12,6 +12,7 @@ import io.leeway.model.query.Aggregate;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.RatioWidths;
 import io.leeway.model.reduction.AllowedWidth;
+import io.leeway.model.reduction.Quantile;
 import io.leeway.model.reduction.Reduction;
 import java.util.List;
 import java.util.SortedMap;
@@ -79,12 +80,25 @@ public final class LiveGroup implements Certifier.Group {
   public double roomBesideMissing(LiveTerm term, TermResult result) {
     Reduction reduction = term.reduction();
     double allowed =
-        allowance(term, result.whole(reduction), result.metric(), result.members()).ticks();
+        allowance(term, wholeIfSharp(reduction, result), result.metric(), result.members()).ticks();
     return result.missing() == 0
         ? allowed
         : allowed
             - reduction.leastWidthWith(
                 result.summary().partial(), result.assumed(), result.metric());
+  }
+
+  /**
+   * The missing can move a quantile to a member whose filter reaches far down. A relative bound
+   * would allow almost nothing there, though one probe would bring that end back.
+   */
+  private static Interval wholeIfSharp(Reduction reduction, TermResult result) {
+    if (result.missing() > 0 && !result.isBlank() && reduction instanceof Quantile quantile) {
+      Quantile.Shift shift =
+          quantile.shiftBy(result.summary().partial(), result.assumed(), result.metric());
+      return new Interval(Math.min(shift.downTo(), shift.upTo()), shift.upTo());
+    }
+    return result.whole(reduction);
   }
 
   /** The other sum is taken to be what it last was. */
