@@ -68,11 +68,33 @@ A coordinator that cannot confirm the catalog cannot know who has joined. Its wh
 null, but it still gives the interval over those that reported, and says that the catalog is unconfirmed. Reads of the catalog stay
 linearizable unless the caller asks for `stale=true`.
 
+Two things are left open.
+
+- **The last coordinator goes blind after three beats.** With no peer in touch it cannot tell that the others are dead from being cut off
+  itself, so it lets its relays go to whoever may have taken its zones. Keeping them would need relays to search for a newer route while
+  their owner still answers, and they learn of a dead successor only after up to 15 s.
+- **The referee takes every source of a cut region to be unheard.** A coordinator inside the region hears them, and for those three beats
+  gives a client inside it a true `reported` that includes them. The referee calls that `lease_assumed`. `planet` has no clients in the region that
+  it cuts.
+
 ## A check that was wrong
 
 `LivingWithMissing` asks that an answer be within its bound whenever its dead leave room. It excused a dead member that was last heard
 outside its range by seeing that the interval was open. In seed 1109 that member was in a ratio's denominator, where an open end gives the
 closed interval [0, 0.33]. The check now looks at the member.
+
+## At full size
+
+`weathered` with 60,000 sources and seed 62, replayed in the simulation and judged by the referee, one run each. None had an offence.
+
+| | large sums in bound | in bound | usable | unaffected | reports | sources' messages |
+| --- | --- | --- | --- | --- | --- | --- |
+| target | 99.5% | 90% | 99.9% | 99.9% | 2.5 | 12 |
+| `11d6be1` | 100% | 92.2% | 99.99% | 100% | 2.51 | 11.3 |
+| `df146a5`, which has group reports | 100% | 92.2% | 99.99% | 100% | 2.20 | 11.3 |
+| `11d6be1` with `planet`'s network | 99.2% | 91.9% | 99.91% | 99.99% | 4.57 | 11.5 |
+
+One real run (seed 61, `3c2fd5c`), on a machine so overloaded that thousands of sources starved, had no offence but was usable only 83.9% of the time.
 
 ## To repeat it
 
