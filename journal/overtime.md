@@ -1,5 +1,7 @@
 # When the cluster is late, the last answers stand
 
+This rule has been replaced by [a general one](answer-deadline.md).
+
 ## The problem
 
 At the verdict, 0.55 s after a beat, a query with no bounded answer was given what there was. But a failover takes 0.7 s to notice and
