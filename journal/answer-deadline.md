@@ -62,7 +62,10 @@ At 58871631, with group reports and [retries at a second instant](far-clocks.md)
 | --- | --- | --- | --- | --- |
 | far, 12,000 sources, replayed | 99.60% | 99.46% | 0.19, 0.31 s | 11.8% |
 | far, 4,000 sources, real packets on a busy machine | 99.93% | 99.93% | 0.19, 0.37 s | 11.6% |
+| planet, 60,000 sources, replayed | 99.99% | | 0.21, 0.65 s | 11.7% |
 | planet, 6,000 sources, 3% loss on the lossy links, replayed | 100.0% | | 0.21, 0.54 s | 11.3% |
+
+In the full-size replay the cut was flagged after 2.58 s, and reports were 3.2%. A replay charges nothing for computing or for clients' links.
 
 The two queries in "far" with no selector at all are maxima of a spiky metric, and were bounded only 96.4% of the time. Every member had
 reported; we take the cause to be spikes within 300 ms of clock uncertainty. A replay of `storm` with 6,000 sources is flagged and recovers
