@@ -47,9 +47,11 @@ final class TrueAlerts implements Invariant {
     boolean firing = state == AlertState.FIRING;
     boolean overReported =
         requireNonNull(claim.answer().estimate().alertDecision()).basis() == Basis.REPORTED;
+    // With `for`, some instants of the window may have been decided over all.
+    boolean mayBeOverAll = !overReported || alert.forUs() > 0;
     LongPredicate bearsOut =
         instantUs ->
-            isCertain(claim, alert, instantUs, firing)
+            (mayBeOverAll && isCertain(claim, alert, instantUs, firing))
                 || (overReported && isSoOverReported(claim, alert, instantUs, firing));
     require(
         truth.catalogHistory().timetablesSince(timestampUs).stream()

@@ -113,15 +113,32 @@ class PlantedBugsTest {
             "Claims.intersect(claims.extreme(band.of()), claims.extremeIfKept(band.of()))",
             "new Interval(claims.extremeIfKept(band.of()).hi(), claims.extremeIfKept(band.of()).hi())")),
 
-    /** A source that no session has heard of for the instant is not counted as a member. */
+    /** A source that this coordinator has not heard of since it started is not a member. */
     A_SILENT_SOURCE_IS_FORGOTTEN_AT_FAILOVER(
         "Membership",
         new Patch(
             "coordinator.evidence.TermResults",
             "if (missing == 0) {",
             """
+            class Heard {
+              static final Map<Object, java.util.Set<String>> IDS = new java.util.WeakHashMap<>();
+            }
+            var heard = Heard.IDS.computeIfAbsent(outliers, life -> new java.util.HashSet<>());
+            var absent = new java.util.HashSet<String>();
+            for (Absence one : absences(summary, scope)) {
+              for (int i = 0; i < one.sources().size(); i++) {
+                absent.add(roster.zones().get(one.zone()).members().get(one.sources().get(i)).id());
+              }
+            }
+            for (Slice slice : scope.slices()) {
+              for (int i = 0; i < slice.positions().size(); i++) {
+                String id = slice.zone().members().get(slice.positions().get(i)).id();
+                if (!absent.contains(id)) heard.add(id);
+              }
+            }
             boolean neverHeard = absentZones == AbsentZones.SILENT && summary.givenUp() == missing
-                && summary.absences().stream().allMatch(one -> one.reason() == Reason.SOURCE_SILENT);
+                && summary.absences().stream().allMatch(one -> one.reason() == Reason.SOURCE_SILENT)
+                && java.util.Collections.disjoint(heard, absent);
             if (missing == 0 || neverHeard) {
             """)),
 
@@ -274,6 +291,22 @@ class PlantedBugsTest {
             "coordinator.evaluation.Shortfall",
             "value.reason() == Reason.NO_MEMBERS",
             "value.missing() > 0 || value.reason() == Reason.NO_MEMBERS")),
+
+    A_VALUE_OUTSIDE_ITS_RANGE_IS_TAKEN_TO_BE_INSIDE(
+        "Containment|TrueAlerts|TrueRanking",
+        new Patch(
+            "relay.evidence.SourceReport",
+            "Interval value = metric.ticks(reading.lo(), reading.hi());",
+            """
+            if (reading.lo() > metric.max()) {
+              float none = Float.NaN;
+              reading = new Reading(metric.max(), metric.max(), none, none, none, none);
+            }
+            Interval value = metric.ticks(reading.lo(), reading.hi());
+            """)),
+
+    A_SUM_WITH_A_SATURATED_VALUE_IS_CLOSED(
+        "Containment", new Patch("model.reduction.Sum", "open = open.or(zone.openSides());", "")),
 
     A_NOTICE_IS_DATED_BY_ITS_ARRIVAL(
         "TrueNotices",
