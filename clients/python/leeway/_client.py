@@ -11,7 +11,7 @@ from urllib.parse import quote
 
 from ._coordinators import FAILURES, Coordinators
 from ._latest import Held, LatestAnswers, ServerTime, local_s
-from ._model import Answer, Json, MissingMember, Query, Unavailable
+from ._model import Answer, Json, MaintenanceWindow, MissingMember, Query, Unavailable
 from ._watch import Watch
 
 # A paused coordinator accepts a connection and says nothing, so each attempt has its own limit. It
@@ -89,6 +89,31 @@ class Client:
         body, _ = self._request("GET", _path_of(id) + "/missing")
         return [MissingMember.from_json(source) for source in body["sources"]]
 
+    def start_maintenance(
+        self,
+        name: str,
+        duration_s: float,
+        *,
+        sources: Iterable[str] = (),
+        selector: str | None = None,
+    ) -> MaintenanceWindow:
+        """Takes sources out of every query, and returns once they are out.
+
+        They come back by themselves. It replaces any window of the same name, which extends it.
+        """
+        scope = {"sources": list(sources), "selector": selector}
+        request = {"duration_ms": round(duration_s * 1000), **scope}
+        body, _ = self._request("PUT", _path_of(name, "maintenance"), request)
+        return MaintenanceWindow.from_json(body)
+
+    def end_maintenance(self, name: str) -> None:
+        """Ends a window early, if it exists, and returns once its sources count again."""
+        self._request("DELETE", _path_of(name, "maintenance"))
+
+    def list_maintenance(self) -> list[MaintenanceWindow]:
+        body, _ = self._request("GET", "/v1/maintenance")
+        return [MaintenanceWindow.from_json(window) for window in body["windows"]]
+
     def watch(self, ids: Iterable[str] | None = None) -> Watch:
         """Watches these queries, which need not exist yet, or by default every query."""
         wanted = None if ids is None else sorted(set(ids))
@@ -125,7 +150,7 @@ class Client:
         raise Unavailable("no coordinator could serve the request" + details)
 
 
-def _path_of(query_id: str) -> str:
-    if query_id in ("", ".", ".."):
-        raise ValueError(f"{query_id!r} cannot be an id: use letters and digits")
-    return "/v1/queries/" + quote(query_id, safe="")
+def _path_of(id: str, collection: str = "queries") -> str:
+    if id in ("", ".", ".."):
+        raise ValueError(f"{id!r} cannot be an id: use letters and digits")
+    return f"/v1/{collection}/" + quote(id, safe="")

@@ -56,7 +56,8 @@ class Result:
     The true value lies in `interval`, which an unavailable one lacks. When members are missing,
     `missing_sources` names up to 100 and `reported` covers the rest, and `within_bound` says whether
     `interval` still meets the bound. An `alert` that is firing or clear is certain, over the members
-    that `alert_on` says.
+    that `alert_on` says. `excluded` counts the selected sources that are not members, because they
+    are in maintenance or do not have the metric.
     """
 
     status: Status
@@ -66,6 +67,7 @@ class Result:
     act_on: Basis | None = None
     members: int = 0
     missing: int = 0
+    excluded: int = 0
     reason: str | None = None
     missing_sources: tuple[str, ...] = ()
     reported: Interval | None = None
@@ -151,6 +153,7 @@ def _estimate_in(body: Json) -> Json:
         "act_on": body.get("act_on"),
         "members": body.get("members", 0),
         "missing": body.get("missing", 0),
+        "excluded": body.get("excluded", 0),
         "reason": body.get("reason"),
         "missing_sources": tuple(body.get("missing_sources", ())),
         "reported": _interval_in(body.get("reported", {})),
@@ -185,6 +188,19 @@ class MissingMember:
         return MissingMember(
             body["id"], body["zone"], body["metric"], body["reason"], _ends_in(body)
         )
+
+
+@dataclass(frozen=True)
+class MaintenanceWindow:
+    """Some sources that count in no query until `until_us`."""
+
+    name: str
+    sources: tuple[str, ...]
+    until_us: int
+
+    @staticmethod
+    def from_json(body: Json) -> MaintenanceWindow:
+        return MaintenanceWindow(body["name"], tuple(body["sources"]), body["until_us"])
 
 
 @dataclass(frozen=True)

@@ -46,6 +46,13 @@ class RequestsTest(WithTwoCoordinators):
         self.assertEqual(self.first.authorization, "Bearer secret")
         self.assertEqual(self.second.keys, [])
 
+    def test_maintenance_is_started_and_its_window_returned(self) -> None:
+        self.first.reply = 200, {"name": "w", "sources": ["s1"], "until_us": 7, "owner": "ci"}
+
+        window = self.client.start_maintenance("w", 600, sources=["s1"])
+
+        self.assertEqual((window.sources, window.until_us), (("s1",), 7))
+
     def test_a_write_moves_past_a_paused_coordinator_under_the_same_key(self) -> None:
         self.first.paused = True
         self.second.reply = REGISTERED

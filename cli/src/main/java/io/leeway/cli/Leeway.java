@@ -4,6 +4,8 @@ import io.leeway.cli.client.ApplyCommand;
 import io.leeway.cli.client.BackupCommand;
 import io.leeway.cli.client.DrainCommand;
 import io.leeway.cli.client.ExplainCommand;
+import io.leeway.cli.client.InventoryCommand;
+import io.leeway.cli.client.MaintenanceCommand;
 import io.leeway.cli.client.MetricCommand;
 import io.leeway.cli.client.QueryCommand;
 import io.leeway.cli.client.RestoreCommand;
@@ -64,6 +66,8 @@ public final class Leeway {
           StatusCommand.class,
           MetricCommand.class,
           SourceCommand.class,
+          MaintenanceCommand.class,
+          InventoryCommand.class,
           SettingsCommand.class,
           DrainCommand.class,
           BackupCommand.class,

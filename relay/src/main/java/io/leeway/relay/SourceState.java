@@ -3,6 +3,7 @@ package io.leeway.relay;
 import io.leeway.link.Assignment;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
+import io.leeway.model.roster.MemberMetrics;
 import io.leeway.protocol.datagram.FilterRule;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.Order;
@@ -28,7 +29,9 @@ final class SourceState {
   record Incarnation(
       long id, Member member, long fingerprint, List<String> gauges, List<Trend> trends) {
     static Incarnation of(Hello hello) {
-      Member member = new Member(hello.source(), hello.labels(), hello.limits());
+      Member member =
+          new Member(
+              hello.source(), hello.labels(), hello.limits(), MemberMetrics.of(hello.gauges()));
       List<Trend> trends = Stream.generate(Trend::new).limit(hello.gauges().size()).toList();
       List<String> gauges = hello.gauges().stream().map(String::intern).toList();
       return new Incarnation(hello.incarnation(), member, member.fingerprint(), gauges, trends);

@@ -77,10 +77,18 @@ final class AnswerText {
     return TIME_OF_DAY.format(instant(unixUs));
   }
 
-  /** Why the answer is not bounded, and who is missing; empty if there is nothing to say. */
+  /**
+   * Why the answer is not bounded, and who is missing or excluded; empty if there is nothing to
+   * say.
+   */
   static String caveat(Result answer) {
     String reason = Objects.requireNonNullElse(answer.reason(), "");
-    return answer.missing() == 0 ? reason : reason + " (missing " + missing(answer) + ")";
+    return words(
+        reason,
+        answer.missing() == 0 ? "" : "(missing " + missing(answer) + ")",
+        answer.excluded() == 0
+            ? ""
+            : "(" + answer.excluded() + " in maintenance or without the metric)");
   }
 
   /** What a widened answer is still good for; empty if there is nothing to say. */

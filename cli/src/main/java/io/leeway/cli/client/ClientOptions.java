@@ -42,7 +42,7 @@ final class ClientOptions {
       paramLabel = "DURATION",
       defaultValue = "5s",
       description =
-          "How long to keep trying a request. Default: ${DEFAULT-VALUE}, or 2m for a backup or a restore.")
+          "How long to keep trying a request. Default: ${DEFAULT-VALUE}, or 2m for a backup, a restore, an inventory or maintenance.")
   Duration timeout;
 
   @Option(
@@ -67,7 +67,7 @@ final class ClientOptions {
     return client(timeout);
   }
 
-  /** For a request that moves the whole catalog. */
+  /** For a request that moves the whole catalog, or that waits for a beat. */
   LeewayClient patientClient() {
     boolean given = command.commandLine().getParseResult().hasMatchedOption("--timeout");
     return client(given ? timeout : BULK_TIMEOUT);

@@ -150,6 +150,9 @@ public final class QueryCommand {
             .row("at", AnswerText.instant(answer.timestampUs()))
             .row("revision", String.valueOf(answer.revision()))
             .row("members", String.valueOf(answer.members()));
+    if (answer.excluded() > 0) {
+      table.row("excluded", answer.excluded() + " in maintenance or without the metric");
+    }
     if (answer.alert() != null) {
       table.row("alert", AnswerText.alert(answer));
     }

@@ -24,7 +24,8 @@ public final class SettingsCommand implements Runnable {
   @Option(
       names = "--retire-after",
       paramLabel = "DURATION",
-      description = "Retire a source that has been silent for this long, or never if 0.")
+      description =
+          "Retire a source that has been silent for this long, or never if 0. At most 5%% of a zone and 1%% of the fleet are retired in this way.")
   @Nullable Duration retireAfter;
 
   @Option(

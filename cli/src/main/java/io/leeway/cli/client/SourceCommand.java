@@ -1,10 +1,12 @@
 package io.leeway.cli.client;
 
 import io.leeway.cli.Table;
+import io.leeway.client.FleetClient;
 import io.leeway.client.LeewayClient;
 import io.leeway.client.SourcePage;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -18,7 +20,7 @@ import picocli.CommandLine.Parameters;
     synopsisSubcommandLabel = "COMMAND")
 public final class SourceCommand {
   @Command(
-      description = "List the enrolled sources.",
+      description = "List the sources on the roster.",
       footer = {"%nExample:", "  leeway source list --silent --zone ams-3"})
   void list(
       @Option(names = "--silent", description = "Only those whose lease has run out.")
@@ -26,17 +28,22 @@ public final class SourceCommand {
       @Option(names = "--zone", paramLabel = "ZONE", description = "Only those of this zone.")
           @Nullable String zone,
       @Option(
+              names = "--without-metric",
+              paramLabel = "METRIC",
+              description = "Only those that do not have this metric.")
+          @Nullable String withoutMetric,
+      @Option(
               names = "--limit",
               paramLabel = "N",
               defaultValue = "100",
               description = "The most to list. Default: ${DEFAULT-VALUE}.")
           int limit,
       @Mixin ClientOptions options) {
-    SourcePage page = options.client().listSources(new SourcePage.Filter(silent, zone, limit));
+    SourcePage page =
+        options.client().listSources(new SourcePage.Filter(silent, zone, withoutMetric, limit));
     Table table = new Table("ID", "ZONE", "STATE", "LABELS");
     for (SourcePage.Source source : page.sources()) {
-      table.row(
-          source.id(), source.zone(), source.silent() ? "silent" : "live", spell(source.labels()));
+      table.row(source.id(), source.zone(), stateOf(source), spell(source.labels()));
     }
     options.print(page, table::toString);
     if (page.sources().size() < page.total()) {
@@ -50,7 +57,7 @@ public final class SourceCommand {
       description =
           "Take sources out of every query, so that their silence stops widening answers.",
       footer = {
-        "%nA retired source that speaks again is enrolled again.",
+        "%nA retired source that speaks again is enrolled again. One that the inventory lists stays missing until then.",
         "%nExample, to retire all that are silent:",
         "  leeway source list --silent --json | jq -r '.sources[].id' | xargs leeway source retire"
       })
@@ -59,12 +66,43 @@ public final class SourceCommand {
           List<String> ids,
       @Mixin ClientOptions options) {
     LeewayClient client = options.client();
+    Set<String> expected = Set.copyOf(client.fleet().listInventory());
     for (String id : ids) {
       long effectiveUs = client.retireSource(id);
+      String note =
+          expected.contains(id) ? " It is still missing, since the inventory lists it." : "";
       options.print(
           Map.of("id", id, "effective_us", effectiveUs),
-          () -> "Retired %s, from %s.".formatted(id, AnswerText.timeOfDay(effectiveUs)));
+          () -> "Retired %s, from %s.%s".formatted(id, AnswerText.timeOfDay(effectiveUs), note));
     }
+  }
+
+  @Command(
+      description =
+          "List the sources that were retired for their silence, and count against the limits on that.")
+  void retired(
+      @Option(
+              names = "--confirm",
+              description = "Accept that they are gone, so that others may be retired.")
+          boolean confirm,
+      @Mixin ClientOptions options) {
+    FleetClient fleet = options.client().fleet();
+    List<FleetClient.RetiredSource> retired = fleet.listRetirements();
+    if (confirm) {
+      fleet.confirmRetirements();
+    }
+    Table table = new Table("ID", "ZONE");
+    retired.forEach(source -> table.row(source.id(), source.zone()));
+    options.print(Map.of("sources", retired), table::toString);
+  }
+
+  private static String stateOf(SourcePage.Source source) {
+    if (source.maintenanceUntilUs() != null) {
+      return "maintenance";
+    } else if (!source.silent()) {
+      return "live";
+    }
+    return source.enrolled() ? "silent" : "not enrolled";
   }
 
   private static String spell(Map<String, String> labels) {

@@ -46,8 +46,32 @@ public final class StatusCommand implements Callable<Integer> {
                         answers.bounded(),
                         answers.widened(),
                         answers.unavailable()));
+    addAbsences(table, status);
     ClusterStatus.QueryMemory memory = status.queryMemory();
     return memory == null ? table : table.row("query memory", describe(memory));
+  }
+
+  private static void addAbsences(Table table, ClusterStatus status) {
+    if (status.unenrolledSources() > 0) {
+      table.row(
+          "not enrolled", status.unenrolledSources() + " of the silent, which the inventory lists");
+    }
+    if (status.sourcesInMaintenance() > 0) {
+      table.row(
+          "maintenance",
+          status.sourcesInMaintenance() + " of the sources (see 'leeway maintenance list')");
+    }
+    ClusterStatus.Retirements retirements = status.retirements();
+    if (retirements != null && retirements.unconfirmed() > 0) {
+      table.row(
+          "retired", retirements.unconfirmed() + " automatically (see 'leeway source retired')");
+    }
+    if (retirements != null && retirements.heldBack() > 0) {
+      table.row(
+          "HELD BACK",
+          retirements.heldBack()
+              + " long-silent sources are not retired, since so many may be a partition");
+    }
   }
 
   private static String describe(ClusterStatus.QueryMemory memory) {

@@ -71,7 +71,7 @@ public final class KeysCommand {
   @Command(description = "Make an API token, and print it. It cannot be shown again.")
   void token(
       @Parameters(paramLabel = "NAME") String name,
-      @Parameters(paramLabel = "ROLE", description = "read, write or admin.") Access role)
+      @Parameters(paramLabel = "ROLE", description = "read, write, deploy or admin.") Access role)
       throws IOException {
     print(authority().issueToken(new Tokens.Holder(name, role)));
   }

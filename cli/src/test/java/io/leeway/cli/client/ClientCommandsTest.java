@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.cli.client.StubCoordinator.Run;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What the user sees, given what a coordinator replies. */
 @Timeout(30)
@@ -127,6 +130,22 @@ class ClientCommandsTest {
         .containsEntry(
             "PUT /v1/settings",
             "{\"lease_ms\":4500,\"retire_after_ms\":60000,\"estimate_budget\":2.5}");
+  }
+
+  @Test
+  void anInventoryIsJoinedFromYamlAndJsonAndNotSentIfAPartIsDamaged(@TempDir Path dir)
+      throws IOException {
+    String yaml = Files.writeString(dir.resolve("a.yml"), "- targets: ['a:9100']").toString();
+    String json = Files.writeString(dir.resolve("b.json"), "[{\"targets\":[\"b\"]}]").toString();
+    String empty = Files.writeString(dir.resolve("c.yml"), "").toString();
+    coordinator.reply("PUT /v1/inventory?force=false", 200, "{\"sources\":2,\"warnings\":[]}");
+
+    assertThat(coordinator.leeway("inventory", "load", yaml, empty).err()).contains("c.yml");
+    assertThat(coordinator.received).isEmpty();
+
+    assertThat(coordinator.leeway("inventory", "load", yaml, json).exit()).isZero();
+    assertThat(coordinator.received)
+        .containsValue("[{\"targets\":[\"a:9100\"]},{\"targets\":[\"b\"]}]");
   }
 
   @Test

@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param allowedWidth the widest interval that would count as bounded
  * @param withinBound whether {@code lo} to {@code hi} meets the bound, with members missing or not
  * @param actOn the interval that a controller may act on, if any: see {@link #usable}
- * @param members how many sources the query selects
+ * @param members how many sources count in it
  * @param missing how many of them gave no evidence for this instant
+ * @param excluded how many more it selects that are in maintenance or do not have the metric
  * @param reason why the answer is not bounded
  * @param missingSources the ids of up to 100 missing members
  * @param reported the interval over the members that did report, if some are missing
@@ -40,6 +41,7 @@ public record Answer(
     @Nullable Basis actOn,
     int members,
     int missing,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int excluded,
     @Nullable String reason,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> missingSources,
     @Nullable Interval reported,
@@ -107,6 +109,7 @@ public record Answer(
         null,
         members,
         missing,
+        excluded,
         EXPIRED,
         missingSources,
         null,

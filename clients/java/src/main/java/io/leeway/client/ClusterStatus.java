@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param problem why that coordinator is not healthy
  * @param sources at the last beat
  * @param joiningSources how many more there will be once the enrolments so far count
+ * @param unenrolledSources how many of the silent are in the inventory and have not enrolled
  */
 public record ClusterStatus(
     String coordinator,
@@ -18,6 +19,9 @@ public record ClusterStatus(
     int sources,
     int silentSources,
     int joiningSources,
+    int unenrolledSources,
+    int sourcesInMaintenance,
+    @Nullable Retirements retirements,
     int queries,
     AnswerCounts answers,
     @Nullable QueryMemory queryMemory,
@@ -26,6 +30,14 @@ public record ClusterStatus(
     List<OutOfRange> outOfRange) {
   /** How many sources were last heard outside a metric's declared range, and the ids of a few. */
   public record OutOfRange(String metric, int sources, List<String> examples) {}
+
+  /**
+   * Automatic retirement.
+   *
+   * @param unconfirmed how many sources it has taken that count against its limits
+   * @param heldBack how many more it would take but for those limits
+   */
+  public record Retirements(int unconfirmed, int heldBack) {}
 
   /** How many queries' latest answers have each status. */
   public record AnswerCounts(int bounded, int widened, int unavailable) {}

@@ -19,6 +19,7 @@ public record Group(
     @Nullable Basis actOn,
     int members,
     int missing,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int excluded,
     @Nullable String reason,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> missingSources,
     @Nullable Interval reported,

@@ -144,17 +144,27 @@ public final class LeewayClient implements AutoCloseable {
 
   public SourcePage listSources(SourcePage.Filter filter) {
     String zone = filter.zone();
+    String metric = filter.withoutMetric();
     String path =
         "/v1/sources?limit="
             + filter.limit()
             + (filter.silentOnly() ? "&silent=true" : "")
-            + (zone == null ? "" : "&zone=" + escape(zone));
+            + (zone == null ? "" : "&zone=" + escape(zone))
+            + (metric == null ? "" : "&without_metric=" + escape(metric));
     return requests.get(path, SourcePage.class).body();
   }
 
-  /** Takes a source out of every query, and returns the Unix microsecond from which it is out. */
+  /**
+   * Ends a source's enrolment, and returns the Unix microsecond from which that counts. The source
+   * is then out of every query, unless the inventory lists it.
+   */
   public long retireSource(String id) {
     return requests.delete(path("sources", id), Retirement.class).effectiveUs();
+  }
+
+  /** Maintenance, the inventory and automatic retirement. */
+  public FleetClient fleet() {
+    return new FleetClient(requests);
   }
 
   public Settings getSettings() {
@@ -222,14 +232,14 @@ public final class LeewayClient implements AutoCloseable {
     return watch;
   }
 
-  private static String path(String collection, String id) {
+  static String path(String collection, String id) {
     if (id.isEmpty() || id.equals(".") || id.equals("..")) {
       throw new IllegalArgumentException("'" + id + "' cannot be a name: use letters and digits");
     }
     return "/v1/" + collection + "/" + escape(id);
   }
 
-  private static String escape(String text) {
+  static String escape(String text) {
     return URLEncoder.encode(text, UTF_8).replace("+", "%20");
   }
 

@@ -20,6 +20,8 @@ public sealed interface Result permits Answer, Group {
 
   int missing();
 
+  int excluded();
+
   @Nullable String reason();
 
   List<String> missingSources();

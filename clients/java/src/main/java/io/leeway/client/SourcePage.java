@@ -6,9 +6,28 @@ import org.jspecify.annotations.Nullable;
 
 /** The first of the sources that match a {@link Filter}, and how many match in all. */
 public record SourcePage(int total, List<Source> sources) {
-  /** An enrolled source. It is silent when its lease has run out. */
-  public record Source(String id, String zone, Map<String, String> labels, boolean silent) {}
+  /**
+   * A source on the roster.
+   *
+   * @param silent whether it is missing: its lease has run out, and it is not in maintenance
+   * @param enrolled false if only the inventory knows of it
+   * @param metrics those that it has, or null if no agent has said
+   * @param maintenanceUntilUs when it counts again, or null if it is not in maintenance
+   */
+  public record Source(
+      String id,
+      String zone,
+      Map<String, String> labels,
+      boolean silent,
+      boolean enrolled,
+      @Nullable List<String> metrics,
+      @Nullable Long maintenanceUntilUs) {}
 
-  /** Which sources to list: those of one zone or of all, and at most {@code limit} of them. */
-  public record Filter(boolean silentOnly, @Nullable String zone, int limit) {}
+  /** Which sources to list, and at most how many. A null does not restrict them. */
+  public record Filter(
+      boolean silentOnly, @Nullable String zone, @Nullable String withoutMetric, int limit) {
+    public Filter(boolean silentOnly, @Nullable String zone, int limit) {
+      this(silentOnly, zone, null, limit);
+    }
+  }
 }

@@ -82,6 +82,7 @@ class LatestAnswersTest {
             null,
             3,
             0,
+            0,
             null,
             List.of(),
             null,

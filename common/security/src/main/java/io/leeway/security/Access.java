@@ -2,7 +2,7 @@ package io.leeway.security;
 
 import java.util.Locale;
 
-/** The role of an API token. Each includes those before it. */
+/** The role of an API token. */
 public enum Access {
   /** Reads and watches everything. */
   READ,
@@ -10,11 +10,13 @@ public enum Access {
   /** Also registers, changes and deletes queries. */
   WRITE,
 
-  /** Also changes metrics, settings, the roster and the coordinators. */
+  /** Reads, and starts and ends maintenance, for a limited share of the fleet. */
+  DEPLOY,
+  /** Does all that, and changes metrics, settings, the roster and the coordinators. */
   ADMIN;
 
   public boolean includes(Access other) {
-    return compareTo(other) >= 0;
+    return this == other || this == ADMIN || other == READ;
   }
 
   @Override

@@ -25,7 +25,7 @@ public final class Tokens {
   private static final int SECRET_BYTES = 32;
   private static final Pattern NAME = Pattern.compile("[\\w.@-]{1,64}");
   private static final Pattern LINE =
-      Pattern.compile("(" + NAME + ") +(read|write|admin) +([0-9a-f]{64})");
+      Pattern.compile("(" + NAME + ") +(read|write|deploy|admin) +([0-9a-f]{64})");
 
   /** Who has a token, and what they may do. */
   public record Holder(String name, Access access) {
@@ -47,7 +47,7 @@ public final class Tokens {
     for (String line : text.lines().filter(line -> !line.isBlank()).toList()) {
       Matcher parts = LINE.matcher(line.strip());
       if (!parts.matches()) {
-        throw new IllegalArgumentException("a line must be: NAME read|write|admin SHA256");
+        throw new IllegalArgumentException("a line must be: NAME read|write|deploy|admin SHA256");
       }
       Access access = Access.valueOf(parts.group(2).toUpperCase(Locale.ROOT));
       byHash.put(parts.group(3), new Holder(parts.group(1), access));

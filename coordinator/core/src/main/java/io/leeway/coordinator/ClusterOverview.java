@@ -23,12 +23,33 @@ public record ClusterOverview(
     String coordinator,
     @Nullable String problem,
     int joiningSources,
+    Retirements retirements,
     Map<Status, Integer> answers,
     int usableAnswers,
     MemoryUse queryMemory,
     List<CoordinatorStatus> coordinators,
     List<ZoneState> zones,
     List<Breach> outOfRange) {
+
+  /**
+   * Automatic retirement.
+   *
+   * @param unconfirmed how many sources it has taken that count against its limits
+   * @param heldBack how many more it would take but for those limits
+   */
+  public record Retirements(int unconfirmed, int heldBack) {}
+
+  public int sourcesInMaintenance() {
+    return zones.stream().mapToInt(state -> state.zone().maintenance().size()).sum();
+  }
+
+  /** Those that the inventory lists and no agent has enrolled, unless they are in maintenance. */
+  public int unenrolledSources() {
+    return zones.stream()
+        .filter(state -> state.zone().isOfUnenrolled())
+        .mapToInt(state -> state.silent().cardinality())
+        .sum();
+  }
 
   /** A coordinator, this one included. */
   public record CoordinatorStatus(CoordinatorEntry entry, boolean reachable) {}
@@ -37,7 +58,7 @@ public record ClusterOverview(
    * A zone at the last beat that has passed its deadline.
    *
    * @param owner null if no coordinator is active
-   * @param silent the positions of the members that did not report
+   * @param silent the positions of the members that did not report and are not in maintenance
    */
   public record ZoneState(Zone zone, @Nullable String owner, BitSet silent) {}
 }

@@ -11,7 +11,9 @@ import io.leeway.catalog.state.Command.PutQuery;
 import io.leeway.catalog.state.Command.Refuse;
 import io.leeway.catalog.state.Command.RestoreQueries;
 import io.leeway.catalog.state.Command.Retire;
+import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.Placement;
+import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.admission.Admission;
 import io.leeway.coordinator.admission.Capacity;
@@ -40,11 +42,11 @@ import io.leeway.coordinator.frame.StatisticsRequest;
 import io.leeway.coordinator.notice.SpikeNotifier;
 import io.leeway.coordinator.round.RoundContext;
 import io.leeway.coordinator.round.Rounds;
-import io.leeway.coordinator.round.SilentSources;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.coordinator.zone.RelayManager;
 import io.leeway.coordinator.zone.RosterUpdater;
+import io.leeway.coordinator.zone.SilenceRetirer;
 import io.leeway.link.Frame;
 import io.leeway.link.Link;
 import io.leeway.link.Moves;
@@ -86,7 +88,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
   private final Health health;
   private final Decisions decisions;
   private final Failover failover;
-  private final RosterUpdater rosterUpdater;
+  private final SilenceRetirer silenceRetirer;
   private final RelayManager relayManager;
   private final BusyHeartbeats busyHeartbeats;
   private final QueryBudget budget;
@@ -96,6 +98,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
   private final OutlierRegistry outliers = new OutlierRegistry();
   private final Retries retries;
   private final LeaseChangeTimer leaseChangeTimer;
+  private final MaintenanceTimer maintenanceTimer;
   private final SpikeNotifier spikeNotifier;
   private final Planner planner;
   private final Estimator estimator;
@@ -122,7 +125,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     this.health = new Health(clock, replica, peers, wallClock);
     this.decisions = new Decisions(config.id(), replica);
     this.failover = new Failover(announcement, replica, peers, health, decisions);
-    this.rosterUpdater = new RosterUpdater(replica, decisions, clock.monotonicUs());
+    this.silenceRetirer = new SilenceRetirer(config.id(), replica, decisions);
     this.relayManager =
         new RelayManager(
             config.id(),
@@ -131,7 +134,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
             peers,
             health,
             decisions,
-            rosterUpdater,
+            new RosterUpdater(replica, clock.monotonicUs()),
             wiring);
     this.busyHeartbeats = new BusyHeartbeats(clock, wallClock, peers, health, relayManager);
     this.budget = new QueryBudget(capacity(), replica.scanner(), busyHeartbeats);
@@ -141,6 +144,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     this.retries = new Retries(latestAnswers);
     this.rounds = new Rounds(wiring, registry, latestAnswers);
     this.leaseChangeTimer = new LeaseChangeTimer(replica);
+    this.maintenanceTimer = new MaintenanceTimer(replica);
     this.spikeNotifier = new SpikeNotifier(registry, answerListener);
     this.planner = new Planner(config.allocator(), registry, failures, busyHeartbeats);
     this.statisticsRequests = new StatisticsRequests(wiring, peers, random);
@@ -156,7 +160,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
             registry,
             latestAnswers,
             rounds,
-            statisticsRequests);
+            statisticsRequests,
+            silenceRetirer);
   }
 
   public CoordinatorApi coordinatorApi() {
@@ -221,6 +226,9 @@ public final class Coordinator implements StateMachine, Link.Listener {
     nextUs = Math.min(nextUs, planner.poll(now, timetable(), roster, relayManager.ownedZones()));
     nextUs = Math.min(nextUs, estimator.poll(now, roster));
     nextUs = Math.min(nextUs, leaseChangeTimer.poll(now));
+    if (health.trustsClock()) {
+      nextUs = Math.min(nextUs, maintenanceTimer.poll(now));
+    }
     nextUs = Math.min(nextUs, statisticsRequests.poll(now.monotonicUs()));
     return Math.min(nextUs, replica.poll(now.time().earliestUs()));
   }
@@ -240,12 +248,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     maybeDeclareHeap();
     if (health.isHealthy()) {
       relayManager.afterDeadline(now.monotonicBefore(beatUs), now);
-      SilentSources silentSources = rounds.silentSources();
-      List<Zone> owned =
-          silentSources.roster().zones().stream()
-              .filter(zone -> replica.catalog().placement().owns(config.id(), zone.number()))
-              .toList();
-      rosterUpdater.retireTheDead(owned, silentSources, now.monotonicUs());
+      silenceRetirer.onBeat(rounds.silentSources(), now.monotonicUs());
     }
   }
 
@@ -310,6 +313,10 @@ public final class Coordinator implements StateMachine, Link.Listener {
 
       } else if (command instanceof Retire retire) {
         relayManager.onRetired(retire.sources());
+      } else if (command instanceof FleetChange.RetireSilent retire) {
+        RosterHistory rosters = replica.catalog().rosters();
+        relayManager.onRetired(
+            retire.sources().stream().filter(id -> !rosters.isEnrolled(id)).toList());
       }
     }
 

@@ -25,6 +25,7 @@ import io.leeway.coordinator.round.SilentSources;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.coordinator.zone.RelayManager;
+import io.leeway.coordinator.zone.SilenceRetirer;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
@@ -54,6 +55,7 @@ public final class CoordinatorApi {
   private final Rounds rounds;
   private final StatisticsRequests statisticsRequests;
   private final RefreshBudget refreshBudget;
+  private final SilenceRetirer silenceRetirer;
 
   CoordinatorApi(
       String id,
@@ -66,7 +68,8 @@ public final class CoordinatorApi {
       TermRegistry registry,
       LatestAnswers latestAnswers,
       Rounds rounds,
-      StatisticsRequests statisticsRequests) {
+      StatisticsRequests statisticsRequests,
+      SilenceRetirer silenceRetirer) {
     this.id = id;
     this.wallClock = wallClock;
     this.replica = replica;
@@ -78,6 +81,7 @@ public final class CoordinatorApi {
     this.latestAnswers = latestAnswers;
     this.rounds = rounds;
     this.statisticsRequests = statisticsRequests;
+    this.silenceRetirer = silenceRetirer;
     this.refreshBudget = new RefreshBudget(wallClock.read().monotonicUs());
   }
 
@@ -208,6 +212,8 @@ public final class CoordinatorApi {
         id,
         problem(),
         Math.max(0, growth),
+        new ClusterOverview.Retirements(
+            catalog().fleet().retirements().unconfirmed().size(), silenceRetirer.heldBack()),
         answers,
         usable,
         admission.use(),

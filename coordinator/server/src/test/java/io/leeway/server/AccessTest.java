@@ -51,6 +51,9 @@ class AccessTest {
   private static final Set<String> PUBLIC = Set.of("GET /healthz", "GET /readyz", "GET /");
   private static final Set<String> WRITES = Set.of("PUT /v1/queries/:id", "DELETE /v1/queries/:id");
 
+  private static final Set<String> DEPLOYS =
+      Set.of("PUT /v1/maintenance/:id", "DELETE /v1/maintenance/:id");
+
   @TempDir static Path dir;
   private static SecureCluster cluster;
   private static HttpClient http;
@@ -73,18 +76,21 @@ class AccessTest {
   void everyEndpointNeedsItsRole() throws Exception {
     Map<Access, String> tokens =
         Map.of(
-            Access.READ, issue("reader", Access.READ),
-            Access.WRITE, issue("writer", Access.WRITE),
-            Access.ADMIN, issue("second-admin", Access.ADMIN));
+            Access.READ,
+            issue("reader", Access.READ),
+            Access.WRITE,
+            issue("writer", Access.WRITE),
+            Access.DEPLOY,
+            issue("deployer", Access.DEPLOY),
+            Access.ADMIN,
+            issue("second-admin", Access.ADMIN));
 
     for (String endpoint : Description.endpoints()) {
       if (PUBLIC.contains(endpoint) || endpoint.startsWith("GET /console/")) {
         assertThat(status(endpoint, "")).as(endpoint).isNotIn(401, 403);
         continue;
       }
-      boolean changes = endpoint.startsWith("PUT") || endpoint.startsWith("DELETE");
-      Access needed =
-          WRITES.contains(endpoint) ? Access.WRITE : changes ? Access.ADMIN : Access.READ;
+
       assertThat(status(endpoint, "")).as(endpoint).isEqualTo(401);
       assertThat(status(endpoint, Tokens.newSecret())).as(endpoint).isEqualTo(401);
       for (Map.Entry<Access, String> token : tokens.entrySet()) {
@@ -92,7 +98,7 @@ class AccessTest {
         assertThat(status).as(endpoint).isNotEqualTo(401);
         assertThat(status == 403)
             .as("%s is forbidden to %s", endpoint, token.getKey())
-            .isEqualTo(token.getKey().ordinal() < needed.ordinal());
+            .isEqualTo(!rolesFor(endpoint).contains(token.getKey()));
       }
     }
     assertThatThrownBy(() -> cluster.client("").status())
@@ -203,5 +209,15 @@ class AccessTest {
     } catch (IOException e) {
       return false;
     }
+  }
+
+  private static Set<Access> rolesFor(String endpoint) {
+    if (WRITES.contains(endpoint)) {
+      return Set.of(Access.WRITE, Access.ADMIN);
+    } else if (DEPLOYS.contains(endpoint)) {
+      return Set.of(Access.DEPLOY, Access.ADMIN);
+    }
+    boolean changes = endpoint.startsWith("PUT") || endpoint.startsWith("DELETE");
+    return changes ? Set.of(Access.ADMIN) : Set.of(Access.values());
   }
 }

@@ -38,12 +38,14 @@ public final class Catalog {
   private static final int OUTCOMES_KEPT = 100_000;
 
   /** Every coordinator stops to match a new selector. This is 40 instructions for 60,000 ids. */
-  private static final long MAX_MATCHING_COST = 2_400_000;
+  static final long MAX_MATCHING_COST = 2_400_000;
 
   private final RosterScanner scanner;
   private final Queries queries;
   private final LinkedHashMap<String, Outcome> outcomes = new LinkedHashMap<>();
   private final RosterHistory rosters;
+  private final Fleet fleet;
+  private final FleetChangeHandler fleetChanges;
   private final Placement placement;
   private Settings settings;
   private @Nullable LeaseChange leaseChange;
@@ -65,6 +67,8 @@ public final class Catalog {
     this.revision = revision;
     this.settings = settings;
     this.rosters = rosters;
+    this.fleet = new Fleet(rosters);
+    this.fleetChanges = new FleetChangeHandler(fleet, rosters, scanner);
     this.placement = placement;
   }
 
@@ -90,6 +94,10 @@ public final class Catalog {
     return rosters;
   }
 
+  public Fleet fleet() {
+    return fleet;
+  }
+
   public Placement placement() {
     return placement;
   }
@@ -106,7 +114,7 @@ public final class Catalog {
   /** In the latest roster. A source counts once for each term that selects it. */
   public int countMembers(Expression expression) {
     return expression.terms().stream()
-        .mapToInt(term -> scanner.findMembers(term.selector(), rosters.latest()).members())
+        .mapToInt(term -> scanner.findMembers(term, rosters.latest()).members())
         .sum();
   }
 
@@ -136,6 +144,7 @@ public final class Catalog {
     }
     revision++;
     Outcome outcome = apply(request.command(), stampUs);
+    placement.placeNew(rosters.latest().zones(), stampUs);
     int readByAll =
         placement.coordinators().stream()
             .mapToInt(CoordinatorEntry::newestVersion)
@@ -169,11 +178,11 @@ public final class Catalog {
     } else if (command instanceof DeclareMetric declare) {
       return rosters.declare(declare.metric(), effect);
     } else if (command instanceof Retire retire) {
-      return rosters.retire(retire.sources(), effect);
+      return fleet.retire(retire.sources(), effect);
     } else if (command instanceof Enrol enrol) {
-      Outcome outcome = rosters.enrol(enrol.zone(), enrol.members(), effect);
-      placement.placeNew(rosters.latest().zones(), stampUs);
-      return outcome;
+      return fleet.enrol(enrol.zone(), enrol.members(), effect);
+    } else if (command instanceof FleetChange change) {
+      return fleetChanges.apply(change, settings.timetable(), effect);
     }
     return placement.apply(command, rosters.latest().zones(), revision, stampUs);
   }
@@ -242,6 +251,7 @@ public final class Catalog {
     out.list(queries().values(), StandingQuery::write);
     out.list(outcomes.entrySet(), (entry, o) -> entry.getValue().write(o.text(entry.getKey())));
     out.optional(leaseChange, LeaseChange::write);
+    fleet.write(out);
     return out.unsigned(version).toBytes();
   }
 
@@ -268,6 +278,7 @@ public final class Catalog {
     }
     if (in.version() >= Versions.BASELINE) {
       catalog.leaseChange = in.optional(LeaseChange::read);
+      catalog.fleet.read(in);
       catalog.version = in.index();
     }
     return catalog;

@@ -1,5 +1,13 @@
 package io.leeway.catalog.state;
 
+import io.leeway.catalog.state.FleetChange.ConfirmRetirements;
+import io.leeway.catalog.state.FleetChange.EndMaintenance;
+import io.leeway.catalog.state.FleetChange.Expect;
+import io.leeway.catalog.state.FleetChange.ExpireMaintenance;
+import io.leeway.catalog.state.FleetChange.RestoreMaintenance;
+import io.leeway.catalog.state.FleetChange.RetireSilent;
+import io.leeway.catalog.state.FleetChange.StartMaintenance;
+import io.leeway.catalog.state.FleetChange.StopExpecting;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Member;
@@ -11,7 +19,7 @@ import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
 
 /** A change to the catalog. Whether it is valid is decided when it is applied, in log order. */
-public sealed interface Command extends MessageCodec.Message {
+public interface Command extends MessageCodec.Message {
   MessageCodec<Command> WIRE =
       new MessageCodec<Command>()
           .with(1, PutQuery.class, in -> new PutQuery(in.text(), Query.parse(in.text()), in.text()))
@@ -35,7 +43,18 @@ public sealed interface Command extends MessageCodec.Message {
           .with(22, Avoid.class, in -> new Avoid(in.index(), in.text()))
           .with(14, CompleteLeaseChange.class, in -> new CompleteLeaseChange(in.unsigned()))
           .with(15, Refuse.class, in -> new Refuse())
-          .with(16, DeclareHeap.class, in -> new DeclareHeap(in.text(), in.unsigned()));
+          .with(16, DeclareHeap.class, in -> new DeclareHeap(in.text(), in.unsigned()))
+          .with(30, StartMaintenance.class, StartMaintenance::read)
+          .with(31, EndMaintenance.class, in -> new EndMaintenance(in.text(), in.text()))
+          .with(32, ExpireMaintenance.class, in -> new ExpireMaintenance(in.signed()))
+          .with(
+              33,
+              RestoreMaintenance.class,
+              in -> new RestoreMaintenance(MaintenanceWindow.read(in)))
+          .with(34, RetireSilent.class, in -> new RetireSilent(in.texts()))
+          .with(35, ConfirmRetirements.class, in -> new ConfirmRetirements())
+          .with(36, Expect.class, in -> new Expect(in.list(Member::read)))
+          .with(37, StopExpecting.class, in -> new StopExpecting(in.texts()));
 
   /**
    * Registers a query or replaces it. Putting the same query again makes no new revision.
@@ -112,7 +131,10 @@ public sealed interface Command extends MessageCodec.Message {
     }
   }
 
-  /** Takes sources off the roster. Refused only if none of them is on it. */
+  /**
+   * Ends sources' enrolment. They leave the roster, but for those that the inventory lists. Refused
+   * only if none of them is enrolled.
+   */
   record Retire(List<String> sources) implements Command {
     @Override
     public void write(WireWriter out) {

@@ -133,7 +133,7 @@ public final class Placement {
     return outcome;
   }
 
-  /** Places the zones that an enrolment has opened. Nearly all enrolments open none. */
+  /** Places the zones that a command has opened. Nearly all commands open none. */
   void placeNew(List<Zone> zones, long stampUs) {
     List<Zone> opened = zones.subList(placements.size(), zones.size());
     if (!opened.isEmpty()) {

@@ -10,14 +10,13 @@ import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,46 +91,50 @@ public final class RosterHistory {
     return done(effect);
   }
 
-  /**
-   * A source that is enrolled in another zone stays there: two servers may have been given the same
-   * id.
-   */
-  Outcome enrol(String name, List<Member> joining, Effect effect) {
-    Zone zone = zoneNamed(name);
-    int number = zone == null ? latest().zones().size() : zone.number();
-    if (number >= Roster.MAX_ZONES) {
-      return Outcome.failed(Kind.INVALID, "at most " + Roster.MAX_ZONES + " zones are allowed");
-    }
-    Map<String, Member> members = new HashMap<>();
-    if (zone != null) {
-      zone.members().forEach(member -> members.put(member.id(), member));
-    }
-    boolean changed = zone == null;
-    for (Member member : joining) {
-      boolean room = members.size() < Zone.MAX_SOURCES && zoneBySource.size() < Roster.MAX_SOURCES;
-      if (members.containsKey(member.id()) || (room && !zoneBySource.containsKey(member.id()))) {
-        zoneBySource.put(member.id(), number);
-        changed |= !member.equals(members.put(member.id(), member));
-      }
-    }
-    if (changed) {
-      zoneByName.put(name, number);
-      advance(latest().withZone(effect.revision(), number, name, members.values()), effect);
-    }
-    return done(effect);
+  /** In the latest roster. */
+  public @Nullable Member member(String source) {
+    Zone zone = zoneOf(source);
+    return zone == null ? null : zone.members().get(zone.positionOf(source));
   }
 
-  Outcome retire(List<String> sources, Effect effect) {
-    SortedSet<Integer> affected = new TreeSet<>();
-    sources.stream().map(zoneBySource::remove).filter(Objects::nonNull).forEach(affected::add);
-    if (affected.isEmpty()) {
-      return Outcome.failed(Kind.NOT_FOUND, "no such source is enrolled; list them to see the ids");
+  /** Whether it is in the latest roster because its agent applied, and not only as expected. */
+  public boolean isEnrolled(String source) {
+    Zone zone = zoneOf(source);
+    return zone != null && !zone.isOfUnenrolled();
+  }
+
+  /** Leaves out any that is not in the latest roster. */
+  Map<Zone, List<String>> groupByZone(List<String> sources) {
+    Map<Zone, List<String>> byZone = new LinkedHashMap<>();
+    for (String source : sources) {
+      Zone zone = zoneOf(source);
+      if (zone != null) {
+        byZone.computeIfAbsent(zone, first -> new ArrayList<>()).add(source);
+      }
     }
-    for (int number : affected) {
-      Zone zone = latest().zones().get(number);
-      List<Member> staying =
-          zone.members().stream().filter(member -> zoneBySource.containsKey(member.id())).toList();
-      advance(latest().withZone(effect.revision(), number, zone.name(), staying), effect);
+    return byZone;
+  }
+
+  /** Makes a new version of the roster, unless the edit changes nothing. */
+  Outcome commit(RosterEdit edit, Map<String, Long> maintenanceUntilUs, Effect effect) {
+    Roster roster = latest();
+    for (RosterEdit.Draft draft : edit.drafts()) {
+      Zone old = latest().zone(draft.number());
+      if (old != null) {
+        old.members().forEach(member -> zoneBySource.remove(member.id(), draft.number()));
+      }
+      draft.members().keySet().forEach(id -> zoneBySource.put(id, draft.number()));
+      zoneByName.put(draft.name(), draft.number());
+      roster =
+          roster.withZone(
+              effect.revision(),
+              draft.number(),
+              draft.name(),
+              draft.members().values(),
+              maintenanceUntilUs);
+    }
+    if (roster != latest()) {
+      advance(roster, effect);
     }
     return done(effect);
   }

@@ -16,6 +16,7 @@ import io.leeway.catalog.state.Outcome.Kind;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Member;
+import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.RosterScanner;
 import io.leeway.protocol.datagram.Limits;
@@ -126,7 +127,8 @@ class CatalogTest {
 
   @Test
   void aSourcesLimitsOutlastASnapshot() {
-    Member limited = new Member("s", new TreeMap<>(), Limits.of(Map.of("load", 25.0)));
+    Member limited =
+        new Member("s", new TreeMap<>(), Limits.of(Map.of("load", 25.0)), MemberMetrics.ANY);
     apply(new Enrol("ams", List.of(limited)));
 
     Catalog restored =

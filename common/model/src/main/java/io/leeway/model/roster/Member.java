@@ -12,8 +12,9 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
 
-/** An enrolled source. */
-public record Member(String id, SortedMap<String, String> labels, Limits limits) {
+/** A source on the roster. */
+public record Member(
+    String id, SortedMap<String, String> labels, Limits limits, MemberMetrics metrics) {
 
   /** Selectors can use this as a label whose value is the source's id. */
   static final String ID_LABEL = "id";
@@ -27,7 +28,11 @@ public record Member(String id, SortedMap<String, String> labels, Limits limits)
   }
 
   public Member(String id, SortedMap<String, String> labels) {
-    this(id, labels, Limits.NONE);
+    this(id, labels, Limits.NONE, MemberMetrics.ANY);
+  }
+
+  public Member withMetrics(MemberMetrics others) {
+    return new Member(id, labels, limits, others);
   }
 
   /** What is assumed of its value while it is missing: the metric's range, up to its own limit. */
@@ -40,10 +45,13 @@ public record Member(String id, SortedMap<String, String> labels, Limits limits)
     return name.equals(ID_LABEL) ? id : labels.getOrDefault(name, "");
   }
 
-  /** Lets a relay notice that an agent is not as it was enrolled, without holding the roster. */
+  /**
+   * Lets a relay notice that an agent is not as it was enrolled, without holding the roster. It
+   * covers only what the agent declares.
+   */
   public long fingerprint() {
     WireWriter out = new WireWriter();
-    write(out);
+    limits.write(out.text(id).labels(labels).flag(metrics.open()).texts(metrics.declared()));
     CRC32C checksum = new CRC32C();
     checksum.update(out.toBytes());
     return checksum.getValue();
@@ -51,10 +59,12 @@ public record Member(String id, SortedMap<String, String> labels, Limits limits)
 
   public void write(WireWriter out) {
     limits.write(out.text(id).labels(labels));
+    metrics.write(out);
   }
 
   public static Member read(WireReader in) {
-    return new Member(
-        in.text(), in.labels(), in.version() >= Versions.BASELINE ? Limits.read(in) : Limits.NONE);
+    return in.version() >= Versions.BASELINE
+        ? new Member(in.text(), in.labels(), Limits.read(in), MemberMetrics.read(in))
+        : new Member(in.text(), in.labels());
   }
 }

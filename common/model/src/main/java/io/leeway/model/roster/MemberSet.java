@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,9 @@ public final class MemberSet {
 
   /** Of each slice too, so that the members of many zones are counted without visiting any. */
   private final int[] sizes;
+
+  /** The results of {@link #countingFor} that differ from this set. Most sets have none. */
+  private @Nullable Map<String, MemberSet> byMetric;
 
   private MemberSet(
       Roster roster, List<Slice> slices, int[] zoneNumbers, int[] sizes, int members) {
@@ -47,6 +52,27 @@ public final class MemberSet {
 
   public int members() {
     return members;
+  }
+
+  /** Those that are members of a term: they have its metric, and are not in maintenance. */
+  public MemberSet countingFor(String metric) {
+    if (!touches(roster.zonesExcluding(metric))) {
+      return this;
+    }
+    if (byMetric == null) {
+      byMetric = new HashMap<>();
+    }
+    return byMetric.computeIfAbsent(metric, this::findCounting);
+  }
+
+  private MemberSet findCounting(String metric) {
+    Update update = new Update();
+    for (Slice slice : slicesIn(roster.zonesExcluding(metric))) {
+      Zone zone = slice.zone();
+      Positions counting = slice.positions().within(zone.countingFor(metric));
+      update.replace(zone.number(), counting.size() == 0 ? null : zone.sliceOf(counting));
+    }
+    return update.build(roster);
   }
 
   public boolean touches(BitSet zones) {

@@ -5,9 +5,12 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +30,9 @@ public final class Roster {
   private final List<Metric> metrics;
   private final Zone[] byNumber;
   private final List<Zone> zones;
+
+  /** Built on demand, like a zone's indexes, so only for the coordinator's thread. */
+  private final Map<String, BitSet> zonesExcludingByMetric = new HashMap<>();
 
   Roster(long version, List<Metric> metrics, Zone[] byNumber) {
     this.version = version;
@@ -69,7 +75,17 @@ public final class Roster {
   /** The zone as it is here: empty, if it was opened after this version. */
   public Zone versionOf(Zone zone) {
     Zone here = zone(zone.number());
-    return here != null ? here : new Zone(zone.number(), zone.name(), 0, List.of());
+    return here != null ? here : new Zone(zone.number(), zone.name(), 0, List.of(), Map.of());
+  }
+
+  /**
+   * Whether the end of a maintenance window has come by this instant. The roster then leaves out
+   * sources that count again, so no answer may rely on it.
+   */
+  public boolean hasExpiredAt(long instantUs) {
+    return zones.stream()
+        .flatMap(zone -> zone.maintenance().values().stream())
+        .anyMatch(untilUs -> untilUs <= instantUs);
   }
 
   public Roster withMetric(long newVersion, Metric metric) {
@@ -83,10 +99,24 @@ public final class Roster {
     return new Roster(newVersion, List.copyOf(changed), byNumber);
   }
 
-  /** Replaces a zone, or adds one whose number is the next. */
+  /** Replaces a zone, or adds one whose number is the next. Nobody in it is in maintenance. */
   public Roster withZone(long newVersion, int number, String name, Collection<Member> members) {
+    return withZone(newVersion, number, name, members, Map.of());
+  }
+
+  /**
+   * The same, with maintenance.
+   *
+   * @param maintenanceUntilUs by source id, for those in maintenance
+   */
+  public Roster withZone(
+      long newVersion,
+      int number,
+      String name,
+      Collection<Member> members,
+      Map<String, Long> maintenanceUntilUs) {
     Zone[] changed = Arrays.copyOf(byNumber, Math.max(byNumber.length, number + 1));
-    changed[number] = new Zone(number, name, newVersion, members);
+    changed[number] = new Zone(number, name, newVersion, members, maintenanceUntilUs);
     return new Roster(newVersion, metrics, changed);
   }
 
@@ -101,5 +131,18 @@ public final class Roster {
       }
     }
     return unlike.toIntArray();
+  }
+
+  /** The numbers of the zones in which some source does not count for a metric. */
+  BitSet zonesExcluding(String metric) {
+    return zonesExcludingByMetric.computeIfAbsent(metric, this::findZonesExcluding);
+  }
+
+  private BitSet findZonesExcluding(String metric) {
+    BitSet numbers = new BitSet();
+    zones.stream()
+        .filter(zone -> zone.countingFor(metric).cardinality() < zone.size())
+        .forEach(zone -> numbers.set(zone.number()));
+    return numbers;
   }
 }

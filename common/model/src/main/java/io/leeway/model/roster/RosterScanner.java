@@ -3,6 +3,7 @@ package io.leeway.model.roster;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Selector;
+import io.leeway.model.query.Term;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
@@ -29,6 +30,11 @@ public final class RosterScanner {
     this.progress = progress;
   }
 
+  public MemberSet findMembers(Term term, Roster roster) {
+    return findMembers(term.selector(), roster).countingFor(term.metric());
+  }
+
+  /** Whatever their metrics, and including those in maintenance. */
   public MemberSet findMembers(Selector selector, Roster roster) {
     return findMembers(selector, roster, MemberSet.NONE);
   }

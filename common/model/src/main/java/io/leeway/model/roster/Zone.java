@@ -5,6 +5,7 @@ import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Selector;
 import io.leeway.model.roster.MemberSet.Slice;
+import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.lang.ref.WeakReference;
@@ -18,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 public final class Zone {
   public static final int MAX_SOURCES = 20_000;
 
+  /** Begins the name of each zone that holds sources which are expected and not enrolled. */
+  public static final String NOT_ENROLLED = "(not enrolled)";
+
   /** No label has this name, so its index serves for every label that no member has. */
   private static final String ABSENT_LABEL = "";
 
@@ -39,6 +44,11 @@ public final class Zone {
   private final String name;
   private final long version;
   private final List<Member> members;
+
+  /** For each member that is in maintenance, by id: the instant from which it counts again. */
+  private final SortedMap<String, Long> maintenance = new TreeMap<>();
+
+  private final Map<String, BitSet> countingByMetric = new HashMap<>();
   private final Map<String, Map<String, Positions>> byLabel = new HashMap<>();
 
   /** Weak, because clients can select any number of sets. A slice stays while it is in use. */
@@ -51,11 +61,27 @@ public final class Zone {
 
   private @Nullable Set<String> labelNames;
 
-  Zone(int number, String name, long version, Collection<Member> members) {
+  /**
+   * Sorts the members.
+   *
+   * @param maintenanceUntilUs by source id; those of other zones are ignored
+   */
+  Zone(
+      int number,
+      String name,
+      long version,
+      Collection<Member> members,
+      Map<String, Long> maintenanceUntilUs) {
     this.number = number;
     this.name = name;
     this.version = version;
     this.members = members.stream().sorted(Comparator.comparing(Member::id)).toList();
+    for (Member member : members) {
+      Long untilUs = maintenanceUntilUs.get(member.id());
+      if (untilUs != null) {
+        maintenance.put(member.id(), untilUs);
+      }
+    }
   }
 
   /** Its index in every roster that has it. */
@@ -78,6 +104,31 @@ public final class Zone {
 
   public int size() {
     return members.size();
+  }
+
+  /** Whether its members are known only from the inventory. Such a zone has no relays. */
+  public boolean isOfUnenrolled() {
+    return name.startsWith(NOT_ENROLLED);
+  }
+
+  /** For each member that is in maintenance, by id: the instant from which it counts again. */
+  public SortedMap<String, Long> maintenance() {
+    return Collections.unmodifiableSortedMap(maintenance);
+  }
+
+  /** The positions of those that have a metric and are not in maintenance. Not to be changed. */
+  BitSet countingFor(String metric) {
+    return countingByMetric.computeIfAbsent(metric, this::findCounting);
+  }
+
+  private BitSet findCounting(String metric) {
+    BitSet counting = new BitSet();
+    for (int position = 0; position < size(); position++) {
+      Member member = members.get(position);
+      counting.set(
+          position, member.metrics().includes(metric) && !maintenance.containsKey(member.id()));
+    }
+    return counting;
   }
 
   /** Each member's {@link Member#assumedRange}, by position. */
@@ -176,9 +227,21 @@ public final class Zone {
 
   void write(WireWriter out) {
     out.unsigned(number).text(name).unsigned(version).list(members, Member::write);
+    out.list(maintenance.entrySet(), (one, o) -> o.text(one.getKey()).signed(one.getValue()));
   }
 
   static Zone read(WireReader in) {
-    return new Zone(in.index(), in.text(), in.unsigned(), in.list(Member::read));
+    return new Zone(
+        in.index(), in.text(), in.unsigned(), in.list(Member::read), readMaintenance(in));
+  }
+
+  private static Map<String, Long> readMaintenance(WireReader in) {
+    Map<String, Long> untilUs = new HashMap<>();
+    if (in.version() >= Versions.BASELINE) {
+      for (int left = in.length(); left > 0; left--) {
+        untilUs.put(in.text(), in.signed());
+      }
+    }
+    return untilUs;
   }
 }

@@ -46,6 +46,12 @@ public final class CatalogTimes {
   /** And a coordinator that has one more fair share of the load counts as this much farther. */
   public static final int DISTANCE_PER_SHARE_MS = 60;
 
+  /** The longest maintenance window: 30 days. */
+  public static final long LONGEST_MAINTENANCE_US = 30 * 24 * 3_600_000_000L;
+
+  /** The longest that a deploy token may start: 2 hours. */
+  public static final long LONGEST_DEPLOY_US = 2 * 3_600_000_000L;
+
   private CatalogTimes() {}
 
   /**

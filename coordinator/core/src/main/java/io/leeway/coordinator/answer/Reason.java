@@ -12,6 +12,8 @@ public enum Reason {
   /** A member is alive, but its value is unset, too old or NaN. */
   VALUE_UNKNOWN,
 
+  /** The inventory lists a member that no agent has enrolled. */
+  NOT_ENROLLED,
   /** A member did not report. */
   SOURCE_SILENT,
 

@@ -84,6 +84,24 @@ public record Result(
     return alertDecision == null ? null : alertDecision.state();
   }
 
+  public Result withExcluded(int excluded) {
+    if (excluded == coverage.excluded()) {
+      return this;
+    }
+    return new Result(
+        status,
+        range,
+        allowedWidth,
+        new Coverage(members(), coverage.missing(), coverage.tolerated(), excluded),
+        reason,
+        reported,
+        withinBound,
+        actOn,
+        peak,
+        ranking,
+        alertDecision);
+  }
+
   public Result withAlert(AlertDecision decision) {
     return new Result(
         status,

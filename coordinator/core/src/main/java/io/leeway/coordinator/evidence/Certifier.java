@@ -92,7 +92,7 @@ public final class Certifier {
 
   private void onReply(boolean current, Consumer<Roster> done) {
     Roster confirmed = view.catalog().rosters().at(instantUs);
-    if (current && confirmed != null) {
+    if (current && confirmed != null && !confirmed.hasExpiredAt(instantUs)) {
       roster = confirmed;
       timetable = view.catalog().settings().timetable();
       done.accept(confirmed);
@@ -131,7 +131,7 @@ public final class Certifier {
               && groups.stream().anyMatch(group -> resultOf(group.terms().get(0)).members() > 0);
       List<Answer.Group> values = new ArrayList<>(groups.size());
       for (Group group : groups) {
-        Result measured = valueOf(standing.query(), group);
+        Result measured = valueOf(standing.query(), group).withExcluded(countExcluded(group));
         Result value = confirmed ? measured : measured.unconfirmed();
         if (alert != null) {
           value =
@@ -149,6 +149,14 @@ public final class Certifier {
 
     public TermResult resultOf(ResolvedTerm term) {
       return results.of(term);
+    }
+
+    private int countExcluded(Group group) {
+      int most = 0;
+      for (ResolvedTerm term : group.terms()) {
+        most = Math.max(most, term.countExcluded(answeredBy));
+      }
+      return most;
     }
 
     private Result valueOf(Query query, Group group) {

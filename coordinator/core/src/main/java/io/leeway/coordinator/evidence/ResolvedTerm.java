@@ -48,10 +48,15 @@ public class ResolvedTerm {
   public final MemberSet resolveMembers(Roster in) {
     if (in != roster) {
       roster = in;
-      members = membership.resolve(in);
+      members = membership.resolve(in).countingFor(term.metric());
       metric = in.metricIndex(term.metric());
     }
     return members;
+  }
+
+  /** How many sources its selector picks that are in maintenance or do not have its metric. */
+  final int countExcluded(Roster in) {
+    return membership.resolve(in).members() - resolveMembers(in).members();
   }
 
   /** The index of its metric; negative if the roster has none of that name. */

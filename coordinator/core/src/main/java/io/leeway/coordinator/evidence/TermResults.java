@@ -103,8 +103,11 @@ final class TermResults {
     List<Absence> absences = new ArrayList<>(summary.absences());
     boolean awaited = absentZones == AbsentZones.AWAITED;
     for (Slice slice : merger.uncovered(scope)) {
+      int zone = slice.zone().number();
       absences.add(
-          new Absence(slice.zone().number(), slice.positions(), Reason.ZONE_SILENT, awaited));
+          slice.zone().isOfUnenrolled()
+              ? new Absence(zone, slice.positions(), Reason.NOT_ENROLLED, false)
+              : new Absence(zone, slice.positions(), Reason.ZONE_SILENT, awaited));
     }
     return absences;
   }

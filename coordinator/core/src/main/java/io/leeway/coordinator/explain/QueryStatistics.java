@@ -138,7 +138,7 @@ public final class QueryStatistics {
   private int countMembers() {
     Map<Integer, BitSet> byZone = new HashMap<>();
     for (Term term : terms()) {
-      for (Slice slice : scanner.findMembers(term.selector(), roster).slices()) {
+      for (Slice slice : scanner.findMembers(term, roster).slices()) {
         slice
             .positions()
             .addTo(byZone.computeIfAbsent(slice.zone().number(), zone -> new BitSet()));

@@ -165,8 +165,7 @@ public final class StatisticsRequests {
     List<Term> terms = query.expression().terms();
     for (int term = 0; term < terms.size(); term++) {
       int metric = roster.metricIndex(terms.get(term).metric());
-      for (Slice slice :
-          context.scanner().findMembers(terms.get(term).selector(), roster).slices()) {
+      for (Slice slice : context.scanner().findMembers(terms.get(term), roster).slices()) {
         RelaySession relaySession = context.relaySessions().get(slice.zone().number());
         if (metric >= 0 && relaySession != null && relaySession.matches(roster)) {
           ownedMembers.add(

@@ -12,11 +12,15 @@ public record SilentSources(Roster roster, Map<Integer, BitSet> silentByZone) {
     return silentByZone.containsKey(zone.number());
   }
 
-  /** The positions of the zone's sources that did not report: all, if the zone was not heard. */
+  /**
+   * The positions of the zone's sources that did not report: all, if the zone was not heard. Those
+   * in maintenance are left out.
+   */
   public BitSet silentIn(Zone zone) {
     BitSet everyone = new BitSet();
     everyone.set(0, zone.size());
     everyone.and(silentByZone.getOrDefault(zone.number(), everyone));
+    zone.maintenance().keySet().forEach(id -> everyone.clear(zone.positionOf(id)));
     return everyone;
   }
 }

@@ -5,8 +5,6 @@ import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Command.Enrol;
 import io.leeway.catalog.state.Command.Retire;
 import io.leeway.catalog.state.RosterHistory;
-import io.leeway.coordinator.cluster.Decisions;
-import io.leeway.coordinator.round.SilentSources;
 import io.leeway.link.RosterRequests;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Zone;
@@ -21,7 +19,7 @@ import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Proposes changes to the roster: for agents that apply, and for sources that are long dead. */
+/** Proposes changes to the roster for the agents that apply to join or to leave. */
 public final class RosterUpdater {
   private static final Logger LOG = LoggerFactory.getLogger(RosterUpdater.class);
 
@@ -57,40 +55,14 @@ public final class RosterUpdater {
   }
 
   private final CatalogReplica replica;
-  private final Decisions decisions;
+
   private final Set<String> opening = new HashSet<>();
   private final Map<String, Allowance> allowances = new HashMap<>();
   private final TokenBucket warnings;
-  private Map<String, Long> silentSinceUs = Map.of();
 
-  public RosterUpdater(CatalogReplica replica, Decisions decisions, long nowUs) {
-    this.decisions = decisions;
+  public RosterUpdater(CatalogReplica replica, long nowUs) {
     this.replica = replica;
     this.warnings = new TokenBucket(10, 0.1, nowUs);
-  }
-
-  /** A source's silence counts only while its zone's relay is sending digests. */
-  public void retireTheDead(List<Zone> owned, SilentSources silentSources, long nowUs) {
-    long limitUs = replica.catalog().settings().retireAfterUs();
-    Map<String, Long> stillSilent = new HashMap<>();
-    List<String> dead = new ArrayList<>();
-    for (Zone zone : limitUs == 0 ? List.<Zone>of() : owned) {
-      if (silentSources.wasHeard(zone)) {
-        for (int source : silentSources.silentIn(zone).stream().toArray()) {
-          String id = zone.members().get(source).id();
-          long sinceUs = silentSinceUs.getOrDefault(id, nowUs);
-          stillSilent.put(id, sinceUs);
-          if (nowUs - sinceUs >= limitUs && rosters().zoneOf(id) != null) {
-            dead.add(id);
-          }
-        }
-      }
-    }
-    silentSinceUs = stillSilent;
-    for (Command retire : inBatches(dead, Retire::new)) {
-      decisions.propose(
-          retire, "retired sources", "they were silent for %d s".formatted(limitUs / 1_000_000));
-    }
   }
 
   void open(String zone) {
@@ -117,10 +89,8 @@ public final class RosterUpdater {
 
   private boolean needsEnrolling(Member member, String zone, long nowUs) {
     Zone home = rosters().zoneOf(member.id());
-    if (home == null) {
-      return true;
-    } else if (home.name().equals(zone)) {
-      return !home.members().get(home.positionOf(member.id())).equals(member);
+    if (home == null || home.isOfUnenrolled() || home.name().equals(zone)) {
+      return replica.catalog().fleet().afterEnrolment(member, zone) != null;
     }
     if (warnings.tryTake(nowUs)) {
       LOG.warn(
@@ -138,7 +108,7 @@ public final class RosterUpdater {
     return home != null && home.name().equals(zone);
   }
 
-  private static <T> List<Command> inBatches(List<T> items, Function<List<T>, Command> command) {
+  static <T> List<Command> inBatches(List<T> items, Function<List<T>, Command> command) {
     List<Command> commands = new ArrayList<>();
     for (int from = 0; from < items.size(); from += MEMBERS_PER_COMMAND) {
       int to = Math.min(items.size(), from + MEMBERS_PER_COMMAND);

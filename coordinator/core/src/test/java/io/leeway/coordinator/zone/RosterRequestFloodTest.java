@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.LoneReplica;
-import io.leeway.coordinator.cluster.Decisions;
 import io.leeway.link.RosterRequests;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.time.Clock;
@@ -17,8 +16,7 @@ import org.junit.jupiter.api.Test;
 class ApplicationFloodTest implements Clock {
   private final LoneReplica lone = new LoneReplica(this);
   private final CatalogReplica replica = lone.replica;
-  private final RosterUpdater rosterUpdater =
-      new RosterUpdater(replica, new Decisions("c1", replica), 0);
+  private final RosterUpdater rosterUpdater = new RosterUpdater(replica, 0);
 
   @Test
   void aRelayThatAppliesWithoutEndDoesNotCrowdOutAnotherZone() {

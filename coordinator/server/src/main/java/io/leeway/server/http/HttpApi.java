@@ -11,6 +11,8 @@ import io.leeway.server.http.answers.FreshReads;
 import io.leeway.server.http.catalog.BackupEndpoints;
 import io.leeway.server.http.catalog.CatalogEndpoints;
 import io.leeway.server.http.catalog.ExplainEndpoints;
+import io.leeway.server.http.catalog.InventoryEndpoints;
+import io.leeway.server.http.catalog.MaintenanceEndpoints;
 import io.leeway.server.http.catalog.QueryWarnings;
 import io.leeway.server.http.cluster.ClusterEndpoints;
 import io.leeway.server.http.console.ConsoleEndpoints;
@@ -173,6 +175,8 @@ public final class HttpApi implements AutoCloseable {
     new AnswerEndpoints(gateway, freshReads, history, clock).addTo(table);
     new BackupEndpoints(gateway, new FairQueue(1, loop)).addTo(table);
     new ClusterEndpoints(gateway, clock).addTo(table);
+    new MaintenanceEndpoints(gateway).addTo(table);
+    new InventoryEndpoints(gateway, table).addRoutes();
     new ConsoleEndpoints(gateway, traffic).addTo(table);
     ConsoleFiles.addTo(table);
     new ScrapeEndpoints(gateway, meters, streams, clock).addTo(table);

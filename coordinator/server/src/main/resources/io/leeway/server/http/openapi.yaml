@@ -276,6 +276,7 @@ paths:
       parameters:
         - {name: silent, in: query, description: Only the silent ones., schema: {type: boolean}}
         - {name: zone, in: query, schema: {type: string}}
+        - {name: without_metric, in: query, description: Only those that lack it., schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer, default: 1000, maximum: 100000}}
       responses:
         "200":
@@ -294,7 +295,7 @@ paths:
     parameters: [$ref: "#/components/parameters/Id"]
     delete:
       operationId: retireSource
-      summary: Take a source off the roster.
+      summary: End a source's enrolment. It leaves the roster, unless the inventory lists it.
       parameters: [$ref: "#/components/parameters/IdempotencyKey"]
       responses:
         "200":
@@ -307,6 +308,160 @@ paths:
                 properties:
                   id: {type: string}
                   effective_us: {type: integer, format: int64}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/retirements:
+    get:
+      operationId: listRetirements
+      summary: The automatic retirements that count against their limits. Linearizable.
+      responses:
+        "200":
+          description: Those that have neither come back nor been confirmed.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [sources]
+                properties:
+                  sources:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, zone]
+                      properties: {id: {type: string}, zone: {type: string}}
+        default: {$ref: "#/components/responses/Refusal"}
+    delete:
+      operationId: confirmRetirements
+      summary: Accept them all, so that automatic retirement may take others.
+      parameters: [$ref: "#/components/parameters/IdempotencyKey"]
+      responses:
+        "200":
+          description: They no longer count against the limits.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [revision]
+                properties:
+                  revision: {type: integer, format: int64}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/maintenance:
+    get:
+      operationId: listMaintenance
+      summary: List the maintenance windows. Linearizable.
+      responses:
+        "200":
+          description: By name.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [windows]
+                properties:
+                  windows: {type: array, items: {$ref: "#/components/schemas/MaintenanceWindow"}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/maintenance/{id}:
+    parameters: [$ref: "#/components/parameters/Id"]
+    put:
+      operationId: startMaintenance
+      summary: Take sources out of every query for a time, replacing any window of this name.
+      description: It needs the role deploy or admin. The reply comes once they are out.
+      parameters: [$ref: "#/components/parameters/IdempotencyKey"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [duration_ms]
+              properties:
+                duration_ms: {type: integer, format: int64}
+                sources: {type: array, items: {type: string}}
+                selector: {type: string, description: "It picks more sources, once."}
+      responses:
+        "200":
+          description: They are out from effective_us until until_us.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, sources, until_us, owner, effective_us]
+                properties:
+                  name: {type: string}
+                  sources: {type: array, items: {type: string}}
+                  until_us: {type: integer, format: int64}
+                  owner: {type: string}
+                  effective_us: {type: integer, format: int64}
+        default: {$ref: "#/components/responses/Refusal"}
+    delete:
+      operationId: endMaintenance
+      summary: End a window early, if it exists. The reply comes once its sources count again.
+      parameters: [$ref: "#/components/parameters/IdempotencyKey"]
+      responses:
+        "200":
+          description: They count from effective_us.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, effective_us]
+                properties:
+                  name: {type: string}
+                  effective_us: {type: integer, format: int64}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/inventory:
+    get:
+      operationId: listInventory
+      summary: The ids of the sources that are expected. Linearizable.
+      responses:
+        "200":
+          description: In order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [sources]
+                properties:
+                  sources: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Refusal"}
+    put:
+      operationId: loadInventory
+      summary: Replace the inventory. It is safe to repeat.
+      description: >-
+        An empty one is refused. So is one that removes many sources or adds many that are not
+        enrolled, unless it is forced.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - {name: force, in: query, schema: {type: boolean}}
+        - name: id_label
+          in: query
+          description: The label that holds a source's id. By default that is the target, without its port.
+          schema: {type: string}
+      requestBody:
+        required: true
+        description: The JSON of Prometheus's file and HTTP service discovery.
+        content:
+          application/json:
+            schema:
+              type: array
+              items:
+                type: object
+                required: [targets]
+                properties:
+                  targets: {type: array, items: {type: string}}
+                  labels: {type: object, additionalProperties: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/InventoryLoaded"}
+        default: {$ref: "#/components/responses/Refusal"}
+    delete:
+      operationId: clearInventory
+      summary: Expect nobody. The sources that are enrolled stay.
+      parameters: [$ref: "#/components/parameters/IdempotencyKey"]
+      responses:
+        "200": {$ref: "#/components/responses/InventoryLoaded"}
         default: {$ref: "#/components/responses/Refusal"}
 
   /v1/settings:
@@ -546,6 +701,20 @@ components:
     Settings:
       description: The settings.
       content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}
+    InventoryLoaded:
+      description: What changed.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [sources, added, removed, not_enrolled, unlisted, warnings]
+            properties:
+              sources: {type: integer}
+              added: {type: integer}
+              removed: {type: integer}
+              not_enrolled: {type: integer}
+              unlisted: {type: integer, description: The enrolled sources that it does not have.}
+              warnings: {type: array, items: {type: string}}
     Draining:
       description: The order is recorded. /v1/status shows when the zones have moved.
       content:
@@ -635,8 +804,8 @@ components:
     Reason:
       type: string
       description: Why an answer is not bounded.
-      enum: [too_wide, division_by_zero, value_too_large, value_unknown, source_silent,
-             duplicate_source, zone_silent,
+      enum: [too_wide, division_by_zero, value_too_large, value_unknown, not_enrolled,
+             source_silent, duplicate_source, zone_silent,
              no_members, too_many_groups, over_capacity, catalog_unconfirmed, no_current_answer,
              internal_error]
 
@@ -654,6 +823,7 @@ components:
         allowed_width: {type: number, description: The most that the bound allows hi - lo to be.}
         members: {type: integer}
         missing: {type: integer, description: The members of which there is no evidence.}
+        excluded: {$ref: "#/components/schemas/Excluded"}
         reason: {$ref: "#/components/schemas/Reason"}
         within_bound: {$ref: "#/components/schemas/WithinBound"}
         act_on: {$ref: "#/components/schemas/ActOn"}
@@ -679,6 +849,7 @@ components:
         allowed_width: {type: number}
         members: {type: integer}
         missing: {type: integer}
+        excluded: {$ref: "#/components/schemas/Excluded"}
         reason: {$ref: "#/components/schemas/Reason"}
         within_bound: {$ref: "#/components/schemas/WithinBound"}
         act_on: {$ref: "#/components/schemas/ActOn"}
@@ -698,6 +869,12 @@ components:
       properties:
         lo: {$ref: "#/components/schemas/End"}
         hi: {$ref: "#/components/schemas/End"}
+
+    Excluded:
+      type: integer
+      description: >-
+        How many selected sources are not members, because they are in maintenance or do not have the
+        metric. Absent if there are none. For a ratio it is the greater of its two sums'.
 
     WithinBound:
       type: boolean
@@ -872,12 +1049,33 @@ components:
 
     Source:
       type: object
-      required: [id, zone, labels, silent]
+      required: [id, zone, labels, silent, enrolled]
       properties:
         id: {type: string}
         zone: {type: string}
         labels: {type: object, additionalProperties: {type: string}}
-        silent: {type: boolean}
+        silent: {type: boolean, description: False while it is in maintenance.}
+        enrolled: {type: boolean, description: False if only the inventory knows of it.}
+        metrics: {type: array, items: {type: string}, description: Absent if no agent has said.}
+        maintenance_until_us: {type: integer, format: int64}
+
+    MaintenanceWindow:
+      type: object
+      required: [name, sources, until_us, owner]
+      properties:
+        name: {type: string}
+        sources: {type: array, items: {type: string}}
+        until_us: {type: integer, format: int64, description: The beat from which they count again.}
+        owner: {type: string, description: The token that started it. Empty for an administrator.}
+
+    SavedSource:
+      type: object
+      required: [id, labels]
+      properties:
+        id: {type: string}
+        labels: {type: object, additionalProperties: {type: string}}
+        limits: {type: object, additionalProperties: {type: number}}
+        metrics: {type: array, items: {type: string}}
 
     Backup:
       type: object
@@ -894,15 +1092,9 @@ components:
             required: [name, sources]
             properties:
               name: {type: string}
-              sources:
-                type: array
-                items:
-                  type: object
-                  required: [id, labels]
-                  properties:
-                    id: {type: string}
-                    labels: {type: object, additionalProperties: {type: string}}
-                    limits: {type: object, additionalProperties: {type: number}}
+              sources: {type: array, items: {$ref: "#/components/schemas/SavedSource"}}
+        inventory: {type: array, items: {$ref: "#/components/schemas/SavedSource"}}
+        maintenance: {type: array, items: {$ref: "#/components/schemas/MaintenanceWindow"}}
         queries:
           type: array
           items:
@@ -1002,6 +1194,15 @@ components:
               metric: {type: string}
               sources: {type: integer}
               examples: {type: array, items: {type: string}}
+        unenrolled_sources: {type: integer, description: Those of the silent that only the inventory knows.}
+        sources_in_maintenance: {type: integer}
+        retirements:
+          type: object
+          description: Automatic retirement.
+          required: [unconfirmed, held_back]
+          properties:
+            unconfirmed: {type: integer, description: The sources taken that count against its limits.}
+            held_back: {type: integer, description: Those that it would take but for the limits.}
         joining_sources:
           type: integer
           description: How many more sources there will be once the enrolments so far count.

@@ -180,7 +180,7 @@ class HistoryTest {
             status,
             new Range(second, second + 1),
             1,
-            new Coverage(1, MissingMembers.NONE, true),
+            new Coverage(1, MissingMembers.NONE, true, 0),
             status == Status.BOUNDED ? null : Reason.TOO_WIDE,
             null,
             status == Status.BOUNDED,

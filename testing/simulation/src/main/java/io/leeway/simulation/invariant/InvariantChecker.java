@@ -38,6 +38,7 @@ public final class InvariantChecker implements AnswerListener {
             new Order(truth),
             new CurrentRevision(),
             new Membership(),
+            new MaintenanceEnds(truth),
             new Containment(),
             new Width(),
             new Lease(truth),

@@ -28,6 +28,7 @@ public final class RosterRetention {
     Set<String> before = enrolled;
     enrolled =
         catalogHistory.catalog().rosters().latest().zones().stream()
+            .filter(zone -> !zone.isOfUnenrolled())
             .flatMap(zone -> zone.members().stream())
             .map(Member::id)
             .collect(Collectors.toSet());

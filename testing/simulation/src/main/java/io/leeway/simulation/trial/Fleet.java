@@ -64,27 +64,37 @@ final class Fleet {
   }
 
   void recruit(String zone) {
-    Server server = newServer("s" + (servers.size() + 1), zone);
+    recruit(zone, metrics.size());
+  }
+
+  /** Its agent has gauges for only so many of the metrics. */
+  void recruit(String zone, int gauges) {
+    Server server = newServer("s" + (servers.size() + 1), zone, gauges);
     servers.add(server);
     stage.timeline().after(chance.between(0, 1_000_000), server::revive);
   }
 
   /** Another server that has this one's id by mistake, and values of its own. */
   Server twinOf(Server server) {
-    Server twin = newServer(server.id(), chance.of(0.7) ? server.zone() : chance.pick(zones));
+    Server twin =
+        newServer(server.id(), chance.of(0.7) ? server.zone() : chance.pick(zones), metrics.size());
     twin.revive();
     return twin;
   }
 
   /** Moves a server to a new address, and most likely to another pool. */
   void reinstall(Server server) {
-    server.moveTo(newHost(server.id(), server.zone(), server.host().config().gauges()));
+    reinstall(server, server.host().config().gauges());
   }
 
-  private Server newServer(String id, String zone) {
+  void reinstall(Server server, List<String> gauges) {
+    server.moveTo(newHost(server.id(), server.zone(), gauges));
+  }
+
+  private Server newServer(String id, String zone, int gauges) {
     List<Metric> own = new ArrayList<>(metrics);
     Collections.rotate(own, chance.count(0, own.size()));
-    SourceHost host = newHost(id, zone, own.stream().map(Metric::name).toList());
+    SourceHost host = newHost(id, zone, own.stream().limit(gauges).map(Metric::name).toList());
     return new Server(stage, chance.split(), zone, own, host);
   }
 
@@ -97,7 +107,9 @@ final class Fleet {
     gauges.forEach(config::gauges);
     for (Metric metric : chance.of(0.6) ? chance.some(metrics, 0.7) : List.<Metric>of()) {
       // Most are above what a signal usually holds, and a few above the metric's own maximum.
-      config.limit(metric.name(), metric.max() * chance.uniform(0.3, 1.1));
+      if (gauges.contains(metric.name())) {
+        config.limit(metric.name(), metric.max() * chance.uniform(0.3, 1.1));
+      }
     }
     stage.world().relaysOf(zone).forEach(relay -> config.relay(relay.address()));
     Clocks.optionalErrorUs(chance).ifPresent(us -> config.clockError(Duration.ofNanos(us * 1_000)));

@@ -1,5 +1,6 @@
 package io.leeway.simulation.trial;
 
+import io.leeway.agent.SourceConfig;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.answer.AlertState;
@@ -11,6 +12,7 @@ import io.leeway.model.query.Alert;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.Member;
+import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.AnswerTimes;
@@ -75,6 +77,10 @@ final class Recovery {
     if (!writesFinished.getAsBoolean()) {
       return Stream.of("a write is unacknowledged");
     }
+    if (stage.catalog().rosters().latest().zones().stream()
+        .anyMatch(zone -> !zone.maintenance().isEmpty())) {
+      return Stream.of("some maintenance has not ended");
+    }
     return Stream.concat(
         fleet.servers().stream().flatMap(this::complaints),
         stage.world().coordinators().stream().flatMap(host -> complaints(host, beatUs)));
@@ -83,10 +89,11 @@ final class Recovery {
   private Stream<String> complaints(Server server) {
     Zone zone = stage.catalog().rosters().zoneOf(server.id());
     Member enrolled = zone == null ? null : zone.members().get(zone.positionOf(server.id()));
+    SourceConfig config = server.host().config();
     Member wanted =
         server.isStaying()
             ? new Member(
-                server.id(), server.host().config().labels(), server.host().config().limits())
+                server.id(), config.labels(), config.limits(), MemberMetrics.of(config.gauges()))
             : null;
     return Objects.equals(enrolled, wanted)
         ? Stream.empty()

@@ -25,7 +25,7 @@ final class Server {
   private boolean leaving;
   private boolean gone;
 
-  /** The metrics are in the order of the host's gauges. */
+  /** The metrics are in the order of the host's gauges, which may lack the last ones. */
   Server(
       TrialContext stage, SeededRandom chance, String zone, List<Metric> metrics, SourceHost host) {
     this.stage = stage;
@@ -51,6 +51,10 @@ final class Server {
 
   SourceHost host() {
     return host;
+  }
+
+  List<String> metricNames() {
+    return metrics.stream().map(Metric::name).toList();
   }
 
   /** Whether it means to be on the roster. */
@@ -146,8 +150,12 @@ final class Server {
     for (int gauge = 0; gauge < metrics.size(); gauge++) {
       Metric metric = metrics.get(gauge);
       double value = blackouts > 0 ? nonsense(metric) : signals.get(gauge).next(surge);
-      series.add(metric.name(), stage.nowUs(), value);
-      host.set(gauge, value);
+      if (gauge < host.config().gauges().size()) {
+        series.add(metric.name(), stage.nowUs(), value);
+        host.set(gauge, value);
+      } else {
+        series.add(metric.name(), stage.nowUs(), Double.NaN);
+      }
     }
   }
 

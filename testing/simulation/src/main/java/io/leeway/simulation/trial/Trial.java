@@ -76,15 +76,18 @@ public final class Trial {
     Operator operator = new Operator(stage, chance.split(), writes, fleet, cluster);
     FaultSchedule storm = new FaultSchedule(stage, chance.split(), fleet);
     OwnershipSettles ownership = new OwnershipSettles(stage);
+    SeededRandom deaths = chance.split();
+    Deploys deploys = new Deploys(stage, chance.split(), writes, fleet);
     operator.start(users::start);
+    deploys.start();
     storm.start();
     stage.timeline().runUntil(stage.calmFromUs());
 
     stage.trace().note("all is calm");
-    new Recovery(stage, fleet, () -> users.isIdle() && operator.isIdle())
+    new Recovery(stage, fleet, () -> users.isIdle() && operator.isIdle() && deploys.isIdle())
         .await(recoveryGraceUs(storm));
     ownership.await();
-    new LivingWithMissing(stage).check(fleet, chance.split());
+    new LivingWithMissing(stage).check(fleet, deaths);
     stage.world().coordinators().forEach(users::list);
     stage.timeline().runUntil(stage.nowUs() + LAST_LISTING_US);
   }

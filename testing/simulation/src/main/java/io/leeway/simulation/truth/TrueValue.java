@@ -39,7 +39,12 @@ public final class TrueValue {
 
   public static Stream<Member> members(Term term, Roster roster) {
     return roster.zones().stream()
-        .flatMap(zone -> zone.members().stream())
+        .flatMap(
+            zone ->
+                zone.members().stream()
+                    .filter(member -> !zone.maintenance().containsKey(member.id())))
+        .filter(
+            member -> member.metrics().open() || member.metrics().names().contains(term.metric()))
         .filter(member -> passes(member, term));
   }
 

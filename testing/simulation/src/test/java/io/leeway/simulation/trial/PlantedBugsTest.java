@@ -308,6 +308,41 @@ class PlantedBugsTest {
     A_SUM_WITH_A_SATURATED_VALUE_IS_CLOSED(
         "Containment", new Patch("model.reduction.Sum", "open = open.or(zone.openSides());", "")),
 
+    A_SOURCE_IN_MAINTENANCE_STILL_COUNTS(
+        "Membership|TrueGroups|TrueNotices",
+        new Patch("model.roster.Zone", "&& !maintenance.containsKey(member.id())", "")),
+
+    AN_EXPIRED_ROSTER_IS_RELIED_ON(
+        "MaintenanceEnds",
+        new Patch("coordinator.evidence.Certifier", "&& !confirmed.hasExpiredAt(instantUs)", "")),
+
+    MAINTENANCE_NEVER_ENDS(
+        "Recovery",
+        new Patch("coordinator.MaintenanceTimer", "endUs == Long.MAX_VALUE || proposing", "true")),
+
+    RETIREMENTS_ARE_LIMITED_ONLY_AT_A_TIME(
+        "RetirementLimits",
+        new Patch("catalog.state.AutomaticRetirements", "earlier + more <=", "more <=")),
+
+    AN_EXPECTED_SOURCE_IS_RETIRED_FROM_THE_ROSTER(
+        "ExpectedSources",
+        new Patch("catalog.state.Fleet", "if (inventory.contains(source))", "if (false)")),
+
+    AN_INVENTORY_REMOVES_AN_ENROLLED_SOURCE(
+        "ExpectedSources|RosterRetention",
+        new Patch("catalog.state.Fleet", "&& !rosters.isEnrolled(source)", "")),
+
+    A_SOURCE_WITHOUT_THE_METRIC_IS_A_MEMBER(
+        "Membership|TrueGroups",
+        new Patch("model.roster.Zone", "member.metrics().includes(metric) &&", "")),
+
+    A_RESTART_WITHOUT_A_GAUGE_SHRINKS_A_SUM(
+        "MetricRetention",
+        new Patch(
+            "model.roster.MemberMetrics",
+            "(open, declared, dropped)",
+            "(open, declared, List.of())")),
+
     A_NOTICE_IS_DATED_BY_ITS_ARRIVAL(
         "TrueNotices",
         new Patch("relay.Relay", "alarm.value(), alarm.when()", "alarm.value(), now.time()"));

@@ -7,10 +7,13 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.FleetChange;
+import io.leeway.catalog.state.MaintenanceWindow;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Member;
+import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.Limits;
@@ -19,28 +22,21 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
-import java.util.function.Function;
+import java.util.TreeMap;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that users have put in the catalog, at one revision. It leaves out the coordinators and who
  * owns which zone, which a new cluster settles for itself.
  *
- * @param revision no query's is higher
+ * <p>It is not a record, since every field of a record must be in the JSON and some here need not.
  */
-record Backup(
-    int format,
-    long revision,
-    SettingsJson settings,
-    List<Metric> metrics,
-    List<SavedZone> zones,
-    List<SavedQuery> queries) {
+final class Backup {
   private static final int FORMAT = 1;
 
-  // So that a command fits an entry of the log, however long the labels or the queries are.
-  private static final int SOURCES_PER_COMMAND = 100;
+  /** So that a command fits an entry of the log, however long the queries are. */
   private static final int QUERIES_PER_COMMAND = 10;
 
   record SavedZone(String name, List<SavedSource> sources) {
@@ -53,7 +49,7 @@ record Backup(
     }
   }
 
-  /** Not a record, since every field of a record must be in the JSON and the limits need not. */
+  /** Its limits and metrics may be left out. */
   static final class SavedSource {
     @JsonProperty final String id;
     @JsonProperty final SortedMap<String, String> labels;
@@ -62,6 +58,9 @@ record Backup(
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     @JsonSetter(nulls = Nulls.FAIL)
     Map<String, Double> limits = Map.of();
+
+    /** Null if it may have any. */
+    @JsonProperty @Nullable List<String> metrics;
 
     @JsonCreator
     SavedSource(
@@ -75,10 +74,15 @@ record Backup(
       this.id = member.id();
       this.labels = member.labels();
       this.limits = member.limits().byMetric();
+      this.metrics = member.metrics().open() ? null : member.metrics().names();
     }
 
     Member member() {
-      return new Member(id, labels, Limits.of(limits));
+      return new Member(
+          id,
+          labels,
+          Limits.of(limits),
+          metrics == null ? MemberMetrics.ANY : MemberMetrics.of(metrics));
     }
   }
 
@@ -93,7 +97,35 @@ record Backup(
     }
   }
 
-  Backup {
+  @JsonProperty final int format;
+
+  /** No query's is higher. */
+  @JsonProperty private final long revision;
+
+  @JsonProperty private final SettingsJson settings;
+  @JsonProperty private final List<Metric> metrics;
+  @JsonProperty private final List<SavedZone> zones;
+  @JsonProperty private final List<SavedQuery> queries;
+
+  /** Those that are enrolled are here by id alone. */
+  @JsonProperty
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  @JsonSetter(nulls = Nulls.FAIL, contentNulls = Nulls.FAIL)
+  private List<SavedSource> inventory = List.of();
+
+  @JsonProperty
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  @JsonSetter(nulls = Nulls.FAIL, contentNulls = Nulls.FAIL)
+  private List<MaintenanceWindow> maintenance = List.of();
+
+  @JsonCreator
+  Backup(
+      @JsonProperty("format") int format,
+      @JsonProperty("revision") long revision,
+      @JsonProperty("settings") SettingsJson settings,
+      @JsonProperty("metrics") List<Metric> metrics,
+      @JsonProperty("zones") List<SavedZone> zones,
+      @JsonProperty("queries") List<SavedQuery> queries) {
     if (format != FORMAT) {
       throw new IllegalArgumentException(
           "it has format " + format + "; use the Leeway that made it");
@@ -102,6 +134,12 @@ record Backup(
         || queries.stream().anyMatch(q -> q.revision() < 1 || q.revision() > revision)) {
       throw new IllegalArgumentException("a query's revision must be from 1 to the backup's own");
     }
+    this.format = format;
+    this.revision = revision;
+    this.settings = settings;
+    this.metrics = metrics;
+    this.zones = zones;
+    this.queries = queries;
   }
 
   /** Copies only references at once. The rest can be done on another thread. */
@@ -110,14 +148,47 @@ record Backup(
     SettingsJson settings = SettingsJson.of(catalog.settings());
     Roster roster = catalog.rosters().latest();
     List<StandingQuery> queries = List.copyOf(catalog.queries().values());
-    return () ->
-        new Backup(
-            FORMAT,
-            revision,
-            settings,
-            roster.metrics(),
-            roster.zones().stream().map(SavedZone::of).toList(),
-            queries.stream().map(SavedQuery::of).toList());
+    List<String> expected = List.copyOf(catalog.fleet().inventory());
+    List<MaintenanceWindow> windows = List.copyOf(catalog.fleet().maintenance().windows().values());
+    return () -> {
+      Backup backup =
+          new Backup(
+              FORMAT,
+              revision,
+              settings,
+              roster.metrics(),
+              roster.zones().stream()
+                  .filter(zone -> !zone.isOfUnenrolled())
+                  .map(SavedZone::of)
+                  .toList(),
+              queries.stream().map(SavedQuery::of).toList());
+      backup.inventory = saveInventory(expected, roster);
+      backup.maintenance = windows;
+      return backup;
+    };
+  }
+
+  private static List<SavedSource> saveInventory(List<String> ids, Roster roster) {
+    Map<String, SavedSource> unenrolled =
+        roster.zones().stream()
+            .filter(Zone::isOfUnenrolled)
+            .flatMap(zone -> zone.members().stream())
+            .collect(Collectors.toMap(Member::id, SavedSource::new));
+    return ids.stream()
+        .map(id -> unenrolled.getOrDefault(id, new SavedSource(id, new TreeMap<>())))
+        .toList();
+  }
+
+  List<Metric> metrics() {
+    return metrics;
+  }
+
+  List<SavedZone> zones() {
+    return zones;
+  }
+
+  List<SavedQuery> queries() {
+    return queries;
   }
 
   /** The queries come last, so that none is ever answered for a part of the fleet. */
@@ -126,19 +197,25 @@ record Backup(
     commands.add(new Command.Configure(settings.toSettings()));
     metrics.forEach(metric -> commands.add(new Command.DeclareMetric(metric)));
     for (SavedZone zone : zones) {
-      inBatches(zone.members(), SOURCES_PER_COMMAND, some -> new Command.Enrol(zone.name(), some))
-          .forEach(commands::add);
+      commands.addAll(
+          Batches.of(
+              zone.members(),
+              Batches.SOURCES_PER_COMMAND,
+              some -> new Command.Enrol(zone.name(), some)));
+    }
+    List<Member> expected = inventory.stream().map(SavedSource::member).toList();
+    commands.addAll(Batches.of(expected, Batches.SOURCES_PER_COMMAND, FleetChange.Expect::new));
+    for (MaintenanceWindow window : maintenance) {
+      commands.addAll(
+          Batches.of(
+              window.sources(),
+              Batches.IDS_PER_COMMAND,
+              some -> new FleetChange.RestoreMaintenance(window.withSources(some))));
     }
     List<StandingQuery> standing = queries.stream().map(SavedQuery::standing).toList();
-    inBatches(standing, QUERIES_PER_COMMAND, some -> new Command.RestoreQueries(revision, some))
-        .forEach(commands::add);
+    commands.addAll(
+        Batches.of(
+            standing, QUERIES_PER_COMMAND, some -> new Command.RestoreQueries(revision, some)));
     return commands;
-  }
-
-  /** At least one, though it be empty. */
-  private static <T> Stream<Command> inBatches(
-      List<T> items, int size, Function<List<T>, Command> command) {
-    return IntStream.iterate(0, from -> from == 0 || from < items.size(), from -> from + size)
-        .mapToObj(from -> command.apply(items.subList(from, Math.min(items.size(), from + size))));
   }
 }

@@ -28,9 +28,6 @@ public final class BackupEndpoints {
   /** A restore needs several times its size: once as it is read, and again in the catalog. */
   private static final long MAX_BODY_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
-  /** As many as the coordinator can apply between two other pieces of work without being missed. */
-  private static final int COMMANDS_AT_ONCE = 16;
-
   record Restored(int metrics, int sources, int queries) {}
 
   private record Restoration(Backup backup, List<Command> commands) {
@@ -75,7 +72,7 @@ public final class BackupEndpoints {
         .compose(
             present -> {
               requireAllInBackup(present, backup);
-              return write(request, restoration.commands());
+              return gateway.writeAll(request, restoration.commands());
             })
         .map(Reply.json(new Restored(backup.metrics().size(), sources, backup.queries().size())));
   }
@@ -93,17 +90,5 @@ public final class BackupEndpoints {
                 .formatted(query.id()));
       }
     }
-  }
-
-  /** Only commands of one kind go together, so that a kind that fails is followed by no other. */
-  private Future<?> write(ApiRequest request, List<Command> commands) {
-    if (commands.isEmpty()) {
-      return Future.succeededFuture();
-    }
-    Class<?> kind = commands.get(0).getClass();
-    List<Command> next =
-        commands.stream().limit(COMMANDS_AT_ONCE).takeWhile(kind::isInstance).toList();
-    return Future.all(next.stream().map(command -> gateway.write(request, command)).toList())
-        .compose(done -> write(request, commands.subList(next.size(), commands.size())));
   }
 }

@@ -5,10 +5,12 @@ import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.PUT;
 
 import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.FleetChange;
 import io.leeway.coordinator.ClusterOverview;
 import io.leeway.coordinator.ClusterOverview.ZoneState;
 import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Zone;
 import io.leeway.server.http.gateway.CoordinatorGateway;
 import io.leeway.server.http.request.ApiClock;
 import io.leeway.server.http.request.ApiException;
@@ -27,7 +29,38 @@ public final class ClusterEndpoints {
   private static final int DEFAULT_SOURCES = 1_000;
   private static final int MAX_SOURCES = 100_000;
 
-  record SourceJson(String id, String zone, Map<String, String> labels, boolean silent) {}
+  record SourceJson(
+      String id,
+      String zone,
+      Map<String, String> labels,
+      boolean silent,
+      boolean enrolled,
+      @Nullable List<String> metrics,
+      @Nullable Long maintenanceUntilUs) {
+    static SourceJson of(ZoneState state, int position) {
+      Zone zone = state.zone();
+      Member member = zone.members().get(position);
+      return new SourceJson(
+          member.id(),
+          zone.name(),
+          member.labels(),
+          state.silent().get(position),
+          !zone.isOfUnenrolled(),
+          member.metrics().open() ? null : member.metrics().names(),
+          zone.maintenance().get(member.id()));
+    }
+  }
+
+  private record Filter(boolean silentOnly, @Nullable String zone, @Nullable String withoutMetric) {
+    boolean passes(ZoneState state, int position) {
+      return (zone == null || zone.equals(state.zone().name()))
+          && (!silentOnly || state.silent().get(position))
+          && (withoutMetric == null
+              || !state.zone().members().get(position).metrics().includes(withoutMetric));
+    }
+  }
+
+  record RetiredSource(String id, String zone) {}
 
   record SourcePage(int total, List<SourceJson> sources) {}
 
@@ -47,6 +80,8 @@ public final class ClusterEndpoints {
     routes.add(GET, "/v1/status", request -> status());
     routes.add(GET, "/v1/sources", request -> listSources(request, routes));
     routes.add(DELETE, "/v1/sources/:id", this::retire);
+    routes.add(GET, "/v1/retirements", request -> listRetirements());
+    routes.add(DELETE, "/v1/retirements", this::confirmRetirements);
     routes.add(PUT, "/v1/coordinators/:id/drain", request -> drain(request, true));
     routes.add(DELETE, "/v1/coordinators/:id/drain", request -> drain(request, false));
     routes.add(DELETE, "/v1/coordinators/:id", this::forget);
@@ -59,27 +94,23 @@ public final class ClusterEndpoints {
   }
 
   private Future<Reply> listSources(ApiRequest request, Routes routes) {
-    boolean silentOnly = request.allowing("silent", "zone", "limit").flag("silent");
-    String zone = request.parameter("zone");
+    request.allowing("silent", "zone", "without_metric", "limit");
+    Filter filter =
+        new Filter(
+            request.flag("silent"), request.parameter("zone"), request.parameter("without_metric"));
     long limit = Math.min(request.whole("limit", DEFAULT_SOURCES), MAX_SOURCES);
     return gateway
         .overview()
-        .compose(
-            seen -> routes.offLoop(request, () -> Reply.json(page(seen, silentOnly, zone, limit))));
+        .compose(seen -> routes.offLoop(request, () -> Reply.json(page(seen, filter, limit))));
   }
 
-  private static SourcePage page(
-      ClusterOverview overview, boolean silentOnly, @Nullable String onlyZone, long limit) {
+  private static SourcePage page(ClusterOverview overview, Filter filter, long limit) {
     List<SourceJson> sources = new ArrayList<>();
     int total = 0;
     for (ZoneState state : overview.zones()) {
-      String zone = state.zone().name();
-      boolean wanted = onlyZone == null || onlyZone.equals(zone);
-      for (int position = 0; wanted && position < state.zone().size(); position++) {
-        Member member = state.zone().members().get(position);
-        boolean silent = state.silent().get(position);
-        if ((silent || !silentOnly) && total++ < limit) {
-          sources.add(new SourceJson(member.id(), zone, member.labels(), silent));
+      for (int position = 0; position < state.zone().size(); position++) {
+        if (filter.passes(state, position) && total++ < limit) {
+          sources.add(SourceJson.of(state, position));
         }
       }
     }
@@ -91,6 +122,22 @@ public final class ClusterEndpoints {
     return gateway
         .write(request, new Command.Retire(List.of(id)))
         .map(done -> Reply.json(new Retirement(id, done.effectiveUs())));
+  }
+
+  private Future<Reply> listRetirements() {
+    return gateway
+        .read(
+            catalog ->
+                catalog.fleet().retirements().unconfirmed().entrySet().stream()
+                    .map(one -> new RetiredSource(one.getKey(), one.getValue()))
+                    .toList())
+        .map(retired -> Reply.json(Map.of("sources", retired)));
+  }
+
+  private Future<Reply> confirmRetirements(ApiRequest request) {
+    return gateway
+        .write(request, new FleetChange.ConfirmRetirements())
+        .map(done -> Reply.json(Map.of("revision", done.revision())));
   }
 
   private Future<Reply> drain(ApiRequest request, boolean draining) {

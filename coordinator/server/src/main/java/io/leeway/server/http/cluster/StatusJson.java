@@ -20,6 +20,9 @@ record StatusJson(
     int sources,
     int silentSources,
     int joiningSources,
+    int unenrolledSources,
+    int sourcesInMaintenance,
+    ClusterOverview.Retirements retirements,
     int queries,
     Answers answers,
     int usableAnswers,
@@ -52,7 +55,11 @@ record StatusJson(
   record ZoneJson(String name, @Nullable String owner, int sources, int silent) {}
 
   static StatusJson of(ClusterOverview overview, long nowUs) {
-    List<ZoneJson> zones = overview.zones().stream().map(StatusJson::describe).toList();
+    List<ZoneJson> zones =
+        overview.zones().stream()
+            .filter(state -> state.zone().size() > 0 || !state.zone().isOfUnenrolled())
+            .map(StatusJson::describe)
+            .toList();
     Map<Status, Integer> answers = overview.answers();
     return new StatusJson(
         overview.coordinator(),
@@ -62,6 +69,9 @@ record StatusJson(
         zones.stream().mapToInt(ZoneJson::sources).sum(),
         zones.stream().mapToInt(ZoneJson::silent).sum(),
         overview.joiningSources(),
+        overview.unenrolledSources(),
+        overview.sourcesInMaintenance(),
+        overview.retirements(),
         answers.values().stream().mapToInt(Integer::intValue).sum(),
         new Answers(
             answers.getOrDefault(Status.BOUNDED, 0),

@@ -19,6 +19,7 @@ import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -39,6 +40,9 @@ public final class CoordinatorGateway {
 
   /** Costly questions get at most a tenth of the coordinator's thread. */
   private static final int REST_PER_WORK = 9;
+
+  /** As many as the coordinator can apply between two other pieces of work without being missed. */
+  private static final int COMMANDS_AT_ONCE = 16;
 
   private record Timed<T>(T value, long tookUs) {}
 
@@ -146,6 +150,24 @@ public final class CoordinatorGateway {
     Future<Outcome> outcome =
         visit((coordinatorApi, reply) -> coordinatorApi.submit(key, command, reply));
     return outcome.map(CoordinatorGateway::requireDone);
+  }
+
+  /** Only commands of one kind go together, so that a kind that fails is followed by no other. */
+  public Future<?> writeAll(ApiRequest request, List<Command> commands) {
+    if (commands.isEmpty()) {
+      return Future.succeededFuture();
+    }
+    Class<?> kind = commands.get(0).getClass();
+    List<Command> next =
+        commands.stream().limit(COMMANDS_AT_ONCE).takeWhile(kind::isInstance).toList();
+    return Future.all(next.stream().map(command -> write(request, command)).toList())
+        .compose(done -> writeAll(request, commands.subList(next.size(), commands.size())));
+  }
+
+  /** Succeeds once the beat has come from which a change to the roster counts. */
+  public Future<Void> awaitEffect(Outcome outcome) {
+    return rest(
+        Math.max(0, outcome.effectiveUs() - clock.nowUs()) + TimeUnit.MILLISECONDS.toMicros(1));
   }
 
   /** Asks something of the coordinator that it answers later, and exactly once. */

@@ -49,6 +49,7 @@ public final class Meters implements AnswerListener {
           "",
           "not scraped yet",
           0,
+          new ClusterOverview.Retirements(0, 0),
           Map.of(),
           0,
           new MemoryUse(0, 0, 0, 0),
@@ -150,6 +151,22 @@ public final class Meters implements AnswerListener {
         "leeway.silent.sources",
         "Sources in the whole cluster that missed the last beat.",
         seen -> seen.zones().stream().mapToInt(state -> state.silent().cardinality()).sum());
+    addGauge(
+        "leeway.unenrolled.sources",
+        "Sources that the inventory lists and no agent has enrolled.",
+        ClusterOverview::unenrolledSources);
+    addGauge(
+        "leeway.maintenance.sources",
+        "Sources that are in maintenance, and count in no query.",
+        ClusterOverview::sourcesInMaintenance);
+    addGauge(
+        "leeway.unconfirmed.retirements",
+        "Automatic retirements that count against their limits.",
+        seen -> seen.retirements().unconfirmed());
+    addGauge(
+        "leeway.held.back.retirements",
+        "Long-silent sources that are kept because automatic retirement is at its limit.",
+        seen -> seen.retirements().heldBack());
     addGauge(
         "leeway.out.of.range.values",
         "Values in the whole cluster that were last heard outside their metric's declared range.",

@@ -94,7 +94,11 @@ public final class Authorizer {
     if (method.equals(HttpMethod.GET) || (method.equals(HttpMethod.POST) && readsByPost)) {
       return Access.READ;
     }
-    return path.equals("/v1/queries/:id") ? Access.WRITE : Access.ADMIN;
+    return switch (path) {
+      case "/v1/queries/:id" -> Access.WRITE;
+      case "/v1/maintenance/:id" -> Access.DEPLOY;
+      default -> Access.ADMIN;
+    };
   }
 
   private static ApiException unauthenticated(HttpServerRequest request, String message) {

@@ -22,6 +22,11 @@ const REASONS = {
     meaning: "An agent is alive, but its value is unset, too old or not a number.",
     advice: "Check the agent's input on that server.",
   },
+  not_enrolled: {
+    title: "Not enrolled",
+    meaning: "The inventory lists a server whose agent has not enrolled.",
+    advice: "Start its agent, with the id that the inventory gives, or take it out of the inventory.",
+  },
   source_silent: {
     title: "Source silent",
     meaning:

@@ -6,6 +6,7 @@ import { byId, html, show } from "../ui/dom.js";
 import { compareNames, fixed, labelsText } from "../ui/format.js";
 import { badge, consoleLink, empty, legend, table } from "../ui/parts.js";
 import { linkTo } from "../ui/route.js";
+import { absences } from "./absences.js";
 import { confirm } from "./confirmation.js";
 
 const SOURCES_EVERY_MS = 2000;
@@ -14,6 +15,7 @@ const SOURCES_SHOWN = 100;
 export class ClusterPage {
   #data;
   #sources = new Poll(SOURCES_EVERY_MS);
+  #maintenance = new Poll(SOURCES_EVERY_MS);
 
   constructor(data) {
     this.#data = data;
@@ -25,10 +27,19 @@ export class ClusterPage {
     show(
       byId("cluster-page"),
       status
-        ? [html("div.pair", coordinators(status), this.#sourcesCard(zone)), zones(status, zone)]
+        ? [
+            html("div.pair", coordinators(status), this.#sourcesCard(zone)),
+            absences(status, this.#windows(status)),
+            zones(status, zone),
+          ]
         : html("section.card", empty("Not connected", "The cluster's state is not known.")),
     );
     return [];
+  }
+
+  #windows(status) {
+    const reply = status.sources_in_maintenance > 0 && this.#maintenance.read("v1/maintenance");
+    return reply?.windows ?? [];
   }
 
   #sourcesCard(zone) {
@@ -86,11 +97,22 @@ function sources(list, zone) {
   }
   const row = (source) => [
     html("strong", source.id),
-    source.silent ? badge("widened", "silent") : badge("bounded", "reporting"),
+    sourceState(source),
     html("span.note", zone ? "" : `${source.zone}: `, labelsText(source)),
-    source.silent && html("button", { type: "button", onclick: () => retire(source.id) }, "Retire"),
+    source.silent &&
+      source.enrolled &&
+      html("button", { type: "button", onclick: () => retire(source.id) }, "Retire"),
   ];
   return html("div.scrolling", table(["Id", "State", "Labels", "#"], list.map(row)));
+}
+
+function sourceState({ silent, enrolled, maintenance_until_us: untilUs }) {
+  if (untilUs) {
+    return badge("quiet", "maintenance");
+  } else if (!silent) {
+    return badge("bounded", "reporting");
+  }
+  return badge("widened", enrolled ? "silent" : "not enrolled");
 }
 
 function retire(id) {

@@ -30,10 +30,12 @@ function answers({ queries, usable_answers: usable, answers: { bounded, widened,
   ];
 }
 
-function sources({ sources: all, silent_sources: silent, zones }) {
+function sources({ sources: all, silent_sources: silent, sources_in_maintenance: out, zones }) {
   return [
-    `${fixed(all - silent)} of ${fixed(all)}`,
-    `${fixed(silent)} silent, in a fleet of ${counted(zones.length, "zone")}`,
+    `${fixed(all - out - silent)} of ${fixed(all - out)}`,
+    out > 0
+      ? `${fixed(silent)} silent; ${fixed(out)} more in maintenance`
+      : `${fixed(silent)} silent, in a fleet of ${counted(zones.length, "zone")}`,
   ];
 }
 

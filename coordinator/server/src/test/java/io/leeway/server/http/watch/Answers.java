@@ -24,7 +24,7 @@ public final class Answers {
             Status.BOUNDED,
             new Range(1, 2.5),
             2,
-            new Coverage(3, MissingMembers.NONE, true),
+            new Coverage(3, MissingMembers.NONE, true, 0),
             null,
             null,
             true,

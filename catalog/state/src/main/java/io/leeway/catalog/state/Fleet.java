@@ -1,0 +1,171 @@
+package io.leeway.catalog.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.catalog.state.Outcome.Kind;
+import io.leeway.catalog.state.RosterHistory.Effect;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides who is on the roster and who counts: by enrolment and retirement, by the inventory, and
+ * by maintenance. docs/membership.md states the rules.
+ */
+public final class Fleet {
+  private final RosterHistory rosters;
+  private final Maintenance maintenance = new Maintenance();
+  private final AutomaticRetirements retirements = new AutomaticRetirements();
+
+  /** Each of these is on the roster, enrolled or not. */
+  private final SortedSet<String> inventory = new TreeSet<>();
+
+  Fleet(RosterHistory rosters) {
+    this.rosters = rosters;
+  }
+
+  public Maintenance maintenance() {
+    return maintenance;
+  }
+
+  public AutomaticRetirements retirements() {
+    return retirements;
+  }
+
+  /** The ids of the sources that are expected. */
+  public SortedSet<String> inventory() {
+    return Collections.unmodifiableSortedSet(inventory);
+  }
+
+  /** Whether a long silence is a reason to retire a source. */
+  public boolean mayRetireForSilence(String source) {
+    return rosters.isEnrolled(source)
+        && !inventory.contains(source)
+        && !maintenance.untilUsBySource().containsKey(source);
+  }
+
+  /** Those of some silent sources that the limits on automatic retirement let go. */
+  public List<String> permittedRetirements(List<String> silent) {
+    return retirements.permitted(
+        silent.stream().distinct().filter(this::mayRetireForSilence).toList(), rosters);
+  }
+
+  /**
+   * The member that an agent's application would make, or null if it would change nothing. A source
+   * that is enrolled in another zone stays there: two servers may have been given the same id.
+   */
+  public @Nullable Member afterEnrolment(Member applicant, String zone) {
+    if (!rosters.isEnrolled(applicant.id())) {
+      return applicant;
+    }
+    Member old = requireNonNull(rosters.member(applicant.id()));
+    Member next =
+        applicant.withMetrics(
+            applicant.metrics().keeping(old.metrics(), rosters.latest().metrics()));
+    return requireNonNull(rosters.zoneOf(old.id())).name().equals(zone) && !next.equals(old)
+        ? next
+        : null;
+  }
+
+  Outcome enrol(String zone, List<Member> applicants, Effect effect) {
+    RosterEdit edit = new RosterEdit(rosters);
+    if (zone.startsWith(Zone.NOT_ENROLLED)) {
+      return Outcome.failed(Kind.INVALID, "the zone name " + zone + " is reserved");
+    } else if (!edit.open(zone)) {
+      return Outcome.failed(Kind.INVALID, "at most " + Roster.MAX_ZONES + " zones are allowed");
+    }
+    for (Member applicant : applicants) {
+      Member member = afterEnrolment(applicant, zone);
+      if (member != null && edit.put(zone, member)) {
+        retirements.onReturned(member.id());
+      }
+    }
+    return commit(edit, effect);
+  }
+
+  Outcome retire(List<String> sources, Effect effect) {
+    List<String> enrolled = sources.stream().filter(rosters::isEnrolled).toList();
+    if (enrolled.isEmpty()) {
+      return sources.stream().anyMatch(inventory::contains)
+          ? Outcome.failed(
+              Kind.CONFLICT, "it is not enrolled, but expected; take it out of the inventory")
+          : Outcome.failed(Kind.NOT_FOUND, "no such source is enrolled; list them to see the ids");
+    }
+    RosterEdit edit = new RosterEdit(rosters);
+    for (String source : enrolled) {
+      if (inventory.contains(source)) {
+        edit.putUnenrolled(requireNonNull(rosters.member(source)));
+      } else {
+        edit.remove(source);
+      }
+    }
+    return commit(edit, effect);
+  }
+
+  Outcome retireSilent(List<String> silent, Effect effect) {
+    List<String> permitted = permittedRetirements(silent);
+    if (permitted.isEmpty()) {
+      return Outcome.failed(Kind.CONFLICT, "none of them may be retired automatically");
+    }
+    permitted.forEach(id -> retirements.add(id, requireNonNull(rosters.zoneOf(id))));
+    return retire(permitted, effect);
+  }
+
+  Outcome expect(List<Member> expected, Effect effect) {
+    RosterEdit edit = new RosterEdit(rosters);
+    boolean allFit = true;
+    for (Member member : expected) {
+      if (rosters.isEnrolled(member.id())
+          || member.equals(rosters.member(member.id()))
+          || edit.putUnenrolled(member)) {
+        inventory.add(member.id());
+        retirements.onReturned(member.id());
+      } else {
+        allFit = false;
+      }
+    }
+    Outcome outcome = commit(edit, effect);
+    return allFit ? outcome : Outcome.failed(Kind.INVALID, "the roster is full");
+  }
+
+  Outcome stopExpecting(List<String> sources, Effect effect) {
+    RosterEdit edit = new RosterEdit(rosters);
+    for (String source : sources) {
+      if (inventory.remove(source) && !rosters.isEnrolled(source)) {
+        edit.remove(source);
+      }
+    }
+    return commit(edit, effect);
+  }
+
+  /** Makes the roster follow a change in the maintenance of these sources. */
+  Outcome renew(Set<String> sources, Effect effect) {
+    RosterEdit edit = new RosterEdit(rosters);
+    sources.forEach(edit::renew);
+    return commit(edit, effect);
+  }
+
+  private Outcome commit(RosterEdit edit, Effect effect) {
+    return rosters.commit(edit, maintenance.untilUsBySource(), effect);
+  }
+
+  void write(WireWriter out) {
+    maintenance.write(out);
+    retirements.write(out);
+    out.texts(inventory);
+  }
+
+  void read(WireReader in) {
+    maintenance.read(in);
+    retirements.read(in);
+    inventory.addAll(in.texts());
+  }
+}

@@ -1,0 +1,98 @@
+package io.leeway.catalog.state;
+
+import io.leeway.model.query.Selector;
+import io.leeway.model.roster.Member;
+import io.leeway.protocol.datagram.Names;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A command about maintenance, automatic retirement or the inventory. {@link Fleet} applies it. */
+public sealed interface FleetChange extends Command {
+  /**
+   * Takes sources out of every query for a time. It replaces any window of the same name.
+   *
+   * @param selector picks more sources, once, when the command is applied
+   * @param owner the token whose limits apply, or empty for an administrator
+   */
+  record StartMaintenance(
+      String name, List<String> sources, @Nullable Selector selector, long durationUs, String owner)
+      implements FleetChange {
+    public StartMaintenance {
+      Names.checkText("maintenance name", name);
+      if (selector != null && selector.matchers().isEmpty()) {
+        throw new IllegalArgumentException("an empty selector would take out the whole fleet");
+      }
+    }
+
+    @Override
+    public void write(WireWriter out) {
+      out.text(name).texts(sources).optional(selector, (given, o) -> o.text(given.toString()));
+      out.signed(durationUs).text(owner);
+    }
+
+    static StartMaintenance read(WireReader in) {
+      return new StartMaintenance(
+          in.text(),
+          in.texts(),
+          in.optional(i -> Selector.parse(i.text())),
+          in.signed(),
+          in.text());
+    }
+  }
+
+  /** Ends a window early. Succeeds if there is none of that name, since it may have just ended. */
+  record EndMaintenance(String name, String owner) implements FleetChange {
+    @Override
+    public void write(WireWriter out) {
+      out.text(name).text(owner);
+    }
+  }
+
+  /** A coordinator ends every window that is due to end by an instant. */
+  record ExpireMaintenance(long byUs) implements FleetChange {
+    @Override
+    public void write(WireWriter out) {
+      out.signed(byUs);
+    }
+  }
+
+  /** Brings back some of a window's sources from a backup, unless its time has passed. */
+  record RestoreMaintenance(MaintenanceWindow part) implements FleetChange {
+    @Override
+    public void write(WireWriter out) {
+      part.write(out);
+    }
+  }
+
+  /** A coordinator retires sources that have long been silent, as far as the limits allow. */
+  record RetireSilent(List<String> sources) implements FleetChange {
+    @Override
+    public void write(WireWriter out) {
+      out.texts(sources);
+    }
+  }
+
+  /** An operator accepts the automatic retirements so far, so that they use up no limit. */
+  record ConfirmRetirements() implements FleetChange {
+    @Override
+    public void write(WireWriter out) {}
+  }
+
+  /** Adds sources to the inventory. The labels apply only to those that are not enrolled. */
+  record Expect(List<Member> sources) implements FleetChange {
+    @Override
+    public void write(WireWriter out) {
+      out.list(sources, Member::write);
+    }
+  }
+
+  /** Removes sources from the inventory. Those that are enrolled stay on the roster. */
+  record StopExpecting(List<String> sources) implements FleetChange {
+    @Override
+    public void write(WireWriter out) {
+      out.texts(sources);
+    }
+  }
+}

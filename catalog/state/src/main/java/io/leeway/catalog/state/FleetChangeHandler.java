@@ -1,0 +1,147 @@
+package io.leeway.catalog.state;
+
+import io.leeway.catalog.state.FleetChange.ConfirmRetirements;
+import io.leeway.catalog.state.FleetChange.EndMaintenance;
+import io.leeway.catalog.state.FleetChange.Expect;
+import io.leeway.catalog.state.FleetChange.ExpireMaintenance;
+import io.leeway.catalog.state.FleetChange.RestoreMaintenance;
+import io.leeway.catalog.state.FleetChange.RetireSilent;
+import io.leeway.catalog.state.FleetChange.StartMaintenance;
+import io.leeway.catalog.state.FleetChange.StopExpecting;
+import io.leeway.catalog.state.Outcome.Kind;
+import io.leeway.catalog.state.RosterHistory.Effect;
+import io.leeway.model.query.Selector;
+import io.leeway.model.roster.MemberSet;
+import io.leeway.model.roster.RosterScanner;
+import io.leeway.protocol.time.Timetable;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Checks each {@link FleetChange}, and carries it out on the {@link Fleet}. */
+final class FleetChangeHandler {
+  private final Fleet fleet;
+  private final Maintenance maintenance;
+  private final RosterHistory rosters;
+  private final RosterScanner scanner;
+
+  FleetChangeHandler(Fleet fleet, RosterHistory rosters, RosterScanner scanner) {
+    this.fleet = fleet;
+    this.maintenance = fleet.maintenance();
+    this.rosters = rosters;
+    this.scanner = scanner;
+  }
+
+  Outcome apply(FleetChange command, Timetable timetable, Effect effect) {
+    if (command instanceof StartMaintenance start) {
+      return start(start, timetable, effect);
+    } else if (command instanceof EndMaintenance end) {
+      return end(end, effect);
+    } else if (command instanceof ExpireMaintenance expire) {
+      return expire(expire.byUs(), effect);
+    } else if (command instanceof RestoreMaintenance restore) {
+      return restore(restore.part(), effect);
+    } else if (command instanceof RetireSilent retire) {
+      return fleet.retireSilent(retire.sources(), effect);
+    } else if (command instanceof Expect expect) {
+      return fleet.expect(expect.sources(), effect);
+    } else if (command instanceof StopExpecting stop) {
+      return fleet.stopExpecting(stop.sources(), effect);
+    } else if (command instanceof ConfirmRetirements) {
+      fleet.retirements().confirmAll();
+    }
+    return Outcome.done(effect.revision());
+  }
+
+  private Outcome start(StartMaintenance start, Timetable timetable, Effect effect) {
+    if (!maintenance.mayChange(start.name(), start.owner())) {
+      return belongsToAnother(start.name());
+    }
+    String problem = problemWith(start);
+    if (problem != null) {
+      return Outcome.failed(Kind.INVALID, problem);
+    }
+    long untilUs = timetable.beatAfter(startUs(effect) + start.durationUs() - 1);
+    MaintenanceWindow window =
+        new MaintenanceWindow(start.name(), sourcesOf(start), untilUs, start.owner());
+    if (window.sources().isEmpty()) {
+      return Outcome.failed(Kind.INVALID, "no source is named or selected");
+    }
+    problem = maintenance.problemWith(window, rosters);
+    return problem == null ? put(window, effect) : Outcome.failed(Kind.CONFLICT, problem);
+  }
+
+  private @Nullable String problemWith(StartMaintenance start) {
+    for (String source : start.sources()) {
+      if (rosters.zoneOf(source) == null) {
+        return "no source is named %.100s; list them to see the ids".formatted(source);
+      }
+    }
+    Selector selector = start.selector();
+    if (selector != null
+        && scanner.matchingCost(selector, rosters.latest()) > Catalog.MAX_MATCHING_COST) {
+      return "the regular expressions cost too much; shorten them, or name the sources";
+    }
+    return Maintenance.problemWithDuration(start.durationUs(), start.owner());
+  }
+
+  private List<String> sourcesOf(StartMaintenance start) {
+    List<String> sources = new ArrayList<>(start.sources());
+    Selector selector = start.selector();
+    if (selector != null) {
+      for (MemberSet.Slice slice : scanner.findMembers(selector, rosters.latest()).slices()) {
+        for (int i = 0; i < slice.positions().size(); i++) {
+          sources.add(slice.zone().members().get(slice.positions().get(i)).id());
+        }
+      }
+    }
+    return sources;
+  }
+
+  private Outcome end(EndMaintenance end, Effect effect) {
+    if (!maintenance.mayChange(end.name(), end.owner())) {
+      return belongsToAnother(end.name());
+    }
+    return fleet.renew(
+        maintenance.replace(window -> window.name().equals(end.name()), List.of()), effect);
+  }
+
+  /**
+   * The sources count again from the stated end, even if that has passed. This contradicts no
+   * answer, since none may rely on a roster that has expired.
+   */
+  private Outcome expire(long byUs, Effect effect) {
+    long endUs =
+        maintenance.windows().values().stream()
+            .mapToLong(MaintenanceWindow::untilUs)
+            .filter(untilUs -> untilUs <= byUs)
+            .max()
+            .orElse(effect.beatUs());
+    return fleet.renew(
+        maintenance.replace(window -> window.untilUs() <= byUs, List.of()),
+        new Effect(effect.revision(), Math.min(endUs, effect.beatUs())));
+  }
+
+  private Outcome restore(MaintenanceWindow part, Effect effect) {
+    if (part.untilUs() <= startUs(effect)) {
+      return Outcome.done(effect.revision());
+    }
+    List<String> sources = new ArrayList<>(part.sources());
+    sources.addAll(maintenance.windows().getOrDefault(part.name(), part).sources());
+    return put(part.withSources(sources), effect);
+  }
+
+  private Outcome put(MaintenanceWindow window, Effect effect) {
+    return fleet.renew(maintenance.replace(other -> false, List.of(window)), effect);
+  }
+
+  /** The beat from which a change will count: never before that of an earlier change. */
+  private long startUs(Effect effect) {
+    return Math.max(effect.beatUs(), rosters.latestStartUs());
+  }
+
+  private static Outcome belongsToAnother(String name) {
+    return Outcome.failed(
+        Kind.CONFLICT, "the maintenance window " + name + " was started by another token");
+  }
+}

@@ -1,0 +1,120 @@
+package io.leeway.catalog.state;
+
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.time.CatalogTimes;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The maintenance windows, and the limits on who may start which. */
+public final class Maintenance {
+  private static final int MAX_WINDOWS = 10_000;
+
+  // Tokens that are not an administrator's can together hide only so much of the fleet.
+  private static final Share DEPLOYS_OF_A_ZONE = new Share(25);
+  private static final Share DEPLOYS_OF_THE_FLEET = new Share(10);
+
+  private final SortedMap<String, MaintenanceWindow> byName = new TreeMap<>();
+  private Map<String, Long> untilUsBySource = Map.of();
+  private long firstEndUs = Long.MAX_VALUE;
+
+  /** By name. */
+  public SortedMap<String, MaintenanceWindow> windows() {
+    return Collections.unmodifiableSortedMap(byName);
+  }
+
+  /** Of any window, or the largest long if there is none. */
+  public long firstEndUs() {
+    return firstEndUs;
+  }
+
+  /** A source that is in several windows is out until the last of them ends. */
+  Map<String, Long> untilUsBySource() {
+    return untilUsBySource;
+  }
+
+  /** Whether a token may replace or end the window of this name, if there is one. */
+  boolean mayChange(String name, String owner) {
+    MaintenanceWindow window = byName.get(name);
+    return window == null || owner.isEmpty() || window.owner().equals(owner);
+  }
+
+  /** Why a token may not ask for so long, or null if it may. */
+  static @Nullable String problemWithDuration(long durationUs, String owner) {
+    long longestUs =
+        owner.isEmpty() ? CatalogTimes.LONGEST_MAINTENANCE_US : CatalogTimes.LONGEST_DEPLOY_US;
+    return durationUs > 0 && durationUs <= longestUs
+        ? null
+        : "the duration must be above zero, and for this token at most %d hours"
+            .formatted(Duration.of(longestUs, ChronoUnit.MICROS).toHours());
+  }
+
+  /** Which limit a window would break, or null if none. */
+  @Nullable String problemWith(MaintenanceWindow window, RosterHistory rosters) {
+    if (byName.size() >= MAX_WINDOWS && !byName.containsKey(window.name())) {
+      return "there are " + MAX_WINDOWS + " maintenance windows; end some";
+    }
+    return window.owner().isEmpty() ? null : problemWithDeploy(window, rosters);
+  }
+
+  private @Nullable String problemWithDeploy(MaintenanceWindow window, RosterHistory rosters) {
+    List<String> out = new ArrayList<>(window.sources());
+    byName.values().stream()
+        .filter(other -> !other.owner().isEmpty() && !other.name().equals(window.name()))
+        .forEach(other -> out.addAll(other.sources()));
+    if (out.size() > DEPLOYS_OF_THE_FLEET.of(rosters.sources())) {
+      return tooMany(out.size(), "the fleet", DEPLOYS_OF_THE_FLEET.of(rosters.sources()));
+    }
+    Map<Zone, List<String>> outByZone = rosters.groupByZone(out);
+    for (Zone zone : rosters.groupByZone(window.sources()).keySet()) {
+      int count = outByZone.getOrDefault(zone, List.of()).size();
+      if (count > DEPLOYS_OF_A_ZONE.of(zone.size())) {
+        return tooMany(count, "zone " + zone.name(), DEPLOYS_OF_A_ZONE.of(zone.size()));
+      }
+    }
+    return null;
+  }
+
+  private static String tooMany(int count, String where, int allowed) {
+    return "deploy tokens would have %d sources of %s in maintenance, and may have %d; take fewer, wait for a window to end, or use an admin token"
+        .formatted(count, where, allowed);
+  }
+
+  /** Removes some windows and then adds others. Returns the sources whose maintenance changed. */
+  Set<String> replace(Predicate<MaintenanceWindow> removed, List<MaintenanceWindow> added) {
+    byName.values().removeIf(removed);
+    added.forEach(window -> byName.put(window.name(), window));
+    Map<String, Long> before = untilUsBySource;
+    untilUsBySource = new HashMap<>();
+    firstEndUs = Long.MAX_VALUE;
+    for (MaintenanceWindow window : byName.values()) {
+      window.sources().forEach(id -> untilUsBySource.merge(id, window.untilUs(), Math::max));
+      firstEndUs = Math.min(firstEndUs, window.untilUs());
+    }
+    return Stream.concat(before.keySet().stream(), untilUsBySource.keySet().stream())
+        .filter(id -> !Objects.equals(before.get(id), untilUsBySource.get(id)))
+        .collect(Collectors.toSet());
+  }
+
+  void write(WireWriter out) {
+    out.list(byName.values(), MaintenanceWindow::write);
+  }
+
+  void read(WireReader in) {
+    replace(window -> true, in.list(MaintenanceWindow::read));
+  }
+}

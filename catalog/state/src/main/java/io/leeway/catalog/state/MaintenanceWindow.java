@@ -1,0 +1,32 @@
+package io.leeway.catalog.state;
+
+import io.leeway.protocol.datagram.Names;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.List;
+
+/**
+ * Some sources that count in no query for a time.
+ *
+ * @param sources their ids, sorted
+ * @param untilUs the beat from which they count again
+ * @param owner the token that started it, or empty for an administrator
+ */
+public record MaintenanceWindow(String name, List<String> sources, long untilUs, String owner) {
+  public MaintenanceWindow {
+    Names.checkText("maintenance name", name);
+    sources = sources.stream().distinct().sorted().toList();
+  }
+
+  public MaintenanceWindow withSources(List<String> others) {
+    return new MaintenanceWindow(name, others, untilUs, owner);
+  }
+
+  void write(WireWriter out) {
+    out.text(name).texts(sources).signed(untilUs).text(owner);
+  }
+
+  static MaintenanceWindow read(WireReader in) {
+    return new MaintenanceWindow(in.text(), in.texts(), in.signed(), in.text());
+  }
+}

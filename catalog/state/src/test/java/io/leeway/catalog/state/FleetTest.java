@@ -1,0 +1,244 @@
+package io.leeway.catalog.state;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.catalog.state.Command.DeclareMetric;
+import io.leeway.catalog.state.Command.Enrol;
+import io.leeway.catalog.state.Command.Retire;
+import io.leeway.catalog.state.FleetChange.ConfirmRetirements;
+import io.leeway.catalog.state.FleetChange.EndMaintenance;
+import io.leeway.catalog.state.FleetChange.Expect;
+import io.leeway.catalog.state.FleetChange.ExpireMaintenance;
+import io.leeway.catalog.state.FleetChange.RetireSilent;
+import io.leeway.catalog.state.FleetChange.StartMaintenance;
+import io.leeway.catalog.state.FleetChange.StopExpecting;
+import io.leeway.catalog.state.LogEntry.Request;
+import io.leeway.catalog.state.Outcome.Kind;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.query.Query;
+import io.leeway.model.query.Selector;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.MemberMetrics;
+import io.leeway.model.roster.Progress;
+import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.RosterScanner;
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.time.Timetable;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class FleetTest {
+  private static final long BEAT_US = Timetable.DEFAULT.beatUs();
+  private static final long MINUTE_US = 60_000_000;
+  private static final String ADMIN = "";
+
+  private final RosterScanner scanner = new RosterScanner(Progress.IGNORED);
+  private Catalog catalog = new Catalog(scanner);
+  private long nowUs = 1_000 * BEAT_US;
+
+  FleetTest() {
+    apply(new DeclareMetric(new Metric("load", "", 0, 100, 1)));
+    apply(new DeclareMetric(new Metric("gpu", "", 0, 100, 1)));
+    for (int zone = 0; zone < 10; zone++) {
+      String name = "z" + zone;
+      apply(
+          new Enrol(name, ids(name, 0, 100).stream().map(id -> agent(id, name, "load")).toList()));
+    }
+    nowUs += 10 * BEAT_US;
+  }
+
+  @Test
+  void aWindowRunsFromOneBeatToAnotherEvenIfItsEndIsCommittedLate() {
+    long fromUs = apply(start("w", ADMIN, "z0-0")).effectiveUs();
+    long untilUs = catalog.fleet().maintenance().firstEndUs();
+
+    assertThat(untilUs - fromUs).isBetween(MINUTE_US, MINUTE_US + BEAT_US);
+    assertThat(members("sum(load)", fromUs - 1)).isEqualTo(1_000);
+    assertThat(members("sum(load)", fromUs)).isEqualTo(999);
+    assertThat(rosterAt(untilUs - 1).hasExpiredAt(untilUs - 1)).isFalse();
+    assertThat(rosterAt(untilUs).hasExpiredAt(untilUs)).isTrue();
+
+    nowUs = untilUs + MINUTE_US;
+    apply(new ExpireMaintenance(nowUs));
+    assertThat(members("sum(load)", untilUs - 1)).isEqualTo(999);
+    assertThat(members("sum(load)", untilUs)).isEqualTo(1_000);
+  }
+
+  @Test
+  void aSourceIsOutUntilItsLastWindowEnds() {
+    apply(start("one", ADMIN, "z0-0"));
+    apply(new StartMaintenance("site", List.of(), Selector.parse("{site='z0'}"), MINUTE_US, ADMIN));
+    assertThat(members("sum(load)")).isEqualTo(900);
+
+    apply(new EndMaintenance("site", ADMIN));
+    assertThat(members("sum(load)")).isEqualTo(999);
+  }
+
+  @Test
+  void aLateExpiryDoesNotEndAnExtendedWindow() {
+    apply(start("w", ADMIN, "z0-0"));
+    long firstEndUs = catalog.fleet().maintenance().firstEndUs();
+    nowUs += MINUTE_US / 2;
+    apply(start("w", ADMIN, "z0-0"));
+    apply(new ExpireMaintenance(firstEndUs));
+
+    assertThat(members("sum(load)")).isEqualTo(999);
+  }
+
+  @Test
+  void aMisspeltIdTakesNobodyOut() {
+    assertThat(apply(start("w", ADMIN, "z0-0", "z0-O")).problem()).contains("z0-O");
+    assertThat(members("sum(load)")).isEqualTo(1_000);
+  }
+
+  @Test
+  void deployTokensTogetherAreLimitedAndChangeOnlyTheirOwnWindows() {
+    assertThat(apply(start("a", "ci", ids("z0", 0, 25))).kind()).isEqualTo(Kind.DONE);
+    assertThat(apply(start("b", "other", "z0-25")).problem()).contains("zone z0");
+    for (String zone : List.of("z1", "z2", "z3")) {
+      apply(start(zone, "ci", ids(zone, 0, 25)));
+    }
+    assertThat(apply(start("b", "ci", "z4-0")).problem()).contains("the fleet");
+    assertThat(apply(new EndMaintenance("a", "other")).kind()).isEqualTo(Kind.CONFLICT);
+    assertThat(apply(start("a", "other", "z0-0")).kind()).isEqualTo(Kind.CONFLICT);
+    assertThat(
+            apply(new StartMaintenance("a", List.of("z0-0"), null, 121 * MINUTE_US, "ci"))
+                .problem())
+        .contains("2 hours");
+    assertThat(members("sum(load)")).isEqualTo(900);
+  }
+
+  @Test
+  void aPartitionCannotTakeAZoneALittleAtATime() {
+    for (String id : ids("z0", 0, 30)) {
+      nowUs += 24 * 60 * MINUTE_US;
+      apply(new RetireSilent(List.of(id)));
+      restart();
+    }
+    assertThat(members("sum(load)")).isEqualTo(995);
+
+    apply(new Enrol("z0", List.of(agent("z0-0", "z0", "load"))));
+    assertThat(catalog.fleet().permittedRetirements(List.of("z0-5"))).hasSize(1);
+    assertThat(catalog.fleet().permittedRetirements(ids("z0", 5, 7))).isEmpty();
+    apply(new ConfirmRetirements());
+    assertThat(catalog.fleet().permittedRetirements(ids("z0", 5, 7))).hasSize(2);
+  }
+
+  @Test
+  void theFleetHasALimitOfItsOwn() {
+    IntStream.range(0, 10).forEach(zone -> apply(new RetireSilent(ids("z" + zone, 0, 2))));
+
+    assertThat(members("sum(load)")).isEqualTo(990);
+  }
+
+  @Test
+  void silenceRetiresNobodyWhoIsExpectedOrInMaintenance() {
+    apply(new Expect(List.of(listed("z0-0", "z0"))));
+    apply(start("w", ADMIN, "z0-1"));
+
+    assertThat(catalog.fleet().permittedRetirements(ids("z0", 0, 3))).containsExactly("z0-2");
+  }
+
+  @Test
+  void anExpectedSourceIsAMemberUntilItsAgentSaysWhatItIs() {
+    apply(new Expect(List.of(listed("new", "z1"), listed("z0-0", "z1"))));
+    restart();
+    assertThat(members("sum(load{site='z1'})")).isEqualTo(101);
+    assertThat(members("sum(gpu)")).isOne();
+
+    apply(new Enrol("z2", List.of(agent("new", "z2", "load"))));
+    apply(new StopExpecting(List.of("new", "z0-0")));
+    assertThat(members("sum(load)")).isEqualTo(1_001);
+    assertThat(members("sum(load{site='z2'})")).isEqualTo(101);
+    assertThat(members("sum(gpu)")).isZero();
+  }
+
+  @Test
+  void anExpectedSourceThatIsRetiredStaysAMemberUntilItLeavesTheInventory() {
+    apply(new Expect(List.of(listed("z0-0", "z0"))));
+    apply(new Retire(List.of("z0-0")));
+    assertThat(catalog.rosters().isEnrolled("z0-0")).isFalse();
+    assertThat(members("sum(load{site='z0'})")).isEqualTo(100);
+
+    apply(new StopExpecting(List.of("z0-0")));
+    assertThat(members("sum(load{site='z0'})")).isEqualTo(99);
+  }
+
+  @Test
+  void aLargeInventorySpreadsOverSeveralZones() {
+    apply(new Expect(ids("x", 0, 2_500).stream().map(id -> listed(id, "x")).toList()));
+
+    assertThat(catalog.rosters().latest().zones()).filteredOn(Zone::isOfUnenrolled).hasSize(3);
+    assertThat(members("sum(load{site='x'})")).isEqualTo(2_500);
+    assertThat(apply(new Enrol(Zone.NOT_ENROLLED, List.of())).kind()).isEqualTo(Kind.INVALID);
+  }
+
+  @Test
+  void aSourceKeepsAMetricThatItsAgentDropsAndNeedNotApplyAgain() {
+    apply(new Enrol("z0", List.of(agent("z0-0", "z0", "load", "gpu"))));
+    Member restarted = agent("z0-0", "z0");
+    apply(new Enrol("z0", List.of(restarted)));
+    restart();
+
+    assertThat(members("sum(gpu)")).isOne();
+    assertThat(members("sum(load)")).isEqualTo(1_000);
+    assertThat(requireNonNull(catalog.rosters().member("z0-0")).fingerprint())
+        .isEqualTo(restarted.fingerprint());
+  }
+
+  @Test
+  void maintenanceOutlastsASnapshotAndANewEnrolment() {
+    apply(start("w", ADMIN, "z0-0"));
+    restart();
+    assertThat(members("sum(load)")).isEqualTo(999);
+
+    apply(new Retire(List.of("z0-0")));
+    apply(new Enrol("z1", List.of(agent("z0-0", "z1", "load"))));
+    assertThat(members("sum(load)")).isEqualTo(999);
+  }
+
+  private void restart() {
+    catalog = Catalog.fromSnapshot(catalog.toSnapshot(), scanner);
+  }
+
+  private Outcome apply(Command command) {
+    return catalog.apply(new Request("", command), nowUs);
+  }
+
+  private int members(String expression) {
+    return members(expression, Long.MAX_VALUE);
+  }
+
+  private int members(String expression, long instantUs) {
+    Query query = Query.parse(expression + " within 1");
+    return scanner.findMembers(query.expression().terms().get(0), rosterAt(instantUs)).members();
+  }
+
+  private Roster rosterAt(long instantUs) {
+    return requireNonNull(catalog.rosters().at(instantUs));
+  }
+
+  private static StartMaintenance start(String name, String owner, String... sources) {
+    return start(name, owner, List.of(sources));
+  }
+
+  private static StartMaintenance start(String name, String owner, List<String> sources) {
+    return new StartMaintenance(name, sources, null, MINUTE_US, owner);
+  }
+
+  private static List<String> ids(String zone, int from, int to) {
+    return IntStream.range(from, to).mapToObj(number -> zone + "-" + number).toList();
+  }
+
+  private static Member listed(String id, String site) {
+    return new Member(id, new TreeMap<>(Map.of("site", site)));
+  }
+
+  private static Member agent(String id, String site, String... gauges) {
+    return listed(id, site).withMetrics(MemberMetrics.of(List.of(gauges)));
+  }
+}

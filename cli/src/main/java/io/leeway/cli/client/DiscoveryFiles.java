@@ -1,0 +1,91 @@
+package io.leeway.cli.client;
+
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLFactory;
+import io.leeway.cli.CommandFailure;
+import io.leeway.cli.Exit;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.yaml.snakeyaml.LoaderOptions;
+
+/** Reads what Prometheus's file and HTTP service discovery read, and joins it into one document. */
+final class DiscoveryFiles {
+  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(30);
+  private static final ObjectMapper JSON =
+      new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
+  private final HttpClient http =
+      HttpClient.newBuilder()
+          .connectTimeout(FETCH_TIMEOUT)
+          .followRedirects(HttpClient.Redirect.NORMAL)
+          .build();
+
+  /** Fails unless every one of the files and URLs holds a list, since a part is no inventory. */
+  String read(List<String> places) throws InterruptedException {
+    ArrayNode groups = JSON.createArrayNode();
+    for (String place : places) {
+      try {
+        if (!(parse(place) instanceof ArrayNode some)) {
+          throw new IOException("it is not a list of target groups");
+        }
+        groups.addAll(some);
+      } catch (IOException e) {
+        throw new CommandFailure(
+            Exit.FAILED,
+            "cannot read %s, so the last inventory stays: %s".formatted(place, describe(e)));
+      }
+    }
+    return groups.toString();
+  }
+
+  private JsonNode parse(String place) throws IOException, InterruptedException {
+    if (place.startsWith("http://") || place.startsWith("https://")) {
+      return JSON.readTree(fetch(URI.create(place)));
+    }
+    ObjectMapper mapper = place.endsWith(".yml") || place.endsWith(".yaml") ? yaml() : JSON;
+    return mapper.readTree(Files.readAllBytes(Path.of(place)));
+  }
+
+  private byte[] fetch(URI address) throws IOException, InterruptedException {
+    HttpResponse<byte[]> response =
+        http.send(
+            HttpRequest.newBuilder(address).timeout(FETCH_TIMEOUT).build(),
+            HttpResponse.BodyHandlers.ofByteArray());
+    if (response.statusCode() != HttpURLConnection.HTTP_OK) {
+      throw new IOException("HTTP " + response.statusCode());
+    }
+    return response.body();
+  }
+
+  /** The default limit of 3 MB is too small for a large fleet. */
+  private static ObjectMapper yaml() {
+    LoaderOptions options = new LoaderOptions();
+    options.setCodePointLimit(Integer.MAX_VALUE);
+    return new ObjectMapper(YAMLFactory.builder().loaderOptions(options).build());
+  }
+
+  private static String describe(IOException failure) {
+    if (failure instanceof JsonProcessingException damaged) {
+      JsonLocation where = damaged.getLocation();
+      return "it is damaged" + (where == null ? "" : " at line " + where.getLineNr());
+    }
+    return failure instanceof NoSuchFileException
+        ? "there is no such file"
+        : Objects.toString(failure.getMessage(), failure.toString());
+  }
+}

@@ -1,0 +1,69 @@
+package io.leeway.model.roster;
+
+import io.leeway.model.metric.Metric;
+import io.leeway.protocol.datagram.Names;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The metrics that a source has. It is a member of a term only if it has the term's metric.
+ *
+ * <p>The set never shrinks while the source stays enrolled. An agent that restarts without a gauge
+ * is still counted for that metric, with an unknown value, so it cannot lower a sum unnoticed.
+ *
+ * @param open whether no agent has said which it has, so that it may have any
+ * @param declared the gauges of its latest agent, sorted
+ * @param former those that only its earlier agents had, sorted
+ */
+public record MemberMetrics(boolean open, List<String> declared, List<String> former) {
+  public static final MemberMetrics ANY = new MemberMetrics(true, List.of(), List.of());
+
+  public MemberMetrics {
+    declared = checked(declared);
+    former = checked(former);
+  }
+
+  public static MemberMetrics of(List<String> gauges) {
+    return new MemberMetrics(false, gauges, List.of());
+  }
+
+  public boolean includes(String metric) {
+    return open || declared.contains(metric) || former.contains(metric);
+  }
+
+  /** Declared and former together, sorted. Empty if it is open. */
+  public List<String> names() {
+    return Stream.concat(declared.stream(), former.stream()).sorted().toList();
+  }
+
+  /** These, and whichever of the cluster's metrics an earlier agent of the source had. */
+  public MemberMetrics keeping(MemberMetrics earlier, List<Metric> metrics) {
+    List<String> had = earlier.names();
+    List<String> dropped =
+        metrics.stream()
+            .map(Metric::name)
+            .filter(name -> had.contains(name) && !declared.contains(name))
+            .toList();
+    return new MemberMetrics(open, declared, dropped);
+  }
+
+  void write(WireWriter out) {
+    out.flag(open).texts(declared).texts(former);
+  }
+
+  static MemberMetrics read(WireReader in) {
+    return new MemberMetrics(in.flag(), in.texts(), in.texts());
+  }
+
+  private static List<String> checked(List<String> names) {
+    if (names.size() > Roster.MAX_METRICS) {
+      throw new IllegalArgumentException(
+          "a source can have at most " + Roster.MAX_METRICS + " metrics");
+    }
+    names.forEach(name -> Names.checkIdentifier("metric name", name));
+    // A large fleet repeats a few names many thousands of times.
+    return List.copyOf(names.stream().map(String::intern).distinct().sorted().toList());
+  }
+}

@@ -1,0 +1,128 @@
+package io.leeway.server.http.catalog;
+
+import io.leeway.catalog.state.Catalog;
+import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.FleetChange;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** How a new inventory differs from the catalog's, and whether it looks broken. */
+final class InventoryChange {
+  /** A load may add as missing, or remove, a tenth of the sources, or this many if that is more. */
+  private static final int FEW_SOURCES = 5;
+
+  private static final int PERCENT_AT_ONCE = 10;
+  private static final int MAX_WARNINGS = 10;
+
+  /** The catalog's inventory, and its latest roster. */
+  record Current(Set<String> inventory, Roster roster) {
+    static Current of(Catalog catalog) {
+      return new Current(new HashSet<>(catalog.fleet().inventory()), catalog.rosters().latest());
+    }
+  }
+
+  /**
+   * What a load did.
+   *
+   * @param notEnrolled how many of its sources no agent has enrolled
+   * @param unlisted how many enrolled sources it does not have
+   */
+  record Summary(
+      int sources, int added, int removed, int notEnrolled, int unlisted, List<String> warnings) {}
+
+  private final Current current;
+  private final SortedMap<String, Member> listed;
+  private final Map<String, Member> enrolled = new HashMap<>();
+  private final Map<String, Member> unenrolled = new HashMap<>();
+  private final List<String> removed;
+
+  InventoryChange(Current current, SortedMap<String, Member> listed) {
+    this.current = current;
+    this.listed = listed;
+    for (Zone zone : current.roster().zones()) {
+      Map<String, Member> byId = zone.isOfUnenrolled() ? unenrolled : enrolled;
+      zone.members().forEach(member -> byId.put(member.id(), member));
+    }
+    this.removed =
+        current.inventory().stream().filter(id -> !listed.containsKey(id)).sorted().toList();
+  }
+
+  /** Why it needs an operator's confirmation, or null if it does not. */
+  @Nullable String doubt() {
+    if (removed.size() > mostAtOnce(current.inventory().size())) {
+      return "it leaves out %d of the %d sources that are expected now, such as %s"
+          .formatted(removed.size(), current.inventory().size(), removed.get(0));
+    }
+    List<String> unknown =
+        listed.keySet().stream()
+            .filter(id -> !enrolled.containsKey(id) && !unenrolled.containsKey(id))
+            .toList();
+    if (!enrolled.isEmpty() && unknown.size() > mostAtOnce(enrolled.size())) {
+      return "%d of its sources, such as %s, are not enrolled and would be missing; check that they are named as their agents are"
+          .formatted(unknown.size(), unknown.get(0));
+    }
+    return null;
+  }
+
+  /** Additions come first, so that a load that breaks off leaves out nobody. */
+  List<Command> commands() {
+    List<Member> changed = listed.values().stream().filter(this::isNews).toList();
+    List<Command> commands = new ArrayList<>();
+    if (!changed.isEmpty()) {
+      commands.addAll(Batches.of(changed, Batches.SOURCES_PER_COMMAND, FleetChange.Expect::new));
+    }
+    if (!removed.isEmpty()) {
+      commands.addAll(Batches.of(removed, Batches.IDS_PER_COMMAND, FleetChange.StopExpecting::new));
+    }
+    return commands;
+  }
+
+  Summary summary() {
+    int listedAndEnrolled = (int) listed.keySet().stream().filter(enrolled::containsKey).count();
+    return new Summary(
+        listed.size(),
+        listed.size() - (current.inventory().size() - removed.size()),
+        removed.size(),
+        listed.size() - listedAndEnrolled,
+        enrolled.size() - listedAndEnrolled,
+        warnings());
+  }
+
+  private boolean isNews(Member member) {
+    Member expected = unenrolled.get(member.id());
+    return !current.inventory().contains(member.id())
+        || (expected != null && !expected.labels().equals(member.labels()));
+  }
+
+  /** One for each label on which agents and the inventory differ, with an example. */
+  private List<String> warnings() {
+    SortedMap<String, String> byLabel = new TreeMap<>();
+    for (Member expected : listed.values()) {
+      Member actual = enrolled.getOrDefault(expected.id(), expected);
+      for (String label : expected.labels().keySet()) {
+        if (!expected.label(label).equals(actual.label(label))) {
+          byLabel.computeIfAbsent(
+              label,
+              first ->
+                  "%s has %s=\"%s\" here and \"%s\" in its agent, which is what counts"
+                      .formatted(expected.id(), label, expected.label(label), actual.label(label)));
+        }
+      }
+    }
+    return byLabel.values().stream().limit(MAX_WARNINGS).toList();
+  }
+
+  private static int mostAtOnce(int sources) {
+    return Math.max(FEW_SOURCES, sources * PERCENT_AT_ONCE / 100);
+  }
+}

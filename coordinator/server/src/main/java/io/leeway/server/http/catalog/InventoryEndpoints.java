@@ -1,0 +1,92 @@
+package io.leeway.server.http.catalog;
+
+import static io.vertx.core.http.HttpMethod.DELETE;
+import static io.vertx.core.http.HttpMethod.GET;
+import static io.vertx.core.http.HttpMethod.PUT;
+
+import io.leeway.model.roster.Member;
+import io.leeway.server.http.gateway.CoordinatorGateway;
+import io.leeway.server.http.request.ApiException;
+import io.leeway.server.http.request.ApiRequest;
+import io.leeway.server.http.request.Routes;
+import io.leeway.server.http.request.Routes.Reply;
+import io.vertx.core.Future;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** The sources that are expected. A load that broke off can be repeated. */
+public final class InventoryEndpoints {
+  /** A load needs several times its size: once as it is read, and again as it is compared. */
+  private static final long MAX_BODY_BYTES = Runtime.getRuntime().maxMemory() / 16;
+
+  private final CoordinatorGateway gateway;
+  private final Routes routes;
+
+  public InventoryEndpoints(CoordinatorGateway gateway, Routes routes) {
+    this.gateway = gateway;
+    this.routes = routes;
+  }
+
+  public void addRoutes() {
+    routes.add(GET, "/v1/inventory", this::list);
+    routes.add(PUT, "/v1/inventory", this::load);
+    routes.add(
+        DELETE,
+        "/v1/inventory",
+        request -> compare(request, new TreeMap<>()).compose(change -> apply(request, change)));
+  }
+
+  private Future<Reply> list(ApiRequest request) {
+    return gateway
+        .readCostly(request, catalog -> List.copyOf(catalog.fleet().inventory()))
+        .compose(ids -> routes.offLoop(request, () -> Reply.json(Map.of("sources", ids))));
+  }
+
+  private Future<Reply> load(ApiRequest request) {
+    boolean forced = request.allowing("force", "id_label").flag("force");
+    String idLabel = request.parameter("id_label");
+    return request.stream(MAX_BODY_BYTES)
+        .compose(
+            json -> routes.offLoop(request, () -> requireSome(TargetGroups.read(json, idLabel))))
+        .compose(listed -> compare(request, listed))
+        .compose(
+            change ->
+                forced
+                    ? Future.succeededFuture(change)
+                    : routes.offLoop(request, () -> requirePlausible(change)))
+        .compose(change -> apply(request, change));
+  }
+
+  private Future<InventoryChange> compare(ApiRequest request, SortedMap<String, Member> listed) {
+    return gateway
+        .readCostly(request, InventoryChange.Current::of)
+        .compose(current -> routes.offLoop(request, () -> new InventoryChange(current, listed)));
+  }
+
+  private Future<Reply> apply(ApiRequest request, InventoryChange change) {
+    return routes
+        .offLoop(request, change::commands)
+        .compose(commands -> gateway.writeAll(request, commands))
+        .compose(done -> routes.offLoop(request, () -> Reply.json(change.summary())));
+  }
+
+  private static SortedMap<String, Member> requireSome(SortedMap<String, Member> listed) {
+    if (listed.isEmpty()) {
+      throw ApiException.badRequest(
+          "the inventory has no targets, so the last one stays; to expect nobody, clear it");
+    }
+    return listed;
+  }
+
+  private static InventoryChange requirePlausible(InventoryChange change) {
+    String doubt = change.doubt();
+    if (doubt != null) {
+      throw new ApiException(
+          ApiException.Code.CONFLICT,
+          "the inventory was not loaded: " + doubt + ". If it is right, force it");
+    }
+    return change;
+  }
+}

@@ -1,0 +1,92 @@
+package io.leeway.server.http.catalog;
+
+import static io.vertx.core.http.HttpMethod.DELETE;
+import static io.vertx.core.http.HttpMethod.GET;
+import static io.vertx.core.http.HttpMethod.PUT;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.leeway.catalog.state.FleetChange.EndMaintenance;
+import io.leeway.catalog.state.FleetChange.StartMaintenance;
+import io.leeway.catalog.state.MaintenanceWindow;
+import io.leeway.model.query.Selector;
+import io.leeway.server.http.gateway.CoordinatorGateway;
+import io.leeway.server.http.request.ApiException;
+import io.leeway.server.http.request.ApiRequest;
+import io.leeway.server.http.request.Body;
+import io.leeway.server.http.request.Routes;
+import io.leeway.server.http.request.Routes.Reply;
+import io.vertx.core.Future;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/** Takes sources out of every query for a time. A write is answered once it is in effect. */
+public final class MaintenanceEndpoints {
+  record Started(@JsonUnwrapped MaintenanceWindow window, long effectiveUs) {}
+
+  record Ended(String name, long effectiveUs) {}
+
+  private final CoordinatorGateway gateway;
+
+  public MaintenanceEndpoints(CoordinatorGateway gateway) {
+    this.gateway = gateway;
+  }
+
+  public void addTo(Routes routes) {
+    routes.add(GET, "/v1/maintenance", request -> list(request, routes));
+    routes.add(PUT, "/v1/maintenance/:id", this::start);
+    routes.add(DELETE, "/v1/maintenance/:id", this::end);
+  }
+
+  private Future<Reply> list(ApiRequest request, Routes routes) {
+    return gateway
+        .read(catalog -> List.copyOf(catalog.fleet().maintenance().windows().values()))
+        .compose(windows -> routes.offLoop(request, () -> Reply.json(Map.of("windows", windows))));
+  }
+
+  private Future<Reply> start(ApiRequest request) {
+    String name = request.id("maintenance name");
+    return request
+        .body("duration_ms", "sources", "selector")
+        .map(body -> command(name, body, request.owner()))
+        .compose(command -> gateway.write(request, command))
+        .compose(
+            done ->
+                find(name)
+                    .compose(
+                        window ->
+                            gateway
+                                .awaitEffect(done)
+                                .map(Reply.json(new Started(window, done.effectiveUs())))));
+  }
+
+  private static StartMaintenance command(String name, Body body, String owner) {
+    return new StartMaintenance(
+        name,
+        body.has("sources") ? body.texts("sources") : List.of(),
+        body.has("selector") ? Selector.parse(body.text("selector")) : null,
+        TimeUnit.MILLISECONDS.toMicros(body.whole("duration_ms")),
+        owner);
+  }
+
+  private Future<MaintenanceWindow> find(String name) {
+    return gateway
+        .ask(api -> Optional.ofNullable(api.catalog().fleet().maintenance().windows().get(name)))
+        .map(
+            found ->
+                found.orElseThrow(
+                    () ->
+                        new ApiException(
+                            ApiException.Code.CONFLICT,
+                            "the window was started, but has already ended")));
+  }
+
+  private Future<Reply> end(ApiRequest request) {
+    String name = request.id("maintenance name");
+    return gateway
+        .write(request, new EndMaintenance(name, request.owner()))
+        .compose(
+            done -> gateway.awaitEffect(done).map(Reply.json(new Ended(name, done.effectiveUs()))));
+  }
+}

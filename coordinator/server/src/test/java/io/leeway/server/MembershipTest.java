@@ -1,0 +1,145 @@
+package io.leeway.server;
+
+import static io.leeway.server.Cluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.client.Answer;
+import io.leeway.client.Inventory;
+import io.leeway.client.LeewayClient;
+import io.leeway.client.MaintenanceWindow;
+import io.leeway.client.Metric;
+import io.leeway.relay.host.RelayHost;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Maintenance, the inventory and sources without a metric, as a client sees them. */
+@Timeout(120)
+class MembershipTest {
+  private static final String TARGETS =
+      """
+      [{"targets": ["s1:9100", "s2:9100", "s3:9100"], "labels": {"site": "ams", "__meta": "x"}},
+       {"targets": ["s3:9113"]}]""";
+
+  @TempDir Path dir;
+
+  @Test
+  void absencesShowInAnswersAndOutlastARestore() throws Exception {
+    String backup;
+    try (Cluster cluster = new Cluster(dir.resolve("old"))) {
+      CoordinatorHost host = cluster.coordinator("c1");
+      LeewayClient client = populate(cluster, host);
+      Http http = new Http(host.httpAddress());
+
+      assertThat(http.send("PUT", "/v1/inventory", TARGETS).json().get("not_enrolled").asInt())
+          .isOne();
+      Answer lacking =
+          await(
+              () -> client.answer("all"), answer -> answer.members() == 3 && answer.missing() == 1);
+      assertThat(lacking.reason()).isEqualTo("not_enrolled");
+      assertThat(lacking.missingSources()).containsExactly("s3");
+
+      String window = "{\"duration_ms\": 3600000, \"sources\": [\"s3\"]}";
+      long fromUs =
+          http.send("PUT", "/v1/maintenance/w", window).json().get("effective_us").asLong();
+      assertThat(client.status().nowUs()).isGreaterThanOrEqualTo(fromUs);
+      assertThat(
+              await(() -> client.answer("all"), answer -> answer.bounded().isPresent()).excluded())
+          .isOne();
+      await(
+          client::status,
+          status -> status.sourcesInMaintenance() == 1 && status.silentSources() == 0);
+      for (String path :
+          List.of(
+              "maintenance",
+              "inventory",
+              "retirements",
+              "sources",
+              "backup",
+              "queries/all/answer")) {
+        assertThat(http.get("/v1/" + path).status()).isEqualTo(200);
+      }
+      backup = client.backup();
+    }
+
+    try (Cluster cluster = new Cluster(dir.resolve("new"))) {
+      LeewayClient client = cluster.client(cluster.coordinator("c1"));
+      client.restore(backup);
+      assertThat(await(() -> client.answer("all"), answer -> answer.members() > 0).members())
+          .isEqualTo(2);
+      assertThat(await(() -> client.answer("gpu"), answer -> answer.excluded() > 0).members())
+          .isZero();
+      assertThat(client.fleet().listInventory()).containsExactly("s1", "s2", "s3");
+
+      client.fleet().endMaintenance("w");
+      await(() -> client.answer("all"), answer -> answer.members() == 3);
+      client
+          .fleet()
+          .startMaintenance(
+              "brief", MaintenanceWindow.Scope.ofSelector("{id='s1'}"), Duration.ofSeconds(2));
+      await(client.fleet()::listMaintenance, List::isEmpty);
+    }
+  }
+
+  @Test
+  void anInventoryThatLooksBrokenChangesNothing() throws Exception {
+    try (Cluster cluster = new Cluster(dir)) {
+      CoordinatorHost host = cluster.coordinator("c1");
+      LeewayClient client = populate(cluster, host);
+      Http http = new Http(host.httpAddress());
+      String many =
+          IntStream.range(0, 20)
+              .mapToObj("\"x%d\""::formatted)
+              .collect(Collectors.joining(",", "[{\"targets\": [", "]}]"));
+
+      assertThat(http.send("PUT", "/v1/inventory", many).text()).contains("20 of its sources");
+      client.fleet().loadInventory(new Inventory(many, null), Inventory.LargeChange.FORCE);
+      assertThat(http.send("PUT", "/v1/inventory", TARGETS).text()).contains("leaves out 20");
+      for (String broken :
+          List.of(
+              "",
+              "null",
+              "[]",
+              "{}",
+              "[null]",
+              "[{}]",
+              "[{\"targets\": []}]",
+              "[{\"targets\": [null]}]",
+              "[{\"targets\": [\"\"]}]",
+              many.substring(0, 40))) {
+        assertThat(http.send("PUT", "/v1/inventory?force=true", broken).status())
+            .as(broken)
+            .isEqualTo(400);
+      }
+      assertThat(client.fleet().listInventory()).hasSize(20);
+
+      String relabelled =
+          "[{\"targets\": [\"10.0.0.1\"], \"labels\": {\"host\": \"s1\", \"site\": \"fra\"}}]";
+      assertThat(http.send("PUT", "/v1/inventory?force=true&id_label=host", relabelled).text())
+          .contains("s1 has site=");
+      assertThat(http.send("DELETE", "/v1/inventory", "").json().get("unlisted").asInt())
+          .isEqualTo(2);
+      await(
+          () -> client.answer("all"),
+          answer -> answer.members() == 2 && answer.bounded().isPresent());
+    }
+  }
+
+  private static LeewayClient populate(Cluster cluster, CoordinatorHost host) throws Exception {
+    LeewayClient client = cluster.client(host);
+    client.putMetric(Cluster.LOAD);
+    client.putMetric(new Metric("gpu", "", 0, 100, 1));
+    RelayHost relay = cluster.builtInRelay("ams", host);
+    cluster.agent("s1", relay.address(), 10);
+    cluster.agent("s2", relay.address(), 20);
+    client.putQuery("all", "sum(load{site='ams'}) within 5");
+    client.putQuery("gpu", "max(gpu) within 5");
+    await(() -> client.answer("all"), answer -> answer.members() == 2);
+    return client;
+  }
+}

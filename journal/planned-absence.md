@@ -1,0 +1,58 @@
+# Planned absence, automatic retirement and the inventory
+
+The rules are in [docs/membership.md](../docs/membership.md). These choices were made by argument and checked in the
+simulation. None was a matter of measured cost, so there are no figures for the options that were rejected.
+
+## The problem
+
+- A reboot for a deploy widened every query over that server, exactly as a crash does. The only way out was to retire it.
+- `retire_after` had no limit. With its relay still heard, most of a site could be retired, and the sum was then `bounded` and low.
+- A server that never enrolled was in no sum, and nothing said so.
+
+## Maintenance
+
+**What membership means.** A source in maintenance is not a member. The other option was a missing member that is excused.
+That breaks the rule that a silent member makes an answer `widened`, and `tolerate` already offers it.
+
+The source stays in its zone, and terms leave it out. Had it left the roster, it would have had to enrol again, and one that
+never came back would have been forgotten.
+
+**How it ends.** All coordinators must agree at each beat, and the catalog may be down at the end.
+
+| option | why not |
+| --- | --- |
+| A coordinator writes the end when the time has come. | After an outage, answers are bounded without the source until that write counts. |
+| The roster for an instant is calculated from the windows, with no write. | Rosters would need versions that are not places in the log, and each change would have to be applied to every future roster. All of that is trusted code. |
+| **Chosen:** the end is written a beat ahead, and a roster *expires* at its first end. | |
+
+`Certifier` does not confirm an expired roster, which is one condition. No answer has relied on it, so a late write may count
+from the stated beat. The cost: after an outage, every query may be `catalog_unconfirmed` for one more beat.
+
+**Who may.** Hiding servers lowers sums, so a `write` token, which hundreds of clients hold, may not. The role `deploy` may,
+within shares that the catalog enforces over all such tokens together. The shares are a judgement, and are not yet settings.
+
+## Automatic retirement
+
+A rate limit was rejected: at 1% an hour, a weekend's partition takes half a zone. So the catalog keeps the ids that it has
+taken, and only their return or an operator frees the allowance.
+
+Letting a new enrolment in the zone free one was rejected too, although it would suit autoscaling. A rolling restart with
+`retire_on_stop` looks like new enrolments, and would let a partition through a little at a time.
+
+When more are due than fit, none goes. Retiring 5% of a zone of which 30% is cut off would mend no answer.
+
+## The inventory
+
+**Whose labels.** If the inventory's labels won, or filled in the agent's, a broken inventory could move the whole fleet out
+of its queries, and those sums would be `bounded`. So it can only add missing members, and take away those that it added.
+The cost is that labels must be in the agents' configs too. A load warns where the two differ.
+
+**Which zone.** Discovery files do not know zones, and a zone may hold several sites. Expected sources are kept in zones of
+their own with no relay, so relays are unchanged and no answer waits for them. Enrolment moves one in a single roster version.
+
+**Who fetches.** The command line does. Coordinators have no leader to do it, and should not fetch URLs that a client names.
+
+## Checks
+
+`MaintenanceEnds`, `RetirementLimits`, `ExpectedSources` and `Membership` check these claims, each with a planted bug in
+`PlantedBugsTest`. `Deploys` makes the changes in half of all trials: `./leeway simulate --seeds 300`.
