@@ -1,0 +1,119 @@
+#!/usr/bin/env python3
+"""Runs one reference workload on real processes, and prints the referee's figures in a few lines.
+
+It needs the reference generator and the referee, which are kept beside the checkout in ../shared.
+"""
+
+import argparse
+import json
+import subprocess
+import sys
+import tempfile
+from collections import Counter
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+SHARED = ROOT.parent / "shared"
+WARMUP_S = 40
+PROFILES = ["white_noise", "spikes", "near_zero", "lockstep"]
+FIGURES = [
+    "offences_total", "operations_unacked", "bounded_share", "bounded_share_calm", "age_p50_s", "age_p99_s",
+    "coordinator_reports_percent", "coordinator_messages_percent", "source_messages_percent", "apply_lag_max_s",
+]
+WHILE_MISSING = [
+    "large_sums_in_bound_share", "in_bound_share", "usable_share", "bounded_share_unaffected", "missing_without_cause",
+]
+OF_A_FAULT = ["flagged_s", "recovered_s", "bounded_share_dependent", "bounded_share_independent"]
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("name", help="a workload of make.py, or one of the profiles " + ", ".join(PROFILES))
+    parser.add_argument("--seed", type=int, required=True)
+    parser.add_argument("--sources", type=int, default=60_000)
+    parser.add_argument("--seconds", type=int, help="default: the workload's usual length")
+    parser.add_argument("--far", action="store_true", help="over planet's network")
+    parser.add_argument("--worst-loss", type=float, metavar="PERCENT", help="the loss on planet's 1%% links")
+    parser.add_argument("--keep", type=Path, metavar="DIR", help="keep the workload and the record here")
+    options = parser.parse_args()
+    with tempfile.TemporaryDirectory(prefix="leeway-reference-") as scratch:
+        folder = options.keep or Path(scratch)
+        workload, record = folder / "workload", folder / "record"
+        generate(options, workload)
+        bench = output_of(ROOT / "leeway", "bench", "--workload", workload, "--record", record)
+        print(options.name, "seed", options.seed, "bench exit", bench.returncode)
+        print(*(" ".join(line.split()) for line in bench.stdout.splitlines() if "catalog, coordinators, relays" in line))
+        judged = output_of(sys.executable, "-B", SHARED / "referee/referee.py", workload, record, "--json")
+        if not judged.stdout:
+            sys.exit(bench.stderr[-1000:] + judged.stderr[-500:])
+        report(options.name, json.loads(judged.stdout), workload, record)
+        return bench.returncode or judged.returncode
+
+
+def generate(options, workload):
+    size = ["--sources", options.sources, "--seed", options.seed]
+    size += ["--seconds", options.seconds] if options.seconds else []
+    if options.name in PROFILES:
+        made = output_of(ROOT / "leeway", "bench", "generate", workload, "--profile", options.name, *size)
+    else:
+        made = output_of(sys.executable, "-B", SHARED / "workloads/make.py", options.name, workload, *size)
+    if made.returncode:
+        sys.exit(made.stderr)
+    if options.far or options.worst_loss:
+        (workload / "network.json").write_text(json.dumps(planet_network(options.worst_loss or 1)))
+
+
+def planet_network(worst_loss):
+    sys.dont_write_bytecode = True
+    sys.path.append(str(SHARED / "workloads"))
+    from make import make_planet
+
+    network, _ = make_planet(0)
+    for link in network["links"]:
+        if link["loss_percent"] == 1:
+            link["loss_percent"] = worst_loss
+    return network
+
+
+def report(name, figures, workload, record):
+    show(figures, FIGURES)
+    if figures["offences_total"]:
+        print({kind: count for kind, count in figures["offences"].items() if count})
+    if name == "weathered":
+        show(figures, WHILE_MISSING)
+    elif figures["faults"]:
+        print(*OF_A_FAULT)
+        for fault in figures["faults"]:
+            print(fault["fault"], *(brief(fault[figure]) for figure in OF_A_FAULT))
+        print("seconds with under 98% of answers bounded:", *poor_seconds(record))
+    else:
+        tracking = json.loads(output_of(sys.executable, "-B", SHARED / "referee/tracking.py", workload, record).stdout)
+        show(tracking, tracking)
+
+
+def poor_seconds(record):
+    start_us = json.loads((record / "run.json").read_text())["start_us"]
+    received, bounded = Counter(), Counter()
+    with open(record / "answers.jsonl") as lines:
+        for answer in map(json.loads, lines):
+            second = (answer["received_us"] - start_us) // 1_000_000
+            received[second] += 1
+            bounded[second] += answer["status"] == "bounded"
+    return [f"{second}:{count - bounded[second]}" for second, count in sorted(received.items())
+            if second >= WARMUP_S and count > 500 and bounded[second] < 0.98 * count]
+
+
+def show(figures, names):
+    print(*(f"{name}={brief(figures[name])}" for name in names))
+
+
+def brief(value):
+    return "-" if value is None else f"{value:.4g}"
+
+
+def output_of(*command):
+    return subprocess.run([str(word) for word in command], capture_output=True, text=True)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
