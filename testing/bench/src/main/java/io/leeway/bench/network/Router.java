@@ -37,7 +37,7 @@ public final class Router implements AutoCloseable {
     replies = process.inputReader(UTF_8);
     commands = process.outputWriter(UTF_8);
     for (int region = 0; region < regions.size(); region++) {
-      hosts.add(new Host("10.77.0." + (region + 1), List.of("nsenter", "--net=" + reply())));
+      hosts.add(new Host("198.18.0." + (region + 1), List.of("nsenter", "--net=" + reply())));
     }
     for (Network.Link link : network.links()) {
       setDirection(link.between().get(0), link.between().get(1), link);

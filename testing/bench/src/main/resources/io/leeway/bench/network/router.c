@@ -5,7 +5,7 @@
  * Usage: router REGIONS
  *
  * Region i is a thread in an unnamed network namespace of its own, with one TUN device whose
- * address is 10.77.0.(i+1). The device offers no offloads, so the kernel cuts TCP segments to the
+ * address is 198.18.0.(i+1). The device offers no offloads, so the kernel cuts TCP segments to the
  * MTU before they are read here. The thread queues what its region sends, and writes each packet to
  * the receiver's device when it is due. A link keeps its packets in order.
  *
@@ -36,7 +36,7 @@
 
 enum {
   MAX_REGIONS = 64,
-  FIRST_ADDRESS = 0x0A4D0001,
+  FIRST_ADDRESS = 0xC6120001, /* in the range that RFC 2544 reserves for benchmarks */
   MTU = 1500,
   DEVICE_QUEUE_PACKETS = 10000,
   MAX_IN_FLIGHT = 50000, /* on one direction of a link */
