@@ -68,14 +68,10 @@ A coordinator that cannot confirm the catalog cannot know who has joined. Its wh
 null, but it still gives the interval over those that reported, and says that the catalog is unconfirmed. Reads of the catalog stay
 linearizable unless the caller asks for `stale=true`.
 
-Two things are left open.
-
-- **The last coordinator goes blind after three beats.** With no peer in touch it cannot tell that the others are dead from being cut off
-  itself, so it lets its relays go to whoever may have taken its zones. Keeping them would need relays to search for a newer route while
-  their owner still answers, and they learn of a dead successor only after up to 15 s.
-- **The referee takes every source of a cut region to be unheard.** A coordinator inside the region hears them, and for those three beats
-  gives a client inside it a true `reported` that includes them. The referee calls that `lease_assumed`. `planet` has no clients in the region that
-  it cuts.
+**The last coordinator is blind.** With no peer in touch it cannot tell that the others are dead from being cut off itself, so after three
+beats it lets its relays go to whoever may have taken its zones. Keeping them would need relays to search for a newer route while their
+owner still answers, and they learn of a dead successor only after up to 15 s. At first it gave `reported` for those three beats. It
+[no longer does](far-machines.md#the-offence).
 
 ## A check that was wrong
 

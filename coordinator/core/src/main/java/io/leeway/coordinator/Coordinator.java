@@ -408,6 +408,11 @@ public final class Coordinator implements StateMachine, Link.Listener {
     }
 
     @Override
+    public boolean isCutOffSince(long instantUs) {
+      return peers.isCutOffSince(instantUs);
+    }
+
+    @Override
     public AnswerTimes answerTimes() {
       return new AnswerTimes(
           relayManager.longestRoundTripUs(), peers.longestRoundTripUs(clock.monotonicUs()));

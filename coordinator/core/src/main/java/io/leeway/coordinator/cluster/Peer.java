@@ -90,6 +90,12 @@ final class Peer {
     return heartbeat != null && heartbeat.silent().contains(other);
   }
 
+  /** Whether its last heartbeat was certainly sent after this true time. */
+  boolean hasSpokenSince(long instantUs) {
+    Echo echo = heartbeat == null ? null : heartbeat.echo();
+    return echo != null && echo.time().earliestUs() >= instantUs;
+  }
+
   /** When it will stop counting as heard, unless it speaks. */
   long silentAtUs(long nowUs) {
     return isHeard(nowUs) ? heardAtUs + suspectAfterUs() : Long.MAX_VALUE;

@@ -104,6 +104,11 @@ public final class Peers {
     return id.equals(self) || state(id, nowUs) == State.IN_TOUCH;
   }
 
+  /** Whether there are other coordinators, and none has been in touch since this true time. */
+  public boolean isCutOffSince(long instantUs) {
+    return !isAlone() && peers.values().stream().noneMatch(peer -> peer.hasSpokenSince(instantUs));
+  }
+
   /** To the farthest coordinator that is in touch, or zero. */
   public long longestRoundTripUs(long nowUs) {
     return peers.keySet().stream()

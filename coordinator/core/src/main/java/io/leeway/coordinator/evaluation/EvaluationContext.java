@@ -17,6 +17,9 @@ public interface EvaluationContext extends FailureListener, Certifier.CatalogVie
   /** Whether the coordinator's own clock may be relied on. */
   boolean trustsClock();
 
+  /** Whether there are other coordinators, and none has been in touch since the instant. */
+  boolean isCutOffSince(long instantUs);
+
   OutlierRegistry outliers();
 
   Retries retries();

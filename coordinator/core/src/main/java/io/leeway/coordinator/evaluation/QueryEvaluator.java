@@ -227,7 +227,7 @@ public final class QueryEvaluator {
     }
     StandingQuery standing = query.standing();
     Optional<List<LiveGroup>> groups = query.groupsIn(roster);
-    if (groups.isEmpty()) {
+    if (groups.isEmpty() || isIsolated()) {
       Reason reason = isConfirmed() ? whyNoGroups(query) : Reason.CATALOG_UNCONFIRMED;
       latestAnswers.offer(Answer.unavailable(standing, instantUs, certifier.expiresUs(), reason));
     } else if (isWorthDrafting(query)) {
@@ -247,6 +247,14 @@ public final class QueryEvaluator {
         queue.markFinished(query.number());
       }
     }
+  }
+
+  /**
+   * With word from neither the catalog nor a peer, it is probably this coordinator that is cut off.
+   * The others then name its sources as missing, and it must not contradict them.
+   */
+  private boolean isIsolated() {
+    return !isConfirmed() && context.isCutOffSince(instantUs);
   }
 
   private static Reason whyNoGroups(LiveQuery query) {

@@ -5,6 +5,7 @@ import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
+import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.link.Assignment;
 import io.leeway.link.PeerHello;
@@ -104,12 +105,7 @@ class FarRegionsTest {
 
   @Test
   void aRegionThatWasCutOffIsBoundedInFourSecondsAndGetsItsZoneBack() {
-    BiPredicate<Host, Host> border =
-        (from, to) -> regionOf(from).equals("b") != regionOf(to).equals("b");
-    List<Runnable> heals =
-        List.of(
-            scene.world.network().impair(border, Conditions.CUT),
-            scene.world.log().impair((host, way) -> regionOf(host).equals("b"), Conditions.CUT));
+    List<Runnable> heals = cutOff("b");
     assertThat(scene.run(20 * SECOND_US))
         .filteredOn(told -> !regionOf(told.by()).equals("b"))
         .filteredOn(told -> List.of("a", "c", "d").contains(told.answer().query()))
@@ -123,6 +119,23 @@ class FarRegionsTest {
         .matches(FarRegionsTest::isBounded);
     assertAllBounded(scene.run(10 * BEAT_US));
     assertThat(placement()).isEqualTo(NEAREST);
+  }
+
+  /** Everyone else names the region's sources as missing, so it must not count them as heard. */
+  @ParameterizedTest
+  @ValueSource(longs = {100, 900, 1_700})
+  void aCoordinatorThatIsCutOffFromEveryoneGivesNoInterval(long afterBeatMs) {
+    scene.runPastBeat(afterBeatMs * 1_000);
+    long cutAtUs = scene.nowUs();
+    cutOff("b");
+
+    assertThat(scene.run(5 * BEAT_US))
+        .filteredOn(told -> regionOf(told.by()).equals("b"))
+        .map(Told::answer)
+        .filteredOn(answer -> answer.timestampUs() > cutAtUs)
+        .isNotEmpty()
+        .allMatch(answer -> answer.status() == Status.UNAVAILABLE)
+        .allMatch(answer -> answer.reason() == Reason.CATALOG_UNCONFIRMED);
   }
 
   @Test
@@ -165,6 +178,15 @@ class FarRegionsTest {
     scene.run(10 * BEAT_US);
 
     assertThat(sent).noneMatch(one -> one.message() instanceof ShortAssignment);
+  }
+
+  /** Returns what heals the cut. */
+  private List<Runnable> cutOff(String region) {
+    BiPredicate<Host, Host> border =
+        (from, to) -> regionOf(from).equals(region) != regionOf(to).equals(region);
+    return List.of(
+        scene.world.network().impair(border, Conditions.CUT),
+        scene.world.log().impair((host, way) -> regionOf(host).equals(region), Conditions.CUT));
   }
 
   private Host activeRelayOf(String site) {
