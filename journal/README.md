@@ -1,7 +1,111 @@
 # Journal
 
 One file for each key decision: the problem and how we knew, the options with their numbers, the choice, and the wrong
-guesses. The numbers are those of the day; [../docs/benchmarks.md](../docs/benchmarks.md) has the present ones.
+guesses. The numbers are those of the day; [../docs/benchmarks.md](../docs/benchmarks.md) has the present ones. A command in an entry
+repeats its measurement on today's code, unless the entry names a commit to check out.
 
-Unless a file says otherwise, traffic is in percent of streaming, and "kestrel" and "noisy" are the reference workloads
-with 60,000 sources.
+Unless a file says otherwise, traffic is in percent of streaming. `kestrel`, `noisy`, `storm`, `churn`, `planet` and `weathered` are
+the reference workloads, with 60,000 sources. The *referee* is a judge written outside the project, and an *offence* is a broken
+promise. Other words are in the [glossary](../docs/glossary.md). Older entries speak of *the deadline* when it was a fixed 550 ms after the beat.
+
+## Saving messages
+
+| entry | decision |
+| --- | --- |
+| [readings-in-every-report](readings-in-every-report.md) | Every report carries the exact value, so probes and pools need nothing more from agents. |
+| [pooled-slack](pooled-slack.md) | A relay checks a sum's members together, and not each in its own filter. *Its rejection of overbooking was later reversed.* |
+| [ceilings](ceilings.md) | A max sets its ceilings by the lowest of its last six answers. *Relays have since taken over these filters from agents.* |
+| [quantiles](quantiles.md) | Partials count interval ends on a grid, and only members near the quantile get narrow filters. |
+| [sharing-between-coordinators](sharing-between-coordinators.md) | Every coordinator gets every partial, and they share a sum's width by their noise. |
+| [rivals](rivals.md) | Rival algorithms and Prometheus are compared only after being tuned in their favour. |
+
+## What an answer means
+
+| entry | decision |
+| --- | --- |
+| [trusted-code](trusted-code.md) | Policy code only proposes, and one small class at each tier makes the claim. |
+| [lapsed-leases](lapsed-leases.md) | A report that comes after its lease does not count, and a change of the lease pauses answers. |
+| [missing-members](missing-members.md) | A missing server costs only its own range, and a query may tolerate some. |
+| [planned-absence](planned-absence.md) | Maintenance ends at a stated beat, automatic retirement is capped, and an inventory can only add members. |
+| [absent-metrics](absent-metrics.md) | A source is a member only for the metrics that it has had. |
+| [values-outside-the-range](values-outside-the-range.md) | A reported value counts as it is, even outside its declared range. |
+| [binary-ticks](binary-ticks.md) | A tick is a power of two, so whole numbers are exact. |
+| [groups-and-alerts](groups-and-alerts.md) | One answer holds all of a query's groups, and an alert is unknown if a beat was not seen. |
+| [unknown-labels](unknown-labels.md) | A selector that matches nothing is accepted with a warning. |
+
+## Time and long links
+
+| entry | decision |
+| --- | --- |
+| [timetable](timetable.md) | All waits are in one package, with their orderings checked. |
+| [answer-deadline](answer-deadline.md) | A query keeps its last answer while something on its way could make the next one bounded. |
+| [deadline-extension](deadline-extension.md) | The deadline was extended only while the cluster was late. *Superseded by answer-deadline.* |
+| [far-clocks](far-clocks.md) | An answer that clock uncertainty keeps too wide is tried at a second instant. |
+| [lost-packets](lost-packets.md) | Long links send frames in datagrams with parity, and fall back on TCP. |
+| [spread](spread.md) | The operator can spread a fleet's reports over up to 350 ms. |
+
+## Failover
+
+| entry | decision |
+| --- | --- |
+| [eviction](eviction.md) | Peers evict a coordinator through the catalog's log. *Its waits and moves are superseded by the next two.* |
+| [suspect-then-drop](suspect-then-drop.md) | A short silence makes a link suspect, and acting on that needs a second opinion. |
+| [placement-by-distance](placement-by-distance.md) | Zones go to near coordinators, and relays keep a link open to the successor. |
+| [far-recovery](far-recovery.md) | Six fixes for recovery at 80 ms. *Mostly superseded by the previous two and answer-deadline.* |
+| [busy-not-dead](busy-not-dead.md) | Long work sends the heartbeats itself, so a busy coordinator is not evicted. |
+| [hosting-machines](hosting-machines.md) | A process reads its sockets before it acts on a timeout. |
+
+## The catalog
+
+| entry | decision |
+| --- | --- |
+| [catalog-log](catalog-log.md) | The catalog is a log on ZooKeeper, with a session on every member. *Its fixed waits are superseded by far-catalog.* |
+| [catalog-old-disk](catalog-old-disk.md) | A restarted member hears from all the others before it votes. |
+| [catalog-stalls](catalog-stalls.md) | A slow disk causes no election. *Its rule for answers is superseded by answer-deadline.* |
+| [far-catalog](far-catalog.md) | A confirmation goes through every member at once, and waits follow round trips. |
+| [catalog-growth](catalog-growth.md) | Everything that clients' writes make the catalog hold has a limit. |
+
+## Scale and speed
+
+| entry | decision |
+| --- | --- |
+| [age-of-answers](age-of-answers.md) | Zones report at different times, and a coordinator builds only the answers that it can finish. |
+| [cost-of-a-beat](cost-of-a-beat.md) | A coordinator answers in batches on one thread, and selectors share their work. |
+| [cold-start](cold-start.md) | What it took to bound 5,000 queries within 15 s of a start from nothing. |
+| [query-admission](query-admission.md) | Queries are admitted by their memory, and suspended if they stop fitting. |
+| [serving-answers](serving-answers.md) | The API has its own thread, and a slow client gets only the newest answers. |
+
+## Agents and clients
+
+| entry | decision |
+| --- | --- |
+| [agent-daemon](agent-daemon.md) | Every value has a maximum age, so a dead input becomes unknown. |
+| [rates](rates.md) | Each series' rise is taken first, and the rises are then added. |
+| [client-expiry](client-expiry.md) | A client judges expiry by an upper bound on the coordinator's clock. |
+| [near-clients](near-clients.md) | Clients prefer the nearest coordinator, and wait by its round trip. |
+| [client-memory](client-memory.md) | Clients forget old notices and TLS sessions. |
+| [console](console.md) | The console redraws from its data five times a second, so it cannot show an expired answer. |
+| [explain](explain.md) | A query's cost is predicted from its members' values and noise. |
+
+## Security
+
+| entry | decision |
+| --- | --- |
+| [datagram-seal](datagram-seal.md) | Nonces and challenges stop replays, with no clock or disk. |
+| [tls-and-rotation](tls-and-rotation.md) | Certificates name roles, and keys are rotated in three steps. |
+| [hostile-input](hostile-input.md) | Decoders are fuzzed, and so is a running cluster in which one zone lies. |
+| [damage-stays-local](damage-stays-local.md) | A bad relay or agent costs only the queries that include it. |
+| [hostile-clients](hostile-clients.md) | Costly requests take turns by token. |
+
+## Testing and releasing
+
+| entry | decision |
+| --- | --- |
+| [simulation](simulation.md) | The production classes run in a seeded simulation. This lists the bugs that it found. |
+| [bench-harness](bench-harness.md) | The bench's processes follow the clock, and need no central driver. |
+| [bench-network](bench-network.md) | Long, lossy links are made from network namespaces and a small router. |
+| [traffic-counters](traffic-counters.md) | The traffic counters were checked against the kernel's. |
+| [two-cores](two-cores.md) | Clients limit their concurrent handshakes, so the fault tests pass on two cores. |
+| [separate-machines](separate-machines.md) | Runs on up to 1,000 machines, and what they missed. |
+| [protocol-versions](protocol-versions.md) | Each message names its version, so processes can be upgraded one at a time. |
+| [what-a-release-contains](what-a-release-contains.md) | Testing commands are an extension, which a release leaves out. |

@@ -23,7 +23,7 @@ These were compared by argument, and only the last was built.
 ## Sampling away from beats
 
 A timer of 1 s against a beat of 1.8 s has nine phases, and an agent that starts in an unlucky one changes its values
-within its doubt about the time at every fifth beat. So samples divide the beat evenly, and one falls 100 ms before it.
+within its clock's uncertainty at every fifth beat. So samples divide the beat evenly, and one falls 100 ms before it.
 The agent's own idea of the beat is used, and not the wall clock, which may be wrong. A slow read could still end on the
 beat, so setting the value waits out those few milliseconds.
 
@@ -45,7 +45,7 @@ daemon does not keep under 1%.
 - A NaN set within 3 ms of a spike hid the spike, because both went into one slot's minimum and maximum. An infinite
   value was announced as a spike, and moved the trip point out of reach until the next report. A slot now keeps its known
   values apart from whether all were known.
-- A relative reach of zero came off the wire as an absolute one. They mean the same, and are now the same.
+- A relative half-width of zero came off the wire as an absolute one. They mean the same, and are now the same.
 - The property that a `ClockSync` always holds the true time failed when a host asked the time, slept, and noticed the
   sleep, all at one reading of its monotonic clock: the late answer was taken for one asked after waking. The fault was
   the model's, since no host can suspend and resume in under a microsecond of its own running time. Its sleeps now take

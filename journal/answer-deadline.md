@@ -2,7 +2,7 @@
 
 ## The problem
 
-A beat was given up at a fixed 550 ms, although the previous answers are current until 1.2 s after it. [An extension](overtime.md)
+A beat was given up at a fixed 550 ms, although the previous answers are current until 1.2 s after it. [An extension](deadline-extension.md)
 applied only when the cluster itself was late. A digest from a zone 300 ms away arrives 300 ms after the beat, not 150: its relay learns
 the time over the same link, and so is 150 ms late in being sure of the beat. One probe or one lost packet then missed the deadline.
 With zones already placed near their owners, a real `planet` run was bounded 95.8% of its calm time, and most of the rest was this.

@@ -1,6 +1,6 @@
 # A harness that measures the system and not itself
 
-## Roles keep to the clock, and take no orders
+## Roles follow the clock, with no central driver
 
 The bench must run on one machine and, unchanged, on a thousand. A driver that commands workers would be a second distributed
 system, with its own failures during the very partitions under test. So each role gets the workload and a start time on its command
@@ -41,3 +41,7 @@ every fault's figures were compared too, and agree. `JudgeTest` commits each off
 Its first finding was the generator's fault. Under churn it reported revisions that did not increase: the generator had derived each
 new bound from a query's first one, so it sometimes put the bound already in force, and such a put is a retry that keeps its revision.
 The generator was fixed and the check left as strict. A workload from elsewhere that repeats a bound would meet the same complaint.
+
+## To repeat it
+
+    testing/tools/reference-run.py kestrel --seed 1

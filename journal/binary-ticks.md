@@ -7,7 +7,7 @@ for as long as a server was at exactly 500. A tick was the resolution over 256, 
 **Options.**
 
 - *Mark a reading that is an exact decimal multiple of the resolution.* It would place every decimal threshold, but the
-  mark has to pass through samples, evidence and fences, all for one kind of query.
+  mark has to pass through samples, evidence and exclusion bands, all for one kind of query.
 - *Let tick n stand for the double nearest to n decimal steps.* Then a sum of ticks is no longer the sum of the values,
   and every sum needs an allowance for rounding, even a sum of zeros.
 - *Make the tick a power of two* wherever the resolution is not a whole number. One method changes, and sums stay exact.

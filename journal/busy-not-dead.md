@@ -1,4 +1,4 @@
-# Busy is not dead
+# A busy coordinator must not look dead
 
 ## The problem
 
@@ -23,20 +23,20 @@ It collapsed as the machines had, and stayed so. Samples of the stack, taken whi
 ## Options
 
 1. **Make each cost cheaper.** Needed, but the next larger fleet or slower machine brings it all back.
-2. **Heartbeats from another thread.** They would vouch for a coordinator that is stuck.
-3. **Cut every long job into turns,** as drafting and planning are. A partial, a snapshot or a search would have to be resumable, with the evidence changing
+2. **Heartbeats from another thread.** They would make a coordinator that is stuck look alive.
+3. **Cut every long job into turns,** as answering and planning are. A partial, a snapshot or a search would have to be resumable, with the evidence changing
    under it. And hundreds of short events in one turn of reading would still add up.
 4. **Let the work itself send the heartbeats** (chosen, with the first). Long loops tell a `Progress` of each step, and `BusyHeartbeats` sends what is overdue.
-   It only sends, so it cannot disturb the work. No step, no heartbeat: one that is paused or stuck is as silent as before.
+   It only sends, so it cannot disturb the work. A coordinator that is paused or stuck takes no steps, and so is as silent as before.
 
 Three rules go with it:
 
-- **Silence counts only as far as we have read.** The host reads its sockets between any two polls, and after 50 ms of other events. A coordinator that was held up
+- **A peer counts as silent only after our sockets have been read.** The host reads its sockets between any two polls, and after 50 ms of other events. A coordinator that was held up
   neither evicts its peers nor tells them that it cannot hear them.
-- **Behind is not cut off.** While it is applying heavy entries, a coordinator whose confirmation is late sends its clients away, but keeps its zones.
-- **Neither excuse lasts.** Heartbeats stop 3 s after the last poll, and it may be behind for 30 s.
+- **A coordinator that is behind with the catalog keeps its zones.** While it is applying heavy entries, a coordinator whose confirmation is late sends its clients away, but keeps its zones.
+- **Both allowances are limited.** Heartbeats stop 3 s after the last poll, and it may be behind for 30 s.
 
-To make it cheaper, a roster indexes which zones have each value of a label, a scope moves to a new roster without visiting its unchanged slices,
+To make it cheaper, a roster indexes which zones have each value of a label, a set of members moves to a new roster without visiting its unchanged slices,
 and an enrolment places zones only if one has no owner.
 
 ## Numbers
@@ -51,7 +51,7 @@ The bounded share is over the 11 s that begin 30 s after the first put.
 | only the heartbeats and the first rule, without the index | 6 | 5.1 s | 42 s | 7% | 0; 90% |
 | both, two runs | 0, 0 | 0.9, 2.3 s | 16, 14 s | 100, 100% | 0, 0; 99.3, 100% |
 | and reading after 50 ms of events | **13** | 0.6 s | 21 s | 89% | 0; 98% |
-| and behind is not cut off, two runs | 0, 0 | 1.2, 0.7 s | 17, 19 s | 100, 100% | 0, 0; 99.8, 100% |
+| and keeping its zones while behind, two runs | 0, 0 | 1.2, 0.7 s | 17, 19 s | 100, 100% | 0, 0; 99.8, 100% |
 
 In the last two runs the longest gaps came in a phase with collector's pauses of 0.8 and 0.6 s. A paused coordinator was evicted after 0.61 and 0.55 s. One that was killed
 was back in 9 s. Another 5,000 queries took 6 s and evicted nobody, and the first 5,000 were 99.0 and 99.5% bounded over those 25 s, though far less for a moment.
@@ -61,10 +61,10 @@ While zones were moving all the time, the stand-ins' process ran out of sockets,
 ## Wrong guesses
 
 - **That counting the missing was the cause.** It was a quarter of the work once zones were missing. What made them missing was the puts.
-- **That shorter turns could only help.** Polled more often, a coordinator noticed that its confirmation was late, said that it was unfit, and was evicted for that.
+- **That shorter turns could only help.** Polled more often, a coordinator noticed that its confirmation was late, said that it was unhealthy, and was evicted for that.
 - **That asking for the status widens a beat.** We asked all 16, three times in each run, and no run that had settled was under 100.0% then. That one beat on 220 machines is unexplained.
-- **That evicted coordinators must be let back more easily.** One joins only when every active one is in touch and fit, which keeps out one that is half cut off. Now that busy
-  ones stay in touch and say that they are fit, we left the rule alone.
+- **That evicted coordinators must be let back more easily.** One joins only when every active one is in touch and healthy, which keeps out one that is half cut off. Now that busy
+  ones stay in touch and say that they are healthy, we left the rule alone.
 
 ## Who reports progress
 
@@ -73,7 +73,7 @@ immutable. Now `Roster` and `MemberSet` are plain values. `RosterScanner` does t
 The coordinator's own long loops are handed the `Progress` by their constructors. The steps are as small as before; the million-source runs were not repeated.
 
 Two other designs were considered and not built. Reporting only between whole searches needs no scanner, but one snapshot or first search of a large fleet is a single
-step of unbounded length. A thread that sends heartbeats while the coordinator's processor time advances needs no `Progress` at all, but would vouch for an endless loop.
+step of unbounded length. A thread that sends heartbeats while the coordinator's processor time advances needs no `Progress` at all, but would make an endless loop look alive.
 
 ## What is left
 

@@ -23,6 +23,8 @@ trip, and it is true whichever member or session carried it.
 
 ## Why not Curator
 
+The waits in this section now [follow round trips](far-catalog.md).
+
 The plan was one Curator session. This is how long a write that needs a quorum was held up after a fault, in
 milliseconds, with three member processes on loopback under a write load:
 
@@ -64,4 +66,4 @@ optimising compiler and snapshot very often, so its latencies are about half as 
 
 - Sequential nodes are numbered with 31 bits. A catalog ends after 2.1 billion entries: 6.8 years at ten a second.
 - An append that takes over 100 ms is sent through another member too, and may then be in the log twice.
-- The catalog's ports have neither authentication nor encryption.
+- The catalog's ports had neither authentication nor encryption. They now use [mutual TLS](tls-and-rotation.md).

@@ -83,5 +83,9 @@ log has been compacted past that point while it was away.
   current epoch is older than the last zxid"). The member now repairs that. The first repair failed its test, because
   asking the server for its last zxid already makes the check.
 - In a few rounds of the soak, one member took 5 s to return. `zookeeper.leader.maxTimeToWaitForEpoch` looked like
-  the cure, and was not. The one case that was traced was the guard at work: a laggard had won an election and been
+  the cure, and was not. The one case that was traced was the guard at work: a member that was behind had won an election and been
   turned down, and it waited for followers while the other two were already serving.
+
+## To repeat it
+
+    mvn -Dquick -pl catalog/zookeeper -am verify -Dit.test=MemberFaultsIT -Dfailsafe.failIfNoSpecifiedTests=false

@@ -22,8 +22,8 @@ query had no bounded answer.
 2. **A member does not wait for its socket to close.** Closing a TLS socket may read from the other end, for as long again as the
    limit that has just run out. Our [first measurements](catalog-log.md) of elections were without TLS.
 3. **The last beat's answers stand while the next waits for the catalog.** They are good until 1.2 s after that beat, and elections
-   were tuned to fit in that. But at the verdict, at 0.55 s, we replaced them with `unavailable`. Now that happens at 1.1 s, for
-   queries whose members all reported. One with a silent member is withdrawn at the verdict as before. Nothing is labelled bounded
+   were tuned to fit in that. But at the deadline, at 0.55 s, we replaced them with `unavailable`. Now that happens at 1.1 s, for
+   queries whose members all reported. One with a silent member is withdrawn at 0.55 s as before. ([A general rule](answer-deadline.md) has since replaced this one.) Nothing is labelled bounded
    without its confirmation, and nothing lasts longer than it says.
 4. **A snapshot was being saved at every write.** We had told ZooKeeper to save one after 64 MiB of log. It sets aside 64 MiB for
    each log file, and counts that. So every write began a new file and a synced copy of the whole catalog. We noticed only

@@ -1,8 +1,10 @@
-# Ceilings that survive a leader's fall
+# Ceilings for a max whose highest value spikes and falls back
+
+This describes filters in the agents. Since d10ce801 the relay keeps one filter for each group's max, and the agents' ceilings serve for alarms.
 
 ## The problem
 
-A max is sharp while every filter stays under a band and one witness's stays in it. The obvious band is around the
+A max meets its bound while every member's filter stays under the top of a band, and at least one member's stays inside the band. The obvious band is around the
 present max. But error rates spike and fall back within seconds: the band would go up, every member would be ordered a
 higher ceiling, and at the fall every member would be probed and ordered again.
 
@@ -19,8 +21,8 @@ About 60,000 of the filter changes in each row are the first beat's, and about 0
 
 ## Choice
 
-The lowest of six. A rule has two parts: roam under the ceiling, fit closely above it. A spiking leader therefore gets
-a close filter by itself, and goes back under its ceiling by itself, with the witness still in place. Ceilings are put
+The lowest of six. A rule has two parts: a value may move freely under the ceiling, and gets a narrow filter above it. A spiking leader therefore gets
+a close filter by itself, and goes back under its ceiling by itself, while another member's filter is still inside the band. Ceilings are put
 only partway up to the band, so that the band can sink without an order.
 
 ## Alarms
@@ -31,4 +33,4 @@ per-source allocators then raised alarms worth 0.7% of streaming that no client 
 below the ceiling.
 
 A surge trips every gauge of a third of the fleet at each of five steps. So a source may raise one alarm a second, and
-one in 15 s in the long run. A spike that is refused an alarm rides on the next report as its peak.
+one in 15 s in the long run. A spike that gets no alarm is sent in the next report, as its peak.

@@ -18,7 +18,7 @@ The first three were ruled out by argument, and not built.
 
 The chosen way gives an upper bound on the coordinator's clock, because it cannot have read its clock before we asked.
 Its price is that answers expire early by the time the connection took to open, plus the allowance for drift. There is
-650 ms to spare (3 s, less a beat of 1.8 s, less the 550 ms by which the next answer is out). So when a heartbeat shows
+650 ms to spare (3 s, less a beat of 1.8 s, less the 550 ms by which the next answer was then out). So when a heartbeat shows
 that the bound has become more than 400 ms loose, the client opens a new stream and starts afresh. That one rule covers a
 slow start, half an hour of drift, and a stream that has fallen behind.
 

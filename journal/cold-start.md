@@ -27,12 +27,12 @@ Runs of one version differ by 4 s or more, so no single row proves much. The fir
 | The bench launches everything at once, with no fixed lead. | 20.8, 16.2 | 30.8, 24.2 | not by 29, 25.5 |
 | Clients connect during enrolment, and do not wait 3 s after it. Each JVM has two compiling threads. | 12.7 | 18.4 | 19.5 |
 | The fleet is already running. Each client writes for itself, and starts once the enrolments are saved. The command line describes only the command that is run. | 10.0, 10.1 | 13.6, 15.2 | 19.2, 18.3 |
-| A query's members are found when it is put. With no queries, coordinators join at once and bear with a silent one. (Two more runs, with the machine much busier, were not bounded by 24 s.) | 16.0, 20.5, 9.0 | 22.9, 28.2, 11.7 | 12.3 in the third |
+| A query's members are found when it is put. With no queries, coordinators join at once and wait longer for a silent one. (Two more runs, with the machine much busier, were not bounded by 24 s.) | 16.0, 20.5, 9.0 | 22.9, 28.2, 11.7 | 12.3 in the third |
 | The catalog [no longer saves a snapshot at each write](catalog-stalls.md). | 9.8 | 15.2 | 19.6 |
 | The same with the JVM's own dozen compiling threads. | 15.4, 16.3 | 20.5, 22.2 | not by 24 |
-| A beat is cheaper, and a coordinator that is running late bears with a silent one. | 10.1 to 12.5 | 13.6 to 15.4 | 15.1 to 18.9 in five runs |
-| It no longer overlooks its own lateness. | 9.4 to 10.1 | 12.3 to 13.2 | 13.3, 13.7, 14.9, 15.6 |
-| Strain is expected for 4 s after the first query. | 9.3 to 13.9 | 12.4 to 16.5 | 14.0 to 18.3 |
+| A beat is cheaper, and a coordinator that is running late waits longer for a silent one. | 10.1 to 12.5 | 13.6 to 15.4 | 15.1 to 18.9 in five runs |
+| It notices its own lateness in more cases. | 9.4 to 10.1 | 12.3 to 13.2 | 13.3, 13.7, 14.9, 15.6 |
+| Coordinators also wait longer for 4 s after the first query. | 9.3 to 13.9 | 12.4 to 16.5 | 14.0 to 18.3 |
 
 The last change acts only after enrolment. From there to the end took 3.8 to 5.8 s before it, and 4.5 to 8.4 s with it. We kept it
 because the runs with an eviction at the first queries fell from three of three to one of six, and not for its times.
@@ -43,15 +43,14 @@ Code that is not yet compiled, on cores that are full. Compiling was some 40% of
 got under half a core. A coordinator that then paused for 0.7 s was evicted, and moving its zones spoilt two or three beats.
 
 Enrolment now takes most of the time, and varies most. The bench's relays need 5 to 6 s to start. Then come 554 handshakes, most
-repeated after a redirect, and 120,000 challenges, and an agent that has been waiting says hello only every 1 to 1.5 s. An application
-that is dropped waits a beat. We have not found why one run took 13.9 s. 
+repeated after a redirect, and 120,000 challenges, and an agent that has been waiting says hello only every 1 to 1.5 s. A request to enrol that is dropped waits a beat. We have not found why one run took 13.9 s. 
 
-**The price of patience.** A coordinator that has been 0.2 s late in the last 2 s waits up to 2 s more before it evicts one that is
+**The cost of waiting longer.** A coordinator that has been 0.2 s late in the last 2 s waits up to 2 s more before it evicts one that is
 silent but still connected. So on a strained cluster a paused coordinator is replaced later. A killed one is not.
 
 ## In the end
 
-A relay now notes who says hello before it has a roster, and calls them as soon as it is active. With that, and for the first time with the machine to
+A relay now notes who says hello before it has a roster, and asks them to report as soon as it is active. With that, and for the first time with the machine to
 itself, three runs at d276c20 took 9.2, 9.3 and 9.7 s, and the fleet was enrolled by 6.4 to 7.0 s. One run just before that change, with some
 other work on the machine, took 14.6 s. We did not measure the change and the quiet apart.
 

@@ -5,16 +5,16 @@
 One run with 50,000 queries had been 99.98% bounded, only too old. The next, on a busier machine, **never recovered from its
 first beats**: between 0 and 37% of the queries were bounded for all its 75 s. So it was not slow but unstable.
 
-A coordinator drafted all its answers in one poll, and sent no heartbeats meanwhile. So relays hung up and
-peers evicted it. Every new link cost a handshake and a full digest, every missed verdict a second draft of each query, and so the
+A coordinator built all its answers in one poll, and sent no heartbeats meanwhile. So relays hung up and
+peers evicted it. Every new link cost a handshake and a full digest, every missed deadline a second evaluation of each query, and so the
 next poll was longer. A profile of a replay put a beat at about 870 ms for each coordinator, against 160 ms for Kestrel's 5,000. Its top
 lines were trivial getters: the time went in cache misses. Counting pointers gave some 25 for each query and 7 for each term in each zone.
 
 ## Options
 
-1. **Heartbeats from another thread.** They would vouch for a coordinator that is stuck for good.
-2. **Draft on several threads.** It saves no processor time, and ends "one owner for each piece of state".
-3. **Have each coordinator draft only what its clients watch.** But each needs every term's result, to probe and to plan.
+1. **Heartbeats from another thread.** They would make a coordinator that is stuck for good look alive.
+2. **Build answers on several threads.** It saves no processor time, and ends "one owner for each piece of state".
+3. **Have each coordinator answer only what its clients watch.** But each needs every term's result, to probe and to plan.
 4. **Do less, and do it in turns** (chosen).
 
 ## What we did
@@ -22,10 +22,10 @@ lines were trivial getters: the time went in cache misses. Counting pointers gav
 - **Turns.** `QueryQueue` hands out 1,500 queries at a time, those that this coordinator's own clients watch first. One with too much to do
   is now late, and not dead.
 - **Selectors that pick the same members of a zone share one slice.** Its sum, highest and lowest are found once, as its digest comes in.
-- **Sets of queries are bitmaps, and maps of terms have primitive keys.** A term remembers its scope, and six numbers in place of six findings.
+- **Sets of queries are bitmaps, and maps of terms have primitive keys.** A term remembers its members, and six numbers in place of its last six results.
 - **The index for spikes is only added to.** It had been rebuilt every 0.9 s while queries were being put.
 - **The history is written on its own thread,** and the heap is in huge pages.
-- **A relay waits when a whole crowd is overdue.** That is slowness and not loss, and asking doubled the work of whatever was slow.
+- **A relay waits when many sources are overdue at once.** That is slowness and not loss, and asking doubled the work of whatever was slow.
 
 | one run each, 60,000 sources, on a shared machine | bounded | age p50 | age p99 |
 | --- | --- | --- | --- |
@@ -41,7 +41,7 @@ digest to the last answer made is now about 45 ms, probes included.
 
 ## Wrong guesses
 
-- **That the last row's age was the coordinators' drafting.** Two of the four had no clients at all. They had been evicted for a second at the
+- **That the last row's age was the coordinators' building of answers.** Two of the four had no clients at all. They had been evicted for a second at the
   start, and clients never went back. A rolling restart would leave every client on one coordinator. A Java watch now returns to its first.
 - **That a profiler could be attached to look.** Starting a flight recording stops a JVM for long enough to be evicted.
 - **That a missing zone costs little.** Counting its members visited every slice of every term. At a million sources in 4,252 zones that became 80% of each
@@ -68,17 +68,17 @@ Messages into coordinators, in replays of 70 s of Kestrel with the number of coo
 
 In a real run with 16 on 16 cores, the coordinators' own threads took 1.7 s a beat between them. The compiler took another 0.5 s, the API's loops 0.3 s and the history 0.1 s,
 since each process warms up, and keeps every answer, for itself. (The bench failed that run, because its replay fell 7.5 s behind at some point. We only profiled it.)
-One such thread spent 17% on planning, 15% on drafting, 13% on reading and tallying partials, 13% on sending, 11% on its own zones' digests and summaries, 5% on judging its
+One such thread spent 17% on planning, 15% on building answers, 13% on reading and merging partials, 13% on sending, 11% on its own zones' digests and summaries, 5% on judging its
 peers at each poll, and 4% on spikes. So there is no one thing to mend. Each coordinator has a sixteenth of the evidence, but goes through every term to plan, and every query to answer.
 
 One part grows faster than the square. For each entry of each partial, every coordinator adds up that term's members in all the partials, to see whether it can be answered yet.
-In the replays, that and drafting took 45 ms a beat in all with 4, and 390 ms with 16. A running count would save part of those 13%. It would be more state to keep right
+In the replays, that and building answers took 45 ms a beat in all with 4, and 390 ms with 16. A running count would save part of those 13%. It would be more state to keep right
 when a partial is set aside, and more work for small clusters, so we left it.
 
 Three fields were kept for speed, and had never been measured alone. These are median ms a beat for all 16 coordinators, in three replays each:
 
 | | part of the work | with | without | so |
 | --- | --- | --- | --- | --- |
-| the tally's array of sheets | tallying and drafting | 378 to 418 | 447 to 477 | kept, though with 4 it makes no difference |
-| an extract's size | summaries | 54 to 58 | 57 to 58 | removed; with 4 it was 40 to 45 against 40 to 42 |
+| `PartialMerger`'s array of partials | merging and building answers | 378 to 418 | 447 to 477 | kept, though with 4 it makes no difference |
+| the size kept in `GroupEvidence` | summaries | 54 to 58 | 57 to 58 | removed; with 4 it was 40 to 45 against 40 to 42 |
 | the bitmap of zones heard | summaries | 54 to 58 | 53 to 68 | kept, but only because the code is shorter with it |

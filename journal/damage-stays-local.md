@@ -22,12 +22,12 @@ bounded answers to a bystander's `every 450ms` query over ten beats, of 40, in t
 | raise 100 alarms with each report | 1,004 passed on | under 30 | each source has a budget, and each zone |
 | send digests of made-up instants | each opened a round at every coordinator, of 128 allowed | none | only a beat or a poll opens one |
 | report for the earliest possible instant | the relay's beat overflowed, and it digested again | ignored | a check before the arithmetic |
-| send rules, addresses and applications without end | rules were kept for ever | memory within 5% over 20 beats, once its 40,000 addresses are full | rules are cut to the metrics, and dropped with their source |
+| send rules, addresses and requests to enrol without end | rules were kept for ever | memory within 5% over 20 beats, once its 40,000 addresses are full | rules are cut to the metrics, and dropped with their source |
 | relabel with long labels | 72 MiB into the log at once | 32 MiB | a budget in bytes as well as in commands |
 | send huge frames, or very many | 64 MiB and 64 million elements each, at any rate | the link is broken | a quota for each zone, charged before a frame is buffered |
 
     mvn -pl testing/simulation,coordinator/server -am test -Dsurefire.failIfNoSpecifiedTests=false \
-        -Dtest='Hostile*,RelayQuotaTest,ContainedFailureTest,ApplicationFloodTest'
+        -Dtest='Hostile*,RelayQuotaTest,ContainedFailureTest,RosterRequestFloodTest'
 
 ## Containing what validation misses
 
@@ -45,8 +45,8 @@ logs each failure once, and the simulation's throws it.
 
 ## Options for the agent that changes its labels
 
-A zone's session turns to the next beat's roster at the verdict, and a session could serve only its own roster. So any
-change to a zone, honest or not, cost it the instants between the verdict and the next beat. These were weighed by
+A zone's session turns to the next beat's roster at the deadline, and a session could serve only its own roster. So any
+change to a zone, honest or not, cost it the instants between the deadline and the next beat. These were weighed by
 argument, and only the last was built.
 
 - **Limit how often a source may change.** Each change that is allowed still costs the answers, and the source counts

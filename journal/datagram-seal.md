@@ -1,7 +1,7 @@
-# Freshness without clocks, disks or extra messages
+# Stopping replayed datagrams without clocks, disks or extra messages
 
 **The problem.** A tag proves who wrote a datagram, and not when. Reports name their instant, so an old one renews no lease. But
-an old `Hello` displaces the live run, whose next report then makes it look twinned; and an old `ReportRequest` moves an agent's reports to
+an old `Hello` displaces the live run, whose next report then makes it look like two agents with one id; and an old `ReportRequest` moves an agent's reports to
 whoever replays it. Agents' wall clocks may be wrong, neither end has a disk, a standby must take over within a beat, and there
 is no budget for messages in the steady state.
 
@@ -40,5 +40,5 @@ for each source.
   takeover. It now demands no reply to garbage or forgeries, and to replays only challenges, from that one agent, and fewer than
   the packets recorded. SECURITY.md lists this.
 
-A datagram that is sent again keeps its first timestamp, so an agent's first time bracket is one round trip wider than it need be.
+A datagram that is sent again keeps its first timestamp, so an agent's first interval for the time is one round trip wider than it need be.
 That is safe, and lasts until its next check of the time.

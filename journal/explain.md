@@ -4,15 +4,15 @@
 
 An operator wants to know what a bound costs before registering it. Counting cannot tell: the query does not exist yet,
 and once it does, its reports are shared with every other query on the same members. So `explain` is a model of the query
-alone, from each member's value and noise. No coordinator has all of those, so the one that is asked takes a census of the others.
+alone, from each member's value and noise. No coordinator has all of those, so the one that is asked asks the others for theirs.
 
-Its first run on an idle cluster measured nobody. A metric that no query needs is never passed on, so the census begins
+Its first run on an idle cluster measured nobody. A metric that no query needs is never passed on, so that request begins
 with a probe; and the probe named a beat that the relays had already forgotten.
 
 ## How good it is
 
 Reports of sources a second, predicted before the query was registered and then counted in a replay of it alone: 6,000 sources
-of kestrel, 30 s, one run each. Every report would be 3,333. Tides, 7 to 16 a second for any sum, are in neither column.
+of kestrel, 30 s, one run each. Every report would be 3,333. Scale factors, 7 to 16 a second for any sum, are in neither column.
 
 | query | predicted | counted |
 | --- | --- | --- |
@@ -33,7 +33,7 @@ of kestrel, 30 s, one run each. Every report would be 3,333. Tides, 7 to 16 a se
 | `max(egress_mbps) by (site) within 2%` | 6.7 | 29 |
 | `max(error_rate) by (site) within 0.5` | 42 | 353 |
 
-For sums we began with the allocator's own ladder, which predicted 439 for the first row. It prices slack well but overstates
+For sums we began with the allocator's own model (`MarginalSavings`), which predicted 439 for the first row. It prices slack well but overstates
 a large pool, where passing on a few members mends the rest. Dividing by the root of the pool's size was fitted to the first
 five rows. Those marked † were run afterwards, on the same fleet.
 

@@ -6,7 +6,7 @@ These were chosen by argument and checked by the simulation. There were no numbe
 
 An answer for each group would let a quick group go out first. But order, expiry and failover would all become per group,
 in every client, and a group that vanished would need a message of its own. With one answer, the groups are simply those
-of the instant's roster. The price is that an answer waits for its slowest group, at most until the verdict.
+of the instant's roster. The price is that an answer waits for its slowest group, at most until the deadline.
 
 Each group is an ordinary term with more matchers, so it shares work with any query that asks the same, and allocation
 needed nothing new. Groups of a pool or a rack cut across zones, and cost as much as that many separate queries: hence the limit of 1,000.
@@ -25,7 +25,7 @@ Because the definition names no coordinator, the simulation checks it against th
 ## What we got wrong
 
 - Clients dropped a second answer with the same timestamp and status as a replay. An alert can go from unknown to firing
-  with neither changing, so clients now prefer the answer with fewer doubts.
+  with neither changing, so clients now prefer the answer that leaves less unknown.
 - An unavailable answer could have been clear, by an earlier beat in its window. But clients never expire an unavailable
   answer, so it would have stayed clear for ever. It is now always unknown.
 - `Recovery` first demanded that every alert without `for` be decided once faults stop. A seed made `sum(x) / sum(x) > 1`,

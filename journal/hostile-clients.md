@@ -19,10 +19,10 @@ watched ids were looked up in every round; a 6 MiB body could be a tree of two m
 
 ## Taking turns
 
-| option | verdict |
+| option | outcome |
 | --- | --- |
 | a rate limit for each endpoint | Not built. The same request takes microseconds on one fleet and a second on another, so no rate fits both. |
-| one queue, in which tokens take turns, and a rest of nine times what each question took | **Chosen** (`FairQueue`, `CoordinatorGateway.askCostly`). It needs no model of cost, and a flood is refused only for its own token. |
+| one queue, in which tokens take turns, and a pause of nine times what each question took | **Chosen** (`FairQueue`, `CoordinatorGateway.askCostly`). It needs no model of cost, and a flood is refused only for its own token. |
 
 **A wrong guess:** that turns were enough. The bystander still lost an answer, because one explanation ran its pattern four times
 and only the first was timed. Hence the patterns that a zone remembers.

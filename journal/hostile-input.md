@@ -21,6 +21,8 @@ only way for a relay to stop a coordinator. [docs/fuzzing.md](../docs/fuzzing.md
 | `log` | 4.0 million | | `liar` | 39,000 runs of 6 beats |
 | `query` | 3.8 million | | | |
 
+The command is `testing/fuzz/run`, which prints these counts.
+
 ## What was found
 
 | by | what | now |

@@ -1,4 +1,4 @@
-# Reading before judging
+# Reading the sockets before acting on a timeout
 
 ## The problem
 
@@ -8,7 +8,7 @@ probe, a widened answer or an eviction, and just when there is least time for on
 
 ## What was chosen
 
-- A timer does not poll its machine. It puts the poll after the loop's next turn of reading.
+- A timer does not poll its state machine directly. It puts the poll after the loop's next turn of reading.
 - A relay also drains its own UDP socket just before each poll, because hundreds of relays share a loop, and the polls of
   the others come between that turn and its own.
 

@@ -7,8 +7,7 @@ quarter of a second in one agent or relay then widens its queries for a whole be
 
 ## Options
 
-1. **Widen, then upgrade.** The relay holds the late report until the verdict has passed, and the answer is then
-   bettered with the same timestamp. The cost of a hiccup falls from 1.8 s to about 0.3 s.
+1. **Widen, then upgrade.** The relay holds the late report until the deadline has passed, and the answer is then improved, with the same timestamp. The cost of a short pause falls from 1.8 s to about 0.3 s.
 2. **Bar the source for that beat.**
 
 We wrote the first, and took it out before it ran. It keeps the promise only if every client sees the widened answer in
@@ -21,19 +20,19 @@ none, and is less code.
 Barring a source for one beat shows the lapse only if each coordinator answers that beat. Two seeds in 100,000 found one that
 did not. In seed 12528 the lease went from 2 s to 2.5 s, which moves the beats, while a relay was paused:
 
-1. The relay woke, and barred a late report for 25.2 s, a beat of the old rhythm that nobody kept any longer.
-2. A coordinator that was behind with the catalog had opened 23.8 s, a beat of the new rhythm, on a peer's word. It took it for an
-   extra instant, which has no verdict.
+1. The relay woke, and barred a late report for 25.2 s, a beat of the old lease, which no coordinator answered any longer.
+2. A coordinator that was behind with the catalog had opened 23.8 s, a beat of the new lease, because a peer had. It took it for an
+   extra instant, which has no deadline.
 3. The source then counted for 26.1 s, and that coordinator went from one bounded answer to the next.
 
 Our first fix (63658e4) was a special case for a changed lease, and we wrongly took two seeds with one symptom to have one cause.
 The rule now has a second half that assumes nothing of anyone: **after a lapse a source does not count until every answer from
-before it has expired.** In a steady rhythm that is free, since they expire at 3 s and the next beat is at 3.6 s. It can cost one
+before it has expired.** While the lease is unchanged that is free, since they expire at 3 s and the next beat is at 3.6 s. It can cost one
 more beat for a source that was polled between beats, and then was silent for between 2 and 3 s. The coordinator's mistake in step 2 is
 mended too.
 
 That still left a relay that has just taken over, which does not know when the silence began. A hundred thousand seeds passed, and a
-review then found the story by reading: an answer between beats, every coordinator paused across the next beat, and a change of relay. What
+review then found such a case by reading: an answer between beats, every coordinator paused across the next beat, and a change of relay. What
 made it possible is that such an answer outlived the *second* beat after it. So **an answer between beats now expires with its beat's**. A source that
 misses a whole beat then always leaves a gap, even for a client that was changing coordinator, and nobody has to remember anything. Such an answer is
 still current for at least 1.2 s. A coordinator also answers a beat that it slept through, for the one case in which the lease changes as well.

@@ -1,4 +1,4 @@
-# Quantiles: counts of ends, and a fence
+# Quantiles: counting the ends of intervals, and an exclusion band
 
 ## What coordinators exchange
 
@@ -18,14 +18,14 @@ Reports a second for one query alone, replayed on 6,000 sources of kestrel (30 s
 | | median within 5% | p99 within 1% |
 | --- | --- | --- |
 | close filters for everyone | 399 | 1,925 |
-| a fence, with a margin of 1 width | 53 | 10.3 |
+| an exclusion band, with a margin of 1 width | 53 | 10.3 |
 | **0.4** | 34 | 8.2 |
 | 0.1 | 25 | 7.7 |
 
-A fence is a band around the result that no loose filter may enter. Members on either side roam freely, and only those in
-or across it are fitted closely. The margin is the room that the result has to move before probes are needed. 0.1 is a
+An exclusion band is a range around the result that no wide filter may enter. Members on either side roam freely, and only those in
+or across it get narrow filters. The margin is the room that the result has to move before probes are needed. 0.1 is a
 little cheaper here, but kestrel's quantiles hardly move, and a probe adds a round trip to an answer's age; we kept 0.4.
-The same class fences a count at its threshold and a ranking at its cut-off.
+The same class, `ExclusionBand`, serves a count at its threshold and a ranking at its cut-off.
 
 We first meant to let the two sides' filters overlap across the whole allowed band, which needs no close filters. On paper
 it fails badly: once the result leaves the band, every member on one side has the same end, and all must be probed.
@@ -34,4 +34,4 @@ it fails badly: once the result leaves the band, every member on one side has th
 
 Replayed at full size, with 250 quantiles among 5,000 queries and the first allocator: sources 11.34%, reports 4.18%, every
 answer bounded, and 1.84 s at p99 from a put to its first bounded answer. Partials were 0.30% of streaming, against 0.08%
-on kestrel, which has no quantiles and no changes of query. Most of a partial's runs are far from the result and could be coarser still.
+on kestrel, which has no quantiles and no changes of query. Most of a partial's counts are far from the result and could be coarser still.

@@ -3,7 +3,7 @@
 ## The problem
 
 The starting design has a report state only its filter: "my value was inside this interval". Then everything sharper
-has to come from the source. A probe is two more datagrams and a lease's worth of risk, and a relay can pool only what
+has to come from the source. A probe is two more datagrams that can be lost, and a relay can pool only what
 the filters let through, so pooling needs narrow filters, which need orders.
 
 But a source must speak once a beat whatever happens, and a datagram costs the same at 60 bytes as at 90.

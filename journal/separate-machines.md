@@ -163,10 +163,10 @@ The largest runs that we could still afford. Each was run once, in one region, a
 Kestrel's surge stayed 99.99% bounded. Its cuts were flagged in 0.7 and 1.9 s, and recovered in 1.8 and 1.1 s.
 
 **The million [no longer collapses](busy-not-dead.md), but only just meets its target.** At one beat a fifth of the queries stayed widened, and at several
-others some hundreds were bounded only after the verdict. It also settled slowly: coordinators often fell behind with the catalog while the fleet enrolled
+others some hundreds were bounded only after the deadline. It also settled slowly: coordinators often fell behind with the catalog while the fleet enrolled
 and the queries were put, one was evicted, and answers were poor for the first 30 s of values, which the warm-up of 32 s just covers.
 
-**What limits it** is still each coordinator's one thread. Answers come about 0.2 s after the last report, which leaves little before the verdict, and the
+**What limits it** is still each coordinator's one thread. Answers come about 0.2 s after the last report, which leaves little before the deadline, and the
 collector paused for up to 0.45 s with 1.9 GB in use. More coordinators would help only in part, since [each answers every query](cost-of-a-beat.md).
 
 ## 1,000 machines
@@ -187,7 +187,7 @@ There was no `--spread` yet. The two large fleets ran without faults, for 75 s o
 
 **Kestrel's miss.** From 22 s to 57 s up to 941 sources were missing: their relays' connections to one coordinator got no
 reply, and the network reported links missing there. That took in the whole surge. Such a zone is now
-[adopted](succession.md#a-zone-that-cannot-reach-its-owner). Two later beats were partly widened, and we do not know why. We also
+[adopted](eviction.md#a-zone-that-cannot-reach-its-owner). Two later beats were partly widened, and we do not know why. We also
 started the roles late, so the replay was 8.6 s behind during the warm-up, and `leeway bench judge` fails the run for that.
 
 **The large fleets' misses** came from the burst at each beat. At a million, 0.1 to 0.5% of the sources were too late for their
@@ -195,12 +195,11 @@ lease at every beat, on different machines, and one missing member widens a quer
 
 ## What else the first runs found
 
-- **An unfit coordinator let its relays go a second before it was evicted.** They were sent straight back, which between
+- **An unhealthy coordinator let its relays go a second before it was evicted.** They were sent straight back, which between
   regions cost a beat, also after each slow election.
 - **An agent loop behind with its timers never read its socket.** In a rehearsal with 62,500 agents on a thread, 3,665 of a
   million enrolled.
-- **Relays gave up on handshakes after 0.7 s**, and so kept each other from finishing one: enrolment stuck at 689,000. They now
-  grow patient, and a million enrol in 35 s.
+- **Relays gave up on handshakes after 0.7 s**, and so kept each other from finishing one: enrolment stuck at 689,000. They now wait longer each time, and a million enrol in 35 s.
 - **Naming the missing, and finding a selector's members, did work for every zone.** Both were made cheaper, the first not enough.
 - The bench put a zone's relays in any region, had no way to make a workload's keys, and judged far too slowly with a wide slack.
 

@@ -3,7 +3,7 @@
 ## The problem
 
 All of a beat's answers appear within a few milliseconds: 5,000 of them, and 50,000 in the largest workload, for 400
-streams. The thread that makes them has 550 ms for each verdict, and no client may take any of that. A client that stops
+streams. The thread that makes them had 550 ms for each beat, and no client may take any of that. A client that stops
 reading must cost a bounded amount of memory, and must not be sent an answer that has expired.
 
 ## What was chosen

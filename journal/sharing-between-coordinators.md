@@ -12,7 +12,7 @@ The starting design sends partials only to coordinators that have a subscriber. 
 - Each coordinator sees that an answer is too wide, and narrows its own part. No request is needed.
 - Each has every answer, so a client that fails over is served at once, and reads, history and the Prometheus API need
   no forwarding.
-- Each knows the levels that ceilings are set by, so the heir of a dead coordinator does not start from nothing.
+- Each knows the levels that ceilings are set by, so the successor of a dead coordinator does not start from nothing.
 
 The price is traffic that grows with the square of the coordinators: 0.08% of streaming with four. It is the first
 thing to change if a cluster needs dozens.
@@ -28,6 +28,5 @@ Replays of 70 s of kestrel; commit 0948782 has all three.
 | *after the other gains:* noise^(2/3) | 1.834 |
 | *after the other gains:* moving shares until the local prices are equal | 1.819 |
 
-We expected prices to matter, and they do not: with 75 zones each, coordinators are statistically alike. The cube-root
-claim stays because it costs one number and is right when they are not alike. Equalising prices is a feedback loop
+We expected prices to matter, and they do not: with 75 zones each, coordinators are statistically alike. Sharing by noise stays because it costs one number and is right when they are not alike. Equalising prices is a feedback loop
 across machines, a beat out of date, for under 1%.

@@ -27,28 +27,28 @@ The first run failed 258 of 4,000 seeds, on code that had replayed the calm `kes
 
 | bug | shown by | seeds |
 | --- | --- | --- |
-| An agent whose host had slept mapped an instant to too early a reading of its monotonic clock, and vouched for an older value. **A wrong bounded answer.** | `Containment` | about 1 in 40 |
+| An agent whose host had slept mapped an instant to too early a reading of its monotonic clock, and reported an older value. **A wrong bounded answer.** | `Containment` | about 1 in 40 |
 | A source that was off the roster when its relays swapped reported to the standby for ever, and nobody asked for it. | `Recovery` | 1 in 60 |
 | A peak could be many beats old, after a pause or a change of lease. | `TruePeaks` | 1 in 70 |
 | A coordinator that lost a zone and regained it numbered sessions from 1 again on the same link, so old digests passed for new. | a crash | 1 in 1,000 |
 | A relay that had slept did not notice that leases had run out. | `Lease` | under 1 in 500 |
 | An answer's expiry came from a lease that had since been shortened. | `Lease` | 1 in 1,000 |
 | An id that was deleted and put again went back in time at a coordinator that lagged. | `Order` | 1 in 1,000 |
-| A coordinator that slept and was then stepped back kept two accounts of the time, both wrong, and served expired answers. | `Lease` | 1 in 1,500 |
-| One slow round trip left an agent's readings blurred for up to 80 s. | `Recovery` | 1 in 4,000 |
+| A coordinator that slept and was then stepped back kept two estimates of the time, both wrong, and served expired answers. | `Lease` | 1 in 1,500 |
+| One slow round trip left an agent's readings needlessly wide for up to 80 s. | `Recovery` | 1 in 4,000 |
 | A coordinator that had set aside an instant's first digest took a later one on its own, and so used a reading that the relay had meanwhile passed on for another instant. **A wrong interval.** | `Containment` | 1 in 40,000 |
 | A late report for an instant just before a beat renewed a lease that had run out, and the beat was then bounded. | `Lease` | 1 in 40,000 |
-| A coordinator whose clock stayed stepped agreed with everyone during its probation, and answered by the wrong clock for a moment when that ended. | `ScenariosTest` | none can |
+| A coordinator whose clock stayed stepped had so wide an uncertainty for 30 s that it agreed with every peer. When that ended, it answered by the wrong clock for a moment. | `ScenariosTest` | none can |
 
 The last is outside the random mix, whose steps of a coordinator's clock are undone within 12 s. Three of the bugs need a
 host that sleeps, which no list of faults had asked for.
 
-The fix for the two accounts has a price: a coordinator whose clock is stepped and at once put right now stands down for
+The fix for the two estimates has a price: a coordinator whose clock is stepped and at once put right now stands down for
 30 s, where it used to return at once. A step and its correction look just like a sleep and a wrong step.
 
-That fix missed the other order: a wall clock that is set back, on a host that then sleeps. Both accounts are then too early.
+That fix missed the other order: a wall clock that is set back, on a host that then sleeps. Both estimates are then too early.
 `ClockSyncTest` met it by chance, in 89 of 1,200,000 runs; the simulation cannot, since it gives a clock one fault at a
-time. Now a leap forwards also moves the end of every earlier account, and none of those runs fails. Our first guess, a
+time. Now a leap forwards also moves the end of every earlier estimate, and none of those runs fails. Our first guess, a
 question asked at the very reading at which the host fell asleep, was wrong.
 
 With all of these fixed, seeds 1 to 50,000 passed at commit d6fcff4, in four minutes on 12 threads: 920,762 faults, and
@@ -57,18 +57,17 @@ size to find, so a clean run does not show that none is left.
 
 Seeds 1 to 100,000 at commit 4cce376 (1,837,492 faults, 49.6 million bounded answers) found one more, in seeds 12528 and
 97548. Both changed the lease while a source was silent. The relay took the silence before "the previous beat" as already
-answered for, but that beat belonged to the new rhythm and had never been kept, so a lease ran out unshown. No interval was
+answered for, but that beat belonged to the new lease and had never been answered, so a lease ran out unshown. No interval was
 wrong. With the fix (63658e4) applied to that commit both seeds passed, and `LapseTest` has the case.
 
-That fix cleared seed 97548 only. Seed 12528 showed that the rule itself was unsound, since it trusted every coordinator to have
-kept the beats between: see [lapsed-leases.md](lapsed-leases.md#a-rule-that-trusted-the-coordinators).
+That fix cleared seed 97548 only. Seed 12528 showed that the rule itself was unsound, since it trusted every coordinator to have answered the beats between: see [lapsed-leases.md](lapsed-leases.md#a-rule-that-trusted-the-coordinators).
 
 **Seeds 1 to 100,000 pass at 03be191,** in 7.5 minutes on 21 threads: 1,837,528 faults, and 47.8 million bounded, 17.5 million widened and 25.2 million
 unavailable answers. They also passed at e47f986 and 82049ec, each of which had a bug that was then found by reading or on real machines.
 
 ## Wrong guesses
 
-- **That a failing seed could be kept as a regression test.** A seed tells another story as soon as anything draws one
+- **That a failing seed could be kept as a regression test.** A seed gives a different run as soon as anything draws one
   more random number or sends one more message. So the bugs are scripts in `RegressionsTest`, and each was seen to fail
   with its fix undone. The two rarest have `LocalAggregatorTest` and `LapseTest`. The stale lease has no script, and is left to the seeds.
 - **The simulation had two bugs of its own.** A sleeping host's monotonic clock could wake slightly behind where it
@@ -85,3 +84,7 @@ unavailable answers. They also passed at e47f986 and 82049ec, each of which had 
 
 Zones have at most a few dozen sources, so limits on queues and budgets are seldom reached. The faults of ZooKeeper
 itself, the HTTP API and the clients' failover are tested with real processes only.
+
+## To repeat it
+
+    ./leeway simulate --seeds 100000

@@ -3,8 +3,8 @@
 ## The problem
 
 Every wait was a constant chosen for 80 ms. A relay waited 700 ms for a first reply that took 935, and its 800 ms limit on silence
-dropped 106 healthy links in 80 s. Large far zones swapped relays at every second beat. Each earlier fault had added a kind of patience: doubling
-waits, counts of failures, a hold, a complaint's lifetime, a minority's wait, two times for shedding relays.
+dropped 106 healthy links in 80 s. Large far zones swapped relays at every second beat. Each earlier fault had added a rule of its own: doubling
+waits, counts of failures, a time for which a relay's complaint stood, a longer wait for a minority, and two limits for letting relays go.
 
 ## Options
 

@@ -2,7 +2,7 @@
 
 **Roles, not host names.** Links are redirected to whatever address owns a zone, so a host name would prove little. What matters
 is that a relay is not a coordinator, and which zone it has. A certificate says so in a URI. Zones alone were not enough: queries
-select by label, so a relay could have enrolled a source that claims another site. Hence the pins. A source that breaks one is
+select by label, so a relay could have enrolled a source that claims another site. So a certificate can also pin labels. A source whose label differs is
 left out and the link stays, or one server could cut off its zone.
 
 **ZooKeeper** given only key files admits every certificate of the authority, so a relay could have written the catalog. We

@@ -20,6 +20,6 @@ between beats, 15 beats apart. Security was off, since the counters count payloa
 We expected the kernel to count fewer segments, where two small frames share one. That hardly happens, since each frame
 is flushed as it is sent.
 
-Not checked: `coordinator_reports`, which the kernel cannot see. It is `Frame.reports()`: each source in a digest, each
-probed sum, each alarm, each inherited rule, and one for a digest's tides. Nor are TCP's bare acknowledgements counted by
+Not checked: `coordinator_reports`, which the kernel cannot see. It was then `Frame.reports()`: each source in a digest, each
+probed sum, each alarm, each inherited rule, and one for a digest's scale factors. Nor are TCP's bare acknowledgements counted by
 anyone: the format defines a message as a datagram or a frame.

@@ -2,15 +2,15 @@
 
 **The problem.** With TLS on, `CatalogDiskLossIT` and `FaultsIT` failed on two cores, though never with a wrong answer. Even in a run
 that passed, fewer than 25 of 200 queries were getting bounded answers for the first 22 s. Sampling each thread's CPU showed the clients'
-socket thread still taking 60% of a core 8 s after the last fault. Reading the client gave three ways in which handshakes bred more:
+socket thread still taking 60% of a core 8 s after the last fault. Reading the client gave three ways in which slow handshakes caused more handshakes:
 
 - Watches connected all at once, so their handshakes were all late, were given up after 0.8 s, and were begun again.
-- A handshake counted as doubt about the coordinator's clock, and a stream with over 0.4 s of doubt is opened anew.
+- A handshake counted as uncertainty about the coordinator's clock, and a stream with over 0.4 s of it is opened anew.
 - While the catalog holds an election every coordinator is unhealthy, and each watch tried all of them, and then one a second.
 
 **What we did.** The watches of a process share a `ConnectionLimiter` to each coordinator. Four connect at a time, and the wait is not held
 against the coordinator so long as others are getting through. Nobody leaves a stream for a coordinator that was heard to be
-unhealthy in the last 0.5 s. Doubt is counted from when the request's body leaves. A coordinator also rests between probes of a
+unhealthy in the last 0.5 s. Uncertainty is counted from when the request's body leaves. A coordinator also pauses between probes of a
 catalog member for four times what a probe took, since those are handshakes too. The changes were measured only together.
 
 Four at a time turned out to be a bug 80 ms away, where an opening is mostly waiting: 125 watches took 5 s to move. The number now grows
@@ -38,5 +38,8 @@ launching the relays, fleet and clients and the first step, and on one core thos
 system that is still being set up. The first member to be restarted needs some 3 s of the processor, and has not had them when the
 second is killed 8 s later. The guard then keeps it out, as it must, and the catalog is down for about 30 s, which is longer than a
 client retries. Nothing acknowledged was lost. As an experiment we waited for the relays and then 20 s more before the first step. The same
-workload on the same core then had every write acknowledged and was 99.7% bounded. We have left the test as it is. A member now rests
-between roll calls, and [no longer saves a snapshot at each write](catalog-stalls.md); those were not enough.
+workload on the same core then had every write acknowledged and was 99.7% bounded. We have left the test as it is. A member now pauses between its surveys of the others, and [no longer saves a snapshot at each write](catalog-stalls.md); those were not enough.
+
+## To repeat it
+
+    taskset -c 0,1 mvn verify

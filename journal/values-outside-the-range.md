@@ -16,7 +16,7 @@ not notice.
   could then not fire on an infinite value.
 - **A relay still cuts each filter to the range,** but only on a side where the value is inside. That is evidence and no assumption:
   a value that leaves changes its filter, and is passed on. Outside, the cut moves in doubling steps, so the value can still roam.
-- **A member that was last heard outside, and goes missing, is open on that side** (`OutlierBook`). An overloaded server that stops
+- **A member that was last heard outside, and goes missing, is open on that side** (`OutlierRegistry`). An overloaded server that stops
   reporting must not clear the alert. Its last value would be a narrower guess, but nothing supports it. Every coordinator learns
   this from the partials. It is not in the catalog, since nothing on the path of a report writes to disk.
 

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
-class TenantsTest {
+class SourceTableTest {
   private final SourceTable sourceTable = new SourceTable();
 
   /** With no coordinator, a relay's paperwork waits, and the roster can change meanwhile. */

@@ -8,7 +8,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.LongRange;
 
-class PulseTest {
+class BeatPhaseTest {
   private final BeatPhase beatPhase = new BeatPhase(Timetable.DEFAULT, 5_000_000, 5_004_000);
 
   @Example

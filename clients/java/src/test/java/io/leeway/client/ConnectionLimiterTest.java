@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class DoorwayTest {
+class ConnectionLimiterTest {
   private long nowUs;
   private final ConnectionLimiter limiter = new ConnectionLimiter(() -> nowUs);
   private final List<Integer> admitted = new ArrayList<>();

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class RollCallTest {
+class StatusSurveyTest {
   @ParameterizedTest
   @CsvSource({
     "7, COMPLETE",

@@ -19,7 +19,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
-class CourierTest {
+class PacketCodecTest {
   private static final long BEAT_US = 1_800_000;
   private static final InetSocketAddress ATTACKER = Site.address(666);
 

@@ -15,7 +15,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.LongRange;
 
-class TimekeeperTest {
+class ClockSyncTest {
   private static final long DECLARED_ERROR_US = 1_000;
   private static final long SECOND = 1_000_000;
 

@@ -13,7 +13,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class ApplicationFloodTest implements Clock {
+class RosterRequestFloodTest implements Clock {
   private final LoneReplica lone = new LoneReplica(this);
   private final CatalogReplica replica = lone.replica;
   private final RosterUpdater rosterUpdater = new RosterUpdater(replica, 0);

@@ -18,19 +18,18 @@ by heartbeats. But two that are cut off from each other, and not from the catalo
 
 ## Choice
 
-The third. It needs one more rule: an evicted coordinator cannot tell dead peers from a partition. So it knocks, by
-writing to the log, and takes over only if no active coordinator writes back within a second.
+The third. It needs one more rule: an evicted coordinator cannot tell dead peers from a partition. So it writes a request to join to the log, and takes over only if no active coordinator writes back within a second.
 
 None of this has to be right for answers to be right. Partials name their zones, and the merge counts each zone once.
 
-Planned moves (joining, draining, rebalancing) are made just after a verdict, when no instant is open, so they cost no
+Planned moves (joining, draining, rebalancing) are made just after a beat's deadline, when no instant is open, so they cost no
 answer. A coordinator that is cut from the catalog cannot learn that it has been evicted, so it lets its relays go by
-itself, once a fit peer has had time to evict it. At first it let go a second sooner than that. On separate machines
+itself, once a healthy peer has had time to evict it. At first it let go a second sooner than that. On separate machines
 its relays were then sent straight back to it, and a beat was lost, also after every slow election in the catalog.
 
 The wait for one that has lost most of its peers did not work on real machines. Their heartbeats stop at different moments, so at
 its first loss it still counted the others as heard, and evicted a healthy one at once. Random trials could not object, since no answer was wrong. A peer that is
-two heartbeats overdue, or says that we are, now counts towards "most", and `ScenariosTest` has the story.
+two heartbeats overdue, or says that we are, now counts towards "most", and `ScenariosTest` has that case.
 
 ## A zone that cannot reach its owner
 
@@ -40,9 +39,9 @@ they kept sending those relays back to it: 941 sources were missing, and the run
 - **Forward their digests through another coordinator.** A second path for every frame, and a session with two ends.
 - **Evict the owner.** One bad link would move a quarter of the fleet.
 - **Move the zone** (chosen). After two failures in a row, a relay's hello names the coordinator that it cannot reach. Whoever hears that
-  adopts the zone through the log, if nobody had a digest of it at the last verdict. So a zone that works is never moved.
+  adopts the zone through the log, if nobody had a digest of it at the last deadline. So a zone that works is never moved.
 
-Our first version pinned the adopted zone. A story in which *no* relay could reach one coordinator then failed: balancing saw it
-idle and fed it every other zone in turn, each of which went dark. So it is the coordinator that is marked. It is given no zones for five
-minutes, or until it is evicted. A path that stays broken therefore costs one step of balancing, a few seconds of darkness for a
+Our first version pinned the adopted zone. A scenario in which *no* relay could reach one coordinator then failed: balancing saw it
+idle and gave it every other zone in turn, each of which went dark. So it is the coordinator that is marked. It is given no zones for five
+minutes, or until it is evicted. A path that stays broken therefore costs one step of balancing, a few seconds without digests from a
 twenty-fourth of the zones, every five minutes, until the operator mends it or drains that coordinator.

@@ -1,0 +1,86 @@
+package io.leeway.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Checks the links in the repository's Markdown files, and the journal's index. */
+class DocumentsTest {
+  private static final Path ROOT = Path.of("..");
+  private static final Path JOURNAL = ROOT.resolve("journal");
+
+  /** The target of a Markdown link. One with a colon is a URL, and is not checked. */
+  private static final Pattern RELATIVE_LINK = Pattern.compile("]\\(([^):\\s]+)\\)");
+
+  private static final Pattern HEADING = Pattern.compile("^#+ (.*)$", Pattern.MULTILINE);
+
+  @Test
+  void everyRelativeLinkResolves() throws IOException {
+    List<String> broken = new ArrayList<>();
+    for (Path document : documents()) {
+      for (String link : find(RELATIVE_LINK, document)) {
+        if (!resolves(link, document)) {
+          broken.add(ROOT.relativize(document) + " links to " + link);
+        }
+      }
+    }
+    assertThat(broken).isEmpty();
+  }
+
+  @Test
+  void theJournalsIndexListsEveryEntry() throws IOException {
+    Path index = JOURNAL.resolve("README.md");
+    List<String> entries =
+        markdownIn(JOURNAL, 1).stream()
+            .filter(file -> !file.equals(index))
+            .map(file -> JOURNAL.relativize(file).toString())
+            .toList();
+    assertThat(entries)
+        .as("entries, each of which needs a line in journal/README.md")
+        .isNotEmpty()
+        .isSubsetOf(find(RELATIVE_LINK, index));
+  }
+
+  private static List<Path> documents() throws IOException {
+    List<Path> documents = new ArrayList<>(markdownIn(ROOT, 1));
+    for (String folder : List.of("docs", "journal", "examples")) {
+      documents.addAll(markdownIn(ROOT.resolve(folder), Integer.MAX_VALUE));
+    }
+    return documents;
+  }
+
+  private static List<Path> markdownIn(Path folder, int depth) throws IOException {
+    try (Stream<Path> files = Files.walk(folder, depth)) {
+      return files.filter(file -> file.toString().endsWith(".md")).toList();
+    }
+  }
+
+  private static boolean resolves(String link, Path document) throws IOException {
+    String[] fileAndAnchor = link.split("#", 2);
+    Path target = link.startsWith("#") ? document : document.resolveSibling(fileAndAnchor[0]);
+    if (!Files.exists(target)) {
+      return false;
+    }
+    return fileAndAnchor.length == 1
+        || find(HEADING, target).stream()
+            .map(DocumentsTest::anchorOf)
+            .anyMatch(fileAndAnchor[1]::equals);
+  }
+
+  /** The anchor that GitHub gives a heading. */
+  private static String anchorOf(String heading) {
+    return heading.toLowerCase(Locale.ROOT).replaceAll("[^\\w -]", "").replace(' ', '-');
+  }
+
+  private static List<String> find(Pattern pattern, Path document) throws IOException {
+    return pattern.matcher(Files.readString(document)).results().map(m -> m.group(1)).toList();
+  }
+}
