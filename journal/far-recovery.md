@@ -10,7 +10,7 @@ of 2,000 servers left their queries only 76% bounded. We had guessed at the caus
 showed on loopback, and the simulation has no HTTP clients, TCP or ZooKeeper.
 
 So we stopped guessing and built the two regions on one machine: a network namespace for each host, two bridges, and between them two TAP devices and a
-process that holds each frame for 40 ms. A run of ten faults takes three minutes. `testing/audit/run --far` does the same.
+process that holds each frame for 40 ms. A run of ten faults takes three minutes. `testing/audit/run --links far` does the same.
 
 ## What it showed
 

@@ -78,6 +78,8 @@ public final class Fleet {
       case "mend" -> server.connected = true;
       case "spoil" -> server.spoilt = true;
       case "restore" -> server.spoilt = false;
+      case "pin" -> server.pin(words[words.length - 2], words[words.length - 1]);
+      case "unpin" -> server.pinned.clear();
       case "pace" -> server.avoidsBeats = true;
       case "leave" -> server.source.leave();
       case "impersonate" -> impersonate(words);
@@ -102,6 +104,8 @@ public final class Fleet {
     for (String word : words) {
       if (word.contains("=")) {
         builder.label(word.split("=")[0], word.split("=")[1]);
+      } else if (word.contains("<")) {
+        builder.limit(word.split("<")[0], Double.parseDouble(word.split("<")[1]));
       }
     }
     return builder.keyFile(keys.resolve(keyOwner + ".key")).build();
@@ -120,6 +124,7 @@ public final class Fleet {
     final AgentLoop loop;
     final Source source;
     final double noise = random.nextInt(10) == 0 ? 60 : 6;
+    final Map<String, Double> pinned = new HashMap<>();
     volatile boolean connected = true;
     boolean spoilt;
     boolean avoidsBeats;
@@ -159,9 +164,13 @@ public final class Fleet {
       set("temperature", temperature);
     }
 
+    void pin(String metric, String value) {
+      pinned.put(metric, Double.parseDouble(value));
+    }
+
     /** Sixty-fourths add up exactly in floating point, and fall between the metrics' ticks. */
     void set(String metric, double wanted) {
-      double value = spoilt ? Double.NaN : Math.rint(wanted * 64) / 64;
+      double value = spoilt ? Double.NaN : Math.rint(pinned.getOrDefault(metric, wanted) * 64) / 64;
       long beforeUs = nowUs();
       source.gauge(metric).set(value);
       note(id, metric, beforeUs, value);

@@ -39,12 +39,12 @@ class Api:
         self._journal.note("call", **call)
         return call
 
-    def insist(self, dice, method, path, body=None, key=None, among=COORDINATORS):
+    def insist(self, dice, method, path, body=None, key=None, among=COORDINATORS, timeout_s=1.0):
         """Tries one coordinator after another, with one key, and returns the reply."""
         key = key or f"{dice.getrandbits(96):x}"
         deadline_s = time.monotonic() + 120
         while time.monotonic() < deadline_s:
-            call = self.call(dice.choice(among), method, path, body, key)
+            call = self.call(dice.choice(among), method, path, body, key, timeout_s)
             if call["status"] == 200:
                 return call["reply"]
             if call["status"] not in (0, 503):

@@ -13,10 +13,13 @@ import leeway
 
 from . import workload
 from .api import Api
-from .cluster import COORDINATORS, HTTP_PORT
+from .cluster import COORDINATORS, HTTP_PORT, WEST
 from .journal import Journal, now_us
+from .network import WEST_CLIENTS
 
-STEADY_IDS = [f"steady{n}" for n in range(140)]
+RANDOM_IDS = [f"steady{n}" for n in range(140)]
+TOLERANT_IDS = [f"tolerant{n}" for n in range(40)]
+STEADY_IDS = [*RANDOM_IDS, *TOLERANT_IDS, *workload.FIXED_QUERIES]
 CHANGING_IDS = {f"writer{w}": [f"w{w}q{n}" for n in range(20)] for w in range(3)}
 ALL_IDS = STEADY_IDS + [id for ids in CHANGING_IDS.values() for id in ids]
 
@@ -35,14 +38,14 @@ class Actor:
         ca = str(self.cluster.keys / "ca.pem")
         return leeway.Client(urls, timeout_s=120, token=self._token, ca=ca)
 
-    def write(self, id, query, library=None):
+    def write(self, id, query, library=None, among=COORDINATORS):
         """Puts a query, or deletes it if None, and goes on until that is acknowledged."""
         body = query and {"query": workload.text_of(query)}
         request = ("PUT" if query else "DELETE", f"/v1/queries/{id}", body)
         key = f"{self.dice.getrandbits(96):x}"
         sent_us = now_us()
         if library is None:
-            reply = self.api.insist(self.dice, *request, key)
+            reply = self.api.insist(self.dice, *request, key, among=among)
         elif query:
             reply = dataclasses.asdict(library.put_query(id, body["query"]))
         else:
@@ -58,6 +61,10 @@ class Actor:
         code = call.get("reply", {}).get("error", {}).get("code")
         if code in ("unavailable", "conflict"):
             self.journal.note("refusal", id=id, code=code)
+
+    def stay_with(self, coordinator):
+        if self.cluster.links.has_western_clients and coordinator in WEST:
+            self.cluster.network.move_to(WEST_CLIENTS)
 
 
 def write(actor, over):
@@ -79,6 +86,7 @@ def write(actor, over):
 def read(actor, over):
     """Stays with one coordinator, whatever state it is in, and waits out its pauses."""
     coordinator = actor.name.removeprefix("reader-")
+    actor.stay_with(coordinator)
     while not over.wait(0.08):
         one = f"/v1/queries/{actor.dice.choice(ALL_IDS)}"
         paths = ["/v1/queries", one, f"{one}/answer", f"{one}/answer?fresh=true"]
@@ -97,6 +105,7 @@ def restore_in_vain(actor, over):
 
 def watch_one(actor, over):
     coordinator = actor.name.removeprefix("watcher-")
+    actor.stay_with(coordinator)
     for attempt in itertools.count():
         for name, data, _ in actor.api.events(coordinator, silence_s=8):
             actor.journal.note(name, data=data, stream=attempt, to=coordinator)
@@ -158,9 +167,9 @@ def watch_machine(actor, over):
                     actor.journal.note("stall", what=what, delay_us=delay_us)
 
 
-def _as_sent(estimate):
+def _as_sent(answer):
     """An answer of the Python client, in the API's shape."""
-    fields = {name: value for name, value in vars(estimate).items() if value not in (None, ())}
+    fields = {name: value for name, value in vars(answer).items() if value not in (None, ())}
     if "interval" in fields:
         fields.update(fields.pop("interval")._asdict())
     if "reported" in fields:

@@ -12,16 +12,17 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from . import workload
-from .network import Network
+from .network import WEST_CLIENTS, Network
 
 MEMBERS = ["m1", "m2", "m3"]
 COORDINATORS = ["c1", "c2", "c3", "c4"]
 RELAYS = {zone: [f"{zone}a", f"{zone}b"] for zone in workload.ZONES}
 ALL_RELAYS = [relay for pair in RELAYS.values() for relay in pair]
-# With --far these are in a region of their own. The rest, and the clients, are in the east.
+# Unless the links are near, these are in a region of their own. The rest are in the east.
 WEST = ["m3", "c3", "c4", "z3", "z4", *RELAYS["z3"], *RELAYS["z4"]]
 HTTP_PORT, LINK_PORT, RELAY_PORT, CATALOG_PORT = 7400, 7410, 7420, 7430
 _JVM = ["java", "-Xmx400m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData"]
+_JAVAC = ["javac", "-proc:none", "-J-XX:-UsePerfData"]
 _PTRACE_SEIZE, _PTRACE_INTERRUPT, _PTRACE_DETACH, _WAIT_FOR_THREADS = 0x4206, 0x4207, 17, 1 << 30
 
 
@@ -46,12 +47,15 @@ def _is_coordinators(thread):
 class Cluster:
     """A zone's servers run on the host that has the zone's name."""
 
-    def __init__(self, repository, folder, seed, far):
+    def __init__(self, repository, folder, seed, links):
         self.folder, self.keys, self._seed = folder, folder / "keys", seed
         self.hosts = MEMBERS + COORDINATORS + ALL_RELAYS + workload.ZONES
-        self.far = far
-        self.network = Network(self.hosts, WEST if far else [])
+        self.links = links
+        far_hosts = [*WEST, WEST_CLIENTS] if links.one_way_s else []
+        self.network = Network([*self.hosts, WEST_CLIENTS], far_hosts, links)
+        self.near_coordinators = [c for c in COORDINATORS if c not in far_hosts]
         self.labels = workload.servers() | workload.servers(spare=True)
+        self._limits = workload.limits()
         self._processes = {}
         self._log_start = {}
         self._telling = threading.Lock()
@@ -98,7 +102,9 @@ class Cluster:
     def tell(self, order, server, *words):
         """Gives an order about a server to its Fleet."""
         labels = self.labels[server]
-        line = [order, server, *(f"{name}={value}" for name, value in labels.items()), *words]
+        line = [order, server, *(f"{name}={value}" for name, value in labels.items())]
+        line += [f"{metric}<{limit}" for metric, limit in self._limits.get(server, {}).items()]
+        line += words
         with self._telling:
             self._processes[labels["site"]].stdin.write(" ".join(line) + "\n")
 
@@ -186,7 +192,7 @@ class Cluster:
             words = ["relay", "--zone", zone, "--listen", self._at([host], RELAY_PORT)]
             words += ["--id", host, "--coordinators", self._at(COORDINATORS, LINK_PORT)]
             # As docs/operating.md advises for a long link. It is true: all hosts share one clock.
-            words += ["--clock-error", "1ms"] if self.far else []
+            words += ["--clock-error", "1ms"] if self.links.relays_declare_clocks else []
         return ["io.leeway.cli.Leeway", *words, "--credentials", self.keys / part]
 
     def _at(self, hosts, port):
@@ -198,7 +204,7 @@ class Cluster:
         shutil.copytree(target / "lib", lib)
         shutil.copy(target / "leeway-cli.jar", lib)
         fleet = repository / "testing" / "audit" / "stage" / "Fleet.java"
-        subprocess.run(["javac", "-proc:none", "-cp", f"{lib}/*", "-d", lib, fleet], check=True)
+        subprocess.run([*_JAVAC, "-cp", f"{lib}/*", "-d", lib, fleet], check=True)
         return f"{lib}:{lib}/*"
 
     def _make_keys(self):

@@ -1,4 +1,4 @@
-"""A long cable: two TAP devices, each of which gives out late what the other took in.
+"""A long cable: two TAP devices, each of which gives out late most of what the other took in.
 
 It does in user space what netem would, since not every kernel has that.
 """
@@ -6,6 +6,7 @@ It does in user space what netem would, since not every kernel has that.
 import fcntl
 import multiprocessing
 import os
+import random
 import select
 import struct
 import time
@@ -17,11 +18,11 @@ _LARGEST_FRAME = 2048
 _MAX_IN_FLIGHT = 10_000
 
 
-def lay_cable(one_name, other_name, one_way_s):
+def lay_cable(one_name, other_name, one_way_s, loss):
     one, other = _tap(one_name), _tap(other_name)
     context = multiprocessing.get_context("fork")
     for ends in ((one, other), (other, one)):
-        context.Process(target=_carry, args=(*ends, one_way_s), daemon=True).start()
+        context.Process(target=_carry, args=(*ends, one_way_s, loss), daemon=True).start()
 
 
 def _tap(name):
@@ -30,7 +31,7 @@ def _tap(name):
     return device
 
 
-def _carry(inlet, outlet, one_way_s):
+def _carry(inlet, outlet, one_way_s, loss):
     in_flight = deque()
     while True:
         while in_flight and in_flight[0][0] <= time.monotonic():
@@ -41,4 +42,6 @@ def _carry(inlet, outlet, one_way_s):
         wait_s = max(0, in_flight[0][0] - time.monotonic()) if in_flight else None
         inlets = [inlet] if len(in_flight) < _MAX_IN_FLIGHT else []
         if select.select(inlets, [], [], wait_s)[0]:
-            in_flight.append((time.monotonic() + one_way_s, os.read(inlet, _LARGEST_FRAME)))
+            frame = os.read(inlet, _LARGEST_FRAME)
+            if random.random() >= loss:
+                in_flight.append((time.monotonic() + one_way_s, frame))

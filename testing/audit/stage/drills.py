@@ -2,11 +2,10 @@
 
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 from functools import partial
 
 from . import workload
-from .cluster import COORDINATORS, MEMBERS, RELAYS, wait_until
+from .cluster import ALL_RELAYS, COORDINATORS, MEMBERS, RELAYS, wait_until
 from .faults import Lane, each
 from .journal import now_us
 
@@ -50,7 +49,7 @@ class Drill(Lane):
         return self.owners()[zone]
 
     def configure(self, lease_ms=LEASE_MS, retire_after_ms=0, among=COORDINATORS):
-        settings = {"lease_ms": lease_ms, "retire_after_ms": retire_after_ms}
+        settings = workload.SETTINGS | {"lease_ms": lease_ms, "retire_after_ms": retire_after_ms}
         sent_us = now_us()
         self.api.insist(self.dice, "PUT", "/v1/settings", settings, among=among)
         self.journal.note("settings", sent_us=sent_us, **settings)
@@ -110,6 +109,17 @@ class Failovers(Drill):
         # For longer than any answer lasts, so that only the client can withdraw it.
         self.pause(COORDINATORS, seconds=3.5)
         self.settle()
+        self._fail_over_past_unreachable()
+        self.settle()
+
+    def _fail_over_past_unreachable(self):
+        """An owner dies while another coordinator, which is well, is out of every relay's reach."""
+        unreachable = self.dice.choice(COORDINATORS)
+        with self.network.partition([unreachable], ALL_RELAYS):
+            time.sleep(4 * BEAT_S)
+            owners = self.api.insist(self.dice, "GET", "/v1/status")["zones"]
+            victim = self.dice.choice([z["owner"] for z in owners if z["owner"] != unreachable])
+            self.kill([victim], seconds=4, fails_over=True, unreachable=unreachable)
 
     def _strand_zone(self):
         """Its relays cannot reach its owner, which is well, but can reach the others."""
@@ -155,6 +165,8 @@ class LeaseChanges(Drill):
             self.configure(new_ms, among=others)
             for fault in faults:
                 fault.result()
+        # Answers pause until the old ones expire. The next change must have some to come after.
+        sleep_until(aim_ms + 1000 + new_ms)
         return new_ms
 
     def _silences(self, lease_s, pool, zone):
@@ -172,28 +184,3 @@ class LeaseChanges(Drill):
 
     def _cut_off(self, servers, seconds):
         self.hold("cut", self.ordering(servers, "cut", "mend"), servers, seconds)
-
-
-class Retirement(Drill):
-    """With retire_after set, one server dies. One with a twin and one with bad values live on."""
-
-    _RETIRE_AFTER_MS = 4000
-
-    def run(self, servers):
-        victims = dead, twinned, spoilt = self.dice.sample(servers, 3)
-        reasons = {dead: "source_silent", twinned: "duplicate_source", spoilt: "value_unknown"}
-        self.configure(retire_after_ms=self._RETIRE_AFTER_MS)
-        self.await_reports()
-        self.hold("dead, twinned, spoilt", self._fault(*victims), victims, 12, harms_only=reasons)
-        self.configure()
-        time.sleep(BEAT_S)  # So that the next fault cannot fall on this one's last beat.
-
-    @contextmanager
-    def _fault(self, dead, twinned, spoilt):
-        self.journal.note("abandoned", id=dead, retire_after_us=self._RETIRE_AFTER_MS * 1000)
-        self.cluster.tell("stop", dead)
-        twin = self.ordering([twinned], "twin", "untwin")
-        with twin, self.ordering([spoilt], "spoil", "restore"):
-            yield
-            listed = self.api.insist(self.dice, "GET", "/v1/sources")["sources"]
-            self.journal.note("roster", sources=[source["id"] for source in listed])

@@ -1,4 +1,4 @@
-"""The faults. Three lanes run at once; the seed picks each one's order, victims and timing."""
+"""The faults. Several lanes run at once; the seed picks each one's order, victims and timing."""
 
 import shutil
 import time
@@ -9,7 +9,7 @@ from . import workload
 from .clients import Actor
 from .cluster import ALL_RELAYS, COORDINATORS, MEMBERS, RELAYS
 from .journal import now_us
-from .network import CLIENTS
+from .network import CLIENTS, WEST_CLIENTS
 
 
 class Lane(Actor):
@@ -34,7 +34,8 @@ class Lane(Actor):
             times = {"began_us": began_us, "from_us": now_us()}
             time.sleep(seconds or self.dice.uniform(1.5, 4.5))
             self.journal.note("fault", name=name, hosts=hosts, **times, **certain)
-        print(f"  {name}: {' '.join(hosts)}\n", end="", flush=True)  # One write: lanes share it.
+        # One write, since lanes share the output.
+        print(f"{self.name}: {name}: {' '.join(hosts[:12])}\n", end="", flush=True)
 
     def kill(self, hosts, **certain):
         self.hold("kill", each(hosts, self.cluster.kill, self.cluster.start), hosts, **certain)
@@ -52,6 +53,14 @@ class Lane(Actor):
 
     def ordering(self, servers, order, undo):
         return each(servers, partial(self.cluster.tell, order), partial(self.cluster.tell, undo))
+
+    def pinning(self, metric, values):
+        """Holds a gauge of each of some servers at its value."""
+
+        def pin(server):
+            self.cluster.tell("pin", server, metric, str(values[server]).replace("inf", "Infinity"))
+
+        return each(values, pin, partial(self.cluster.tell, "unpin"))
 
 
 @contextmanager
@@ -75,7 +84,7 @@ class Coordinators(Lane):
             *(partial(fault, some(n)) for fault in (self.kill, self.pause) for n in (1, 2, 4)),
             partial(self.cut, [a, b], [c, d], seconds=5),
             partial(self.cut, some(1), MEMBERS, seconds=5, unconfirmed=True),
-            partial(self.cut, some(1), ALL_RELAYS + [CLIENTS]),
+            partial(self.cut, some(1), ALL_RELAYS + [CLIENTS, WEST_CLIENTS]),
             partial(self.mute, [c], [a, b, d]),
             partial(self.mute, [a, b, c], [d]),
             partial(self.mute, ALL_RELAYS, some(1)),

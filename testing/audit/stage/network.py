@@ -1,13 +1,37 @@
 """A network namespace for each host, a bridge for each region, and partitions between them."""
 
+import ctypes
 import itertools
 import subprocess
 from contextlib import contextmanager
+from dataclasses import dataclass
 
 from .delay import lay_cable
 
 CLIENTS = "clients"  # The namespace of the audit itself, which holds the bridges.
-ONE_WAY_S = 0.040
+WEST_CLIENTS = "west"
+
+
+@dataclass(frozen=True)
+class Links:
+    """What lies between the two regions, and how the cluster is set up for it."""
+
+    name: str
+    one_way_s: float = 0
+    loss: float = 0
+    relays_declare_clocks: bool = False
+    # If not, a client that stays with a western coordinator reaches it from the east.
+    has_western_clients: bool = False
+
+
+LINKS = {
+    links.name: links
+    for links in (
+        Links("near"),
+        Links("far", one_way_s=0.040, relays_declare_clocks=True),
+        Links("lossy", one_way_s=0.150, loss=0.01, has_western_clients=True),
+    )
+}
 
 
 def _run(*command, text=None):
@@ -15,14 +39,14 @@ def _run(*command, text=None):
 
 
 class Network:
-    def __init__(self, hosts, far_hosts):
+    def __init__(self, hosts, far_hosts, links):
         self.address = {host: f"10.91.0.{n}" for n, host in enumerate([CLIENTS, *hosts], 1)}
         self._cuts = itertools.count()
         _run("mount", "-t", "tmpfs", "none", "/run")
         _run("ip", "link", "add", "lan", "type", "bridge")
         self._bring_up(CLIENTS, "lan")
         if far_hosts:
-            self._add_far_region()
+            self._add_far_region(links)
         for host in hosts:
             bridge = "far" if host in far_hosts else "lan"
             _run("ip", "netns", "add", host)
@@ -33,6 +57,12 @@ class Network:
     def on(self, host):
         """The words that make a command run on a host."""
         return [] if host == CLIENTS else ["nsenter", f"--net=/run/netns/{host}"]
+
+    def move_to(self, host):
+        """Moves the calling process to a host."""
+        with open(f"/run/netns/{host}") as namespace:
+            if ctypes.CDLL(None, use_errno=True).setns(namespace.fileno(), 0) != 0:
+                raise OSError(ctypes.get_errno(), f"cannot move to {host}")
 
     @contextmanager
     def dropping(self, senders, receivers, percent=100):
@@ -57,9 +87,9 @@ class Network:
         with self.dropping(side, other_side), self.dropping(other_side, side):
             yield
 
-    def _add_far_region(self):
+    def _add_far_region(self, links):
         _run("ip", "link", "add", "far", "up", "type", "bridge")
-        lay_cable("lan-end", "far-end", ONE_WAY_S)
+        lay_cable("lan-end", "far-end", links.one_way_s, links.loss)
         for bridge in ("lan", "far"):
             _run("ip", "link", "set", f"{bridge}-end", "master", bridge, "up")
 

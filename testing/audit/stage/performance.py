@@ -1,40 +1,56 @@
-"""One run, from an empty folder to a finished record."""
+"""One part of a run, from an empty folder to a finished record.
+
+The parts run side by side, each on a cluster of its own, so that a run takes half as long.
+"""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from . import coincidences, drills, faults, refusals, workload
-from .clients import STEADY_IDS, Actor, Load
+from . import absences, coincidences, drills, faults, membership, refusals, workload
+from .clients import RANDOM_IDS, STEADY_IDS, TOLERANT_IDS, Actor, Load
 from .cluster import COORDINATORS, Cluster, wait_until
 
 # Ten beats, as docs/guarantees.md allows the simulation.
 RECOVERY_S = 18
 
 
-def perform(repository, folder, seed, far):
-    for part in ("record", "logs", "disks"):
-        (folder / part).mkdir()
-    cluster = Cluster(repository, folder, seed, far)
+def _drills(cluster, seed):
+    drills.Prelude(cluster, seed).run()
+    drills.Failovers(cluster, seed).run()
+    drills.LeaseChanges(cluster, seed).run()
+    absences.Absences(cluster, seed).run()
+    membership.Membership(cluster, seed).run()
+    refusals.RefusedWrites(cluster, seed).run()
+
+
+def _storm(cluster, seed):
+    coincidences.Coincidences(cluster, seed).run()
+    if cluster.links.one_way_s:
+        coincidences.RegionsApart(cluster, seed).run()
+    edge = faults.Edge(cluster, seed)
+    lanes = [faults.Coordinators(cluster, seed), faults.Catalog(cluster, seed), edge]
+    lanes.append(membership.Chores(cluster, seed, edge.untouched()))
+    with ThreadPoolExecutor() as pool:
+        for running in [pool.submit(lane.run) for lane in lanes]:
+            running.result()
+
+
+PARTS = {"drills": _drills, "storm": _storm}
+
+
+def perform(repository, folder, seed, links):
+    """The folder is named for its part."""
+    for contents in ("record", "logs", "disks"):
+        (folder / contents).mkdir(parents=True)
+    cluster = Cluster(repository, folder, seed, links)
     operator = Actor(cluster, "operator", seed, "admin")
     _set_up(cluster, operator)
-    print(f"Seed {seed}: the faults, as each ends", flush=True)
     drills.RefusedRestore(cluster, seed).run()
     load = Load(cluster, seed)
     time.sleep(5)
 
-    edge = faults.Edge(cluster, seed)
-    drills.Prelude(cluster, seed).run()
-    drills.Failovers(cluster, seed).run()
-    drills.LeaseChanges(cluster, seed).run()
-    drills.Retirement(cluster, seed).run(edge.untouched())
-    refusals.RefusedWrites(cluster, seed).run()
-    coincidences.Coincidences(cluster, seed).run()
-    if far:
-        coincidences.RegionsApart(cluster, seed).run()
-    lanes = [faults.Coordinators(cluster, seed), faults.Catalog(cluster, seed), edge]
-    with ThreadPoolExecutor() as pool:
-        for running in [pool.submit(lane.run) for lane in lanes]:
-            running.result()
+    PARTS[folder.name](cluster, seed)
+
     # Recovery is promised only for bounds that can be met. From now on no value changes within
     # 25 ms of a beat, so all of them can be, and the check need excuse none. That would hide
     # an agent that is very unsure of the time, so each one's doubt is measured.
@@ -66,6 +82,9 @@ def _set_up(cluster, operator):
     wait_until(lambda: ask("GET", "/v1/status")["sources"] == len(founders), "enrolment")
     time.sleep(2.5)
     fleet = {"labels": cluster.labels, "founders": founders, "metrics": workload.METRICS}
-    operator.journal.note("begin", **fleet, far=cluster.far)
-    for id in STEADY_IDS:
-        operator.write(id, workload.random_query(operator.dice))
+    operator.journal.note("begin", **fleet, limits=workload.limits(), links=cluster.links.name)
+    ask("PUT", "/v1/settings", workload.SETTINGS)
+    queries = {id: workload.random_query(operator.dice) for id in RANDOM_IDS}
+    queries |= {id: workload.tolerant_query(operator.dice) for id in TOLERANT_IDS}
+    for id, query in (queries | workload.FIXED_QUERIES | workload.EMPTY_ALERTS).items():
+        operator.write(id, query, among=cluster.near_coordinators)

@@ -11,9 +11,38 @@ METRICS = {
     "temperature": {"unit": "C", "min": -50, "max": 100, "resolution": 0.01},
     "phase": {"unit": "ms", "min": -100, "max": 100, "resolution": 0.01},
 }
+SETTINGS = {"lease_ms": 2000, "retire_after_ms": 0, "estimate_budget": 30}
+# A third of the servers declare these. Their values reach them, and pass them only when pinned.
+OWN_LIMITS = {"load": 9_000, "errors": 90, "temperature": 95}
 KINDS = ["sum", "avg", "max", "min", "quantile", "count", "topk", "bottomk", "ratio"]
 _MIDDLE = {"load": 2000, "errors": 1, "temperature": 10}
 _ABSOLUTE_BOUND = {"load": 60, "errors": 0.5, "temperature": 1}
+
+
+def _of_load(kind, within, **more):
+    query = {"kind": kind, "metric": "load", "where": [], "within": within, "relative": True}
+    return query | more
+
+
+_SIGNS = {"percent": "%", "count": ""}
+_A_FEW = {"count": 3}
+FIXED_QUERIES = {
+    "roomy-sum": _of_load("sum", 4, tolerate=_A_FEW),
+    "sum-by-site": _of_load("sum", 2, by="site", tolerate={"percent": 2}),
+    "sum-without-estimates": _of_load("sum", 0.2, without_estimates=True),
+    "overload": _of_load("max", 2, alert_above=20_000),
+    # A missing member leaves each of these open, and the others decide it.
+    "clear-over-reported": _of_load("max", 2, alert_above=9_500, tolerate=_A_FEW),
+    "firing-over-reported": _of_load("min", 20, alert_above=60, tolerate=_A_FEW),
+}
+EMPTY_ALERTS = {
+    "misspelt-label": _of_load("sum", 1, alert_above=5, where=[["regoin", "=", "x"]]),
+    "misspelt-value": _of_load("sum", 1, alert_above=-5, where=[["site", "=", "z9"]]),
+}
+
+
+def limits():
+    return dict.fromkeys(list(servers())[::3], OWN_LIMITS)
 
 
 def servers(spare=False):
@@ -45,6 +74,16 @@ def random_query(dice):
     if dice.random() < 0.04:
         query["every_ms"] = 900
     return with_new_bound(query, dice)
+
+
+def tolerant_query(dice):
+    """With a bound that noise alone seldom defeats, so that it is expected to stay usable."""
+    query = random_query(dice)
+    while query["metric"] == "errors" and query["kind"] != "ratio":
+        query = random_query(dice)
+    query.pop("every_ms", None)
+    tolerate = dice.choice([{"count": 1}, _A_FEW, {"percent": 5}, {"percent": 1, "count": 2}])
+    return query | {"within": round(query["within"] * 3, 5), "tolerate": tolerate}
 
 
 def each_server(metric, within, where=()):
@@ -80,7 +119,12 @@ def text_of(query):
     if "alert_above" in query:
         text += f" > {query['alert_above']}"
     text += f" within {query['within']}{'%' if query['relative'] else ''}"
-    return text + (f" every {query['every_ms']}ms" if "every_ms" in query else "")
+    if "every_ms" in query:
+        text += f" every {query['every_ms']}ms"
+    if "tolerate" in query:
+        amounts = (f"{n}{_SIGNS[unit]}" for unit, n in query["tolerate"].items())
+        text += f" tolerate {' or '.join(amounts)} missing"
+    return text + (" without estimates" if "without_estimates" in query else "")
 
 
 def _random_selector(dice):

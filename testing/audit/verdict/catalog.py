@@ -35,14 +35,19 @@ def _shown_by(call, ids):
     if call["method"] != "GET" or path[:1] != ["queries"]:
         return {}
     if len(path) == 1 and call["status"] == 200:
-        return dict.fromkeys(ids) | {query["id"]: query for query in call["reply"]["queries"]}
+        return dict.fromkeys(ids) | {q["id"]: _stored(q) for q in call["reply"]["queries"]}
     if len(path) > 1 and call["status"] == 404:
         return {path[1]: None}
-    return {path[1]: call["reply"]} if len(path) == 2 and call["status"] == 200 else {}
+    return {path[1]: _stored(call["reply"])} if len(path) == 2 and call["status"] == 200 else {}
+
+
+def _stored(query):
+    """All but its warnings, which follow the roster and have a check of their own."""
+    return {name: value for name, value in query.items() if name != "warnings"}
 
 
 def _linearize(id, writes, reads):
-    states = [None] + [write["reply"] if write["query"] else None for write in writes]
+    states = [None] + [_stored(write["reply"]) if write["query"] else None for write in writes]
     sent_us, acked_us = [w["sent_us"] for w in writes], [w["at_us"] for w in writes]
     ended_us, furthest = [0], [0]
     for call, shown in reads:
@@ -60,8 +65,17 @@ def writes_survive(record):
         last = [c for c in record.calls if c["actor"] == "operator" and c["to"] == coordinator][-1]
         shown = _shown_by(last, record.writes)
         for id, writes in record.writes.items():
-            wanted = writes[-1]["reply"] if writes[-1]["query"] else None
+            wanted = _stored(writes[-1]["reply"]) if writes[-1]["query"] else None
             yield shown.get(id, "no list") == wanted, (coordinator, wanted, shown.get(id))
+
+
+def warnings_are_true(record):
+    """A list warns of just those queries whose selector matches no server at all."""
+    for call in record.calls:
+        if call["path"] == "/v1/queries" and call["status"] == 200:
+            for query in call["reply"]["queries"]:
+                is_misspelt = query["id"].startswith("misspelt")
+                yield bool(query.get("warnings")) == is_misspelt, query
 
 
 def revisions_grow(record):
@@ -80,7 +94,7 @@ def retries_count_once(record):
     for call in record.calls:
         if call["key"] and call["method"] != "GET" and call["status"] == 200:
             if call["key"] in first:
-                yield call["reply"] == first[call["key"]], call
+                yield _stored(call["reply"]) == _stored(first[call["key"]]), call
             first.setdefault(call["key"], call["reply"])
 
 

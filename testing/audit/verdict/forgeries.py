@@ -3,7 +3,9 @@
 A forgery takes a shallow copy of the record, and replaces lists instead of changing them.
 """
 
-from .speed import allowance_us
+import math
+
+from .speed import targets
 from .truth import BEAT_US
 
 
@@ -42,14 +44,29 @@ def peak_overstated(record):
 
 
 reported_beside = claim(
-    lambda data: "reported" in data and len(data.get("missing_sources", ())) == data["missing"],
+    lambda data: "reported" in data and data["query"] == "roomy-sum" and 0 < data["missing"] < 100,
     lambda data: {"reported": beside(data["reported"])},
 )
 misranked = claim(
     lambda data: "ranking" in data,
     lambda data: {"ranking": [{**r, "best_rank": 50, "worst_rank": 50} for r in data["ranking"]]},
 )
-false_alarm = claim(lambda data: data.get("alert") == "clear", lambda _: {"alert": "firing"})
+false_alarm = claim(
+    lambda data: data.get("alert") == "clear" and data.get("alert_on") == "all",
+    lambda _: {"alert": "firing"},
+)
+false_alarm_over_reported = claim(
+    lambda data: data.get("alert") == "clear" and data.get("alert_on") == "reported",
+    lambda _: {"alert": "firing"},
+)
+usable_beyond_tolerance = claim(
+    lambda data: data["query"] == "roomy-sum" and data["missing"] > 3 and "reported" in data,
+    lambda _: {"act_on": "reported"},
+)
+unconfirmed_but_closed = claim(
+    lambda data: data.get("reason") == "catalog_unconfirmed" and "reported" in data,
+    lambda data: data["reported"],
+)
 too_wide = claim(with_status("bounded"), lambda d: {"hi": d["lo"] + 1.01 * d["allowed_width"]})
 too_lasting = claim(
     lambda data: with_status("bounded")(data) and data["timestamp_us"] % BEAT_US != 0,
@@ -149,10 +166,11 @@ def full_disk_ignored(record):
 
 
 def every_server_bounded(record):
-    """Whatever became of them, their groups are those of the first bounded answer."""
+    """Whatever became of them, their groups are those of the first bounded answer, and no answer
+    has expired by the time that the next comes."""
     answers = [a for a in record.answers if a["data"]["query"] == "each-server"]
     groups = _first(answers, lambda answer: answer["data"]["status"] == "bounded")["data"]["groups"]
-    record.answers = [_saying(answer, groups=groups) for answer in answers]
+    record.answers = [_saying(a, groups=groups, expires_us=math.inf) for a in answers]
 
 
 def one_agent_in_doubt(record):
@@ -167,9 +185,9 @@ def one_agent_in_doubt(record):
     record.claims = list(map(doubting, record.claims))
 
 
-def delivered_late(limit_us):
+def delivered_late(target):
     def forge(record):
-        delay_us = limit_us + allowance_us(record)
+        delay_us = getattr(targets(record), target)
         record.answers = [{**a, "at_us": a["at_us"] + delay_us} for a in record.answers]
 
     return forge
@@ -200,3 +218,69 @@ def silences_left_to_expire(record):
 
 def live_server_retired(record):
     record.rosters = [{**roster, "sources": roster["sources"][1:]} for roster in record.rosters]
+
+
+def partition_retired(record):
+    record.limited_rosters = [{**r, "sources": r["sources"][4:]} for r in record.limited_rosters]
+
+
+def outlier_thrown_away(record):
+    """As if it were somewhere in its range."""
+    answers = [a for a in record.claims if a["data"]["query"] == "overload" and "lo" in a["data"]]
+    record.claims = [_saying(answer, lo=50, hi=10_000) for answer in answers]
+
+
+def outlier_forgotten(record):
+    record.claims = [
+        _saying(a, hi=1e12) if a["data"].get("hi") == math.inf else a for a in record.claims
+    ]
+
+
+def limit_ignored(record):
+    """By the 1,000 between a server's own limit and the metric's maximum."""
+    answers = [a for a in record.claims if a["data"]["query"] == "roomy-sum" and "hi" in a["data"]]
+    record.claims = [_saying(answer, hi=answer["data"]["hi"] + 1_000) for answer in answers]
+
+
+def every_answer_lacks(field):
+    def forge(record):
+        def without(answer):
+            return {**answer, "data": {k: v for k, v in answer["data"].items() if k != field}}
+
+        record.claims = list(map(without, record.claims))
+        record.answers = list(map(without, record.answers))
+
+    return forge
+
+
+def list_of_missing_cut_short(record):
+    lists = [c for c in record.calls if c["path"].endswith("/missing") and c["status"] == 200]
+    record.calls = [
+        {**c, "reply": {**c["reply"], "sources": c["reply"]["sources"][:100]}} for c in lists
+    ]
+
+
+def warnings_left_out(record):
+    call = _first(record.calls, lambda c: c["path"] == "/v1/queries" and c["status"] == 200)
+    queries = [{**query, "warnings": []} for query in call["reply"]["queries"]]
+    record.calls = [{**call, "reply": {"queries": queries}}]
+
+
+def no_pause_for_a_new_lease(record):
+    """Each answer is delivered a beat sooner."""
+    record.answers = [{**answer, "at_us": answer["at_us"] - BEAT_US} for answer in record.answers]
+
+
+def estimate_of_an_old_answer(record):
+    estimate = _first(record.estimates, lambda estimate: estimate["actor"].startswith("watcher"))
+    record.estimates = [_saying(estimate, answer_us=estimate["data"]["answer_us"] - BEAT_US)]
+
+
+def maintenance_overstays(record):
+    """Its servers are still left out at the stated end."""
+    ends = {window.until_us: len(window.sources) for window in record.truth.windows}
+    record.claims = [
+        _saying(answer, excluded=ends[answer["data"]["timestamp_us"]])
+        for answer in record.claims
+        if answer["data"]["timestamp_us"] in ends
+    ]

@@ -2,38 +2,46 @@
 
 from collections import Counter
 
+from .results import allowed_width, results
 from .truth import BEAT_US
-from .values import allowed_width, estimates
 
 MAX_NAMES = 100
 # Where several reasons apply, the last is given.
-GRAVITY = ["value_unknown", "source_silent", "duplicate_source", "zone_silent"]
+GRAVITY = ["value_too_large", "value_unknown", "source_silent", "duplicate_source", "zone_silent"]
 # For a twin to say hello, and learn the time.
 INTRODUCTION_US = 500_000
 
 
 def reasons_are_possible(record):
     """However many faults overlap, a reason must fit the answer and the servers that it names."""
-    for e in estimates(record, "widened", "unavailable"):
-        if e.rosters:
-            yield any(_is_possible(e, members) for members in e.rosters), e.evidence
+    for r in results(record, "widened", "unavailable"):
+        if r.rosters:
+            yield any(_is_possible(r, members) for members in r.rosters), r.evidence
 
 
-def _is_possible(e, members):
-    missing, named = e.said["missing"], e.said.get("missing_sources", ())
-    match e.said["reason"]:
+def _is_possible(r, members):
+    missing, named = r.said["missing"], r.said.get("missing_sources", ())
+    match r.said["reason"]:
         case "too_wide":
-            intervals = [e.said, *e.said.get("ranking", ())]
-            return not missing and any(_is_too_wide(e.query, each) for each in intervals)
+            intervals = [r.said, *r.said.get("ranking", ())]
+            return not missing and any(_is_too_wide(r.query, each) for each in intervals)
         case "value_unknown":
-            return missing > 0 and all(_may_be_unknown(e, id) for id in named)
+            return missing > 0 and all(map(r.may_be_unknown, named))
         case "zone_silent":
-            return missing >= min(Counter(e.truth.labels[id]["site"] for id in members).values())
+            return missing >= min(Counter(r.truth.labels[id]["site"] for id in members).values())
         case "source_silent" | "duplicate_source":
             return missing > 0
+        case "value_too_large":
+            return any(map(r.may_be_too_large, members))
+        case "not_enrolled":
+            return missing > 0 and not r.truth.expected.isdisjoint(members)
+        case "no_members":
+            return not members
+        case "catalog_unconfirmed":
+            return True  # The checks of bystanders and of recovery limit when it may be given.
         case "expired":
-            return "library" in e.answer
-    # No selector is empty, no divisor near zero, and the other reasons are of a whole answer.
+            return "library" in r.answer
+    # No divisor is near zero, and the other reasons are of a whole answer.
     return False
 
 
@@ -41,54 +49,41 @@ def _is_too_wide(query, interval):
     return interval["hi"] - interval["lo"] > allowed_width(query, interval) * (1 - 1e-12)
 
 
-def _may_be_unknown(e, id):
-    """At some time within a beat of the instant, since an agent may be that unsure of it."""
-    for metric in {e.query["metric"], e.query.get("divisor", e.query["metric"])}:
-        least, greatest = e.truth.whole_range(metric)
-        held = e.truth.held(id, metric, e.at_us - BEAT_US, e.at_us + BEAT_US)
-        if not all(least <= value <= greatest for value in held):
-            return True
-    return False
-
-
 def the_missing_are_named(record):
     """A list that is as long as the count has everyone who was certainly missing."""
-    for e in estimates(record, "widened", "unavailable"):
-        named = e.said.get("missing_sources", ())
-        if named and len(named) == e.said["missing"] and "divisor" not in e.query and e.rosters:
-            unnamed = (set(members).difference(named) for members in e.rosters)
-            is_complete = any(not any(map(e.lacks, others)) for others in unnamed)
-            yield is_complete and len(set(named)) == len(named), e.evidence
-
-
-def _answers_during(record, from_us, until_us):
-    for answer in record.answers:
-        if from_us < answer["data"].get("timestamp_us", 0) and answer["at_us"] < until_us:
-            # The Python client gives this reason of its own, to an answer that it withdraws.
-            if not ("library" in answer and answer["data"].get("reason") == "expired"):
-                yield answer
+    for r in results(record, "widened", "unavailable"):
+        named = r.said.get("missing_sources", ())
+        if named and len(named) == r.said["missing"] and "divisor" not in r.query and r.rosters:
+            unnamed = (set(members).difference(named) for members in r.rosters)
+            is_complete = any(not any(map(r.lacks, others)) for others in unnamed)
+            yield is_complete and len(set(named)) == len(named), r.evidence
 
 
 def only_the_guilty_are_blamed(record):
-    """During a fault that is made alone, the names are its victims', and the reason is theirs."""
+    """During a fault that is made alone, the names are its victims', and the reason is theirs. An
+    unconfirmed catalog is the graver reason, and `bystanders_stay_bounded` fails if that lasts."""
     for fault in (fault for fault in record.faults if fault.get("harms_only")):
         reasons = fault["harms_only"]
-        for answer in _answers_during(record, fault["from_us"], fault["at_us"]):
+        for answer in record.answers_during(fault["from_us"], fault["at_us"]):
             data = answer["data"]
             if data.get("missing"):
                 named = set(data.get("missing_sources", ()))
                 is_right = (
                     len(named) == min(data["missing"], MAX_NAMES)
                     and named <= reasons.keys()
-                    and data["reason"] == max(map(reasons.get, named), key=GRAVITY.index)
+                    and data["reason"] in (_gravest(reasons, named), "catalog_unconfirmed")
                 )
                 yield is_right, answer
+
+
+def _gravest(reasons, named):
+    return max(map(reasons.get, named), key=GRAVITY.index)
 
 
 def no_quorum_is_said(record):
     true_reasons = ("catalog_unconfirmed", "no_current_answer")
     for fault in (fault for fault in record.faults if "no_quorum" in fault):
-        for answer in _answers_during(record, fault["from_us"], fault["at_us"]):
+        for answer in record.answers_during(fault["from_us"], fault["at_us"]):
             yield answer["data"].get("reason") in true_reasons, answer
 
 
@@ -96,14 +91,23 @@ def twins_are_missing(record):
     """Once both have had a beat to report for, their queries count the id as missing."""
     members = record.steady_members()
     for id, (from_us, until_us) in record.truth.twins.items():
-        for answer in _answers_during(record, from_us + INTRODUCTION_US + BEAT_US, until_us):
+        for answer in record.answers_during(from_us + INTRODUCTION_US + BEAT_US, until_us):
             data = answer["data"]
             if id in members.get(data["query"], ()) and data.get("members"):
                 yield data["status"] != "bounded" and id in data.get("missing_sources", ()), answer
 
 
 def only_the_dead_are_retired(record):
-    dead = {death["id"] for death in record.abandoned}
-    for roster in record.rosters:
+    return _lack_only_the_dead(record, record.rosters)
+
+
+def retirement_keeps_its_limits(record):
+    """After a partition, and after one silence more than 1% of the fleet, the silent are listed."""
+    return _lack_only_the_dead(record, record.limited_rosters)
+
+
+def _lack_only_the_dead(record, rosters):
+    for roster in rosters:
+        dead = {death["id"] for death in record.abandoned if death["at_us"] < roster["at_us"]}
         for id in record.begin["founders"]:
-            yield (id in roster["sources"]) != (id in dead), id
+            yield (id in roster["sources"]) != (id in dead), (id, roster["at_us"])

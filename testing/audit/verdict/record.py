@@ -8,11 +8,11 @@ from .truth import Truth
 
 def _parse(line):
     """JSON has no infinity, so the open end of an interval is a string."""
+    return json.loads(line, object_hook=_with_open_ends if "Infinity" in line else None)
 
-    def with_open_ends(fields):
-        return fields | {end: float(fields[end]) for end in ("lo", "hi") if _is_open(fields.get(end))}
 
-    return json.loads(line, object_hook=with_open_ends)
+def _with_open_ends(fields):
+    return {name: float(value) if _is_open(value) else value for name, value in fields.items()}
 
 
 def _is_open(end):
@@ -31,6 +31,8 @@ class Record:
         self.stalls, self.refusals, self.full_disks = of["stall"], of["refusal"], of["full disk"]
         self.rosters, self.abandoned = of["roster"], of["abandoned"]
         self.refused_writes, self.placements = of["refused write"], of["owners"]
+        self.limited_rosters, self.settings = of["limited roster"], of["settings"]
+        self.estimates = of["estimate"]
         self.truth = Truth(folder / "record", self.begin, of)
 
         self.writes = defaultdict(list)
@@ -54,6 +56,20 @@ class Record:
         """By id, the founders that each steady query selects."""
         wheres = {id: self.writes[id][0]["query"]["where"] for id in self.end["steady"]}
         return {id: set(self.truth.possible_members(where, 0)[0]) for id, where in wheres.items()}
+
+    def answers_during(self, from_us, until_us):
+        """Those that are both about that time and delivered in it."""
+        for answer in self.answers:
+            if from_us < answer["data"].get("timestamp_us", 0) and answer["at_us"] < until_us:
+                # The Python client gives this reason of its own, to an answer that it withdraws.
+                if not ("library" in answer and answer["data"].get("reason") == "expired"):
+                    yield answer
+
+    def faults_with(self, mark):
+        return [fault for fault in self.faults if mark in fault]
+
+    def watchers(self):
+        return [f"watcher-{coordinator}" for coordinator in self.end["coordinators"]]
 
     def _add(self, write):
         earlier = self.writes[write["id"]]

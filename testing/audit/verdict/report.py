@@ -4,12 +4,20 @@ import copy
 import json
 import multiprocessing
 from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
 
-from . import catalog, forgeries, reasons, speed, timing, values
-from .forgeries import beside, claim, delivered_late, every_answer_says, with_status
+from . import absences, catalog, forgeries, membership, reasons, speed, timing, values
+from .forgeries import (
+    beside,
+    claim,
+    delivered_late,
+    every_answer_lacks,
+    every_answer_says,
+    with_status,
+)
 from .record import Record
 
-WORKERS = 6
+WORKERS = 4
 
 _bounded, _widened = with_status("bounded"), with_status("widened")
 
@@ -28,33 +36,52 @@ CHECKS = {
     values.alerts_are_certain: forgeries.false_alarm,
     values.peaks_were_reached: forgeries.peak_overstated,
     values.notices_are_true: forgeries.notice_overstated,
+    absences.outliers_count_as_they_are: forgeries.outlier_thrown_away,
+    absences.silent_outliers_stay_open: forgeries.outlier_forgotten,
+    absences.the_missing_cost_their_own_range: forgeries.limit_ignored,
+    absences.all_the_missing_are_listed: forgeries.list_of_missing_cut_short,
+    absences.within_bound_is_exact: every_answer_lacks("within_bound"),
+    absences.act_on_is_exact: forgeries.usable_beyond_tolerance,
+    absences.tolerated_losses_stay_usable: every_answer_lacks("act_on"),
+    absences.alerts_over_reported_are_true: forgeries.false_alarm_over_reported,
+    absences.tolerant_alerts_are_decided: every_answer_says(alert="unknown"),
+    absences.empty_alerts_are_unknown: every_answer_says(alert="clear"),
+    absences.unconfirmed_answers_are_open: forgeries.unconfirmed_but_closed,
+    absences.no_quorum_is_not_blind: every_answer_lacks("reported"),
+    membership.maintenance_is_counted: every_answer_lacks("excluded"),
+    membership.maintenance_ends_on_time: forgeries.maintenance_overstays,
+    membership.the_expected_are_missing: forgeries.everything_bounded,
     reasons.reasons_are_possible: claim(_widened, lambda d: {"missing": 1, "reason": "too_wide"}),
     reasons.the_missing_are_named: every_answer_says(missing=1, missing_sources=["z1-0"]),
     reasons.only_the_guilty_are_blamed: every_answer_says(reason="source_silent"),
     reasons.no_quorum_is_said: every_answer_says(reason="zone_silent"),
     reasons.twins_are_missing: forgeries.everything_bounded,
     reasons.only_the_dead_are_retired: forgeries.live_server_retired,
+    reasons.retirement_keeps_its_limits: forgeries.partition_retired,
     timing.streams_keep_order: forgeries.step_back("watcher-c1"),
     timing.resumed_streams_keep_order: forgeries.step_back("roamer"),
     timing.library_keeps_order: forgeries.step_back("library"),
     timing.nothing_is_from_the_future: claim(_bounded, lambda d: {"timestamp_us": d["expires_us"]}),
     timing.nothing_expired_is_delivered: forgeries.too_lasting,
     timing.library_withdraws_in_time: forgeries.withdrawals_lost,
+    timing.a_new_lease_waits: forgeries.no_pause_for_a_new_lease,
+    timing.estimates_are_not_answers: forgeries.estimate_of_an_old_answer,
     timing.fresh_is_fresh: forgeries.stale_for_fresh,
     timing.bystanders_stay_bounded: forgeries.nothing_bounded,
     timing.everything_recovers: forgeries.nothing_bounded,
     timing.doubt_recovers: forgeries.one_agent_in_doubt,
-    speed.silences_are_flagged_soon: delivered_late(speed.FLAGGED_US),
-    speed.silences_are_over_soon: delivered_late(speed.RECOVERED_US),
-    speed.failovers_are_quick: delivered_late(speed.FAILED_OVER_US),
+    speed.silences_are_flagged_soon: delivered_late("flagged_us"),
+    speed.silences_are_over_soon: delivered_late("recovered_us"),
+    speed.failovers_are_quick: delivered_late("failed_over_us"),
     speed.stranded_zones_move: forgeries.stranded_zone_stays_dark,
-    speed.adoptions_are_quick: delivered_late(speed.FAILED_OVER_US),
+    speed.adoptions_are_quick: delivered_late("failed_over_us"),
     speed.adopted_zones_do_not_return: forgeries.zones_given_back,
     speed.lateness_hides_no_silence: forgeries.silences_left_to_expire,
-    speed.known_silences_do_not_wait: delivered_late(speed.FLAGGED_US),
+    speed.known_silences_do_not_wait: delivered_late("flagged_us"),
     catalog.revisions_are_current: forgeries.replaced_revision,
     catalog.reads_are_linearizable: forgeries.write_lost,
     catalog.writes_survive: forgeries.write_lost,
+    catalog.warnings_are_true: forgeries.warnings_left_out,
     catalog.revisions_grow: forgeries.revision_reused,
     catalog.retries_count_once: forgeries.retry_made_again,
     catalog.refusals_change_nothing: forgeries.refused_write_made,
@@ -66,34 +93,50 @@ CHECKS = {
     catalog.impostors_are_not_heard: claim(_widened, lambda d: {"reason": "duplicate_source"}),
 }
 FAR_CHECKS = {
-    speed.a_lost_region_is_flagged_soon: delivered_late(speed.FLAGGED_US),
-    speed.the_other_region_carries_on: delivered_late(speed.FAILED_OVER_US),
-    speed.regions_rejoin_soon: delivered_late(speed.RECOVERED_US),
+    speed.a_lost_region_is_flagged_soon: delivered_late("flagged_us"),
+    speed.the_other_region_carries_on: delivered_late("failed_over_us"),
+    speed.regions_rejoin_soon: delivered_late("recovered_us"),
 }
 
 
-def judge(folder):
-    """A check passes if it looked at something, found no breach, and noticed its forgery."""
-    record = Record(folder)
-    checks = CHECKS | FAR_CHECKS if record.begin["far"] else CHECKS
-    statuses = Counter(answer["data"]["status"] for answer in record.answers)
-    writes = sum(map(len, record.writes.values()))
-    print(f"{len(record.faults)} faults, {writes} writes, answers delivered: {dict(statuses)}")
-    for what in sorted({stall["what"] for stall in record.stalls}):
-        delays_s = [stall["delay_us"] / 1e6 for stall in record.stalls if stall["what"] == what]
-        print(f"The {what} stalled {len(delays_s)} times, for up to {max(delays_s):.1f} s")
-    print(f"{'check':32}{'looked at':>10}{'breaches':>10}  forgery")
+def judge(parts):
+    """A check passes if it found no breach in any part, and in some part it looked at something and
+    noticed its forgery."""
+    with ProcessPoolExecutor(len(parts), multiprocessing.get_context("fork")) as judges:
+        verdicts = list(judges.map(_judge_part, parts))
+    print(f"{'check':34}{'looked at':>10}{'breaches':>10}  forgery")
     failed = 0
+    for name in verdicts[0]:
+        looked_at, breaches, noticed = map(sum, zip(*(verdict[name] for verdict in verdicts)))
+        print(f"{name:34}{looked_at:10}{breaches:10}  {'noticed' if noticed else 'MISSED'}")
+        failed += bool(breaches or not looked_at or not noticed)
+    print(f"{len(verdicts[0]) - failed} passed, {failed} failed")
+    return not failed
+
+
+def _judge_part(folder):
+    """By check: how much it looked at, its breaches, and whether it noticed its forgery."""
+    record = Record(folder)
+    _describe(folder.name, record)
+    checks = CHECKS if record.begin["links"] == "near" else CHECKS | FAR_CHECKS
+    verdict = {}
     # Forked workers inherit the record, which is too large to send to them.
     workers = multiprocessing.get_context("fork").Pool(WORKERS, _inherit, [record])
     with workers, open(folder / "breaches.jsonl", "w") as log:
         for check, (looked_at, breaches, noticed) in zip(checks, workers.imap(_try, checks)):
             log.writelines(json.dumps([check.__name__, each]) + "\n" for each in breaches)
-            outcome = "noticed" if noticed else "MISSED"
-            print(f"{check.__name__:32}{looked_at:10}{len(breaches):10}  {outcome}", flush=True)
-            failed += bool(breaches or not looked_at or not noticed)
-    print(f"{len(checks) - failed} passed, {failed} failed")
-    return not failed
+            verdict[check.__name__] = looked_at, len(breaches), noticed
+    return verdict
+
+
+def _describe(part, record):
+    statuses = Counter(answer["data"]["status"] for answer in record.answers)
+    writes = sum(map(len, record.writes.values()))
+    print(f"{part}: {len(record.faults)} faults, {writes} writes, {dict(statuses)}", flush=True)
+    for what in sorted({stall["what"] for stall in record.stalls}):
+        delays_s = [stall["delay_us"] / 1e6 for stall in record.stalls if stall["what"] == what]
+        stalls = f"{len(delays_s)} times, for up to {max(delays_s):.1f} s"
+        print(f"{part}: the {what} stalled {stalls}", flush=True)
 
 
 def _inherit(record):

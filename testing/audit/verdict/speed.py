@@ -1,27 +1,35 @@
 """How soon a fault shows, and how soon it is over. The storm's faults are not timed."""
 
 from collections import defaultdict
+from typing import NamedTuple
 
 from .timing import HANDOVER_US, PAST_THE_LEASE_US, is_whole
 from .truth import BEAT_US, LEASE_US
 
-# The targets that docs/benchmarks.md holds 99% of a storm's queries to. Here all must meet them.
-FLAGGED_US = 2_600_000
-RECOVERED_US = 2_500_000
-FAILED_OVER_US = 3_000_000
-# What it allows each of them on separate machines. The promises get no such allowance.
-FAR_ALLOWANCE_US = 1_000_000
+
+class Targets(NamedTuple):
+    flagged_us: int
+    recovered_us: int
+    failed_over_us: int
 
 
-def allowance_us(record):
-    return FAR_ALLOWANCE_US if record.begin["far"] else 0
+# The project's targets for 99% of a benchmark's queries. Here all must meet them.
+TARGETS = {
+    "near": Targets(2_600_000, 2_500_000, 3_000_000),
+    "far": Targets(3_600_000, 3_500_000, 4_000_000),
+    "lossy": Targets(2_900_000, 4_000_000, 4_000_000),
+}
+
+
+def targets(record):
+    return TARGETS[record.begin["links"]]
 
 
 class Watches:
     """What the clients that never leave a working coordinator were shown."""
 
     def __init__(self, record):
-        self._names = ["library", *(f"watcher-{c}" for c in record.end["coordinators"])]
+        self._names = ["library", *record.watchers()]
         self._members = record.steady_members()
         self._answers = defaultdict(list)
         for answer in record.answers:
@@ -59,16 +67,16 @@ class Watches:
 
 
 def _flagged(record, watches, fault):
-    due_us = fault["began_us"] + FLAGGED_US + allowance_us(record)
+    due_us = fault["began_us"] + targets(record).flagged_us
     return watches.show(lambda answer: not is_whole(answer), fault, due_us)
 
 
 def _recovered(record, watches, fault):
-    return watches.show(is_whole, fault, fault["at_us"] + RECOVERED_US + allowance_us(record))
+    return watches.show(is_whole, fault, fault["at_us"] + targets(record).recovered_us)
 
 
 def _failed_over(record, watches, fault, ids=None):
-    due_us = fault["began_us"] + FAILED_OVER_US + allowance_us(record)
+    due_us = fault["began_us"] + targets(record).failed_over_us
     return watches.show(is_whole, fault, due_us, ids)
 
 
@@ -110,10 +118,11 @@ def adoptions_are_quick(record):
 def adopted_zones_do_not_return(record):
     """Not even when the next drill's failover is looking for a successor. Later drills may leave
     nobody else."""
-    before, *later = (p["owners"] for p in record.placements if p["actor"] == "Failovers")
-    zone = next(fault for fault in record.faults if "stranded" in fault)["stranded"]
-    for owners in later:
-        yield owners[zone] != before[zone], (zone, before, owners)
+    placements = [p["owners"] for p in record.placements if p["actor"] == "Failovers"]
+    for zone in (fault["stranded"] for fault in record.faults_with("stranded")):
+        before, *later = placements
+        for owners in later:
+            yield owners[zone] != before[zone], (zone, before, owners)
 
 
 def lateness_hides_no_silence(record):

@@ -4,7 +4,7 @@ import math
 from bisect import bisect_left
 from collections import defaultdict
 
-from .truth import BEAT_US
+from .truth import BEAT_US, LEASE_US
 
 PAST_THE_LEASE_US = 1_000_000
 # A beat is this much shorter than the lease.
@@ -86,6 +86,62 @@ def library_withdraws_in_time(record):
             standing[id] = answer
 
 
+def a_new_lease_waits(record):
+    """No answer on a new lease is delivered while one that was bounded on the old is current. Every
+    watcher has one again by the first beat after the old lease and a second, and its deadline."""
+    old_us = LEASE_US
+    for change in record.settings:
+        new_us = change["lease_ms"] * 1000
+        if new_us != old_us:
+            yield from _pause_is_kept(record, change, old_us, new_us)
+        old_us = new_us
+
+
+def _pause_is_kept(record, change, old_us, new_us):
+    due_us = change["at_us"] + old_us + new_us + 2 * PAST_THE_LEASE_US
+    around = list(record.answers_during(change["sent_us"] - old_us - PAST_THE_LEASE_US, due_us))
+    earlier = [a["data"] for a in around if _is_on_lease(a, old_us)]
+    expired_us = max((d["expires_us"] for d in earlier if d["status"] == "bounded"), default=0)
+    later = [a for a in around if _is_on_lease(a, new_us) and not _is_on_lease(a, old_us)]
+    for answer in later:
+        yield answer["at_us"] >= expired_us - CLOCK_ERROR_US, (expired_us, answer)
+    for watcher in record.watchers():
+        yield any(answer["actor"] == watcher for answer in later), (watcher, change)
+
+
+def _is_on_lease(answer, lease_us):
+    data = answer["data"]
+    beat_us = data["timestamp_us"] - data["timestamp_us"] % (lease_us - GRACE_US)
+    is_its_expiry = data["expires_us"] == beat_us + lease_us + PAST_THE_LEASE_US
+    return is_its_expiry and data["status"] != "unavailable"
+
+
+def estimates_are_not_answers(record):
+    """One has nothing that could pass for an answer, and follows its query's latest answer on the
+    stream, only while that is bounded and current."""
+    latest = {}
+    events = [e for e in (*record.answers, *record.estimates) if e["actor"].startswith("watcher")]
+    for event in sorted(events, key=lambda event: (event["at_us"], event["kind"])):
+        key = event["actor"], event["stream"], event["data"]["query"]
+        if event["kind"] == "answer":
+            latest[key] = event
+        else:
+            yield key in latest and _follows(record, event["data"], latest[key]), event
+
+
+def _follows(record, estimate, answer):
+    data, query = answer["data"], record.put_of(answer)["query"]
+    groups = [g for g in data.get("groups", [data]) if g.get("labels") == estimate.get("labels")]
+    return (
+        estimate.keys() <= {"query", "labels", "at_us", "answer_us", "value"}
+        and estimate["answer_us"] == data["timestamp_us"]
+        and estimate["at_us"] < data["expires_us"]
+        and [group["status"] for group in groups] == ["bounded"]
+        and query["kind"] in ("sum", "avg", "min", "max")
+        and "without_estimates" not in query
+    )
+
+
 def fresh_is_fresh(record):
     for answer in record.answers:
         if answer.get("fresh"):
@@ -134,7 +190,7 @@ def everything_recovers(record):
         and calm_us < _timestamp_us(answer)
         and answer["at_us"] <= calm_us + RECOVERY_US
     }
-    for watcher in ["library", *(f"watcher-{c}" for c in record.end["coordinators"])]:
+    for watcher in ["library", *record.watchers()]:
         for id in record.end["steady"]:
             yield (watcher, id) in recovered, (watcher, id, record.writes[id][0]["query"])
 

@@ -11,8 +11,8 @@ from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from functools import cache
 
-# The furthest ahead that a change of the roster is put: half a second, and then the next beat.
-ROSTER_NOTICE_US = 2_300_000
+# The furthest ahead that a change of the roster is put: a second, and then the next beat.
+ROSTER_NOTICE_US = 2_800_000
 BEAT_US = 1_800_000
 LEASE_US = 2_000_000
 TWIN = "+twin"
@@ -50,16 +50,30 @@ class Leases:
         return max(self.possible_us(from_us, until_us))
 
 
+class Window:
+    """Its sources go out together, between from_us and settled_us, and are back at until_us."""
+
+    def __init__(self, note):
+        reply = note["window"]
+        self.sources = frozenset(reply["sources"])
+        self.from_us, self.until_us = reply["effective_us"], reply["until_us"]
+        self.settled_us = max(self.from_us, note["at_us"])
+
+
 class Truth:
     def __init__(self, folder, begin, notes):
         self.labels = {id: {**labels, "id": id} for id, labels in begin["labels"].items()}
-        self.metrics = begin["metrics"]
+        self.metrics, self._limits = begin["metrics"], begin["limits"]
+        self.windows = [Window(note) for note in notes["maintenance"]]
         self.leases = Leases(notes["settings"])
         self.twins = {}
         self.series = defaultdict(Series)
         self.silences = defaultdict(list)
         # The earliest and the latest instant at which each server can have joined, and left.
         self._joined = {id: [0, 0] for id in begin["founders"]}
+        self.expected = {entry["id"] for entry in notes["expected"]}
+        for entry in notes["expected"]:
+            self._joined[entry["id"]] = [entry["sent_us"], entry["at_us"] + ROSTER_NOTICE_US]
         self._left = {r["id"]: [r["effective_us"], _settled_us(r)] for r in notes["retired"]}
         self._left |= {death["id"]: _retired_between(death) for death in notes["abandoned"]}
         for path in folder.glob("*.values"):
@@ -109,12 +123,26 @@ class Truth:
             elif joined[0] <= at_us < left[1]:
                 doubtful.append(id)
         sizes = range(len(doubtful) + 1)
-        return [sure + list(some) for n in sizes for some in itertools.combinations(doubtful, n)]
+        rosters = [sure + list(some) for n in sizes for some in itertools.combinations(doubtful, n)]
+        for window in self.windows:
+            if window.from_us <= at_us < window.until_us:
+                without = [[id for id in roster if id not in window.sources] for roster in rosters]
+                rosters = without if window.settled_us <= at_us else without + rosters
+        return rosters
+
+    def past_members(self, where, until_us):
+        """Each set that the members can have been at any time until then."""
+        spans = [*self._joined.values(), *self._left.values()]
+        spans += [(window.from_us, window.until_us) for window in self.windows]
+        changes_us = {at_us for span in spans for at_us in span if at_us <= until_us}
+        instants_us = sorted({*changes_us, until_us}, reverse=True)
+        return [roster for at_us in instants_us for roster in self.possible_members(where, at_us)]
 
     @cache
     def _matching(self, where):
         def passes(labels, label, test, value):
-            alike = re.fullmatch(value, labels[label]) if "~" in test else value == labels[label]
+            held = labels.get(label, "")
+            alike = re.fullmatch(value, held) if "~" in test else value == held
             return bool(alike) != test.startswith("!")
 
         return [id for id, labels in self.labels.items() if all(passes(labels, *m) for m in where)]
@@ -122,10 +150,10 @@ class Truth:
     @cache
     def demand(self, id, metric, at_us):
         """(a, b) such that any true interval for this value has lo <= a and hi >= b."""
-        least, greatest = self.whole_range(metric)
+        least, greatest = self.own_range(id, metric)
         held = self.held(id, metric, at_us, at_us)
-        lows = [value if least <= value <= greatest else least for value in held]
-        highs = [value if least <= value <= greatest else greatest for value in held]
+        lows = [least if math.isnan(value) else value for value in held]
+        highs = [greatest if math.isnan(value) else value for value in held]
         return max(lows), min(highs)
 
     def held(self, id, metric, from_us, until_us):
@@ -136,11 +164,22 @@ class Truth:
     def was_twinned(self, id, from_us, until_us):
         return id in self.twins and self.twins[id][0] <= until_us and from_us <= self.twins[id][1]
 
-    def whole_range(self, metric):
-        return self.metrics[metric]["min"], self.metrics[metric]["max"]
+    def own_range(self, id, metric):
+        """What is assumed of it while it is missing."""
+        declared = self.metrics[metric]
+        return declared["min"], self._limits.get(id, {}).get(metric, declared["max"])
 
+    @cache
+    def first_outside_us(self, id, metric):
+        """When it first had a value outside its own range, if ever."""
+        least, greatest = self.own_range(id, metric)
+        series = self.series[id, metric]
+        timed = zip(series.before_us, series.values)
+        return next((at for at, value in timed if value < least or value > greatest), math.inf)
+
+    @cache
     def is_unknown(self, id, metric, at_us):
-        return self.demand(id, metric, at_us) == self.whole_range(metric)
+        return all(map(math.isnan, self.held(id, metric, at_us, at_us)))
 
     def was_silent(self, id, from_us, until_us):
         return any(a < from_us and until_us < b for a, b in self.silences.get(id, ()))

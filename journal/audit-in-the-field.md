@@ -1,0 +1,74 @@
+# Auditing the promises about the field
+
+## The problem
+
+Since fa388a0 the documents promise much more: values outside their range, own limits, `reported`, `tolerate`, answers without a
+quorum, maintenance, the inventory, limits on retirement and estimates. [The audit](../docs/audit.md) checked none of that, had no
+lossy link, and already took over seven minutes. Many fault tests had also changed along with the system.
+
+## Choices
+
+- **Two clusters side by side.** The new drills add about 100 s. Dropping old faults or shortening them would have lost coverage, so
+  the drills and the storm now each have a cluster. It costs twice the cores. A lossy run still takes about nine minutes.
+- **Clients in both regions on lossy links.** One TCP stream over 300 ms with 1% loss carries about 60 kB a second, which is near what
+  a watch of every query needs. The documents tell clients to use a near coordinator. Writers, the roaming watcher and the Python client
+  stay in the east, and do cross the link.
+- **The targets for lossy links** are the project's own for `planet`, and were set before the first run.
+
+## Runs
+
+Every run is here. The machine had 32 cores, and other work kept its load between 30 and 145.
+
+| commit | seed, links | result |
+| --- | --- | --- |
+| 4a31e68 | 1 | The old audit. Two checks failed, by a mistake of theirs (`warnings`, below). |
+| before 11f898b | 1 | The old audit. The same two, `old_owners_are_shunned`, and a missed forgery. |
+| 58871631 | 31 | No breach. Six checks had nothing to look at, since estimates and maintenance were not yet built. |
+| af60e5ef | 32, lossy | **Findings 2 and 3,** and two checks that were out of date. Five had nothing to look at. |
+| d7d835f9 | 33 | **Finding 4** failed four checks. The other 65 passed. |
+
+## Findings
+
+1. **A server was taken for an outlier while its limit changed.** The relay cuts a filter to the limit that the agent declares, and the
+   coordinator compared that filter with the roster's older limit. A server at 3,000 with a limit of 4,757 then opened the interval
+   when it went missing. No answer was wrong. Seed 538 of the simulation showed it, once `OwnRanges` asked why an end was open.
+2. **The Python client was slow to fail over on long links.** In 3 of 13 failovers it withdrew its answer in time, but its next one came
+   0.1 to 1.9 s after the target. By reading, a near coordinator that has failed stays last for up to 10 s, so the client tries a far one.
+3. **A coordinator 300 ms from the catalog's leader** had a median age of 0.61 s. On 7 of about 250 beats with a healthy catalog it gave
+   `catalog_unconfirmed`, and a better answer within 0.2 s. That is true, but `act_on` is absent meanwhile.
+4. **A coordinator that had just restarted gave a false `reported`.** It began a beat while it was still reading the log, and answered the
+   present queries by the roster of that moment. A sum over 300 live servers had no members and `reported` of 0. Its ends were open, and it
+   was not to be acted on. The simulation allowed this, since an empty roster had once been in force.
+
+## Checks that were themselves wrong
+
+- `reads_are_linearizable` and `writes_survive` compared the Python client's `warnings: []` with replies that omit the field. Without it,
+  45,831 and 72 breaches became none. Warnings follow the roster and are not stored, so they now have a check of their own.
+- The forgery for `no_lease_hides_a_lapse` could not be noticed once a change of the lease paused answers. And the drill's changes came
+  so fast that there were no answers between them.
+- The audit allowed a change of the roster half a second's notice, where the guarantees now say a second (seed 32).
+- `only_the_guilty_are_blamed` began to judge `catalog_unconfirmed` answers when those gained a count of the missing, and refused their
+  reason (seed 32). It now checks only their names.
+
+## Changes to fault tests since fa388a0
+
+Each was read by someone who wrote neither the test nor the change.
+
+| change | as strict? |
+| --- | --- |
+| Two planted bugs about values outside the range were dropped in a refactoring (fcb6fe02). | **No. Restored** (1085d0cf), and caught by seeds 3 and 13. |
+| The planted bug that forgets a silent source came to forget any. | **No. Restored:** it forgets only one that the coordinator has never heard. Seed 4 catches it. |
+| `TrueAlerts` judges an alert over those that reported. | **Not quite:** one also passed if it was true over all. **Tightened.** |
+| `LivingWithMissing` excuses a dead member that was last heard outside its range (41fbec3b). | The old check was wrong for ratios. But the new one takes the system's word for it, and `OwnRanges` accepted any open end. See finding 1. |
+| An unconfirmed answer may go by any roster that has been in force. | **Looser than the promise,** which is the roster that was last known. See finding 4. |
+| `old_owners_are_shunned` became `adopted_zones_do_not_return` after it failed. | **No,** though the promise was withdrawn on purpose. Its point was that a failover avoids a coordinator that relays cannot reach. A new drill has that. |
+| The simulation's truth counts a value outside its range as it is. | **Yes.** The old truth had the same mistake as the system. Only members that may be missing are brought back to the range. |
+| `Containment` skips an interval with no ends, and checks a ratio's `reported`. An alert over no members need not be decided. | **Yes.** Each follows a promise. |
+| The audit's bad values became NaN only, and a ratio's `reported` was checked only for silent members. | **No. Restored** by two drills, and by a narrower exception. |
+| `LapseTest` lost two cases to `LeaseChangeTest`, and a polled source counts sooner. | **Yes.** The new test is of whole clusters, and the earlier answers have expired by then. |
+| Trials have long links and leases, limits, tolerances and deploys, over packet-level TCP. | **Yes.** 580 seeds keep over 300 at the old scale. The longer waits apply only to the new scales. |
+| `LostPacketsTest` compares with a lossless twin. | **Yes.** The first form failed equally with no loss. The limits are the same. |
+| `FarRegionsTest` has 260 ms in place of 300 on one link. | **Yes.** With 300 again, only the case that names the successor fails, and 12 pass. |
+| `UplinkTest` was rewritten, and the test of a newcomer's share moved. | **Yes,** for a new design. A scenario still checks that zones move in steps. |
+| `HostileClientIT` waits for watches to close, and `HostileAgentTest` counts by timestamp. Judged from their authors' notes. | **Yes.** The attacks and limits are the same. |
+| `HostileDigestTest`, `GreedyQueryTest`, `AccessTest`, `RosterRetention`, `Footprint`, the `*IT` tests and the other planted bugs. | **Yes.** They follow new names, types and roles. |

@@ -1,0 +1,181 @@
+"""Promises about answers while members are missing or out of range, or there is no quorum."""
+
+import math
+from collections import defaultdict
+
+from .results import allowed_width, results, results_in
+from .truth import BEAT_US, aggregate
+
+ANY_STATUS = ("bounded", "widened", "unavailable")
+# A width this near to the bound, as a share of it, may be judged either way in floating point.
+ROUNDING = 1e-9
+# The share of a sum's allowed width that counts as leaving room for the members that reported.
+ROOM = 1 / 3
+
+
+def _during(record, fault):
+    for r in results(record):
+        if fault["from_us"] < r.at_us and r.answer["at_us"] < fault["at_us"]:
+            yield r
+
+
+def outliers_count_as_they_are(record):
+    """While every server is heard, an interval holds the true value with no assumption at all."""
+    for fault in record.faults_with("heard"):
+        for r in _during(record, fault):
+            has_outlier = any(id in members for id in fault["hosts"] for members in r.rosters)
+            if has_outlier and "divisor" not in r.query:
+                yield any(_holds_as_heard(r, members) for members in r.rosters), r.evidence
+
+
+def _holds_as_heard(r, members):
+    lows, highs = zip(*(r.truth.demand(id, r.query["metric"], r.at_us) for id in members))
+    return r.said["lo"] <= aggregate(r.query, lows) and aggregate(r.query, highs) <= r.said["hi"]
+
+
+def silent_outliers_stay_open(record):
+    """On the side where each was last heard, at every coordinator and through a failover."""
+    for fault in record.faults_with("last_heard"):
+        for r in _during(record, fault):
+            if r.query["metric"] == "load" and r.query["kind"] in ("sum", "avg"):
+                for id, load in fault["last_heard"].items():
+                    if any(id in members for members in r.rosters):
+                        is_high = load > r.truth.own_range(id, "load")[1]
+                        yield math.isinf(r.said["hi" if is_high else "lo"]), r.evidence
+
+
+def the_missing_cost_their_own_range(record):
+    """And no more: a sum exceeds `reported` by just their ranges. `widened_is_true` has no less."""
+    for r in results(record, "widened"):
+        metric = r.query["metric"]
+        is_plain = r.query["kind"] == "sum" and r.named and r.names_all and not r.is_unconfirmed
+        if is_plain and "reported" in r.said and math.isfinite(_width(r.said["reported"])):
+            if all(r.truth.first_outside_us(id, metric) > r.answer["at_us"] for id in r.named):
+                rounding = len(r.named) * r.truth.metrics[metric]["resolution"]
+                extra = _width(r.said) - _width(r.said["reported"])
+                yield extra <= _width_of_the_missing(r) + rounding, r.evidence
+
+
+def _width(interval):
+    return interval["hi"] - interval["lo"]
+
+
+def _width_of_the_missing(r):
+    ranges = (r.truth.own_range(id, r.query["metric"]) for id in r.named)
+    return sum(greatest - least for least, greatest in ranges)
+
+
+def all_the_missing_are_listed(record):
+    """Each with its own range, unless it has been outside, when there are too many to name."""
+    for call in record.calls:
+        if call["path"].endswith("/missing"):
+            fault = next(fault for fault in record.faults if fault["name"] == "partition")
+            listed = {each["id"]: each for each in call.get("reply", {}).get("sources", ())}
+            yield listed.keys() == set(fault["hosts"]), call
+            for id, each in listed.items():
+                yield (each["lo"], each["hi"]) == record.truth.own_range(id, "load"), each
+
+
+def _meets_bound(r, interval):
+    """The set of verdicts that the interval allows, with its ranking's members."""
+    if interval is None or "lo" not in interval:
+        return {False}
+    parts = [interval, *r.said.get("ranking", ())]
+
+    def meets(share):
+        widths = ((_width(part), allowed_width(r.query, part)) for part in parts)
+        return all(math.isfinite(width) and width <= most * share for width, most in widths)
+
+    return {meets(1 - ROUNDING), meets(1 + ROUNDING)}
+
+
+def within_bound_is_exact(record):
+    for r in results(record, *ANY_STATUS):
+        yield r.said.get("within_bound", False) in _meets_bound(r, r.said), r.evidence
+
+
+def act_on_is_exact(record):
+    for r in results(record, *ANY_STATUS):
+        yield r.said.get("act_on") in _may_act_on(r), r.evidence
+
+
+def _may_act_on(r):
+    if r.is_unconfirmed or not r.is_tolerated:
+        return {None}
+    reported = {"reported" if met else None for met in _meets_bound(r, r.said.get("reported"))}
+    return {basis for met in _meets_bound(r, r.said) for basis in ({"all"} if met else reported)}
+
+
+def tolerated_losses_stay_usable(record):
+    """With two servers dead, a query that tolerates them is usable, and a sum that they leave room
+    in is within its bound. A value can jump at one beat's instant, so only two running count."""
+    for fault in (fault for fault in record.faults if fault["name"] == "dead"):
+        kept_us, expected = defaultdict(set), set()
+        answers = record.answers_during(fault["from_us"], fault["at_us"])
+        for r in results_in(record, answers, *ANY_STATUS):
+            id = r.answer["data"]["query"]
+            if id in record.end["steady"] and r.named and r.is_tolerated:
+                value = id, tuple(r.said.get("labels", {}).values())
+                expected.add(value)
+                if r.said.get("act_on") in (["all"] if _leaves_room(r) else ["all", "reported"]):
+                    kept_us[r.answer["actor"], value].add(r.at_us)
+        for first_us in _beats_of(fault)[:-1]:
+            for key in ((watcher, value) for watcher in record.watchers() for value in expected):
+                is_kept = any(first_us <= at_us < first_us + 2 * BEAT_US for at_us in kept_us[key])
+                yield is_kept, (key, first_us)
+
+
+def _leaves_room(r):
+    is_sum = r.query["kind"] == "sum" and "lo" in r.said
+    return is_sum and _width_of_the_missing(r) <= (1 - ROOM) * allowed_width(r.query, r.said)
+
+
+def _beats_of(fault):
+    """Those whose answers are due while it lasts."""
+    first_us = fault["from_us"] - fault["from_us"] % BEAT_US + BEAT_US
+    return range(first_us, fault["at_us"] - 1_200_000, BEAT_US)
+
+
+def alerts_over_reported_are_true(record):
+    for r in results(record, *ANY_STATUS):
+        if r.said.get("alert_on") == "reported":
+            is_allowed = r.is_tolerated and r.names_all and not r.is_unconfirmed
+            yield is_allowed and any(map(r.bears_out_alert, r.reporters)), r.evidence
+
+
+def tolerant_alerts_are_decided(record):
+    """Whenever the missing are tolerated, and `reported` is wholly on one side."""
+    for r in results(record, "widened"):
+        if "alert_above" in r.query and r.named and r.is_tolerated and not r.is_unconfirmed:
+            reported, level = r.said.get("reported"), r.query["alert_above"]
+            if reported and not reported["lo"] <= level < reported["hi"]:
+                yield r.said["alert"] != "unknown", r.evidence
+
+
+def empty_alerts_are_unknown(record):
+    for answer in record.claims:
+        if answer["data"]["query"].startswith("misspelt"):
+            yield answer["data"]["alert"] == "unknown", answer
+
+
+def unconfirmed_answers_are_open(record):
+    for r in results(record, *ANY_STATUS):
+        if r.is_unconfirmed:
+            ends = r.said.get("lo", -math.inf), r.said.get("hi", math.inf)
+            is_undecided = r.said.get("alert", "unknown") == "unknown" and "act_on" not in r.said
+            yield ends == (-math.inf, math.inf) and is_undecided, r.evidence
+
+
+def no_quorum_is_not_blind(record):
+    """At each beat, each watcher gets `reported` for each query, over all but the dead server."""
+    for fault in record.faults_with("alone"):
+        shown = set()
+        for answer in record.answers_during(fault["from_us"], fault["at_us"]):
+            data = answer["data"]
+            has_reported = all("reported" in each for each in data.get("groups", [data]))
+            if has_reported and data["missing"] <= 1:
+                beat_us = data["timestamp_us"] - data["timestamp_us"] % BEAT_US
+                shown.add((answer["actor"], data["query"], beat_us))
+        for beat_us in _beats_of(fault):
+            for key in ((w, id, beat_us) for w in record.watchers() for id in record.end["steady"]):
+                yield key in shown, key

@@ -1,0 +1,39 @@
+"""Promises about maintenance and the inventory. `members_count_once` holds every answer to them."""
+
+from .results import results, results_in
+from .truth import BEAT_US
+
+
+def _confirmed(record, from_us, until_us):
+    for r in results(record):
+        if from_us <= r.at_us < until_us and not r.is_unconfirmed:
+            yield r
+
+
+def _selected(r, window):
+    return window.sources.intersection(r.truth.possible_members(r.where, 0)[0])
+
+
+def maintenance_is_counted(record):
+    """Its servers are in `excluded`, and are not missing."""
+    for window in record.truth.windows:
+        for r in _confirmed(record, window.settled_us, window.until_us):
+            out = _selected(r, window)
+            yield r.said.get("excluded", 0) == len(out) and out.isdisjoint(r.named), r.evidence
+
+
+def maintenance_ends_on_time(record):
+    """From the stated beat its servers are members again, whatever was down at the time."""
+    for window in record.truth.windows:
+        for r in _confirmed(record, window.until_us, window.until_us + BEAT_US):
+            if _selected(r, window):
+                yield bool(r.rosters) and not r.said.get("excluded"), r.evidence
+
+
+def the_expected_are_missing(record):
+    for fault in record.faults_with("expected"):
+        id = fault["expected"]
+        for r in results_in(record, record.answers_during(fault["from_us"], fault["at_us"])):
+            if id in r.truth.possible_members(r.where, r.at_us)[0]:
+                is_named = id in r.named and r.said.get("reason") == "not_enrolled"
+                yield is_named and r.said["status"] == "widened", r.evidence
