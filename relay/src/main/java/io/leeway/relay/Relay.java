@@ -180,7 +180,11 @@ public final class Relay implements StateMachine, Link.Listener {
         collectors.onReport(
             source,
             new SourceReport(
-                report, incarnation.member(), incarnation.gauges(), incarnation.trends()),
+                report,
+                incarnation.member(),
+                incarnation.fingerprint(),
+                incarnation.gauges(),
+                incarnation.trends()),
             now);
     if (!collected || report.wantsTime() || report.orderId() != source.orderId(assigned)) {
       order(source, assigned, now);

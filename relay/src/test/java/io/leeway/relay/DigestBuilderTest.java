@@ -163,6 +163,7 @@ class DigestBuilderTest {
           new SourceReport(
               report,
               new Member(report.source(), new TreeMap<>()),
+              0,
               List.of("load"),
               List.of(new Trend())),
           session.filteredMetrics(source));

@@ -105,7 +105,7 @@ class LateReportsTest {
       collector.onReport(
           state,
           new SourceReport(
-              report, new Member(report.source(), new TreeMap<>()), List.of(), List.of()),
+              report, new Member(report.source(), new TreeMap<>()), 0, List.of(), List.of()),
           nowUs);
     }
   }

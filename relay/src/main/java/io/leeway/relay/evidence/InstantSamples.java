@@ -46,7 +46,7 @@ public final class InstantSamples {
         || samples[source] != null) {
       throw new IllegalArgumentException("a report was filed under the wrong source or instant");
     }
-    samples[source] = said.samples(metrics, filtered);
+    samples[source] = said.samples(sources.get(source), metrics, filtered);
     present.set(source);
   }
 

@@ -1,5 +1,6 @@
 package io.leeway.relay.evidence;
 
+import io.leeway.link.Assignment.Enrolled;
 import io.leeway.link.evidence.Sample;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
@@ -15,11 +16,16 @@ import org.jspecify.annotations.Nullable;
  * What one source said of one instant.
  *
  * @param member as the agent's hello describes it
+ * @param fingerprint that of {@code member}
  * @param gauges the names of the report's readings, from the agent's hello
  * @param forecasts one for each gauge
  */
 public record SourceReport(
-    Report report, Member member, List<String> gauges, List<? extends Forecast> forecasts) {
+    Report report,
+    Member member,
+    long fingerprint,
+    List<String> gauges,
+    List<? extends Forecast> forecasts) {
   /** A guess about a gauge's next values. A wrong one costs reports, and never a right answer. */
   public interface Forecast {
     /** The deviation of a move from one beat to the next, or NaN if it is not known yet. */
@@ -30,7 +36,7 @@ public record SourceReport(
   }
 
   /** In ticks, rounded outwards, with null for each metric whose value is unknown. */
-  @Nullable Sample[] samples(List<Metric> metrics, IntPredicate filtered) {
+  @Nullable Sample[] samples(Enrolled enrolled, List<Metric> metrics, IntPredicate filtered) {
     @Nullable Sample[] samples = new Sample[metrics.size()];
     for (int index = 0; index < samples.length; index++) {
       Metric metric = metrics.get(index);
@@ -39,7 +45,10 @@ public record SourceReport(
         Reading reading = report.readings().get(gauge);
         samples[index] =
             sample(
-                metric, filtered.test(index) ? reading : unfiltered(reading), forecasts.get(gauge));
+                enrolled,
+                metric,
+                filtered.test(index) ? reading : unfiltered(reading),
+                forecasts.get(gauge));
       }
     }
     return samples;
@@ -55,13 +64,15 @@ public record SourceReport(
         reading.trough());
   }
 
-  private @Nullable Sample sample(Metric metric, Reading reading, Forecast trend) {
+  private @Nullable Sample sample(
+      Enrolled enrolled, Metric metric, Reading reading, Forecast trend) {
     if (!reading.isKnown()) {
       return null;
     }
     Interval value = metric.ticks(reading.lo(), reading.hi());
     Interval filter = value;
-    if (reading.hasFilter()) {
+    // Filters are cut to the roster's limits, which are known here only while the agent agrees.
+    if (reading.hasFilter() && fingerprint == enrolled.fingerprint()) {
       filter =
           metric
               .ticks(reading.filterLo(), reading.filterHi())

@@ -138,6 +138,7 @@ class DigestCheckerTest {
     return new SourceReport(
         report,
         new Member(report.source(), new TreeMap<>()),
+        0,
         List.of("load"),
         List.of(new WildGuess()));
   }
