@@ -47,7 +47,7 @@ public final class InvariantChecker implements AnswerListener {
             new TrueAlerts(truth),
             new Unconfirmed(),
             new Usable(truth),
-            new OwnRanges(),
+            new OwnRanges(truth),
             new KnownOutliers(truth));
   }
 

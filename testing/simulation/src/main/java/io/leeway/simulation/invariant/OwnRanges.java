@@ -3,7 +3,9 @@ package io.leeway.simulation.invariant;
 import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.metric.Range;
+import io.leeway.protocol.time.TimeInterval;
 import io.leeway.simulation.truth.MemberValues;
+import io.leeway.simulation.truth.Truth;
 import java.util.stream.IntStream;
 
 /**
@@ -11,6 +13,12 @@ import java.util.stream.IntStream;
  * member last held, and for no more unless the member was last heard beyond it.
  */
 final class OwnRanges implements Invariant {
+  private final Truth truth;
+
+  OwnRanges(Truth truth) {
+    this.truth = truth;
+  }
+
   @Override
   public void check(Claim claim) {
     Range range = claim.answer().range();
@@ -36,15 +44,37 @@ final class OwnRanges implements Invariant {
         && claim.assuming(unknown).anyMatch(assumed -> assumed.isAtMost(range.hi()));
   }
 
-  private static boolean assumesNoMore(Part part, MemberValues sum) {
-    Metric metric = part.metric();
-    return sum.metric().equals(metric)
+  private boolean assumesNoMore(Part part, MemberValues sum) {
+    return sum.metric().equals(part.metric())
         && IntStream.range(0, part.sources().size())
-            .allMatch(
-                member -> {
-                  double hi = metric.rangeOfOne(part.assumed().value(member)).hi();
-                  return hi == Double.POSITIVE_INFINITY
-                      || hi <= sum.maxOf(part.id(member)) + metric.tick();
-                });
+            .allMatch(member -> assumesNoMore(part, member, sum.maxOf(part.id(member))));
+  }
+
+  /** An end may be open only if the member has really been beyond it. */
+  private boolean assumesNoMore(Part part, int member, double limit) {
+    Metric metric = part.metric();
+    Range assumed = metric.rangeOfOne(part.assumed().value(member));
+    String id = part.id(member);
+    TimeInterval soFar = new TimeInterval(0, truth.nowUs());
+    if (assumed.lo() == Double.NEGATIVE_INFINITY
+        && !truth.reached(id, metric, soFar, value -> value < metric.min())) {
+      return false;
+    }
+    if (assumed.hi() != Double.POSITIVE_INFINITY) {
+      return assumed.hi() <= limit + metric.tick();
+    }
+    double lowestLimit = lowestLimit(id, metric);
+    return truth.reached(id, metric, soFar, value -> value > lowestLimit);
+  }
+
+  /** It may have been heard beyond a limit that it has since raised. */
+  private double lowestLimit(String id, Metric metric) {
+    return truth.catalogHistory().rostersBetween(0, truth.nowUs()).stream()
+        .flatMap(roster -> roster.zones().stream())
+        .flatMap(zone -> zone.members().stream())
+        .filter(member -> member.id().equals(id))
+        .mapToDouble(member -> member.limits().byMetric().getOrDefault(metric.name(), metric.max()))
+        .min()
+        .orElse(metric.max());
   }
 }

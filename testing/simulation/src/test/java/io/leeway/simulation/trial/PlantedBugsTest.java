@@ -343,6 +343,13 @@ class PlantedBugsTest {
             "(open, declared, dropped)",
             "(open, declared, List.of())")),
 
+    EVERY_MISSING_MEMBER_IS_TAKEN_FOR_AN_OUTLIER(
+        "OwnRanges",
+        new Patch(
+            "coordinator.evidence.OutlierRegistry",
+            "outliers == null ? ranges.get(source) :",
+            "outliers == null ? io.leeway.model.metric.Ticks.ALL :")),
+
     A_NOTICE_IS_DATED_BY_ITS_ARRIVAL(
         "TrueNotices",
         new Patch("relay.Relay", "alarm.value(), alarm.when()", "alarm.value(), now.time()"));
