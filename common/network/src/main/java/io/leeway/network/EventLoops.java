@@ -1,5 +1,6 @@
 package io.leeway.network;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.leeway.protocol.time.Clock;
@@ -8,6 +9,9 @@ import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.PrintStream;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -102,9 +106,13 @@ public final class EventLoops implements AutoCloseable {
   /**
    * A machine that has thrown may be halfway through a change. The cluster is built to survive a
    * crash, but not a process that continues with inconsistent state.
+   *
+   * <p>The stack is first written to the process's own stderr, because a halt flushes nothing, and
+   * both the log and {@code System.err} may be buffered.
    */
   private static void halt(Throwable bug) {
     try {
+      bug.printStackTrace(new PrintStream(new FileOutputStream(FileDescriptor.err), true, UTF_8));
       LOG.error("Stopping rather than risk a wrong answer. Please report this bug.", bug);
     } finally {
       Runtime.getRuntime().halt(EXIT_BUG);

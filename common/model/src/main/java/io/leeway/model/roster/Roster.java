@@ -135,6 +135,10 @@ public final class Roster {
 
   /** The numbers of the zones in which some source does not count for a metric. */
   BitSet zonesExcluding(String metric) {
+    if (zones.isEmpty()) {
+      // EMPTY is shared by all threads, so it must cache nothing.
+      return new BitSet();
+    }
     return zonesExcludingByMetric.computeIfAbsent(metric, this::findZonesExcluding);
   }
 

@@ -4,12 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.model.query.Selector;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -29,6 +34,23 @@ class MemberSetTest {
 
   private int steps;
   private final RosterScanner scanner = new RosterScanner(() -> steps++);
+
+  @Test
+  void theEmptyRosterCanBeSharedByTheCoordinatorsOfOneProcess() throws Exception {
+    Callable<Integer> coordinator =
+        () ->
+            IntStream.range(0, 200_000)
+                .map(metric -> MemberSet.NONE.countingFor("m" + metric).members())
+                .sum();
+    ExecutorService threads = Executors.newFixedThreadPool(4);
+    try {
+      for (Future<Integer> members : threads.invokeAll(Collections.nCopies(4, coordinator))) {
+        assertThat(members.get()).isZero();
+      }
+    } finally {
+      threads.shutdown();
+    }
+  }
 
   @Test
   void findsTheSameMembersFromAnyVersionAsASearchOfEverySource() {
