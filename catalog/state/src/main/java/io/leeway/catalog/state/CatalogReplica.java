@@ -6,6 +6,7 @@ import io.leeway.model.roster.RosterScanner;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.RoundTrip;
+import io.leeway.protocol.wire.MalformedMessageException;
 import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayDeque;
@@ -130,7 +131,18 @@ public final class CatalogReplica implements CatalogLog.Listener {
     } else if (waiting.size() >= MAX_WAITING) {
       done.accept(OVERLOADED);
     } else {
-      waiting.add(new Write(request, bytes, clock.monotonicUs() + giveUpUs(), done));
+      enqueueIfReadable(new Write(request, bytes, clock.monotonicUs() + giveUpUs(), done));
+    }
+  }
+
+  /** An entry that cannot be read would stop every coordinator, and again at each restart. */
+  private void enqueueIfReadable(Write write) {
+    LogEntry alone = new LogEntry(0, 0, List.of(write.request()));
+    try {
+      LogEntry.decode(alone.encode(writtenVersion()), supported);
+      waiting.add(write);
+    } catch (MalformedMessageException e) {
+      write.done().accept(Outcome.failed(Kind.INVALID, "it cannot be stored: " + e.getMessage()));
     }
   }
 
