@@ -2,16 +2,24 @@ package io.leeway.server;
 
 import static io.leeway.server.Cluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.leeway.client.Answer;
+import io.leeway.client.FleetClient;
 import io.leeway.client.Inventory;
 import io.leeway.client.LeewayClient;
 import io.leeway.client.MaintenanceWindow;
 import io.leeway.client.Metric;
 import io.leeway.relay.host.RelayHost;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -27,6 +35,38 @@ class MembershipTest {
        {"targets": ["s3:9113"]}]""";
 
   @TempDir Path dir;
+
+  /** With the catalog down no write completes, so those that are held back fill their queue. */
+  @Test
+  void aFloodOfWindowsWithSelectorsIsHeldBackFromTheLog() throws Exception {
+    try (Cluster cluster = new Cluster(dir)) {
+      CoordinatorHost host = cluster.coordinator("c1");
+      cluster.catalog.close();
+      HttpRequest start =
+          HttpRequest.newBuilder(host.httpAddress().resolve("/v1/maintenance/w"))
+              .header("Content-Type", "application/json")
+              .PUT(BodyPublishers.ofString("{\"duration_ms\": 1, \"selector\": \"{a='b'}\"}"))
+              .build();
+      HttpClient http = HttpClient.newHttpClient();
+      Queue<String> replies = new ConcurrentLinkedQueue<>();
+
+      for (int sent = 0; sent < 300; sent++) {
+        http.sendAsync(start, BodyHandlers.ofString())
+            .thenAccept(reply -> replies.add(reply.body()));
+      }
+
+      await(() -> replies.stream().anyMatch(reply -> reply.contains("too many")), full -> full);
+    }
+  }
+
+  @Test
+  void aWindowCanBeEndedBeforeThereIsAnyRoster() throws Exception {
+    try (Cluster cluster = new Cluster(dir)) {
+      FleetClient fleet = cluster.client(cluster.coordinator("c1")).fleet();
+
+      assertThatNoException().isThrownBy(() -> fleet.endMaintenance("w"));
+    }
+  }
 
   @Test
   void absencesShowInAnswersAndOutlastARestore() throws Exception {

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.leeway.catalog.state.FleetChange.EndMaintenance;
 import io.leeway.catalog.state.FleetChange.StartMaintenance;
 import io.leeway.catalog.state.MaintenanceWindow;
+import io.leeway.catalog.state.Outcome;
 import io.leeway.model.query.Selector;
 import io.leeway.server.http.gateway.CoordinatorGateway;
 import io.leeway.server.http.request.ApiException;
@@ -50,7 +51,7 @@ public final class MaintenanceEndpoints {
     return request
         .body("duration_ms", "sources", "selector")
         .map(body -> command(name, body, request.owner()))
-        .compose(command -> gateway.write(request, command))
+        .compose(command -> write(request, command))
         .compose(
             done ->
                 find(name)
@@ -59,6 +60,13 @@ public final class MaintenanceEndpoints {
                             gateway
                                 .awaitEffect(done)
                                 .map(Reply.json(new Started(window, done.effectiveUs())))));
+  }
+
+  /** A window of more than one source may involve every zone. */
+  private Future<Outcome> write(ApiRequest request, StartMaintenance start) {
+    return start.selector() == null && start.sources().size() <= 1
+        ? gateway.write(request, start)
+        : gateway.writeCostly(request, start);
   }
 
   private static StartMaintenance command(String name, Body body, String owner) {

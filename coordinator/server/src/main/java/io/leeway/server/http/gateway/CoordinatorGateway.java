@@ -51,6 +51,7 @@ public final class CoordinatorGateway {
   private final Vertx vertx;
   private final Executor apiLoop;
   private final FairQueue costlyQuestions;
+  private final FairQueue costlyWrites;
   private final ApiClock clock;
   private final SingleFlight<ClusterOverview> overview =
       new SingleFlight<>(() -> ask(CoordinatorApi::overview));
@@ -66,6 +67,7 @@ public final class CoordinatorGateway {
       ApiClock clock) {
     this.vertx = vertx;
     this.costlyQuestions = new FairQueue(1, apiLoop);
+    this.costlyWrites = new FairQueue(1, apiLoop);
     this.frontCoordinatorApi = coordinatorApi;
     this.coordinatorThread = coordinatorThread;
     this.apiLoop = apiLoop;
@@ -152,6 +154,26 @@ public final class CoordinatorGateway {
     return outcome.map(CoordinatorGateway::requireDone);
   }
 
+  /**
+   * Makes a write that is small, but which every coordinator may take long to apply. Hundreds in
+   * one log entry would stall them all. So such writes are made one at a time, and each is followed
+   * by a rest as long as it took.
+   */
+  public Future<Outcome> writeCostly(ApiRequest request, Command command) {
+    Promise<Outcome> outcome = Promise.promise();
+    costlyWrites
+        .submit(
+            request,
+            () -> {
+              long beganAtUs = Clock.SYSTEM.monotonicUs();
+              return write(request, command)
+                  .andThen(outcome)
+                  .eventually(() -> rest(Clock.SYSTEM.monotonicUs() - beganAtUs));
+            })
+        .onFailure(outcome::tryFail);
+    return outcome.future();
+  }
+
   /** Only commands of one kind go together, so that a kind that fails is followed by no other. */
   public Future<?> writeAll(ApiRequest request, List<Command> commands) {
     if (commands.isEmpty()) {
@@ -166,8 +188,8 @@ public final class CoordinatorGateway {
 
   /** Succeeds once the beat has come from which a change to the roster counts. */
   public Future<Void> awaitEffect(Outcome outcome) {
-    return rest(
-        Math.max(0, outcome.effectiveUs() - clock.nowUs()) + TimeUnit.MILLISECONDS.toMicros(1));
+    long nowUs = clock.nowUs();
+    return rest(Math.max(nowUs, outcome.effectiveUs()) - nowUs + TimeUnit.MILLISECONDS.toMicros(1));
   }
 
   /** Asks something of the coordinator that it answers later, and exactly once. */
