@@ -39,6 +39,10 @@ The load of the machine changed between rows by more than the code did, so they 
 [../docs/benchmarks.md](../docs/benchmarks.md) has the final version on a quiet machine. With Kestrel's queries, the time from the last
 digest to the last answer made is now about 45 ms, probes included.
 
+To run that load today:
+
+    ./leeway bench --sources 60000 --queries 50000 --metrics 3 --coordinators 4 --seconds 70 --seed 21
+
 ## Wrong guesses
 
 - **That the last row's age was the coordinators' building of answers.** Two of the four had no clients at all. They had been evicted for a second at the

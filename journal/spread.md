@@ -35,4 +35,4 @@ replaced as useless, and so was its replacement, for ever. A starved fleet could
 
 ## To repeat it
 
-    ./leeway bench --sources 240000 --queries 5000
+    ./leeway bench --sources 240000 --queries 5000 --metrics 3 --coordinators 4 --seconds 70 --seed 21

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class SourceTableTest {
   private final SourceTable sourceTable = new SourceTable();
 
-  /** With no coordinator, a relay's paperwork waits, and the roster can change meanwhile. */
+  /** With no coordinator, a relay's roster requests wait, and the roster can change meanwhile. */
   @Test
   void aRetiredSourceAppliesAgainOnlyIfItIsHeardAfterwards() {
     Incarnation run = Incarnation.of(new Hello("s", 1, 0, false, new TreeMap<>(), List.of()));

@@ -10,7 +10,7 @@ import java.nio.file.Path;
 
 /**
  * Writes files that their owner alone can read, and of which a reader sees all or nothing. Each is
- * drafted as a temporary file beside its place, and then renamed.
+ * written as a temporary file beside its place, and then renamed.
  */
 public final class WholeFiles {
   private WholeFiles() {}

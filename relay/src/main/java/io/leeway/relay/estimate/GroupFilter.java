@@ -30,7 +30,7 @@ final class GroupFilter {
     return group;
   }
 
-  /** The member to pass on next, or null if the coordinator's belief is near enough. */
+  /** The member to pass on next, or null if the value that the coordinator has is near enough. */
   @Nullable TrackedValue nextToPassOn(long beatUs) {
     return group.kind() == Kind.SUM ? largestChange(beatUs) : staleLeader();
   }

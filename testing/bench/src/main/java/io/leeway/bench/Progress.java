@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
-/** Says every few seconds how far a run has got, and what the cluster thinks of itself. */
+/** Says every few seconds how far a run has got, and the cluster's own status. */
 record Progress(Timeline timeline, List<Fault> faults, LocalCluster cluster, Consumer<String> out) {
   private static final long EVERY_US = 5_000_000;
 

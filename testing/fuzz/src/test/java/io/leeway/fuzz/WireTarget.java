@@ -9,7 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** A decoder may throw nothing but "malformed", and what it accepts must be fit to pass on. */
+/** A decoder may throw nothing but "malformed", and what it accepts must be safe to pass on. */
 record WireTarget<M extends MessageCodec.Message>(MessageCodec<M> wire, Class<M> family)
     implements Target {
   @Override

@@ -59,8 +59,9 @@ public final class Fleet {
   }
 
   /**
-   * The member that an agent's application would make, or null if it would change nothing. A source
-   * that is enrolled in another zone stays there: two servers may have been given the same id.
+   * The member that an agent's request to enrol would make, or null if it would change nothing. A
+   * source that is enrolled in another zone stays there: two servers may have been given the same
+   * id.
    */
   public @Nullable Member afterEnrolment(Member applicant, String zone) {
     if (!rosters.isEnrolled(applicant.id())) {

@@ -24,8 +24,8 @@ public final class ChronyMonitor implements ClockError {
   private static final int INTERVAL_MS = 1_000;
 
   /**
-   * Shorter than the probation of a stepped wall clock, so that a reading from before a step never
-   * vouches for the clock after it.
+   * Shorter than the time for which a stepped wall clock is distrusted, so that a reading from
+   * before a step is never applied to the clock after it.
    */
   static final long STALE_US = 20_000_000;
 

@@ -4,7 +4,7 @@ import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 
-/** A gauge broke well through its filter: it held this value at some instant of {@code when}. */
+/** A gauge went far outside its filter: it held this value at some instant of {@code when}. */
 public record Alarm(String source, long incarnation, int gauge, double value, TimeInterval when)
     implements Datagram {
 

@@ -8,7 +8,8 @@ import java.util.SortedMap;
 /**
  * An agent introduces itself, and asks the time.
  *
- * @param incarnation drawn at random when the agent starts, to tell a restart or a twin
+ * @param incarnation drawn at random when the agent starts, to detect a restart, or two agents with
+ *     one id
  * @param leaving as in its reports, or a relay that first met it now would enrol it again
  * @param gauges metric names, in the order that its other messages use
  */

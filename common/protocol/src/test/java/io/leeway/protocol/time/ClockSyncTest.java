@@ -152,7 +152,7 @@ class ClockSyncTest {
     return new Echo(askedAtUs, heldByItsClockUs, time);
   }
 
-  /** Often zero, since a bracket has least to spare when a delay is all in one direction. */
+  /** Often zero, since an interval has least to spare when a delay is all in one direction. */
   private static long duration(Random random, long longestUs) {
     return random.nextBoolean() ? 0 : random.nextLong(longestUs);
   }

@@ -96,7 +96,7 @@ final class Peer {
     return echo != null && echo.time().earliestUs() >= instantUs;
   }
 
-  /** When it will stop counting as heard, unless it speaks. */
+  /** When it will count as silent, unless a frame comes from it first. */
   long silentAtUs(long nowUs) {
     return isHeard(nowUs) ? heardAtUs + suspectAfterUs() : Long.MAX_VALUE;
   }

@@ -18,7 +18,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
-/** Drafts answers from one state of an instant's evidence, and notes which terms are too wide. */
+/** Builds answers from one state of an instant's evidence, and notes which terms are too wide. */
 final class AnswerBuilder {
   /**
    * An answer that is true, but may be worth holding back.
@@ -58,7 +58,7 @@ final class AnswerBuilder {
     return new Draft(answer, settled && !narrowable, narrowable);
   }
 
-  /** Of every term that a draft has used. */
+  /** Of every term that an answer has used. */
   Map<LiveTerm, TermResult> termResults() {
     return termResults;
   }

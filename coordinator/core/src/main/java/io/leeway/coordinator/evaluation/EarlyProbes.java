@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Probes terms that are sure to be too wide before their answers can be drafted. Over long links
+ * Probes terms that are sure to be too wide before their answers can be built. Over long links
  * there is no time for a probe after the other coordinators' partials, or the catalog's
  * confirmation, have arrived.
  */

@@ -13,7 +13,7 @@ final class QueryQueue {
   /**
    * A few milliseconds' work. Between turns the coordinator reads and sends heartbeats, so one that
    * has too much to do is only late, and is not taken for dead. And answers are on their way to
-   * clients while others are being drafted.
+   * clients while others are being built.
    */
   private static final int QUERIES_PER_TURN = 1_500;
 

@@ -21,7 +21,7 @@ import java.util.Map;
  * journal/explain.md compares this with what happens.
  */
 final class CostModel {
-  /** Of the allowed width: about the reach of a close filter, for any kind that has them. */
+  /** Of the allowed width: about the half-width of a narrow filter, for any kind that has them. */
   private static final double CLOSE = 0.43;
 
   private final boolean pooled;

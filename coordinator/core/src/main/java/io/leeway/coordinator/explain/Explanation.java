@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param extraSourceMessagesPerS what {@code every} makes the members send between beats
  * @param costs at the query's own bound, and then at looser ones
  * @param costliest the members that are passed on most, at the query's own bound
- * @param clockShare how much of the allowed width is used up by doubt about when values changed, in
- *     the group where that is most; over 1, the bound cannot be met
+ * @param clockShare how much of the allowed width is used up by uncertainty about when values
+ *     changed, in the group where that is most; over 1, the bound cannot be met
  */
 public record Explanation(
     String query,

@@ -27,8 +27,9 @@ public final class RosterUpdater {
   private static final int MEMBERS_PER_COMMAND = 300;
 
   /**
-   * What one zone's applications may put in the log, so that they cannot crowd out other writes.
-   * The largest zone fits the burst three times, and a relay applies again for whatever is dropped.
+   * How much one zone's roster requests may put in the log, so that they cannot crowd out other
+   * writes. The largest zone fits the burst three times, and a relay applies again for whatever is
+   * dropped.
    */
   private static final int COMMANDS_IN_A_BURST = 200;
 

@@ -109,7 +109,7 @@ public final class RelayLayout {
     return zone.sources().get(zone.sources().size() / 2);
   }
 
-  /** The last of an odd number has no partner of its own, and leans on its neighbour. */
+  /** The last of an odd number has no partner of its own, and shares its neighbour. */
   private static int partnerOf(int host, int hosts) {
     int partner = host ^ 1;
     return partner < hosts ? partner : Math.max(0, host - 1);

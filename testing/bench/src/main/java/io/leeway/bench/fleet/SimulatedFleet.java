@@ -120,7 +120,7 @@ public final class SimulatedFleet implements AutoCloseable {
 
   private void crashAndRestart(int step) {
     for (SimulatedServer server : inPhaseOrder) {
-      if (server.troubles.isDownAt(step)) {
+      if (server.sourceFaults.isDownAt(step)) {
         server.crash();
       } else if (!server.isRunning()) {
         server.start();

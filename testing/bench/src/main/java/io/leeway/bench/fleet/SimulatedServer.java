@@ -12,7 +12,7 @@ final class SimulatedServer {
 
   final int index;
   final long phaseUs;
-  final SourceFaults troubles;
+  final SourceFaults sourceFaults;
 
   private final SourceConfig config;
   private final AgentLoop loop;
@@ -20,11 +20,11 @@ final class SimulatedServer {
   private Gauge[] gauges = NO_GAUGES;
 
   SimulatedServer(
-      int index, long phaseUs, SourceConfig config, SourceFaults troubles, AgentLoop loop) {
+      int index, long phaseUs, SourceConfig config, SourceFaults sourceFaults, AgentLoop loop) {
     this.index = index;
     this.phaseUs = phaseUs;
     this.config = config;
-    this.troubles = troubles;
+    this.sourceFaults = sourceFaults;
     this.loop = loop;
   }
 
@@ -34,7 +34,7 @@ final class SimulatedServer {
 
   /** Starts an agent that remembers nothing. */
   void start() {
-    agent = loop.add(config, troubles, troubles::passes);
+    agent = loop.add(config, sourceFaults, sourceFaults::passes);
     gauges = config.gauges().stream().map(agent::gauge).toArray(Gauge[]::new);
   }
 

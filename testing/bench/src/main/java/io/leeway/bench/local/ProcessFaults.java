@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 
 /** Carries out a workload's faults that strike processes, with real signals, or regions. */
 public final class ProcessFaults implements AutoCloseable {
-  /** The cluster is asked who holds most sources this long before the blow is due. */
+  /** The cluster is asked who holds most sources this long before the fault is due. */
   private static final long AIM_US = 300_000;
 
   private final LocalCluster cluster;

@@ -49,10 +49,10 @@ public final class RollingRestart {
   private void restartDrained(Child coordinator, LeewayClient client)
       throws IOException, InterruptedException {
     client.drain(coordinator.name());
-    awaitStatus(coordinator, client, seat -> seat.zones() == 0);
+    awaitStatus(coordinator, client, entry -> entry.zones() == 0);
     restart(coordinator, "clients on");
     client.undrain(coordinator.name());
-    awaitStatus(coordinator, client, seat -> seat.active() && seat.reachable());
+    awaitStatus(coordinator, client, entry -> entry.active() && entry.reachable());
   }
 
   /** Returns once the new process has logged that it is ready, in these words. */
@@ -71,7 +71,7 @@ public final class RollingRestart {
         coordinator,
         () ->
             client.status().coordinators().stream()
-                .anyMatch(seat -> seat.id().equals(coordinator.name()) && wanted.test(seat)));
+                .anyMatch(entry -> entry.id().equals(coordinator.name()) && wanted.test(entry)));
   }
 
   private void await(Child child, Condition condition) throws IOException, InterruptedException {

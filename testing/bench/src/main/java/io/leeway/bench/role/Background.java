@@ -28,11 +28,11 @@ public final class Background<T> implements AutoCloseable {
     return background;
   }
 
-  public static Background<?> run(String name, Chore chore) {
+  public static Background<?> run(String name, Chore task) {
     return start(
         name,
         () -> {
-          chore.run();
+          task.run();
           return name;
         });
   }

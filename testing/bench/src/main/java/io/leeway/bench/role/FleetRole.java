@@ -28,7 +28,7 @@ public record FleetRole(
     @Nullable InetSocketAddress timeReference,
     Parts parts) {
 
-  /** The agents outlast the last step, so that the last beat is not spoilt by their going. */
+  /** The agents outlast the last step, so that the last beat is not spoilt when they stop. */
   private static final long LINGER_US = 1_000_000;
 
   /** Written last, so a part that has one is complete. */

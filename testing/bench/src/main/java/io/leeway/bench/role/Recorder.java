@@ -71,7 +71,7 @@ final class Recorder {
         JsonLines.Writer<NoticeRow> notices = part.notices().writer();
         JsonLines.Writer<EstimateRow> estimates = part.estimates().writer()) {
       while (Timeline.nowUs() < untilUs || !backlog.isEmpty()) {
-        // Napping and draining, so that no listener spends time on waking this thread.
+        // Sleeps and then drains the queue, so that no listener spends time on waking this thread.
         Thread.sleep(IDLE_MS);
         for (Record row = backlog.poll(); row != null; row = backlog.poll()) {
           if (row instanceof AnswerRow answer) {

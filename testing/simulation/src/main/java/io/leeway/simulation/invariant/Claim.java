@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * An answer as it leaves a coordinator, beside the facts. Each group of a query with "by" is a
+ * An answer as it leaves a coordinator, with the true values. Each group of a query with "by" is a
  * claim of its own, as if it were a whole answer.
  *
  * @param revision the one that the answer names

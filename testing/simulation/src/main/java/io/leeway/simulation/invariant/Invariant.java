@@ -1,6 +1,9 @@
 package io.leeway.simulation.invariant;
 
-/** A promise about each answer. An instance sees the answers of one coordinator in one life. */
+/**
+ * A promise about each answer. An instance sees one coordinator's answers from its start until it
+ * dies.
+ */
 interface Invariant {
   /** Throws a {@link Violation} if the promise is broken. */
   void check(Claim claim);

@@ -17,7 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 
-/** Listens to one life of one coordinator, and holds all that it says to every promise. */
+/**
+ * Checks all that one coordinator publishes, from its start until it dies, against every invariant.
+ */
 public final class InvariantChecker implements AnswerListener {
   private final Truth truth;
   private final List<Invariant> invariants;

@@ -22,10 +22,10 @@ final class KnownOutliers implements Invariant {
 
   private record Series(String source, Metric metric) {}
 
-  private record Sighting(long instantUs, double limit) {}
+  private record Observation(long instantUs, double limit) {}
 
   private final Truth truth;
-  private final Map<Series, Sighting> heardAbove = new HashMap<>();
+  private final Map<Series, Observation> heardAbove = new HashMap<>();
 
   KnownOutliers(Truth truth) {
     this.truth = truth;
@@ -64,14 +64,14 @@ final class KnownOutliers implements Invariant {
               double limit = reported.maxOf(source) + reported.metric().tick();
               if (value > limit) {
                 heardAbove.put(
-                    new Series(source, reported.metric()), new Sighting(instantUs, limit));
+                    new Series(source, reported.metric()), new Observation(instantUs, limit));
               }
             });
   }
 
   /** If it has been above its limit ever since, it cannot have been heard below. */
   private boolean isKnownAbove(Series series, long instantUs) {
-    Sighting last = heardAbove.get(series);
+    Observation last = heardAbove.get(series);
     return last != null
         && last.instantUs() < instantUs
         && truth.catalogHistory().clusterChangedUs() < last.instantUs() - SETTLED_US

@@ -9,8 +9,9 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Silence is never vouched for, and is shown within a second of the lease's end: a bounded answer
- * needs word from each member, expires in time, and does not paper over a lease that ran out.
+ * A silent source is never counted, and its silence is shown within a second of the lease's end: a
+ * bounded answer needs a report from each member, expires in time, and does not hide a lease that
+ * ran out.
  */
 final class Lease implements Invariant {
   private static final long FLAG_WITHIN_US = 1_000_000;
@@ -61,7 +62,7 @@ final class Lease implements Invariant {
     return streak;
   }
 
-  /** Earlier answers of the streak have seen to the silences of more than two leases ago. */
+  /** Silences of more than two leases ago were checked with earlier answers of the streak. */
   private void checkNoLapseIsHidden(Claim claim, Streak streak) {
     long leaseUs = leaseUs(streak.fromUs());
     long dueUs = truth.nowUs() - leaseUs - FLAG_WITHIN_US;

@@ -4,7 +4,10 @@ import io.leeway.coordinator.answer.Answer;
 import java.util.List;
 import java.util.Set;
 
-/** An answer counts every enrolled member once, and admits to each whose value it cannot know. */
+/**
+ * An answer counts every enrolled member once, and counts as missing each whose value it cannot
+ * know.
+ */
 final class Membership implements Invariant {
   @Override
   public void check(Claim claim) {

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** An answer has exactly the roster's groups, and claims no more as a whole than they do. */
+/** An answer has exactly the roster's groups, and its status is no better than theirs allow. */
 final class TrueGroups {
   private final Truth truth;
 

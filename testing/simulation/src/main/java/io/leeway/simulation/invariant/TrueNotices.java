@@ -13,7 +13,9 @@ import java.math.BigDecimal;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** A notice's source was a member of its query, and went as far as it says, when it says. */
+/**
+ * A notice's source was a member of its query, and reached the stated value within the stated span.
+ */
 final class TrueNotices {
   private final Truth truth;
 

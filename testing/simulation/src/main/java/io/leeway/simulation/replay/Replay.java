@@ -42,7 +42,7 @@ public final class Replay {
       Allocator allocator, long clockErrorUs, Settings settings, long roundTripUs) {}
 
   /**
-   * What a run showed. The breakdowns cover the verdict's window, in percent of streaming.
+   * What a run showed. The breakdowns cover the measured window, in percent of streaming.
    *
    * @param messagesPercent all messages, by kind
    * @param reportsPercent the reports into coordinators, by kind

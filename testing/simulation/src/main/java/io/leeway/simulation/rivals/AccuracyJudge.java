@@ -3,7 +3,10 @@ package io.leeway.simulation.rivals;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Knows the true answers, and marks those that a coordinator would give from what it believes. */
+/**
+ * Knows the true answers, and checks those that a coordinator would give from the values that it
+ * holds.
+ */
 final class AccuracyJudge {
   private final Trace trace;
   private final List<RivalQuery> questions;
@@ -37,9 +40,9 @@ final class AccuracyJudge {
         .orElseThrow();
   }
 
-  /** The share of queries that these beliefs would answer outside their bounds at this step. */
-  double outsidePercent(float[][] beliefs, int step) {
-    double[] answers = answers(beliefs);
+  /** The share of queries that these held values would answer outside their bounds at this step. */
+  double outsidePercent(float[][] heldValues, int step) {
+    double[] answers = answers(heldValues);
     int broken = 0;
     int queries = 0;
     for (int i = 0; i < answers.length; i++) {

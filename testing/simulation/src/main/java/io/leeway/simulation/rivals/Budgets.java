@@ -16,16 +16,16 @@ import java.util.stream.IntStream;
  */
 record Budgets(int[][] members, double[] limits, int[][] budgetsOf, double[] caps) {
 
-  static Budgets of(AccuracyJudge examiner, int metric, int sources) {
+  static Budgets of(AccuracyJudge judge, int metric, int sources) {
     List<int[]> members = new ArrayList<>();
     List<Double> limits = new ArrayList<>();
     double[] caps = uncapped(sources);
-    for (int i = 0; i < examiner.questions().size(); i++) {
-      RivalQuery question = examiner.questions().get(i);
+    for (int i = 0; i < judge.questions().size(); i++) {
+      RivalQuery question = judge.questions().get(i);
       if (question.metric() != metric) {
         continue;
       }
-      double allowance = examiner.meanAllowance(i);
+      double allowance = judge.meanAllowance(i);
       // A total that allows nothing has nothing to share.
       if (question.expression().isRanked() || allowance == 0) {
         for (int source : question.members()) {

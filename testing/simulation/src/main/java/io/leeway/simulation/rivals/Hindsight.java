@@ -24,14 +24,17 @@ import java.util.stream.IntStream;
 final class Hindsight {
   private static final int ROUNDS = 40;
 
-  /** The first rounds only bring prices near, for which a part of each menu is enough. */
+  /**
+   * The first rounds only bring prices near, for which a sample of each filter's candidate widths
+   * is enough.
+   */
   private static final int ROUGH_ROUNDS = 32;
 
   private static final int ROUGH_ENTRIES = 32;
   private static final double FIRST_STEP = 1;
   private static final double LAST_STEP = 0.1;
 
-  /** Sales at ever lower prices hand out the room that the first one left. */
+  /** Passes at ever lower prices hand out the room that the first pass left. */
   private static final double[] DISCOUNTS = {1, 0.8, 0.4};
 
   /** Both in percent of streaming. */
@@ -40,7 +43,7 @@ final class Hindsight {
   private final Trace trace;
   private final List<Budgets> budgets;
   private final int[] beatSteps;
-  private final SourceOptimizer[] shoppers;
+  private final SourceOptimizer[] optimizers;
 
   /** By metric and budget. */
   private final double[][] prices;
@@ -53,7 +56,8 @@ final class Hindsight {
             .map(step -> trace.beatAtOrBefore(step, 0))
             .distinct()
             .toArray();
-    this.shoppers = sources().parallel().mapToObj(this::shopper).toArray(SourceOptimizer[]::new);
+    this.optimizers =
+        sources().parallel().mapToObj(this::optimizer).toArray(SourceOptimizer[]::new);
     this.prices = budgets.stream().map(this::firstPrices).toArray(double[][]::new);
   }
 
@@ -70,7 +74,7 @@ final class Hindsight {
     return new Outcome(percent(reportsOfWidthsThatFit()), percent(atLeast));
   }
 
-  private SourceOptimizer shopper(int source) {
+  private SourceOptimizer optimizer(int source) {
     CandidateWidths[] menus = new CandidateWidths[trace.metrics()];
     for (int metric = 0; metric < menus.length; metric++) {
       double[] values = new double[beatSteps.length];
@@ -104,9 +108,9 @@ final class Hindsight {
 
   private double buyFreely(int source, int entries) {
     for (int metric = 0; metric < prices.length; metric++) {
-      shoppers[source].offer(metric, price(source, metric), Double.POSITIVE_INFINITY);
+      optimizers[source].offer(metric, price(source, metric), Double.POSITIVE_INFINITY);
     }
-    return shoppers[source].choose(entries);
+    return optimizers[source].choose(entries);
   }
 
   private void movePrices(double step) {
@@ -120,26 +124,26 @@ final class Hindsight {
     }
   }
 
-  /** Sources buy in turn, each no more than the others have left. */
+  /** Sources choose in turn, and each takes no more than the others have left. */
   private long reportsOfWidthsThatFit() {
-    double[][] held = new double[prices.length][shoppers.length];
+    double[][] held = new double[prices.length][optimizers.length];
     double[][] room = budgets.stream().map(of -> of.limits().clone()).toArray(double[][]::new);
     for (double discount : DISCOUNTS) {
-      for (int source = 0; source < shoppers.length; source++) {
-        SourceOptimizer shopper = shoppers[source];
+      for (int source = 0; source < optimizers.length; source++) {
+        SourceOptimizer optimizer = optimizers[source];
         for (int metric = 0; metric < prices.length; metric++) {
           double most = budgets.get(metric).mostReach(source, held[metric][source], room[metric]);
-          shopper.offer(metric, discount * price(source, metric), most);
+          optimizer.offer(metric, discount * price(source, metric), most);
         }
-        shopper.choose(SourceOptimizer.ALL);
+        optimizer.choose(SourceOptimizer.ALL);
         for (int metric = 0; metric < prices.length; metric++) {
-          double growth = shopper.reach(metric) - held[metric][source];
+          double growth = optimizer.reach(metric) - held[metric][source];
           budgets.get(metric).spend(source, growth, room[metric]);
-          held[metric][source] = shopper.reach(metric);
+          held[metric][source] = optimizer.reach(metric);
         }
       }
     }
-    return Arrays.stream(shoppers).mapToLong(SourceOptimizer::reports).sum();
+    return Arrays.stream(optimizers).mapToLong(SourceOptimizer::reports).sum();
   }
 
   private double price(int source, int metric) {
@@ -151,7 +155,7 @@ final class Hindsight {
   }
 
   private double[] chosenReaches(int metric) {
-    return Arrays.stream(shoppers).mapToDouble(shopper -> shopper.reach(metric)).toArray();
+    return Arrays.stream(optimizers).mapToDouble(optimizer -> optimizer.reach(metric)).toArray();
   }
 
   private IntStream sources() {
@@ -161,6 +165,6 @@ final class Hindsight {
   /** The first beat only places the filters, so it is not counted. */
   private double percent(double reports) {
     int beats = Math.max(1, beatSteps.length - 1);
-    return trace.everyBeatPercent() * reports / beats / shoppers.length;
+    return trace.everyBeatPercent() * reports / beats / optimizers.length;
   }
 }

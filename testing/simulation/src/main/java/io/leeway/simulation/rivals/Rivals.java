@@ -48,16 +48,16 @@ public final class Rivals {
   private static final List<Integer> OTHER_SAMPLING_STEPS = List.of(2, 3, 5, 18);
 
   private final Trace trace;
-  private final AccuracyJudge examiner;
+  private final AccuracyJudge judge;
   private final List<Budgets> budgets;
 
   private Rivals(Workload workload) {
     List<RivalQuery> questions = RivalQuery.allOf(workload);
     this.trace = Trace.of(workload, Timetable.DEFAULT.beatUs());
-    this.examiner = new AccuracyJudge(trace, questions);
+    this.judge = new AccuracyJudge(trace, questions);
     this.budgets =
         IntStream.range(0, trace.metrics())
-            .mapToObj(metric -> Budgets.of(examiner, metric, trace.sources()))
+            .mapToObj(metric -> Budgets.of(judge, metric, trace.sources()))
             .toList();
   }
 
@@ -77,9 +77,8 @@ public final class Rivals {
     List<Supplier<Cost>> replays =
         List.of(
             () -> new Cost("streaming", 100, 100, 0, 0.0),
-            () -> sampling("sampling, aligned", Sampling.alignedOutsidePercent(trace, examiner)),
-            () ->
-                sampling("sampling, staggered", Sampling.staggeredOutsidePercent(trace, examiner)),
+            () -> sampling("sampling, aligned", Sampling.alignedOutsidePercent(trace, judge)),
+            () -> sampling("sampling, staggered", Sampling.staggeredOutsidePercent(trace, judge)),
             () -> classic("classic, uniform", Tuning.UNIFORM),
             () -> classic("classic, as published", Tuning.PAPER),
             () -> classic("classic, tuned", best),
@@ -92,7 +91,7 @@ public final class Rivals {
   }
 
   private Tried attempt(List<Budgets> toFit, Tuning tuning) {
-    return new ClassicFilters(trace, toFit, tuning).run((beliefs, step) -> {});
+    return new ClassicFilters(trace, toFit, tuning).run((heldValues, step) -> {});
   }
 
   private Cost sampling(String name, double outsidePercent) {
@@ -107,14 +106,14 @@ public final class Rivals {
         sent,
         sent,
         0,
-        Sampling.alignedOutsidePercent(sampled, examiner));
+        Sampling.alignedOutsidePercent(sampled, judge));
   }
 
   private Cost classic(String name, Tuning tuning) {
     DoubleSummaryStatistics outside = new DoubleSummaryStatistics();
     Tried tried =
         new ClassicFilters(trace, budgets, tuning)
-            .run((beliefs, step) -> outside.accept(examiner.outsidePercent(beliefs, step)));
+            .run((heldValues, step) -> outside.accept(judge.outsidePercent(heldValues, step)));
     return classic(name, tried, outside.getAverage());
   }
 

@@ -10,21 +10,21 @@ final class Sampling {
    * Everyone samples on the beat. The answer is exact for that instant, so this is only how often
    * it would mislead a client that took it for the present until the next one.
    */
-  static double alignedOutsidePercent(Trace trace, AccuracyJudge examiner) {
-    return outsidePercent(trace, examiner, source -> 0);
+  static double alignedOutsidePercent(Trace trace, AccuracyJudge judge) {
+    return outsidePercent(trace, judge, source -> 0);
   }
 
   /** Samples are spread over the beat, as a scraper's are, so answers mix values of all ages. */
-  static double staggeredOutsidePercent(Trace trace, AccuracyJudge examiner) {
-    return outsidePercent(trace, examiner, source -> source * trace.stepUs() % trace.beatUs());
+  static double staggeredOutsidePercent(Trace trace, AccuracyJudge judge) {
+    return outsidePercent(trace, judge, source -> source * trace.stepUs() % trace.beatUs());
   }
 
   private static double outsidePercent(
-      Trace trace, AccuracyJudge examiner, IntToLongFunction offsetUs) {
+      Trace trace, AccuracyJudge judge, IntToLongFunction offsetUs) {
     return trace
         .measuredSteps()
         .parallel()
-        .mapToDouble(step -> examiner.outsidePercent(latestSamples(trace, step, offsetUs), step))
+        .mapToDouble(step -> judge.outsidePercent(latestSamples(trace, step, offsetUs), step))
         .average()
         .orElseThrow();
   }

@@ -3,9 +3,9 @@ package io.leeway.simulation.rivals;
 import java.util.Arrays;
 
 /**
- * One source, choosing from each metric's menu so that its reports plus the price of its reaches
- * are least. A report costs the same however many of its values escaped, so the menus must be
- * searched together. The search is by branch and bound.
+ * Chooses one source's width for each metric, from its candidates, so that its reports plus the
+ * price of its reaches are least. A report costs the same however many of its values escaped, so
+ * the menus must be searched together. The search is by branch and bound.
  */
 final class SourceOptimizer {
   static final int ALL = Integer.MAX_VALUE;
@@ -42,7 +42,8 @@ final class SourceOptimizer {
   /**
    * Chooses anew, and returns the reports and the price together.
    *
-   * @param entries about how many of each menu's to try, evenly spread; {@link #ALL} for the best
+   * @param entries about how many of each metric's candidates to try, evenly spread; {@link #ALL}
+   *     for the best
    */
   double choose(int entries) {
     // The last choice is seldom far off, and so cuts most branches.

@@ -14,27 +14,27 @@ final class Clocks {
 
   private Clocks() {}
 
-  static long declaredErrorUs(SeededRandom chance) {
-    return chance.pick(List.of(100L, 1_000L, 1_000L, 10_000L, 50_000L));
+  static long declaredErrorUs(SeededRandom random) {
+    return random.pick(List.of(100L, 1_000L, 1_000L, 10_000L, 50_000L));
   }
 
-  static OptionalLong optionalErrorUs(SeededRandom chance) {
-    return chance.of(0.5) ? OptionalLong.empty() : OptionalLong.of(declaredErrorUs(chance));
+  static OptionalLong optionalErrorUs(SeededRandom random) {
+    return random.of(0.5) ? OptionalLong.empty() : OptionalLong.of(declaredErrorUs(random));
   }
 
-  static void detune(Host host, SeededRandom chance) {
-    long driftPpm = towardsTheEdge(MAX_DRIFT_PPM, chance);
+  static void detune(Host host, SeededRandom random) {
+    long driftPpm = towardsTheEdge(MAX_DRIFT_PPM, random);
     OptionalLong errorUs = host.declaredClockErrorUs();
     if (errorUs.isPresent()) {
       host.clock().drift(driftPpm, 0);
-      host.clock().stepWall(towardsTheEdge(errorUs.getAsLong(), chance));
+      host.clock().stepWall(towardsTheEdge(errorUs.getAsLong(), random));
     } else {
-      host.clock().drift(driftPpm, driftPpm + towardsTheEdge(MAX_DRIFT_PPM, chance));
-      host.clock().stepWall(chance.sign() * chance.spreadUs(100, 30 * GROSS_ERROR_US));
+      host.clock().drift(driftPpm, driftPpm + towardsTheEdge(MAX_DRIFT_PPM, random));
+      host.clock().stepWall(random.sign() * random.spreadUs(100, 30 * GROSS_ERROR_US));
     }
   }
 
-  private static long towardsTheEdge(long limit, SeededRandom chance) {
-    return chance.sign() * (chance.of(0.5) ? limit : chance.between(0, limit));
+  private static long towardsTheEdge(long limit, SeededRandom random) {
+    return random.sign() * (random.of(0.5) ? limit : random.between(0, limit));
   }
 }

@@ -26,28 +26,28 @@ final class Deploys {
   private static final List<String> WINDOWS = List.of("w1", "w2", "w3");
   private static final List<String> NEVER_STARTED = List.of("x1", "x2");
 
-  private final TrialContext stage;
-  private final SeededRandom chance;
+  private final TrialContext context;
+  private final SeededRandom random;
   private final Writes writes;
   private final Fleet fleet;
   private int unfinished;
 
-  Deploys(TrialContext stage, SeededRandom chance, Writes writes, Fleet fleet) {
-    this.stage = stage;
-    this.chance = chance;
+  Deploys(TrialContext context, SeededRandom random, Writes writes, Fleet fleet) {
+    this.context = context;
+    this.random = random;
     this.writes = writes;
     this.fleet = fleet;
   }
 
   /** Half of all trials have no deploys. */
   void start() {
-    CatalogHistory history = stage.truth().catalogHistory();
+    CatalogHistory history = context.truth().catalogHistory();
     new RetirementLimits().follow(history);
     new ExpectedSources().follow(history);
     new MetricRetention().follow(history);
-    if (chance.of(0.5)) {
-      List<Runnable> chores =
-          chance.some(
+    if (random.of(0.5)) {
+      List<Runnable> actions =
+          random.some(
               List.of(
                   this::takeOutById,
                   this::takeOutBySelector,
@@ -58,9 +58,9 @@ final class Deploys {
                   this::recruitWithoutGauge,
                   this::loseServer),
               0.5);
-      stage.nowAndThen(
-          chance, chance.spreadUs(700_000, 6_000_000), () -> chance.pick(chores).run());
-      stage.timeline().every(TIDY_EVERY_US, this::tidyUp);
+      context.nowAndThen(
+          random, random.spreadUs(700_000, 6_000_000), () -> random.pick(actions).run());
+      context.timeline().every(TIDY_EVERY_US, this::tidyUp);
     }
   }
 
@@ -69,22 +69,22 @@ final class Deploys {
   }
 
   private void takeOutById() {
-    takeOut(chance.some(fleet.servers(), 0.2).stream().map(Server::id).toList(), null);
+    takeOut(random.some(fleet.servers(), 0.2).stream().map(Server::id).toList(), null);
   }
 
   private void takeOutBySelector() {
-    takeOut(List.of(), Selector.parse("{pool=\"" + chance.pick(Fleet.POOLS) + "\"}"));
+    takeOut(List.of(), Selector.parse("{pool=\"" + random.pick(Fleet.POOLS) + "\"}"));
   }
 
   /** Nobody ends it in the calm, so the cluster recovers only if it ends by itself. */
   private void takeOut(List<String> sources, @Nullable Selector selector) {
     submit(
         new FleetChange.StartMaintenance(
-            chance.pick(WINDOWS), sources, selector, chance.between(1, 6_000_000), ""));
+            random.pick(WINDOWS), sources, selector, random.between(1, 6_000_000), ""));
   }
 
   private void endEarly() {
-    submit(new FleetChange.EndMaintenance(chance.pick(WINDOWS), ""));
+    submit(new FleetChange.EndMaintenance(random.pick(WINDOWS), ""));
   }
 
   /** The labels may differ from those of the agents. */
@@ -99,18 +99,18 @@ final class Deploys {
   }
 
   private List<String> someIds() {
-    return chance.some(
+    return random.some(
         Stream.concat(fleet.servers().stream().map(Server::id), NEVER_STARTED.stream()).toList(),
         0.4);
   }
 
   private SortedMap<String, String> someLabels() {
     return new TreeMap<>(
-        Map.of("site", chance.pick(fleet.zones()), "pool", chance.pick(Fleet.POOLS)));
+        Map.of("site", random.pick(fleet.zones()), "pool", random.pick(Fleet.POOLS)));
   }
 
   private void dropGauge() {
-    Server server = chance.pick(fleet.servers());
+    Server server = random.pick(fleet.servers());
     if (server.isStaying() && server.host().isRunning()) {
       List<String> all = server.metricNames();
       fleet.reinstall(server, all.subList(0, all.size() - 1));
@@ -118,31 +118,31 @@ final class Deploys {
   }
 
   private void recruitWithoutGauge() {
-    fleet.recruit(chance.pick(fleet.zones()), fleet.metrics().size() - 1);
+    fleet.recruit(random.pick(fleet.zones()), fleet.metrics().size() - 1);
   }
 
   /**
    * With automatic retirement on, so that servers which die one by one come up against its limits.
    */
   private void loseServer() {
-    Server server = chance.pick(fleet.servers());
-    Settings now = stage.catalog().settings();
+    Server server = random.pick(fleet.servers());
+    Settings now = context.catalog().settings();
     if (now.retireAfterUs() == 0) {
       submit(
           new Command.Configure(
               new Settings(now.timetable(), 2 * now.timetable().leaseUs(), now.estimateBudget())));
     } else if (server.isStaying() && server.host().isRunning()) {
-      stage.trace().note("scraps", server.host());
+      context.trace().note("scraps", server.host());
       server.go();
     }
   }
 
   /** In the calm, clears the inventory and gives every agent all its gauges. */
   private void tidyUp() {
-    if (!stage.isCalm() || !isIdle()) {
+    if (!context.isCalm() || !isIdle()) {
       return;
     }
-    Set<String> expected = stage.catalog().fleet().inventory();
+    Set<String> expected = context.catalog().fleet().inventory();
     if (!expected.isEmpty()) {
       submit(new FleetChange.StopExpecting(List.copyOf(expected)));
     }

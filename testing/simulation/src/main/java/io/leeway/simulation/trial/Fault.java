@@ -5,7 +5,7 @@ import java.util.function.Function;
 
 /** Something that goes wrong for a while. */
 record Fault(String name, ActiveFault blow) {
-  /** Strikes some part of the world. */
+  /** Starts the fault. */
   interface ActiveFault {
     /** Returns what puts it right, which is run after so long. */
     Runnable strike(long lengthUs);

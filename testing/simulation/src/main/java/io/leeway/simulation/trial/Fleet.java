@@ -21,21 +21,21 @@ final class Fleet {
           new Metric("balance", "", -1_000, 1_000, 0.25),
           new Metric("bytes", "B", 1e9, 1e12, 1_000));
 
-  private final TrialContext stage;
-  private final SeededRandom chance;
+  private final TrialContext context;
+  private final SeededRandom random;
   private final List<Metric> metrics;
   private final List<String> zones = new ArrayList<>();
   private final List<Server> servers = new ArrayList<>();
   private int hosts;
 
-  Fleet(TrialContext stage, SeededRandom chance) {
-    this.stage = stage;
-    this.chance = chance;
-    this.metrics = chance.some(METRICS, 0.45);
-    int largestZone = chance.pick(List.of(2, 4, 4, 8, 14));
-    for (int left = chance.count(1, 5); left > 0; left--) {
+  Fleet(TrialContext context, SeededRandom random) {
+    this.context = context;
+    this.random = random;
+    this.metrics = random.some(METRICS, 0.45);
+    int largestZone = random.pick(List.of(2, 4, 4, 8, 14));
+    for (int left = random.count(1, 5); left > 0; left--) {
       String zone = openZone();
-      IntStream.range(0, chance.count(1, largestZone)).forEach(unused -> recruit(zone));
+      IntStream.range(0, random.count(1, largestZone)).forEach(unused -> recruit(zone));
     }
   }
 
@@ -55,10 +55,10 @@ final class Fleet {
   String openZone() {
     String zone = "z" + (zones.size() + 1);
     zones.add(zone);
-    for (int left = chance.of(0.85) ? 2 : 1; left > 0; left--) {
-      RelayHost relay = stage.world().addRelay(zone, Clocks.optionalErrorUs(chance));
-      Clocks.detune(relay, chance);
-      stage.timeline().after(chance.between(0, 1_000_000), relay::start);
+    for (int left = random.of(0.85) ? 2 : 1; left > 0; left--) {
+      RelayHost relay = context.world().addRelay(zone, Clocks.optionalErrorUs(random));
+      Clocks.detune(relay, random);
+      context.timeline().after(random.between(0, 1_000_000), relay::start);
     }
     return zone;
   }
@@ -71,13 +71,13 @@ final class Fleet {
   void recruit(String zone, int gauges) {
     Server server = newServer("s" + (servers.size() + 1), zone, gauges);
     servers.add(server);
-    stage.timeline().after(chance.between(0, 1_000_000), server::revive);
+    context.timeline().after(random.between(0, 1_000_000), server::revive);
   }
 
   /** Another server that has this one's id by mistake, and values of its own. */
   Server twinOf(Server server) {
     Server twin =
-        newServer(server.id(), chance.of(0.7) ? server.zone() : chance.pick(zones), metrics.size());
+        newServer(server.id(), random.of(0.7) ? server.zone() : random.pick(zones), metrics.size());
     twin.revive();
     return twin;
   }
@@ -93,29 +93,29 @@ final class Fleet {
 
   private Server newServer(String id, String zone, int gauges) {
     List<Metric> own = new ArrayList<>(metrics);
-    Collections.rotate(own, chance.count(0, own.size()));
+    Collections.rotate(own, random.count(0, own.size()));
     SourceHost host = newHost(id, zone, own.stream().limit(gauges).map(Metric::name).toList());
-    return new Server(stage, chance.split(), zone, own, host);
+    return new Server(context, random.split(), zone, own, host);
   }
 
   private SourceHost newHost(String id, String zone, List<String> gauges) {
     SourceConfig.Builder config =
-        SourceConfig.builder(id).label("site", zone).historySlots(chance.pick(List.of(16, 128)));
-    if (chance.of(0.9)) {
-      config.label("pool", chance.pick(POOLS));
+        SourceConfig.builder(id).label("site", zone).historySlots(random.pick(List.of(16, 128)));
+    if (random.of(0.9)) {
+      config.label("pool", random.pick(POOLS));
     }
     gauges.forEach(config::gauges);
-    for (Metric metric : chance.of(0.6) ? chance.some(metrics, 0.7) : List.<Metric>of()) {
+    for (Metric metric : random.of(0.6) ? random.some(metrics, 0.7) : List.<Metric>of()) {
       // Most are above what a signal usually holds, and a few above the metric's own maximum.
       if (gauges.contains(metric.name())) {
-        config.limit(metric.name(), metric.max() * chance.uniform(0.3, 1.1));
+        config.limit(metric.name(), metric.max() * random.uniform(0.3, 1.1));
       }
     }
-    stage.world().relaysOf(zone).forEach(relay -> config.relay(relay.address()));
-    Clocks.optionalErrorUs(chance).ifPresent(us -> config.clockError(Duration.ofNanos(us * 1_000)));
-    SourceHost host = stage.world().addSource(id + "@" + ++hosts, config.build());
-    Clocks.detune(host, chance);
-    stage.trace().note("adds", host, host.config());
+    context.world().relaysOf(zone).forEach(relay -> config.relay(relay.address()));
+    Clocks.optionalErrorUs(random).ifPresent(us -> config.clockError(Duration.ofNanos(us * 1_000)));
+    SourceHost host = context.world().addSource(id + "@" + ++hosts, config.build());
+    Clocks.detune(host, random);
+    context.trace().note("adds", host, host.config());
     return host;
   }
 }

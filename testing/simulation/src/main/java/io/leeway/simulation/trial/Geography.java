@@ -20,22 +20,22 @@ final class Geography {
   private static final long JITTER_US = 5_000;
 
   private final World world;
-  private final SeededRandom chance;
+  private final SeededRandom random;
   private final long longestRoundTripUs;
   private final double loss;
 
   /** By the places at the two ends, from and to. */
   private final Map<List<String>, Conditions> paths = new HashMap<>();
 
-  private Geography(World world, SeededRandom chance, long longestRoundTripUs) {
+  private Geography(World world, SeededRandom random, long longestRoundTripUs) {
     this.world = world;
-    this.chance = chance;
+    this.random = random;
     this.longestRoundTripUs = longestRoundTripUs;
-    this.loss = chance.pick(List.of(0.0, 0.001, 0.01));
+    this.loss = random.pick(List.of(0.0, 0.001, 0.01));
   }
 
-  static void layOut(World world, SeededRandom chance, long longestRoundTripUs) {
-    Geography geography = new Geography(world, chance, longestRoundTripUs);
+  static void layOut(World world, SeededRandom random, long longestRoundTripUs) {
+    Geography geography = new Geography(world, random, longestRoundTripUs);
     world.network().setGeography(geography::between);
     geography.placeCatalog();
   }
@@ -59,7 +59,7 @@ final class Geography {
     if (!paths.containsKey(path)) {
       // Often lopsided, since round trips then say least about the time.
       long roundTripUs = drawRoundTripUs();
-      long outUs = chance.of(0.5) ? roundTripUs / 2 : chance.between(0, roundTripUs);
+      long outUs = random.of(0.5) ? roundTripUs / 2 : random.between(0, roundTripUs);
       paths.put(path, new Conditions(loss, 0, outUs, JITTER_US));
       paths.put(
           List.of(path.get(1), path.get(0)),
@@ -70,7 +70,7 @@ final class Geography {
 
   private long drawRoundTripUs() {
     long longestUs = longestRoundTripUs - 2 * JITTER_US;
-    return chance.of(0.3) ? longestUs : chance.between(0, longestUs);
+    return random.of(0.3) ? longestUs : random.between(0, longestUs);
   }
 
   private static String placeOf(Host host) {

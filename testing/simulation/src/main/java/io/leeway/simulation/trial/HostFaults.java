@@ -21,8 +21,8 @@ final class HostFaults {
   private static final long LONGEST_SUBTLE_STEP_US = 5_000_000;
   private static final int MAX_TWINS = 3;
 
-  private final TrialContext stage;
-  private final SeededRandom chance;
+  private final TrialContext context;
+  private final SeededRandom random;
   private final FaultTargets victims;
 
   /** One fault at a time for each clock, since two could cancel to a step too small to see. */
@@ -32,9 +32,9 @@ final class HostFaults {
   private boolean coordinatorClockJumped;
   private int twins;
 
-  HostFaults(TrialContext stage, SeededRandom chance, FaultTargets victims) {
-    this.stage = stage;
-    this.chance = chance;
+  HostFaults(TrialContext context, SeededRandom random, FaultTargets victims) {
+    this.context = context;
+    this.random = random;
     this.victims = victims;
   }
 
@@ -50,7 +50,10 @@ final class HostFaults {
     return faults;
   }
 
-  /** Such a coordinator doubts its clock for a whole probation, so recovery may take that long. */
+  /**
+   * Such a coordinator distrusts its clock for {@code WallClock.PROBATION_US}, so recovery may take
+   * that long.
+   */
   boolean hasCoordinatorClockJumped() {
     return coordinatorClockJumped;
   }
@@ -68,7 +71,7 @@ final class HostFaults {
     if (!host.isAlive()) {
       return () -> {};
     }
-    if (chance.of(0.7)) {
+    if (random.of(0.7)) {
       host.kill();
     } else {
       host.losePower();
@@ -95,17 +98,17 @@ final class HostFaults {
       return () -> {};
     }
     coordinatorClockJumped |= host instanceof CoordinatorHost;
-    boolean gross = chance.of(0.3);
+    boolean gross = random.of(0.3);
     long byUs =
-        chance.sign()
+        random.sign()
             * (gross
-                ? chance.spreadUs(Clocks.GROSS_ERROR_US, 30 * Clocks.GROSS_ERROR_US)
-                : chance.spreadUs(LEAST_STEP_US, LONGEST_SUBTLE_STEP_US));
-    stage.trace().note("  steps", host, "by", byUs, "us");
+                ? random.spreadUs(Clocks.GROSS_ERROR_US, 30 * Clocks.GROSS_ERROR_US)
+                : random.spreadUs(LEAST_STEP_US, LONGEST_SUBTLE_STEP_US));
+    context.trace().note("  steps", host, "by", byUs, "us");
     host.clock().stepWall(byUs);
     boolean refutable =
         !(host instanceof CoordinatorHost) && (gross || host.declaredClockErrorUs().isEmpty());
-    if (refutable && chance.of(0.5)) {
+    if (refutable && random.of(0.5)) {
       return () -> {};
     }
     Runnable repair =
@@ -143,15 +146,15 @@ final class HostFaults {
   }
 
   private Runnable surge() {
-    double factor = chance.uniform(1.5, 3);
-    return Fault.each(chance.some(victims.fleet().servers(), 0.5), (Server s) -> s.surge(factor));
+    double factor = random.uniform(1.5, 3);
+    return Fault.each(random.some(victims.fleet().servers(), 0.5), (Server s) -> s.surge(factor));
   }
 
   private Runnable twin() {
     if (++twins > MAX_TWINS) {
       return () -> {};
     }
-    return victims.fleet().twinOf(chance.pick(victims.fleet().servers()))::go;
+    return victims.fleet().twinOf(random.pick(victims.fleet().servers()))::go;
   }
 
   private static Runnable once(Runnable action) {

@@ -25,26 +25,27 @@ final class LivingWithMissing {
   /** The dead leave room if they take no more than this share of the width. */
   private static final double ROOMY = 0.7;
 
-  private final TrialContext stage;
+  private final TrialContext context;
 
-  LivingWithMissing(TrialContext stage) {
-    this.stage = stage;
+  LivingWithMissing(TrialContext context) {
+    this.context = context;
   }
 
   /** Kills some servers of a cluster that has recovered, and looks at the answers. */
-  void check(Fleet fleet, SeededRandom chance) {
-    for (int left = chance.count(1, MOST_DEAD); left > 0; left--) {
-      SourceHost host = chance.pick(fleet.servers()).host();
-      stage.trace().note("kills", host);
+  void check(Fleet fleet, SeededRandom random) {
+    for (int left = random.count(1, MOST_DEAD); left > 0; left--) {
+      SourceHost host = random.pick(fleet.servers()).host();
+      context.trace().note("kills", host);
       host.kill();
     }
     for (int beat = 0; beat < BEATS; beat++) {
-      stage
+      context
           .timeline()
-          .runUntil(stage.timetable().beatAfter(stage.nowUs()) + AnswerTimes.LATEST_DEADLINE_US);
+          .runUntil(
+              context.timetable().beatAfter(context.nowUs()) + AnswerTimes.LATEST_DEADLINE_US);
     }
-    for (CoordinatorHost host : stage.world().coordinators()) {
-      for (StandingQuery standing : stage.catalog().queries().values()) {
+    for (CoordinatorHost host : context.world().coordinators()) {
+      for (StandingQuery standing : context.catalog().queries().values()) {
         check(standing.query(), host.coordinatorApi().latest(standing));
       }
     }
@@ -84,7 +85,7 @@ final class LivingWithMissing {
   private boolean leaveRoom(Query query, Result value, long instantUs) {
     Set<String> dead = Set.copyOf(value.missingSources());
     return value.ranking().isEmpty()
-        && stage.truth().moments(query, instantUs).stream()
+        && context.truth().moments(query, instantUs).stream()
             .map(moment -> moment.forgetting(metric -> dead).span())
             .allMatch(
                 span ->

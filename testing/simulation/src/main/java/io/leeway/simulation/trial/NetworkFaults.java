@@ -16,18 +16,18 @@ import java.util.function.BiPredicate;
 final class NetworkFaults {
   private static final long CONGESTION_BUILDS_US = 2_000_000;
 
-  private final TrialContext stage;
-  private final SeededRandom chance;
+  private final TrialContext context;
+  private final SeededRandom random;
   private final FaultTargets victims;
   private final Network network;
   private final SimulatedLog log;
 
-  NetworkFaults(TrialContext stage, SeededRandom chance, FaultTargets victims) {
-    this.stage = stage;
-    this.chance = chance;
+  NetworkFaults(TrialContext context, SeededRandom random, FaultTargets victims) {
+    this.context = context;
+    this.random = random;
     this.victims = victims;
-    this.network = stage.world().network();
-    this.log = stage.world().log();
+    this.network = context.world().network();
+    this.log = context.world().log();
   }
 
   List<Fault> all() {
@@ -68,15 +68,15 @@ final class NetworkFaults {
   }
 
   private Runnable cutPair() {
-    Host first = chance.pick(stage.world().coordinators());
-    Host second = chance.pick(stage.world().coordinators());
-    stage.trace().note("  strikes", first, "and", second);
+    Host first = random.pick(context.world().coordinators());
+    Host second = random.pick(context.world().coordinators());
+    context.trace().note("  strikes", first, "and", second);
     return cut((one, other) -> one == first && other == second);
   }
 
   private Runnable cut(BiPredicate<Host, Host> outwards) {
     BiPredicate<Host, Host> inwards = (from, to) -> outwards.test(to, from);
-    return switch (chance.count(0, 3)) {
+    return switch (random.count(0, 3)) {
       case 0 -> cut("outwards", outwards);
       case 1 -> cut("inwards", inwards);
       default -> cut("both ways", outwards.or(inwards));
@@ -84,13 +84,13 @@ final class NetworkFaults {
   }
 
   private Runnable cut(String way, BiPredicate<Host, Host> routes) {
-    stage.trace().note("  cuts", way);
+    context.trace().note("  cuts", way);
     return network.impair(routes, Conditions.CUT);
   }
 
   private Runnable cutFromCatalog(List<Host> struck) {
-    List<Way> ways = chance.some(List.of(Way.values()), 0.6);
-    stage.trace().note("  cuts", ways);
+    List<Way> ways = random.some(List.of(Way.values()), 0.6);
+    context.trace().note("  cuts", ways);
     return log.impair((host, way) -> struck.contains(host) && ways.contains(way), Conditions.CUT);
   }
 
@@ -100,29 +100,29 @@ final class NetworkFaults {
   }
 
   private Runnable resetLinks() {
-    (chance.of(0.5) ? victims.relays() : victims.coordinators()).forEach(network::resetLinks);
+    (random.of(0.5) ? victims.relays() : victims.coordinators()).forEach(network::resetLinks);
     return () -> {};
   }
 
   /** Often one way only, since round trips say least about the time when they are lopsided. */
   private Runnable degrade(List<Host> struck) {
-    boolean outwards = chance.of(0.7);
-    boolean inwards = !outwards || chance.of(0.5);
+    boolean outwards = random.of(0.7);
+    boolean inwards = !outwards || random.of(0.5);
     return network.impair(
         (from, to) -> (outwards && struck.contains(from)) || (inwards && struck.contains(to)),
         poor());
   }
 
   /**
-   * A queue builds up too slowly for any timeout to notice, so links live on far behind the times.
+   * A queue builds up too slowly for any timeout to notice, so links stay open with a long delay.
    */
   private Runnable congest(List<Host> struck, Class<? extends Host> senders, long lengthUs) {
-    long endsAtUs = stage.nowUs() + lengthUs;
-    Conditions more = Conditions.delayed(chance.between(50_000, 400_000), 0);
+    long endsAtUs = context.nowUs() + lengthUs;
+    Conditions more = Conditions.delayed(random.between(50_000, 400_000), 0);
     for (long afterUs = 0;
         afterUs < Math.min(lengthUs, CONGESTION_BUILDS_US);
         afterUs += LivenessTimes.OWNER_HEARTBEAT_US) {
-      stage
+      context
           .timeline()
           .after(
               afterUs,
@@ -130,7 +130,7 @@ final class NetworkFaults {
                 Runnable lift =
                     network.impair(
                         (from, to) -> senders.isInstance(from) && struck.contains(to), more);
-                stage.timeline().at(endsAtUs, lift);
+                context.timeline().at(endsAtUs, lift);
               });
     }
     return () -> {};
@@ -138,13 +138,13 @@ final class NetworkFaults {
 
   /** It lags, and loses, repeats and reorders appends. */
   private Runnable degradeCatalog(List<Host> struck) {
-    List<Way> ways = chance.some(List.of(Way.values()), 0.6);
+    List<Way> ways = random.some(List.of(Way.values()), 0.6);
     return log.impair((host, way) -> struck.contains(host) && ways.contains(way), poor());
   }
 
   private Runnable compactOften(long lengthUs) {
-    for (long afterUs = 0; afterUs < lengthUs; afterUs += chance.spreadUs(20_000, 2_000_000)) {
-      stage.timeline().after(afterUs, () -> log.compact(stage.catalog().toSnapshot()));
+    for (long afterUs = 0; afterUs < lengthUs; afterUs += random.spreadUs(20_000, 2_000_000)) {
+      context.timeline().after(afterUs, () -> log.compact(context.catalog().toSnapshot()));
     }
     return () -> {};
   }
@@ -152,11 +152,11 @@ final class NetworkFaults {
   private Conditions poor() {
     Conditions conditions =
         new Conditions(
-            chance.of(0.5) ? chance.spread(0.01, 0.5) : 0,
-            chance.of(0.5) ? chance.uniform(0, 0.5) : 0,
-            chance.of(0.5) ? chance.spreadUs(1_000, 1_500_000) : 0,
-            chance.of(0.6) ? chance.spreadUs(1_000, 3_000_000) : 0);
-    stage.trace().note("  with", conditions);
+            random.of(0.5) ? random.spread(0.01, 0.5) : 0,
+            random.of(0.5) ? random.uniform(0, 0.5) : 0,
+            random.of(0.5) ? random.spreadUs(1_000, 1_500_000) : 0,
+            random.of(0.6) ? random.spreadUs(1_000, 3_000_000) : 0);
+    context.trace().note("  with", conditions);
     return conditions;
   }
 }

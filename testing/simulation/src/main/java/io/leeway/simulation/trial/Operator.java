@@ -16,34 +16,34 @@ final class Operator {
   private static final long TIDY_EVERY_US = 1_000_000;
   private static final List<Long> LEASES_US = List.of(2_000_000L, 2_500_000L, 3_800_000L);
 
-  private final TrialContext stage;
-  private final SeededRandom chance;
+  private final TrialContext context;
+  private final SeededRandom random;
   private final Writes writes;
   private final Fleet fleet;
   private final Cluster cluster;
-  private final RosterRetention tenure;
+  private final RosterRetention retention;
   private int unfinished;
 
-  Operator(TrialContext stage, SeededRandom chance, Writes writes, Fleet fleet, Cluster cluster) {
-    this.stage = stage;
-    this.chance = chance;
+  Operator(TrialContext context, SeededRandom random, Writes writes, Fleet fleet, Cluster cluster) {
+    this.context = context;
+    this.random = random;
     this.writes = writes;
     this.fleet = fleet;
     this.cluster = cluster;
-    this.tenure = new RosterRetention(stage.truth().catalogHistory());
+    this.retention = new RosterRetention(context.truth().catalogHistory());
   }
 
-  /** Declares the metrics, calls back, and then gets on with a seeded choice of its chores. */
+  /** Declares the metrics, calls back, and then repeats a seeded choice of operator's actions. */
   void start(Runnable whenDeclared) {
-    Settings first = new Settings(stage.scale().timetable(), 0, stage.estimateBudget());
+    Settings first = new Settings(context.scale().timetable(), 0, context.estimateBudget());
     if (!first.equals(Settings.DEFAULT)) {
       submit(new Command.Configure(first), () -> {});
     }
     declare(fleet.metrics(), whenDeclared);
-    List<Runnable> chores =
-        chance.some(
+    List<Runnable> actions =
+        random.some(
             List.of(
-                () -> fleet.recruit(chance.pick(fleet.zones())),
+                () -> fleet.recruit(random.pick(fleet.zones())),
                 () -> fleet.recruit(fleet.openZone()),
                 () -> withServer(fleet::reinstall),
                 () -> withServer(server -> retire(server.id())),
@@ -55,9 +55,9 @@ final class Operator {
                 this::redeclare,
                 this::configure),
             0.3);
-    stage.nowAndThen(
-        chance, chance.spreadUs(1_500_000, 30_000_000), () -> chance.pick(chores).run());
-    stage.timeline().every(TIDY_EVERY_US, this::tidyUp);
+    context.nowAndThen(
+        random, random.spreadUs(1_500_000, 30_000_000), () -> random.pick(actions).run());
+    context.timeline().every(TIDY_EVERY_US, this::tidyUp);
   }
 
   boolean isIdle() {
@@ -74,33 +74,33 @@ final class Operator {
     }
   }
 
-  private void withServer(Consumer<Server> chore) {
-    Server server = chance.pick(fleet.servers());
+  private void withServer(Consumer<Server> action) {
+    Server server = random.pick(fleet.servers());
     if (server.isStaying() && server.host().isRunning()) {
-      chore.accept(server);
+      action.accept(server);
     }
   }
 
   private void retire(String source) {
-    tenure.onDismissal(source);
+    retention.onDismissal(source);
     submit(new Command.Retire(List.of(source)), () -> {});
   }
 
   /** It dies, and is missing from every answer until the calm. */
   private void scrap(Server server) {
-    stage.trace().note("scraps", server.host());
+    context.trace().note("scraps", server.host());
     server.go();
   }
 
   private void shutDown(Server server) {
-    stage.trace().note("shuts down", server.host());
-    tenure.onDismissal(server.id());
+    context.trace().note("shuts down", server.host());
+    retention.onDismissal(server.id());
     server.leave(
-        Math.min(chance.between(1_000_000, 8_000_000), stage.calmFromUs() - stage.nowUs()));
+        Math.min(random.between(1_000_000, 8_000_000), context.calmFromUs() - context.nowUs()));
   }
 
   private void drain() {
-    submit(new Command.Drain(anyCoordinator(), chance.of(0.7)), () -> {});
+    submit(new Command.Drain(anyCoordinator(), random.of(0.7)), () -> {});
   }
 
   /** Refused unless it has been evicted, and then a mistake, since it will be back. */
@@ -109,38 +109,38 @@ final class Operator {
   }
 
   private String anyCoordinator() {
-    return chance.pick(stage.world().coordinators()).config().id();
+    return random.pick(context.world().coordinators()).config().id();
   }
 
   /** A new range or resolution changes the size of a tick, and so the meaning of every number. */
   private void redeclare() {
-    Metric old = chance.pick(fleet.metrics());
-    double max = old.max() * chance.count(1, 2);
-    double resolution = old.resolution() / chance.count(1, 3);
+    Metric old = random.pick(fleet.metrics());
+    double max = old.max() * random.count(1, 2);
+    double resolution = old.resolution() / random.count(1, 3);
     Metric metric = new Metric(old.name(), old.unit(), old.min(), max, resolution);
     submit(new Command.DeclareMetric(metric), () -> {});
   }
 
   private void configure() {
-    Timetable timetable = new Timetable(chance.pick(LEASES_US));
-    long retireAfterUs = chance.of(0.3) ? 2 * timetable.leaseUs() : 0;
+    Timetable timetable = new Timetable(random.pick(LEASES_US));
+    long retireAfterUs = random.of(0.3) ? 2 * timetable.leaseUs() : 0;
     submit(
-        new Command.Configure(new Settings(timetable, retireAfterUs, stage.estimateBudget())),
+        new Command.Configure(new Settings(timetable, retireAfterUs, context.estimateBudget())),
         () -> {});
   }
 
   /** In the calm, does what only a person can: ends drains, and retires the dead and the twins. */
   private void tidyUp() {
-    if (!stage.isCalm() || !isIdle()) {
+    if (!context.isCalm() || !isIdle()) {
       return;
     }
     for (Server server : fleet.servers()) {
-      Zone zone = stage.catalog().rosters().zoneOf(server.id());
+      Zone zone = context.catalog().rosters().zoneOf(server.id());
       if (zone != null && !(server.isStaying() && zone.name().equals(server.zone()))) {
         retire(server.id());
       }
     }
-    stage.catalog().placement().coordinators().stream()
+    context.catalog().placement().coordinators().stream()
         .filter(CoordinatorEntry::draining)
         .forEach(entry -> submit(new Command.Drain(entry.id(), false), () -> {}));
   }

@@ -14,35 +14,35 @@ final class OwnershipSettles {
   /** For every zone of a trial to be measured and moved, one at a beat. */
   private static final int BEATS_TO_SETTLE = 15;
 
-  private final TrialContext stage;
+  private final TrialContext context;
   private final Map<String, String> placed = new HashMap<>();
   private long changedAtUs;
   private String lastChange = "";
 
-  OwnershipSettles(TrialContext stage) {
-    this.stage = stage;
-    stage.truth().catalogHistory().follow(command -> noteChanges());
+  OwnershipSettles(TrialContext context) {
+    this.context = context;
+    context.truth().catalogHistory().follow(command -> noteChanges());
   }
 
   /** Runs the world until nothing has changed for some beats. */
   void await() {
-    long beatUs = stage.timetable().beatUs();
-    long deadlineUs = stage.nowUs() + BEATS_TO_SETTLE * beatUs;
-    while (stage.nowUs() < changedAtUs + QUIET_BEATS * beatUs) {
+    long beatUs = context.timetable().beatUs();
+    long deadlineUs = context.nowUs() + BEATS_TO_SETTLE * beatUs;
+    while (context.nowUs() < changedAtUs + QUIET_BEATS * beatUs) {
       if (changedAtUs > deadlineUs) {
         throw new Violation(this, "long after the recovery, " + lastChange);
       }
-      stage.timeline().runUntil(changedAtUs + QUIET_BEATS * beatUs);
+      context.timeline().runUntil(changedAtUs + QUIET_BEATS * beatUs);
     }
   }
 
   private void noteChanges() {
-    for (Zone zone : stage.catalog().rosters().latest().zones()) {
-      ZonePlacement placement = stage.catalog().placement().of(zone);
+    for (Zone zone : context.catalog().rosters().latest().zones()) {
+      ZonePlacement placement = context.catalog().placement().of(zone);
       String now = placement.owner() + " with successor " + placement.successor();
       String before = placed.put(zone.name(), now);
       if (!now.equals(before)) {
-        changedAtUs = stage.nowUs();
+        changedAtUs = context.nowUs();
         lastChange = "zone %s went from %s to %s".formatted(zone.name(), before, now);
       }
     }

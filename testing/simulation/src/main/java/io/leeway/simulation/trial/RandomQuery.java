@@ -33,11 +33,11 @@ final class RandomQuery {
   private static final Metric COUNTS = new Metric("count", "", 0, 8, 0.05);
 
   private final Fleet fleet;
-  private final SeededRandom chance;
+  private final SeededRandom random;
 
-  RandomQuery(Fleet fleet, SeededRandom chance) {
+  RandomQuery(Fleet fleet, SeededRandom random) {
     this.fleet = fleet;
-    this.chance = chance;
+    this.random = random;
   }
 
   /**
@@ -48,35 +48,35 @@ final class RandomQuery {
   record Question(String expression, Metric scale) {}
 
   Question question() {
-    Metric metric = chance.pick(fleet.metrics());
+    Metric metric = random.pick(fleet.metrics());
     String series = metric.name() + selector();
-    String by = chance.of(0.2) ? " by (" + chance.pick(GROUPINGS) + ")" : "";
-    String aggregate = chance.pick(AGGREGATES);
+    String by = random.of(0.2) ? " by (" + random.pick(GROUPINGS) + ")" : "";
+    String aggregate = random.pick(AGGREGATES);
     String call = aggregate + "(" + series + ")" + by;
     return switch (aggregate) {
       case "topk", "bottomk" ->
-          new Question(aggregate + "(" + chance.count(1, 4) + ", " + series + ")" + by, metric);
+          new Question(aggregate + "(" + random.count(1, 4) + ", " + series + ")" + by, metric);
       case "quantile" ->
-          maybeAlert("quantile(" + chance.pick(QUANTILES) + ", " + series + ")" + by, metric);
+          maybeAlert("quantile(" + random.pick(QUANTILES) + ", " + series + ")" + by, metric);
       case "count" -> maybeAlert("count(" + series + threshold(metric) + ")" + by, COUNTS);
-      case "sum" -> chance.of(0.25) ? ratio(call, by, metric) : maybeAlert(call, metric);
+      case "sum" -> random.of(0.25) ? ratio(call, by, metric) : maybeAlert(call, metric);
       default -> maybeAlert(call, metric);
     };
   }
 
   /** Each call gives the question another bound. */
   Query bound(Question question) {
-    String every = chance.of(0.1) ? " every " + chance.pick(List.of("450ms", "600ms", "1s")) : "";
+    String every = random.of(0.1) ? " every " + random.pick(List.of("450ms", "600ms", "1s")) : "";
     return Query.parse(question.expression() + " " + width(question.scale()) + tolerance() + every);
   }
 
   private String tolerance() {
-    return chance.of(0.5) ? " tolerate " + chance.pick(TOLERANCES) : "";
+    return random.of(0.5) ? " tolerate " + random.pick(TOLERANCES) : "";
   }
 
   /** Only a metric that stays away from zero makes a denominator. */
   private Question ratio(String numerator, String by, Metric top) {
-    Metric bottom = chance.pick(fleet.metrics());
+    Metric bottom = random.pick(fleet.metrics());
     if (bottom.min() <= 0) {
       return new Question(numerator, top);
     }
@@ -89,44 +89,44 @@ final class RandomQuery {
   }
 
   private Question maybeAlert(String expression, Metric scale) {
-    String alert = chance.of(0.25) ? threshold(scale) + chance.pick(DURATIONS) : "";
+    String alert = random.of(0.25) ? threshold(scale) + random.pick(DURATIONS) : "";
     return new Question(expression + alert, scale);
   }
 
   /** Signals keep to the half of their range that is nearer zero, and so does this. */
   private String threshold(Metric metric) {
-    double level = chance.uniform(metric.min(), metric.max()) / 2;
-    return " " + chance.pick(List.of(">", ">", ">=", "<", "<=")) + " " + decimal(level);
+    double level = random.uniform(metric.min(), metric.max()) / 2;
+    return " " + random.pick(List.of(">", ">", ">=", "<", "<=")) + " " + decimal(level);
   }
 
   private String selector() {
     List<String> matchers = new ArrayList<>();
-    if (chance.of(0.4)) {
+    if (random.of(0.4)) {
       matchers.add(matcher("site", fleet.zones()));
     }
-    if (chance.of(0.4)) {
+    if (random.of(0.4)) {
       matchers.add(matcher("pool", Fleet.POOLS));
     }
-    if (chance.of(0.1)) {
+    if (random.of(0.1)) {
       matchers.add(matcher("id", fleet.servers().stream().map(Server::id).toList()));
     }
     return matchers.isEmpty() ? "" : "{" + String.join(", ", matchers) + "}";
   }
 
   private String matcher(String label, List<String> values) {
-    return chance.of(0.5)
-        ? "%s%s\"%s\"".formatted(label, chance.of(0.7) ? "=" : "!=", chance.pick(values))
+    return random.of(0.5)
+        ? "%s%s\"%s\"".formatted(label, random.of(0.7) ? "=" : "!=", random.pick(values))
         : "%s%s\"%s\""
             .formatted(
-                label, chance.of(0.7) ? "=~" : "!~", String.join("|", chance.some(values, 0.4)));
+                label, random.of(0.7) ? "=~" : "!~", String.join("|", random.some(values, 0.4)));
   }
 
   /** A share alone is asked only of a metric that stays away from zero. */
   private String width(Metric metric) {
-    String share = decimal(chance.spread(0.2, 20)) + "%";
+    String share = decimal(random.spread(0.2, 20)) + "%";
     double least = 4 * metric.resolution();
-    String amount = decimal(chance.spread(least, (metric.max() - metric.min()) / 4));
-    return switch (chance.count(metric.min() > 0 ? 0 : 2, 4)) {
+    String amount = decimal(random.spread(least, (metric.max() - metric.min()) / 4));
+    return switch (random.count(metric.min() > 0 ? 0 : 2, 4)) {
       case 0, 1 -> "within " + share;
       case 2 -> "within " + share + " or " + amount;
       case 3 -> "within " + amount;

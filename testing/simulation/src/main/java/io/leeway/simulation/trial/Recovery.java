@@ -37,15 +37,15 @@ final class Recovery {
 
   private static final int BEATS_TO_PROVE_IT = 3;
 
-  /** Past the verdict, and the slowest clock's idea of it. */
+  /** Past the time at which evidence is due, even by the slowest clock. */
   private static final long LOOK_AFTER_US = AnswerTimes.LOCAL_DUE_US + 150_000;
 
-  private final TrialContext stage;
+  private final TrialContext context;
   private final Fleet fleet;
   private final BooleanSupplier writesFinished;
 
-  Recovery(TrialContext stage, Fleet fleet, BooleanSupplier writesFinished) {
-    this.stage = stage;
+  Recovery(TrialContext context, Fleet fleet, BooleanSupplier writesFinished) {
+    this.context = context;
     this.fleet = fleet;
     this.writesFinished = writesFinished;
   }
@@ -54,22 +54,22 @@ final class Recovery {
   void await(long graceUs) {
     int goodBeats = 0;
     while (goodBeats < BEATS_TO_PROVE_IT) {
-      long beatUs = stage.timetable().beatAfter(stage.nowUs());
-      stage.timeline().runUntil(beatUs + lookAfterUs());
+      long beatUs = context.timetable().beatAfter(context.nowUs());
+      context.timeline().runUntil(beatUs + lookAfterUs());
       Optional<String> complaint = complaints(beatUs).findFirst();
       goodBeats = complaint.isEmpty() ? goodBeats + 1 : 0;
       long deadlineUs =
-          stage.calmFromUs() + graceUs + BEATS_TO_RECOVER * stage.timetable().beatUs();
+          context.calmFromUs() + graceUs + BEATS_TO_RECOVER * context.timetable().beatUs();
       if (complaint.isPresent() && beatUs > deadlineUs) {
         throw new Violation(
-            this, "faults stopped at " + stage.calmFromUs() + ", yet " + complaint.get());
+            this, "faults stopped at " + context.calmFromUs() + ", yet " + complaint.get());
       }
     }
   }
 
   /** Long links get longer, but never past the expiry of the previous beat's answers. */
   private long lookAfterUs() {
-    long pathUs = 2 * stage.scale().longestRoundTripUs();
+    long pathUs = 2 * context.scale().longestRoundTripUs();
     return Math.min(LOOK_AFTER_US + pathUs, Timetable.PREVIOUS_EXPIRY_US);
   }
 
@@ -77,17 +77,17 @@ final class Recovery {
     if (!writesFinished.getAsBoolean()) {
       return Stream.of("a write is unacknowledged");
     }
-    if (stage.catalog().rosters().latest().zones().stream()
+    if (context.catalog().rosters().latest().zones().stream()
         .anyMatch(zone -> !zone.maintenance().isEmpty())) {
       return Stream.of("some maintenance has not ended");
     }
     return Stream.concat(
         fleet.servers().stream().flatMap(this::complaints),
-        stage.world().coordinators().stream().flatMap(host -> complaints(host, beatUs)));
+        context.world().coordinators().stream().flatMap(host -> complaints(host, beatUs)));
   }
 
   private Stream<String> complaints(Server server) {
-    Zone zone = stage.catalog().rosters().zoneOf(server.id());
+    Zone zone = context.catalog().rosters().zoneOf(server.id());
     Member enrolled = zone == null ? null : zone.members().get(zone.positionOf(server.id()));
     SourceConfig config = server.host().config();
     Member wanted =
@@ -105,7 +105,7 @@ final class Recovery {
     if (!host.isHealthy()) {
       return Stream.of(host + " is not healthy: " + coordinatorApi.problem());
     }
-    return stage.catalog().queries().values().stream()
+    return context.catalog().queries().values().stream()
         .filter(query -> !isGood(coordinatorApi.latest(query), query, beatUs))
         .map(query -> host + " answers " + query.query() + " with " + coordinatorApi.latest(query));
   }
@@ -115,7 +115,7 @@ final class Recovery {
       return false;
     }
     if (answer.status() == Status.BOUNDED
-        && !TrueValue.hasMembers(query.query(), stage.catalog().rosters().latest())) {
+        && !TrueValue.hasMembers(query.query(), context.catalog().rosters().latest())) {
       // An alert over no members is never decided.
       return true;
     }
@@ -140,7 +140,7 @@ final class Recovery {
           || isOnThreshold(query, alert, instantUs);
     }
     List<Term> terms = query.expression().terms();
-    Roster roster = stage.catalog().rosters().latest();
+    Roster roster = context.catalog().rosters().latest();
     return estimate.reason() == Reason.NO_MEMBERS
         && TrueValue.members(terms.get(terms.size() - 1), roster).findAny().isEmpty();
   }
@@ -148,7 +148,7 @@ final class Recovery {
   /** Intervals are rounded outwards, so none can tell which side such a value is on. */
   private boolean isOnThreshold(Query query, Alert alert, long instantUs) {
     BigDecimal level = new BigDecimal(alert.threshold().level());
-    return stage.truth().moments(query, instantUs).stream()
+    return context.truth().moments(query, instantUs).stream()
         .allMatch(moment -> moment.isCertainly(value -> value.compareTo(level) == 0));
   }
 }

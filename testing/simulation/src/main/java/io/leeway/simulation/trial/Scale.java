@@ -13,12 +13,12 @@ record Scale(long longestRoundTripUs, Timetable timetable) {
   /** Few, since such a trial takes as many times longer to run as its lease is. */
   private static final double LONG_LEASE_SHARE = 0.05;
 
-  static Scale draw(SeededRandom chance) {
-    long roundTripUs = drawUpTo(chance, 100_000, Timetable.LONGEST_ROUND_TRIP_US);
-    long leaseUs = drawUpTo(chance, Timetable.SHORTEST_LEASE_US, Timetable.LONGEST_LEASE_US);
+  static Scale draw(SeededRandom random) {
+    long roundTripUs = drawUpTo(random, 100_000, Timetable.LONGEST_ROUND_TRIP_US);
+    long leaseUs = drawUpTo(random, Timetable.SHORTEST_LEASE_US, Timetable.LONGEST_LEASE_US);
     return new Scale(
-        chance.of(FAR_SHARE) ? roundTripUs : 0,
-        chance.of(LONG_LEASE_SHARE) ? new Timetable(leaseUs) : Timetable.DEFAULT);
+        random.of(FAR_SHARE) ? roundTripUs : 0,
+        random.of(LONG_LEASE_SHARE) ? new Timetable(leaseUs) : Timetable.DEFAULT);
   }
 
   boolean isFar() {
@@ -29,7 +29,7 @@ record Scale(long longestRoundTripUs, Timetable timetable) {
     return !timetable.equals(Timetable.DEFAULT);
   }
 
-  private static long drawUpTo(SeededRandom chance, long leastUs, long mostUs) {
-    return chance.of(0.3) ? mostUs : chance.spreadUs(leastUs, mostUs);
+  private static long drawUpTo(SeededRandom random, long leastUs, long mostUs) {
+    return random.of(0.3) ? mostUs : random.spreadUs(leastUs, mostUs);
   }
 }

@@ -11,8 +11,8 @@ final class Server {
   /** In the calm, values change only this far from a beat, as a real collector's would. */
   private static final long CLEARANCE_US = 500_000;
 
-  private final TrialContext stage;
-  private final SeededRandom chance;
+  private final TrialContext context;
+  private final SeededRandom random;
   private final String zone;
   private final List<Metric> metrics;
   private final List<Signal> signals;
@@ -27,14 +27,18 @@ final class Server {
 
   /** The metrics are in the order of the host's gauges, which may lack the last ones. */
   Server(
-      TrialContext stage, SeededRandom chance, String zone, List<Metric> metrics, SourceHost host) {
-    this.stage = stage;
-    this.chance = chance;
+      TrialContext context,
+      SeededRandom random,
+      String zone,
+      List<Metric> metrics,
+      SourceHost host) {
+    this.context = context;
+    this.random = random;
     this.zone = zone;
     this.metrics = metrics;
-    this.signals = metrics.stream().map(metric -> new Signal(metric, chance)).toList();
-    this.series = stage.truth().values().open(host.config().id(), stage.nowUs());
-    this.periodUs = chance.between(100_000, 700_000);
+    this.signals = metrics.stream().map(metric -> new Signal(metric, random)).toList();
+    this.series = context.truth().values().open(host.config().id(), context.nowUs());
+    this.periodUs = random.between(100_000, 700_000);
     this.host = host;
     sample();
     keepSampling();
@@ -70,18 +74,18 @@ final class Server {
     sample();
   }
 
-  /** Asks to be retired, and goes when it has been, or when its patience ends. */
+  /** Asks to be retired, and goes when it has been, or after a timeout. */
   void leave(long patienceUs) {
     leaving = true;
     host.source().leave();
-    goWhenRetired(stage.nowUs() + patienceUs);
+    goWhenRetired(context.nowUs() + patienceUs);
   }
 
   void go() {
     if (!gone) {
       gone = true;
       host.kill();
-      series.end(stage.nowUs());
+      series.end(context.nowUs());
     }
   }
 
@@ -115,31 +119,33 @@ final class Server {
   }
 
   private void goWhenRetired(long deadlineUs) {
-    if (!host.source().isEnrolled() || stage.nowUs() >= deadlineUs) {
+    if (!host.source().isEnrolled() || context.nowUs() >= deadlineUs) {
       go();
     } else {
-      stage.timeline().after(periodUs, () -> goWhenRetired(deadlineUs));
+      context.timeline().after(periodUs, () -> goWhenRetired(deadlineUs));
     }
   }
 
   private void keepSampling() {
-    stage
+    context
         .timeline()
         .every(
             periodUs,
             () -> {
-              long beatUs = stage.timetable().beatAtOrBefore(stage.nowUs() + CLEARANCE_US);
-              if (!stage.isCalm() || stage.nowUs() > beatUs + CLEARANCE_US) {
+              long beatUs = context.timetable().beatAtOrBefore(context.nowUs() + CLEARANCE_US);
+              if (!context.isCalm() || context.nowUs() > beatUs + CLEARANCE_US) {
                 sample();
               }
             });
   }
 
-  /** Changes that fall within the doubt about a beat are what exposes a wrong idea of the time. */
+  /**
+   * Only a change within the clock's uncertainty of a beat can expose a wrong estimate of the time.
+   */
   private void sampleNearBeats() {
-    if (!stage.isCalm() && chance.of(0.9)) {
-      stage.timeline().at(stage.nearBeatUs(chance), this::sample);
-      stage.timeline().after(stage.timetable().beatUs(), this::sampleNearBeats);
+    if (!context.isCalm() && random.of(0.9)) {
+      context.timeline().at(context.nearBeatUs(random), this::sample);
+      context.timeline().after(context.timetable().beatUs(), this::sampleNearBeats);
     }
   }
 
@@ -151,10 +157,10 @@ final class Server {
       Metric metric = metrics.get(gauge);
       double value = blackouts > 0 ? nonsense(metric) : signals.get(gauge).next(surge);
       if (gauge < host.config().gauges().size()) {
-        series.add(metric.name(), stage.nowUs(), value);
+        series.add(metric.name(), context.nowUs(), value);
         host.set(gauge, value);
       } else {
-        series.add(metric.name(), stage.nowUs(), Double.NaN);
+        series.add(metric.name(), context.nowUs(), Double.NaN);
       }
     }
   }
@@ -163,7 +169,7 @@ final class Server {
     double far = 10 * (Math.abs(metric.min()) + Math.abs(metric.max()));
     double huge = Ticks.LIMIT * metric.tick();
     double size =
-        chance.pick(List.of(far, far, huge - metric.tick(), huge, 1e300, Double.POSITIVE_INFINITY));
-    return chance.of(0.4) ? Double.NaN : chance.pick(List.of(size, -size));
+        random.pick(List.of(far, far, huge - metric.tick(), huge, 1e300, Double.POSITIVE_INFINITY));
+    return random.of(0.4) ? Double.NaN : random.pick(List.of(size, -size));
   }
 }

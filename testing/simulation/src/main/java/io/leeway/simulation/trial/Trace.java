@@ -17,13 +17,13 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The story of a trial: always counted, and told to whoever asks for it. */
+/** The events of a trial. They are always counted, and are passed to a reader if there is one. */
 final class Trace implements Wiretap {
   private static final Pattern UNIX_TIME = Pattern.compile("\\b1[78]\\d{14}\\b");
 
   private final Timeline timeline;
   private final @Nullable Consumer<String> reader;
-  private CheckCounts tally = CheckCounts.NONE;
+  private CheckCounts counts = CheckCounts.NONE;
 
   Trace(Timeline timeline, @Nullable Consumer<String> reader) {
     this.timeline = timeline;
@@ -38,12 +38,12 @@ final class Trace implements Wiretap {
             time -> BigDecimal.valueOf(Long.parseLong(time.group()) - World.START_US, 6) + "s");
   }
 
-  CheckCounts tally() {
-    return tally;
+  CheckCounts counts() {
+    return counts;
   }
 
   void count(CheckCounts what, Object... words) {
-    tally = tally.plus(what);
+    counts = counts.plus(what);
     note(words);
   }
 

@@ -24,25 +24,25 @@ public final class Trial {
   private static final int EXTRA_BEATS_OF_A_LONG_LEASE = 4;
   private static final long LAST_LISTING_US = 100_000;
 
-  private final TrialContext stage;
-  private final SeededRandom chance;
+  private final TrialContext context;
+  private final SeededRandom random;
 
   private Trial(long signedSeed, @Nullable Consumer<String> reader) {
     long seed = Math.abs(signedSeed);
     double estimateBudget =
         signedSeed < 0 ? AMPLE_ESTIMATE_BUDGET : Settings.DEFAULT_ESTIMATE_BUDGET;
-    SplittableRandom random = new SplittableRandom(seed);
-    World world = new World(random.nextLong());
+    SplittableRandom generator = new SplittableRandom(seed);
+    World world = new World(generator.nextLong());
     Trace trace = new Trace(world.timeline(), reader);
-    this.chance = new SeededRandom(random);
+    this.random = new SeededRandom(generator);
     // Drawn apart from the rest, so that a seed keeps its cluster and faults at any scale.
     SeededRandom scaleChance = new SeededRandom(new SplittableRandom(~seed));
     Scale scale = Scale.draw(scaleChance);
-    long stormUs = chance.between(SHORTEST_STORM_US, LONGEST_STORM_US);
+    long stormUs = random.between(SHORTEST_STORM_US, LONGEST_STORM_US);
     if (scale.hasLongLease()) {
       stormUs += EXTRA_BEATS_OF_A_LONG_LEASE * scale.timetable().beatUs();
     }
-    this.stage =
+    this.context =
         new TrialContext(
             world, Truth.of(world), trace, scale, estimateBudget, World.START_US + stormUs);
     if (scale.isFar()) {
@@ -50,7 +50,7 @@ public final class Trial {
       Geography.layOut(world, scaleChance, scale.longestRoundTripUs());
     }
     world.network().tap(trace);
-    stage.truth().catalogHistory().follow(command -> trace.note("the catalog commits", command));
+    context.truth().catalogHistory().follow(command -> trace.note("the catalog commits", command));
   }
 
   /** Runs a seed, telling each of its events to the reader if there is one. */
@@ -58,7 +58,7 @@ public final class Trial {
     Trial trial = new Trial(seed, reader);
     try {
       trial.play();
-      return new TrialResults(trial.stage.trace().tally(), List.of());
+      return new TrialResults(trial.context.trace().counts(), List.of());
     } catch (Violation violation) {
       return trial.failure(seed, violation.invariant(), violation.getMessage());
     } catch (RuntimeException crash) {
@@ -69,40 +69,40 @@ public final class Trial {
   }
 
   private void play() {
-    Cluster cluster = new Cluster(stage, chance.split());
-    Fleet fleet = new Fleet(stage, chance.split());
-    Writes writes = new Writes(stage.world());
-    Users users = new Users(stage, chance.split(), writes, fleet, cluster.witnesses());
-    Operator operator = new Operator(stage, chance.split(), writes, fleet, cluster);
-    FaultSchedule storm = new FaultSchedule(stage, chance.split(), fleet);
-    OwnershipSettles ownership = new OwnershipSettles(stage);
-    SeededRandom deaths = chance.split();
-    Deploys deploys = new Deploys(stage, chance.split(), writes, fleet);
+    Cluster cluster = new Cluster(context, random.split());
+    Fleet fleet = new Fleet(context, random.split());
+    Writes writes = new Writes(context.world());
+    Users users = new Users(context, random.split(), writes, fleet, cluster.checkers());
+    Operator operator = new Operator(context, random.split(), writes, fleet, cluster);
+    FaultSchedule faultSchedule = new FaultSchedule(context, random.split(), fleet);
+    OwnershipSettles ownership = new OwnershipSettles(context);
+    SeededRandom deaths = random.split();
+    Deploys deploys = new Deploys(context, random.split(), writes, fleet);
     operator.start(users::start);
     deploys.start();
-    storm.start();
-    stage.timeline().runUntil(stage.calmFromUs());
+    faultSchedule.start();
+    context.timeline().runUntil(context.calmFromUs());
 
-    stage.trace().note("all is calm");
-    new Recovery(stage, fleet, () -> users.isIdle() && operator.isIdle() && deploys.isIdle())
-        .await(recoveryGraceUs(storm));
+    context.trace().note("all is calm");
+    new Recovery(context, fleet, () -> users.isIdle() && operator.isIdle() && deploys.isIdle())
+        .await(recoveryGraceUs(faultSchedule));
     ownership.await();
-    new LivingWithMissing(stage).check(fleet, deaths);
-    stage.world().coordinators().forEach(users::list);
-    stage.timeline().runUntil(stage.nowUs() + LAST_LISTING_US);
+    new LivingWithMissing(context).check(fleet, deaths);
+    context.world().coordinators().forEach(users::list);
+    context.timeline().runUntil(context.nowUs() + LAST_LISTING_US);
   }
 
   /** After a change from a long lease, no answer is given until the earlier ones have expired. */
-  private long recoveryGraceUs(FaultSchedule storm) {
-    Timetable first = stage.scale().timetable();
-    boolean shortened = stage.timetable().leaseUs() < first.leaseUs();
-    return (storm.hasCoordinatorClockJumped() ? WallClock.PROBATION_US : 0)
+  private long recoveryGraceUs(FaultSchedule faultSchedule) {
+    Timetable first = context.scale().timetable();
+    boolean shortened = context.timetable().leaseUs() < first.leaseUs();
+    return (faultSchedule.hasCoordinatorClockJumped() ? WallClock.PROBATION_US : 0)
         + (shortened ? first.answerLifetimeUs() : 0);
   }
 
   private TrialResults failure(long seed, String invariant, @Nullable String complaint) {
-    String description = Trace.inSeconds("at " + stage.nowUs() + ": " + complaint);
+    String description = Trace.inSeconds("at " + context.nowUs() + ": " + complaint);
     return new TrialResults(
-        stage.trace().tally(), List.of(new TrialResults.Failure(seed, invariant, description)));
+        context.trace().counts(), List.of(new TrialResults.Failure(seed, invariant, description)));
   }
 }

@@ -32,21 +32,21 @@ record TrialContext(
   }
 
   /** Repeats an action at random times, until the calm. */
-  void nowAndThen(SeededRandom chance, long meanGapUs, Runnable action) {
+  void nowAndThen(SeededRandom random, long meanGapUs, Runnable action) {
     timeline()
         .after(
-            chance.between(0, 2 * meanGapUs),
+            random.between(0, 2 * meanGapUs),
             () -> {
               if (!isCalm()) {
                 action.run();
-                nowAndThen(chance, meanGapUs, action);
+                nowAndThen(random, meanGapUs, action);
               }
             });
   }
 
   /** A time within the next beat or two that is close to a beat, where the races are. */
-  long nearBeatUs(SeededRandom chance) {
+  long nearBeatUs(SeededRandom random) {
     long beatUs = timetable().beatAfter(nowUs() + AnswerTimes.LOCAL_DUE_US);
-    return beatUs + chance.sign() * chance.spreadUs(10, AnswerTimes.LOCAL_DUE_US);
+    return beatUs + random.sign() * random.spreadUs(10, AnswerTimes.LOCAL_DUE_US);
   }
 }

@@ -26,39 +26,39 @@ import org.jspecify.annotations.Nullable;
 final class Users {
   private static final int MAX_QUERIES = 12;
 
-  private final TrialContext stage;
-  private final SeededRandom chance;
+  private final TrialContext context;
+  private final SeededRandom random;
   private final Writes writes;
   private final RandomQuery randomQuery;
-  private final Map<Host, AnswerListener> witnesses;
+  private final Map<Host, AnswerListener> checkers;
   private final Durability durability = new Durability();
   private final Map<String, RandomQuery.Question> questions = new HashMap<>();
   private final Set<String> beingWritten = new HashSet<>();
 
   Users(
-      TrialContext stage,
-      SeededRandom chance,
+      TrialContext context,
+      SeededRandom random,
       Writes writes,
       Fleet fleet,
-      Map<Host, AnswerListener> witnesses) {
-    this.stage = stage;
-    this.chance = chance;
+      Map<Host, AnswerListener> checkers) {
+    this.context = context;
+    this.random = random;
     this.writes = writes;
-    this.randomQuery = new RandomQuery(fleet, chance);
-    this.witnesses = witnesses;
+    this.randomQuery = new RandomQuery(fleet, random);
+    this.checkers = checkers;
   }
 
   /** Call once the metrics are declared. */
   void start() {
-    IntStream.rangeClosed(1, chance.count(2, MAX_QUERIES - 3)).forEach(n -> change("q" + n));
-    stage.nowAndThen(
-        chance,
-        chance.spreadUs(300_000, 10_000_000),
-        () -> change("q" + chance.count(1, MAX_QUERIES)));
-    stage.nowAndThen(chance, chance.spreadUs(300_000, 20_000_000), this::readFresh);
-    stage.nowAndThen(chance, 500_000, this::readLatest);
-    stage.nowAndThen(chance, 1_000_000, () -> list(anyCoordinator()));
-    stage.nowAndThen(chance, 10_000_000, this::explain);
+    IntStream.rangeClosed(1, random.count(2, MAX_QUERIES - 3)).forEach(n -> change("q" + n));
+    context.nowAndThen(
+        random,
+        random.spreadUs(300_000, 10_000_000),
+        () -> change("q" + random.count(1, MAX_QUERIES)));
+    context.nowAndThen(random, random.spreadUs(300_000, 20_000_000), this::readFresh);
+    context.nowAndThen(random, 500_000, this::readLatest);
+    context.nowAndThen(random, 1_000_000, () -> list(anyCoordinator()));
+    context.nowAndThen(random, 10_000_000, this::explain);
   }
 
   boolean isIdle() {
@@ -82,9 +82,9 @@ final class Users {
     if (!beingWritten.add(id)) {
       return;
     }
-    if (!questions.containsKey(id) || chance.of(0.2)) {
-      questions.put(id, chance.of(0.2) ? anotherAsks() : randomQuery.question());
-    } else if (chance.of(0.25)) {
+    if (!questions.containsKey(id) || random.of(0.2)) {
+      questions.put(id, random.of(0.2) ? anotherAsks() : randomQuery.question());
+    } else if (random.of(0.25)) {
       write(id, null);
       return;
     }
@@ -95,7 +95,7 @@ final class Users {
   private RandomQuery.Question anotherAsks() {
     return questions.isEmpty()
         ? randomQuery.question()
-        : chance.pick(List.copyOf(questions.values()));
+        : random.pick(List.copyOf(questions.values()));
   }
 
   private void write(String id, @Nullable Query query) {
@@ -105,16 +105,16 @@ final class Users {
         outcome -> {
           acknowledge.accept(outcome);
           beingWritten.remove(id);
-          if (!stage.isCalm()) {
+          if (!context.isCalm()) {
             list(anyCoordinator());
           }
         });
   }
 
   private void readFresh() {
-    String id = "q" + chance.count(1, MAX_QUERIES);
+    String id = "q" + random.count(1, MAX_QUERIES);
     CoordinatorHost host = anyCoordinator();
-    stage.trace().note("asks", host, "to refresh", id);
+    context.trace().note("asks", host, "to refresh", id);
     host.request(coordinatorApi -> coordinatorApi.refresh(id));
   }
 
@@ -122,13 +122,15 @@ final class Users {
   private void explain() {
     Query query = randomQuery.bound(anotherAsks());
     CoordinatorHost host = anyCoordinator();
-    stage.trace().note("asks", host, "to explain", query);
+    context.trace().note("asks", host, "to explain", query);
     host.request(
         coordinatorApi ->
             coordinatorApi.gatherStatistics(
                 query,
-                canvass ->
-                    stage.trace().note(host, "explains", canvass.map(QueryStatistics::explain))));
+                statistics ->
+                    context
+                        .trace()
+                        .note(host, "explains", statistics.map(QueryStatistics::explain))));
   }
 
   /** A stream starts with the latest answers, so they are held to its order as well. */
@@ -140,12 +142,12 @@ final class Users {
               coordinatorApi.catalog().queries().values().stream()
                   .map(coordinatorApi::latest)
                   .toList();
-          stage.trace().note("reads the latest answers at", host);
-          requireNonNull(witnesses.get(host)).onAnswers(latest);
+          context.trace().note("reads the latest answers at", host);
+          requireNonNull(checkers.get(host)).onAnswers(latest);
         });
   }
 
   private CoordinatorHost anyCoordinator() {
-    return chance.pick(stage.world().coordinators());
+    return random.pick(context.world().coordinators());
   }
 }

@@ -141,7 +141,7 @@ public final class CatalogHistory implements CatalogReplica.Observer {
 
   @Override
   public void onReplaced() {
-    throw new IllegalStateException("a witness is given every entry");
+    throw new IllegalStateException("this replica is given every entry");
   }
 
   private void noteQuery(String id) {

@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
-/** When each source was heard by any relay, and which rhythms it was told. */
+/** When each source was heard by any relay, and which timetables it was sent. */
 public final class ReceptionLog implements Wiretap {
   private static final long DEFAULT_BEAT_US = Timetable.DEFAULT.beatUs();
 

@@ -8,9 +8,9 @@ import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 
 /**
- * The catalog's log, as unhelpful as {@link CatalogLog} allows: it can be late, deaf or slow to
- * tell, append an entry twice, and replace its past with a snapshot. It never loses a committed
- * entry; that ZooKeeper does not is tested with real processes.
+ * The catalog's log, with every fault that {@link CatalogLog} allows: it can commit late, lose
+ * writes, deliver late, append an entry twice, and replace its past with a snapshot. It never loses
+ * a committed entry; that ZooKeeper does not is tested with real processes.
  */
 public final class SimulatedLog {
   private static final Conditions HEALTHY = Conditions.delayed(500, 2_000);

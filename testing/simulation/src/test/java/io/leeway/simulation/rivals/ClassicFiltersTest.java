@@ -82,6 +82,6 @@ class ClassicFiltersTest {
   private static Tried run(Trace trace, double limit, Tuning tuning) {
     Budgets budgets = Traces.oneTotal(trace.sources(), limit);
     return new ClassicFilters(trace, Collections.nCopies(trace.metrics(), budgets), tuning)
-        .run((beliefs, step) -> {});
+        .run((heldValues, step) -> {});
   }
 }

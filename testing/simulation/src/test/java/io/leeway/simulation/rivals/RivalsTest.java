@@ -62,12 +62,12 @@ class RivalsTest {
   @Test
   void samplesOfARampGoStale() {
     Trace trace = Traces.of(1, 5, 1, 9, (step, metric, source) -> step);
-    AccuracyJudge examiner =
+    AccuracyJudge judge =
         new AccuracyJudge(trace, List.of(question(Aggregate.AVG, new Bound(3.5, 0))));
 
     // Aligned samples are 0 to 8 steps old in turn; staggered ones are always 4 on average.
-    assertThat(Sampling.alignedOutsidePercent(trace, examiner)).isCloseTo(500.0 / 9, within(1e-9));
-    assertThat(Sampling.staggeredOutsidePercent(trace, examiner)).isEqualTo(100);
+    assertThat(Sampling.alignedOutsidePercent(trace, judge)).isCloseTo(500.0 / 9, within(1e-9));
+    assertThat(Sampling.staggeredOutsidePercent(trace, judge)).isEqualTo(100);
   }
 
   @Test

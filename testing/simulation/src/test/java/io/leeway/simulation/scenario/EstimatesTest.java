@@ -33,7 +33,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Two coordinators, and sites a and b with 20 sources each. Source a0 holds 200 and the others 100.
- * Each story starts half a second after a beat, and is over before the next.
+ * Each scenario starts half a second after a beat, and is over before the next.
  */
 class EstimatesTest {
   private static final long BEAT_US = Timetable.DEFAULT.beatUs();

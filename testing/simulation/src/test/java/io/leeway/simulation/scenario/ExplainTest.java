@@ -71,7 +71,8 @@ class ExplainTest {
         .request(
             coordinatorApi ->
                 coordinatorApi.gatherStatistics(
-                    Query.parse(query), canvass -> explained.add(canvass.orElseThrow().explain())));
+                    Query.parse(query),
+                    statistics -> explained.add(statistics.orElseThrow().explain())));
     scene.run(SECOND_US);
     return explained.get(0);
   }

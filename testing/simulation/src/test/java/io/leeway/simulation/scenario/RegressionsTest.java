@@ -26,8 +26,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Bugs that seeds found, as scripts: a seed tells another story as soon as any code changes. Where
- * a test seems to assert little, the scene's invariants are what failed.
+ * Bugs that seeds found, as scripts: a seed gives a different run as soon as any code changes.
+ * Where a test seems to assert little, the scene's invariants are what failed.
  */
 class RegressionsTest {
   private static final long MILLISECOND_US = 1_000;

@@ -33,8 +33,9 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * A fixed cluster for scripted stories: three coordinators, and sites a to d with two sources each.
- * Each site has a query of its own name, and "all" covers the fleet. Every invariant is checked.
+ * A fixed cluster for scripted scenarios: three coordinators, and sites a to d with two sources
+ * each. Each site has a query of its own name, and "all" covers the fleet. Every invariant is
+ * checked.
  */
 final class ScenarioCluster {
   static final long SECOND_US = 1_000_000;
@@ -52,7 +53,7 @@ final class ScenarioCluster {
   private final Writes writes = new Writes(world);
   private final Map<String, SourceHost> sources = new HashMap<>();
   private final Map<String, Values.Series> series = new HashMap<>();
-  private final Map<Host, AnswerListener> audiences = new HashMap<>();
+  private final Map<Host, AnswerListener> listeners = new HashMap<>();
   private final List<Told> told = new ArrayList<>();
 
   /** Returns once everything is bounded, a second after a beat. */
@@ -124,7 +125,7 @@ final class ScenarioCluster {
     CoordinatorApi coordinatorApi = host.coordinatorApi();
     Answer answer =
         coordinatorApi.latest(requireNonNull(coordinatorApi.catalog().queries().get(query)));
-    requireNonNull(audiences.get(host)).onAnswers(List.of(answer));
+    requireNonNull(listeners.get(host)).onAnswers(List.of(answer));
     return answer;
   }
 
@@ -171,30 +172,30 @@ final class ScenarioCluster {
     series.put(id, truth.values().open(id, nowUs()));
     SplittableRandom random = new SplittableRandom(id.hashCode());
     Runnable sample = () -> set(id, random.nextDouble(100, 110));
-    // Half-way between beats, so that doubt about the time costs no width.
+    // Half-way between beats, so that uncertainty about the time costs no width.
     world.timeline().after(BEAT_US / 2, () -> world.timeline().every(BEAT_US, sample));
     sources.put(id, host);
     host.start();
   }
 
   private AnswerListener listenTo(Host host) {
-    InvariantChecker witness = new InvariantChecker(truth);
-    audiences.put(host, witness);
+    InvariantChecker checker = new InvariantChecker(truth);
+    listeners.put(host, checker);
     return new AnswerListener() {
       @Override
       public void onAnswers(List<Answer> answers) {
-        witness.onAnswers(answers);
+        checker.onAnswers(answers);
         answers.forEach(answer -> told.add(new Told(host, nowUs(), answer)));
       }
 
       @Override
       public void onNotice(Notice notice) {
-        witness.onNotice(notice);
+        checker.onNotice(notice);
       }
 
       @Override
       public void onDeleted(String query) {
-        witness.onDeleted(query);
+        checker.onDeleted(query);
       }
     };
   }

@@ -32,7 +32,7 @@ import java.util.TreeSet;
 
 /**
  * Three coordinators, and the sites and sources that a script adds. Between commands it is halfway
- * from one beat's verdict to the next beat. Every invariant is checked throughout.
+ * from one beat's deadline to the next beat. Every invariant is checked throughout.
  */
 final class Installation {
   private static final long CLOCK_ERROR_US = 1_000;
@@ -163,16 +163,16 @@ final class Installation {
   }
 
   private AnswerListener listenTo(Host host) {
-    InvariantChecker witness = new InvariantChecker(truth);
+    InvariantChecker checker = new InvariantChecker(truth);
     return new AnswerListener() {
       @Override
       public void onAnswers(List<Answer> answers) {
-        witness.onAnswers(answers);
+        checker.onAnswers(answers);
       }
 
       @Override
       public void onNotice(Notice notice) {
-        witness.onNotice(notice);
+        checker.onNotice(notice);
         StringJoiner words = new StringJoiner(" ").add(notice.query());
         notice.labels().forEach((name, value) -> words.add(name + "=" + value));
         notices.add(words.add(notice.source()) + (notice.firing() ? " firing" : ""));
@@ -180,7 +180,7 @@ final class Installation {
 
       @Override
       public void onDeleted(String query) {
-        witness.onDeleted(query);
+        checker.onDeleted(query);
       }
     };
   }

@@ -36,7 +36,7 @@ public final class Generator {
   private final List<BitSet> struck;
   private final double[] fleetScaleFactor;
 
-  private Generator(Recipe recipe, List<Fault> faults, Distributions dice) {
+  private Generator(Recipe recipe, List<Fault> faults, Distributions random) {
     this.recipe = recipe;
     this.faults = faults;
     this.outline =
@@ -48,9 +48,9 @@ public final class Generator {
             IntStream.range(0, recipe.metrics())
                 .mapToObj(index -> Quantity.metric(index, recipe.profile()))
                 .toList());
-    this.fleet = Servers.make(recipe.sources(), dice.split());
+    this.fleet = Servers.make(recipe.sources(), random.split());
     this.struck = faults.stream().map(fault -> fleet.select(fault.sources())).toList();
-    this.fleetScaleFactor = Signal.scaleFactor(recipe.steps(), dice.split());
+    this.fleetScaleFactor = Signal.scaleFactor(recipe.steps(), random.split());
   }
 
   /**
@@ -66,38 +66,38 @@ public final class Generator {
   public static Workload write(Recipe recipe, List<Fault> faults, Shard shard, Path folder)
       throws IOException {
     Files.createDirectories(folder);
-    Distributions dice = new Distributions(recipe.seed());
-    Generator generator = new Generator(recipe, faults, dice.split());
+    Distributions random = new Distributions(recipe.seed());
+    Generator generator = new Generator(recipe, faults, random.split());
     Values values = Values.create(folder, generator.outline, recipe.sources());
-    generator.fill(values, shard, dice.split());
+    generator.fill(values, shard, random.split());
     WorkloadFolder.write(
         folder,
         new Workload(
             generator.outline,
             generator.fleet,
             values,
-            Queries.make(recipe, generator.fleet, dice.split()),
+            Queries.make(recipe, generator.fleet, random.split()),
             faults,
             Optional.empty()));
     return WorkloadFolder.read(folder);
   }
 
-  private void fill(Values values, Shard shard, Distributions dice) {
+  private void fill(Values values, Shard shard, Distributions random) {
     Map<String, double[]> siteScaleFactors = new HashMap<>();
     List<double[]> scaleFactors =
         fleet.servers().stream()
             .map(
                 s ->
                     siteScaleFactors.computeIfAbsent(
-                        s.site(), site -> Signal.scaleFactor(recipe.steps(), dice)))
+                        s.site(), site -> Signal.scaleFactor(recipe.steps(), random)))
             .toList();
-    List<Distributions> ownDice = fleet.servers().stream().map(server -> dice.split()).toList();
+    List<Distributions> ownDice = fleet.servers().stream().map(server -> random.split()).toList();
     IntStream.of(shard.sources(fleet))
         .parallel()
         .forEach(source -> fill(values, source, scaleFactors.get(source), ownDice.get(source)));
   }
 
-  private void fill(Values values, int source, double[] siteScaleFactor, Distributions dice) {
+  private void fill(Values values, int source, double[] siteScaleFactor, Distributions random) {
     List<Fault> own =
         IntStream.range(0, faults.size())
             .filter(line -> struck.get(line).get(source))
@@ -105,7 +105,7 @@ public final class Generator {
             .toList();
     for (int index = 0; index < recipe.metrics(); index++) {
       Metric metric = outline.metrics().get(index);
-      Signal signal = new Signal(Quantity.ofMetric(index), recipe, dice);
+      Signal signal = new Signal(Quantity.ofMetric(index), recipe, random);
       for (int step = 0; step < recipe.steps(); step++) {
         double value =
             signal.next(siteScaleFactor[step], fleetScaleFactor[step]) * disturbance(own, step);

@@ -35,19 +35,19 @@ final class Queries {
 
   private final Recipe recipe;
   private final Fleet fleet;
-  private final Distributions dice;
+  private final Distributions random;
   private final List<Operation> operations = new ArrayList<>();
   private final List<Operation.Put> standing = new ArrayList<>();
   private int made;
 
-  private Queries(Recipe recipe, Fleet fleet, Distributions dice) {
+  private Queries(Recipe recipe, Fleet fleet, Distributions random) {
     this.recipe = recipe;
     this.fleet = fleet;
-    this.dice = dice;
+    this.random = random;
   }
 
-  static List<Operation> make(Recipe recipe, Fleet fleet, Distributions dice) {
-    Queries queries = new Queries(recipe, fleet, dice);
+  static List<Operation> make(Recipe recipe, Fleet fleet, Distributions random) {
+    Queries queries = new Queries(recipe, fleet, random);
     for (int i = 0; i < recipe.queries(); i++) {
       queries.add(0);
     }
@@ -60,12 +60,12 @@ final class Queries {
   }
 
   private void add(int step) {
-    int metric = dice.below(recipe.metrics());
+    int metric = random.below(recipe.metrics());
     Quantity quantity = Quantity.ofMetric(metric);
     Expression expression =
         new Expression(
             aggregate(quantity),
-            dice.oneOf(List.of(0.5, 0.9, 0.99)),
+            random.oneOf(List.of(0.5, 0.9, 0.99)),
             Quantity.metric(metric, recipe.profile()).name(),
             selector());
     Bound bound = bound(quantity, expression.aggregate()).times(recipe.boundScale());
@@ -75,10 +75,10 @@ final class Queries {
   }
 
   private void change(int step) {
-    int which = dice.below(standing.size());
+    int which = random.below(standing.size());
     Operation.Put old = standing.get(which);
-    if (dice.chance(0.5)) {
-      Bound bound = old.bound().times(dice.oneOf(List.of(0.5, 2.0)));
+    if (random.chance(0.5)) {
+      Bound bound = old.bound().times(random.oneOf(List.of(0.5, 2.0)));
       standing.set(which, new Operation.Put(step, old.id(), old.expression(), bound, 0));
       operations.add(standing.get(which));
     } else {
@@ -89,22 +89,22 @@ final class Queries {
   }
 
   private Aggregate aggregate(Quantity quantity) {
-    if (dice.chance(0.08)) {
-      return dice.oneOf(List.of(Aggregate.MIN, Aggregate.QUANTILE));
+    if (random.chance(0.08)) {
+      return random.oneOf(List.of(Aggregate.MIN, Aggregate.QUANTILE));
     }
-    return dice.oneOf(quantity == Quantity.ERROR_RATE ? OF_RATES : OF_AMOUNTS);
+    return random.oneOf(quantity == Quantity.ERROR_RATE ? OF_RATES : OF_AMOUNTS);
   }
 
   /** Copies a random server's labels, so that no query is without members. */
   private Selector selector() {
-    if (dice.chance(0.04)) {
-      return dice.chance(0.1) ? Selector.EVERYONE : like(List.of("region"));
+    if (random.chance(0.04)) {
+      return random.chance(0.1) ? Selector.EVERYONE : like(List.of("region"));
     }
-    return like(dice.oneOf(SCOPES));
+    return like(random.oneOf(SCOPES));
   }
 
   private Selector like(List<String> labels) {
-    Server server = dice.oneOf(fleet.servers());
+    Server server = random.oneOf(fleet.servers());
     Map<String, List<String>> where = new TreeMap<>();
     labels.forEach(label -> where.put(label, List.of(server.label(label))));
     return new Selector(where);
@@ -112,13 +112,14 @@ final class Queries {
 
   private Bound bound(Quantity quantity, Aggregate aggregate) {
     if (quantity == Quantity.ERROR_RATE) {
-      return new Bound(dice.oneOf(List.of(0.2, 0.5, 1.0)), 0)
+      return new Bound(random.oneOf(List.of(0.2, 0.5, 1.0)), 0)
           .times(aggregate == Aggregate.AVG ? 0.2 : 1);
     }
     // Where the truth can be zero, no share of it is room enough even for rounding.
     boolean staysClearOfZero =
         recipe.profile() == Profile.EVERYDAY || recipe.profile() == Profile.LOCKSTEP;
     return new Bound(
-        staysClearOfZero ? 0 : quantity.typical / 20, dice.oneOf(List.of(0.01, 0.02, 0.03, 0.05)));
+        staysClearOfZero ? 0 : quantity.typical / 20,
+        random.oneOf(List.of(0.01, 0.02, 0.03, 0.05)));
   }
 }

@@ -21,23 +21,24 @@ final class Servers {
 
   private Servers() {}
 
-  static Fleet make(int count, Distributions dice) {
+  static Fleet make(int count, Distributions random) {
     double medianSite = Math.min(MEDIAN_SITE, (double) count / FEWEST_SITES);
     int pools = Math.max(4, count / SOURCES_PER_POOL);
     int stepMs = 1_000 / Recipe.STEPS_PER_SECOND;
     List<Server> servers = new ArrayList<>();
     for (int site = 0; servers.size() < count; site++) {
-      double size = Math.min(LARGEST_SITE, Math.ceil(medianSite * dice.factor(0.7)));
-      String region = REGIONS.get(site < REGIONS.size() ? site : dice.skewedBelow(REGIONS.size()));
+      double size = Math.min(LARGEST_SITE, Math.ceil(medianSite * random.factor(0.7)));
+      String region =
+          REGIONS.get(site < REGIONS.size() ? site : random.skewedBelow(REGIONS.size()));
       for (int slot = 0; slot < size && servers.size() < count; slot++) {
         Map<String, String> labels =
             Map.ofEntries(
                 Map.entry(Server.SITE, "site" + site),
                 Map.entry(Server.REGION, region),
                 Map.entry("rack", "site" + site + "-" + slot / RACK),
-                Map.entry("pool", "p" + dice.skewedBelow(pools)),
-                Map.entry("hardware", dice.oneOf(HARDWARE)));
-        servers.add(new Server("s" + servers.size(), dice.below(stepMs) * 1_000L, labels));
+                Map.entry("pool", "p" + random.skewedBelow(pools)),
+                Map.entry("hardware", random.oneOf(HARDWARE)));
+        servers.add(new Server("s" + servers.size(), random.below(stepMs) * 1_000L, labels));
       }
     }
     return new Fleet(servers);

@@ -8,7 +8,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** What clients believed over time: each answer stands until the next one arrives. */
+/** The answers that clients held over time: each answer stands until the next one arrives. */
 final class HeldAnswers {
   /** How long after its timestamp a bounded answer is of use. */
   private static final long FRESH_US = 3_000_000;
@@ -20,7 +20,7 @@ final class HeldAnswers {
 
   private HeldAnswers() {}
 
-  private record Belief(ReceivedAnswer answer, Span held) {
+  private record HeldAnswer(ReceivedAnswer answer, Span held) {
     Span fresh() {
       return held.within(new Span(0, answer.timestampUs() + FRESH_US));
     }
@@ -46,8 +46,8 @@ final class HeldAnswers {
       List<Span> owed =
           windows.apply(query).stream().flatMap(w -> w.without(excused(query)).stream()).toList();
       for (List<ReceivedAnswer> stream : query.streams()) {
-        List<Belief> good =
-            beliefs(stream).stream().filter(b -> quality.isMetBy(query, b.answer())).toList();
+        List<HeldAnswer> good =
+            heldAnswers(stream).stream().filter(b -> quality.isMetBy(query, b.answer())).toList();
         for (Span span : owed) {
           owedUs += span.lengthUs();
           heldUs += good.stream().mapToLong(b -> b.fresh().within(span).lengthUs()).sum();
@@ -76,7 +76,7 @@ final class HeldAnswers {
    * meet it whenever somebody earns and the balance is not negative.
    */
   private static @Nullable Double secondsUntilMost(
-      Collection<QueryHistory> queries, Span window, Function<Belief, Span> meeting) {
+      Collection<QueryHistory> queries, Span window, Function<HeldAnswer, Span> meeting) {
     TreeMap<Long, Integer> changes = new TreeMap<>();
     long lastWatchedUs = window.fromUs();
     for (QueryHistory query : queries) {
@@ -84,7 +84,7 @@ final class HeldAnswers {
       lastWatchedUs = Math.max(lastWatchedUs, watched.untilUs());
       for (List<ReceivedAnswer> stream : query.streams()) {
         credit(changes, watched, -99);
-        beliefs(stream).forEach(b -> credit(changes, meeting.apply(b).within(watched), 100));
+        heldAnswers(stream).forEach(b -> credit(changes, meeting.apply(b).within(watched), 100));
       }
     }
     long balance = 0;
@@ -116,12 +116,12 @@ final class HeldAnswers {
     return excused;
   }
 
-  private static List<Belief> beliefs(List<ReceivedAnswer> stream) {
-    List<Belief> beliefs = new ArrayList<>();
+  private static List<HeldAnswer> heldAnswers(List<ReceivedAnswer> stream) {
+    List<HeldAnswer> heldAnswers = new ArrayList<>();
     for (int i = 0; i < stream.size(); i++) {
       long untilUs = i + 1 < stream.size() ? stream.get(i + 1).receivedUs() : Span.NEVER;
-      beliefs.add(new Belief(stream.get(i), new Span(stream.get(i).receivedUs(), untilUs)));
+      heldAnswers.add(new HeldAnswer(stream.get(i), new Span(stream.get(i).receivedUs(), untilUs)));
     }
-    return beliefs;
+    return heldAnswers;
   }
 }

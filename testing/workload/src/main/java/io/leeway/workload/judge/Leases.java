@@ -2,14 +2,14 @@ package io.leeway.workload.judge;
 
 import java.util.List;
 
-/** The promise that a silent source is not vouched for, and that clients learn of it in 3 s. */
+/** The promise that a silent source is not counted, and that clients learn of it in 3 s. */
 final class Leases {
   static final long FLAG_WITHIN_US = 3_000_000;
 
   /** A silence must outlast the 2 s lease by a little before it has to be flagged. */
   private static final long MUST_FLAG_AFTER_US = 2_100_000;
 
-  /** A report that was already on its way may vouch for the first moments of a silence. */
+  /** A report that was already on its way may cover the first moments of a silence. */
   static final long IN_FLIGHT_US = 50_000;
 
   private final Span silence;

@@ -13,7 +13,7 @@ public enum Offence {
   WIDTH,
   /** A bounded answer names a revision that nobody had asked for. */
   REVISION,
-  /** An answer vouched for a source that could not be heard, or was not withdrawn in time. */
+  /** An answer counted a source that could not be heard, or was not withdrawn in time. */
   LEASE,
   /** The interval over the members that reported misses their aggregate, or a stranger is named. */
   REPORTED,

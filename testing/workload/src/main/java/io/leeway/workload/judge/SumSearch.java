@@ -7,7 +7,7 @@ import java.util.List;
 
 /**
  * Whether one value from each list can add up to something in an interval. That is hard in general,
- * so after a fixed effort it says yes: the judge never accuses on a guess.
+ * so after a fixed effort it says yes: the judge never reports an offence that it has not proved.
  */
 final class SumSearch {
   private static final int MOST_TRIES = 100_000;

@@ -16,13 +16,13 @@ public final class Heartbeats {
   public static final long INTERVAL_MS = 250;
   private static final Logger LOG = LoggerFactory.getLogger(Heartbeats.class);
 
-  private record Pulse(@Nullable String problem, int queries) {}
+  private record Status(@Nullable String problem, int queries) {}
 
   private final CoordinatorGateway gateway;
   private final WatchStreams streams;
   private final ApiClock clock;
   private @Nullable String loggedProblem = "it is starting";
-  private boolean awaitingPulse;
+  private boolean awaitingStatus;
 
   public Heartbeats(CoordinatorGateway gateway, WatchStreams streams, ApiClock clock) {
     this.gateway = gateway;
@@ -31,20 +31,20 @@ public final class Heartbeats {
   }
 
   public void beat() {
-    if (!awaitingPulse) {
-      awaitingPulse = true;
+    if (!awaitingStatus) {
+      awaitingStatus = true;
       gateway
           .ask(
               coordinatorApi ->
-                  new Pulse(coordinatorApi.problem(), coordinatorApi.catalog().queries().size()))
-          .andThen(done -> awaitingPulse = false)
-          .onSuccess(this::handlePulse);
+                  new Status(coordinatorApi.problem(), coordinatorApi.catalog().queries().size()))
+          .andThen(done -> awaitingStatus = false)
+          .onSuccess(this::handleStatus);
     }
   }
 
-  private void handlePulse(Pulse pulse) {
-    String problem = pulse.problem();
-    streams.setQueryCount(pulse.queries());
+  private void handleStatus(Status status) {
+    String problem = status.problem();
+    streams.setQueryCount(status.queries());
     streams.onHeartbeat(Event.heartbeat(clock.nowUs(), problem == null));
     if (!Objects.equals(problem, loggedProblem)) {
       loggedProblem = problem;
