@@ -71,7 +71,7 @@ linearizable unless the caller asks for `stale=true`.
 **The last coordinator is blind.** With no peer in touch it cannot tell that the others are dead from being cut off itself, so after three
 beats it lets its relays go to whoever may have taken its zones. Keeping them would need relays to search for a newer route while their
 owner still answers, and they learn of a dead successor only after up to 15 s. At first it gave `reported` for those three beats. It
-[no longer does](far-machines.md#the-offence).
+no longer does.
 
 ## A check that was wrong
 
