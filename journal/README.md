@@ -8,6 +8,8 @@ Unless a file says otherwise, traffic is in percent of streaming. `kestrel`, `no
 the reference workloads, with 60,000 sources. The *referee* is a judge written outside the project, and an *offence* is a broken
 promise. Other words are in the [glossary](../docs/glossary.md). Older entries speak of *the deadline* when it was a fixed 550 ms after the beat.
 
+An entry with no command was decided by argument, or measured with a temporary patch or script that was not kept.
+
 ## Saving messages
 
 | entry | decision |

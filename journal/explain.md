@@ -39,3 +39,8 @@ five rows. Those marked † were run afterwards, on the same fleet.
 
 **It is too low for a max, and far too low for a spiky metric.** Relays leave spikes out of their estimate of noise on
 purpose, so the model cannot see them. Counting each source's spikes would be the next step.
+
+## To repeat it
+
+The prediction comes from `leeway explain 'QUERY'` on a running cluster. The count comes from `./leeway replay --workload DIR`,
+with only that query in the workload's `queries.jsonl`.

@@ -35,3 +35,10 @@ it fails badly: once the result leaves the band, every member on one side has th
 Replayed at full size, with 250 quantiles among 5,000 queries and the first allocator: sources 11.34%, reports 4.18%, every
 answer bounded, and 1.84 s at p99 from a put to its first bounded answer. Partials were 0.30% of streaming, against 0.08%
 on kestrel, which has no quantiles and no changes of query. Most of a partial's counts are far from the result and could be coarser still.
+
+## To repeat it
+
+Only the chosen design remains in the code. This replays the last section's workload:
+
+    python3 ../shared/workloads/make.py churn w
+    ./leeway replay --workload w

@@ -30,3 +30,10 @@ Replays of 70 s of kestrel; commit 0948782 has all three.
 
 We expected prices to matter, and they do not: with 75 zones each, coordinators are statistically alike. Sharing by noise stays because it costs one number and is right when they are not alike. Equalising prices is a feedback loop
 across machines, a beat out of date, for under 1%.
+
+## To repeat it
+
+Today's code has only the chosen rule.
+
+    python3 ../shared/workloads/make.py kestrel w --seconds 70
+    ./leeway replay --workload w

@@ -43,3 +43,9 @@ silences a zone. With three (accept, use, drop), neighbouring steps work with ea
 may reach the machines in any order. The same steps serve datagram keys and the authority. Files are polled, since a watch misses
 the symbolic links that such tools swap. There is no revocation list: every verifier would need it to be fresh, and rotation needs
 only the copying that is already there.
+
+## To repeat it
+
+This runs a full-size cluster with security on, through every kind of fault:
+
+    ./leeway bench --sources 60000 --queries 5000 --seconds 150 --faults
