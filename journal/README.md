@@ -19,6 +19,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [ceilings](ceilings.md) | A max sets its ceilings by the lowest of its last six answers. *Relays have since taken over these filters from agents.* |
 | [quantiles](quantiles.md) | Partials count interval ends on a grid, and only members near the quantile get narrow filters. |
 | [sharing-between-coordinators](sharing-between-coordinators.md) | Every coordinator gets every partial, and they share a sum's width by their noise. |
+| [estimates](estimates.md) | Estimates follow the truth between beats, within a budget of messages. |
 | [rivals](rivals.md) | Rival algorithms and Prometheus are compared only after being tuned in their favour. |
 
 ## What an answer means
