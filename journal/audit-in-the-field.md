@@ -24,7 +24,7 @@ Every run is here. The machine had 32 cores, and other work kept its load betwee
 | 4a31e68 | 1 | The old audit. Two checks failed, by a mistake of theirs (`warnings`, below). |
 | before 11f898b | 1 | The old audit. The same two, `old_owners_are_shunned`, and a missed forgery. |
 | 58871631 | 31 | No breach. Six checks had nothing to look at, since estimates and maintenance were not yet built. |
-| af60e5ef | 32, lossy | **Findings 2 and 3,** and two checks that were out of date. Five had nothing to look at. |
+| af60e5ef | 32, lossy | **Findings 2, 3 and 5,** and two checks that were out of date. Five had nothing to look at. |
 | d7d835f9 | 33 | **Finding 4** failed four checks. The other 65 passed. |
 
 ## Findings
@@ -39,6 +39,8 @@ Every run is here. The machine had 32 cores, and other work kept its load betwee
 4. **A coordinator that had just restarted gave a false `reported`.** It began a beat while it was still reading the log, and answered the
    present queries by the roster of that moment. A sum over 300 live servers had no members and `reported` of 0. Its ends were open, and it
    was not to be acted on. The simulation allowed this, since an empty roster had once been in force.
+5. **A query's first answer can count members as missing that it does not name.** One that was put 17 ms before a beat had 31 missing,
+   with the reason `source_silent`, and named one. Only two were silent, and a right answer followed in 10 ms. The interval was true.
 
 ## Checks that were themselves wrong
 
