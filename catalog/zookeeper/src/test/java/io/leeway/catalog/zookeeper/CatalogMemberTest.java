@@ -11,9 +11,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.FastLeaderElection;
+import org.apache.zookeeper.server.quorum.FastLeaderElection.Notification;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.util.ZxidUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -111,6 +117,56 @@ class CatalogMemberTest {
       assertThat(client.read()).contains("before", "during");
       assertThat(promisedEpochOf(first)).isEqualTo(epoch);
     }
+  }
+
+  /**
+   * A notification arrives each time that the first member's guard asks the third for its status.
+   * The second is given another address for the third, so that its own requests add none.
+   */
+  @Test
+  void keepsNoNotificationFromOneElectionForTheNext() throws IOException {
+    List<InetSocketAddress> ports = Ports.forMembers(4);
+    MemberConfig first = config(1, ports.subList(0, 3), true);
+    MemberConfig second = config(2, List.of(ports.get(0), ports.get(1), ports.get(3)), true);
+    MemberStatus empty = new MemberStatus(0, 0);
+    Notification late = new Notification();
+    AtomicInteger queued = new AtomicInteger();
+    try (MemberStatusServer forFirst = new MemberStatusServer(3, first.statusAddress(3), null);
+        MemberStatusServer forSecond = new MemberStatusServer(3, second.statusAddress(3), null);
+        Client client = new Client(Addresses.format(ports.get(0)))) {
+      CatalogMember watched = CatalogMember.start(first);
+      members.add(watched);
+      forFirst.serve(
+          () -> {
+            notificationsOf(watched)
+                .ifPresent(
+                    queue -> {
+                      queue.add(late);
+                      queued.incrementAndGet();
+                    });
+            return empty;
+          });
+      forSecond.serve(() -> empty);
+      members.add(CatalogMember.start(second));
+
+      client.write("elected");
+
+      assertThat(queued).hasPositiveValue();
+      assertThat(notificationsOf(watched).orElseThrow()).doesNotContain(late);
+    }
+  }
+
+  /** Empty until its first election. */
+  @SuppressWarnings("unchecked")
+  private static Optional<Queue<Notification>> notificationsOf(CatalogMember member) {
+    return tryToReadFieldValue(CatalogMember.class, "peer", member)
+        .andThen(peer -> tryToReadFieldValue(QuorumPeer.class, "electionAlg", (QuorumPeer) peer))
+        .andThen(
+            election ->
+                tryToReadFieldValue(
+                    FastLeaderElection.class, "recvqueue", (FastLeaderElection) election))
+        .toOptional()
+        .map(queue -> (Queue<Notification>) queue);
   }
 
   /** ZooKeeper writes and syncs under this lock, so holding it is as good as a stalled disk. */
