@@ -139,6 +139,11 @@ public final class Relay implements StateMachine, Link.Listener {
     return Math.min(nextUs, pollRosterBatch(nowUs));
   }
 
+  /** Hangs up on every coordinator. The relay must not be used afterwards. */
+  public void closeLinks() {
+    uplink.closeLinks();
+  }
+
   private void onHello(InetSocketAddress from, Hello hello, Assignment assigned, TimeFix now) {
     long nowUs = now.monotonicUs();
     SourceState source = sourceTable.admit(hello.source(), nowUs);

@@ -134,6 +134,11 @@ final class Uplink {
     return nextUs;
   }
 
+  /** The listener is not told. */
+  void closeLinks() {
+    links.all().forEach(links::close);
+  }
+
   private void onRoute(CoordinatorLink link, Route route, long nowUs) {
     String owner = links.owner();
     String successor = links.successor();

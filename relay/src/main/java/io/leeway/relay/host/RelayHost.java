@@ -99,7 +99,9 @@ public final class RelayHost implements AutoCloseable {
 
   private RelayHost run(RelayConfig config) {
     SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
-    Relay relay = new Relay(config, Clock.SYSTEM, random, port, links);
+    RelaySupervisor relay =
+        new RelaySupervisor(
+            config.zone(), () -> new Relay(config, Clock.SYSTEM, random, port, links));
     links.start(relay);
     port.start(relay::onDatagram);
     runner.start(

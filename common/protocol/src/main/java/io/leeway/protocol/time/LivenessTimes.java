@@ -29,6 +29,9 @@ public record LivenessTimes(long roundTripUs) {
   /** Between two dials of one address, or two proposals that are refused. */
   public static final long RETRY_US = 200_000;
 
+  /** Before a relay that has thrown starts again. Its zone's other relay takes over meanwhile. */
+  public static final long RELAY_RESTART_US = 1_000_000;
+
   /** A coordinator stops sending heartbeats if one piece of work keeps it busy for this long. */
   public static final long LONGEST_TURN_US = 3_000_000;
 

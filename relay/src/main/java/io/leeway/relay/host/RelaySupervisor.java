@@ -1,0 +1,89 @@
+package io.leeway.relay.host;
+
+import io.leeway.link.Frame;
+import io.leeway.link.Link;
+import io.leeway.protocol.datagram.Datagram;
+import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.time.LivenessTimes;
+import io.leeway.protocol.time.StateMachine;
+import io.leeway.protocol.wire.MalformedMessageException;
+import io.leeway.relay.Relay;
+import java.net.InetSocketAddress;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replaces a relay that throws, so that a bug in one zone does not stop the process that hosts it.
+ *
+ * <p>The relay may have been halfway through a change, so nothing of it is kept. Its links are
+ * closed, and its coordinator turns to the zone's other relay as it would after a crash.
+ */
+final class RelaySupervisor implements StateMachine, Link.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(RelaySupervisor.class);
+
+  private final String zone;
+  private final Supplier<Relay> newRelay;
+  private @Nullable Relay relay;
+  private long restartAtUs;
+
+  RelaySupervisor(String zone, Supplier<Relay> newRelay) {
+    this.zone = zone;
+    this.newRelay = newRelay;
+    this.relay = newRelay.get();
+  }
+
+  void onDatagram(InetSocketAddress from, Datagram datagram) {
+    deliver(running -> running.onDatagram(from, datagram));
+  }
+
+  @Override
+  public void onFrame(Link link, Frame frame) {
+    deliver(running -> running.onFrame(link, frame));
+  }
+
+  @Override
+  public void onClosed(Link link) {
+    deliver(running -> running.onClosed(link));
+  }
+
+  @Override
+  public long poll() {
+    if (relay == null && Clock.SYSTEM.monotonicUs() >= restartAtUs) {
+      relay = newRelay.get();
+    }
+    Relay running = relay;
+    if (running != null) {
+      try {
+        return running.poll();
+      } catch (RuntimeException bug) {
+        discard(running, bug);
+      }
+    }
+    return restartAtUs;
+  }
+
+  private void deliver(Consumer<Relay> event) {
+    Relay running = relay;
+    if (running == null) {
+      return;
+    }
+    try {
+      event.accept(running);
+    } catch (MalformedMessageException e) {
+      // The sender's fault. The port or the link counts it.
+      throw e;
+    } catch (RuntimeException bug) {
+      discard(running, bug);
+    }
+  }
+
+  private void discard(Relay failed, RuntimeException bug) {
+    LOG.error("Restarting the relay of zone {}. Please report this bug.", zone, bug);
+    relay = null;
+    restartAtUs = Clock.SYSTEM.monotonicUs() + LivenessTimes.RELAY_RESTART_US;
+    failed.closeLinks();
+  }
+}
