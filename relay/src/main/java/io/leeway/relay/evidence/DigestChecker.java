@@ -85,6 +85,7 @@ public final class DigestChecker {
         first,
         present,
         twins,
+        samples.unasked(),
         complete,
         proposal.scaleFactors(),
         updates,

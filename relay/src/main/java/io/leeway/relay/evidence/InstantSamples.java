@@ -55,6 +55,13 @@ public final class InstantSamples {
     return expected;
   }
 
+  /** The sources that are not {@linkplain #expected expected}. */
+  BitSet unasked() {
+    BitSet unasked = (BitSet) expected.clone();
+    unasked.flip(0, sources.size());
+    return unasked;
+  }
+
   public boolean isPresent(int source) {
     return present.get(source);
   }

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param first the first of this instant. Later ones build on it, and prove nothing without it
  * @param present the sources that vouched for the instant: each is inside the filter last passed on
  * @param twins the sources that are left out because two agents claim them
- * @param complete no more reports are expected
+ * @param unasked the sources that no poll has asked for yet; none at a beat
+ * @param complete no more reports are expected from those that were asked
  * @param scaleFactors scale every centre, before the updates set some of them anew
  * @param plan the id of the plan whose pools are meant
  * @param kept that plan's pools and then its bands. A pool that is kept adds up to its centres give
@@ -32,6 +33,7 @@ public record Digest(
     boolean first,
     BitSet present,
     BitSet twins,
+    BitSet unasked,
     boolean complete,
     List<ScaleFactor> scaleFactors,
     List<Update> updates,
@@ -103,7 +105,7 @@ public record Digest(
   @Override
   public void write(WireWriter out) {
     out.unsigned(session).signed(sentAtUs).signed(instantUs).flag(first);
-    out.bits(present).bits(twins).flag(complete);
+    out.bits(present).bits(twins).bits(unasked).flag(complete);
     out.list(scaleFactors, ScaleFactor::write);
     Update.writeAll(updates, out);
     out.unsigned(plan).bits(kept).list(groups, GroupReport::write);
@@ -115,6 +117,7 @@ public record Digest(
         in.signed(),
         in.signed(),
         in.flag(),
+        in.bits(),
         in.bits(),
         in.bits(),
         in.flag(),

@@ -60,6 +60,7 @@ public final class ZoneEvidence {
   public boolean changesSilentSources(Digest digest) {
     return !latest.present().equals(digest.present())
         || !latest.twins().equals(digest.twins())
+        || !latest.unasked().equals(digest.unasked())
         || latest.complete() != digest.complete();
   }
 
@@ -157,11 +158,16 @@ public final class ZoneEvidence {
     List<Absence> absences = new ArrayList<>();
     byReason.forEach(
         (reason, some) -> {
-          boolean awaited = reason == Reason.SOURCE_SILENT && !latest.complete();
+          boolean awaited = reason == Reason.SOURCE_SILENT && mayYetReport(some);
           absences.add(
               new Absence(relaySession.zone().number(), Positions.of(some), reason, awaited));
         });
     return absences;
+  }
+
+  /** Between beats, the poll for a source may still have been on its way to the relay. */
+  private boolean mayYetReport(BitSet sources) {
+    return !latest.complete() || latest.unasked().intersects(sources);
   }
 
   private Reason whyAbsent(int source) {

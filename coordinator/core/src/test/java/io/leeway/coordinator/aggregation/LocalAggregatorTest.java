@@ -69,7 +69,18 @@ class LocalAggregatorTest {
     BitSet unknown = BitSet.valueOf(new long[] {2});
     Digest unchecked =
         new Digest(
-            1, 0, BEAT_US, false, unknown, unknown, true, List.of(), List.of(), 0, unknown,
+            1,
+            0,
+            BEAT_US,
+            false,
+            unknown,
+            unknown,
+            new BitSet(),
+            true,
+            List.of(),
+            List.of(),
+            0,
+            unknown,
             List.of());
 
     assertThatThrownBy(() -> own.add(relaySession, unchecked, 0))
@@ -129,7 +140,8 @@ class LocalAggregatorTest {
     BitSet none = new BitSet();
     Digest digest =
         new Digest(
-            1, 0, instantUs, first, present, none, true, List.of(), updates, 0, none, List.of());
+            1, 0, instantUs, first, present, none, none, true, List.of(), updates, 0, none,
+            List.of());
     relaySession.apply(digest);
     return digest;
   }

@@ -75,7 +75,8 @@ class HostileDigestTest {
     List<Digest.ScaleFactor> scaleFactors =
         List.of(new Digest.ScaleFactor(0, 1), new Digest.ScaleFactor(0, 1));
     assertMalformed(
-        new Digest(1, 0, 0, true, none, none, true, scaleFactors, List.of(), 0, none, List.of()));
+        new Digest(
+            1, 0, 0, true, none, none, none, true, scaleFactors, List.of(), 0, none, List.of()));
   }
 
   @Test
@@ -113,6 +114,7 @@ class HostileDigestTest {
     List<Digest.Update> updates = List.of(new Digest.Update(0, List.of(sample)));
     BitSet none = new BitSet();
     BitSet first = BitSet.valueOf(new long[] {1});
-    return new Digest(1, 0, 0, true, first, none, true, List.of(), updates, 0, none, List.of(sums));
+    return new Digest(
+        1, 0, 0, true, first, none, none, true, List.of(), updates, 0, none, List.of(sums));
   }
 }

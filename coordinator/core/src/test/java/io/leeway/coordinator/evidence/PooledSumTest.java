@@ -68,6 +68,18 @@ class PooledSumTest {
 
   private static Digest digest(PoolPlan plan, List<Digest.Update> updates) {
     return new Digest(
-        1, 0, 0, true, FIRST, new BitSet(), true, List.of(), updates, plan.id(), FIRST, List.of());
+        1,
+        0,
+        0,
+        true,
+        FIRST,
+        new BitSet(),
+        new BitSet(),
+        true,
+        List.of(),
+        updates,
+        plan.id(),
+        FIRST,
+        List.of());
   }
 }

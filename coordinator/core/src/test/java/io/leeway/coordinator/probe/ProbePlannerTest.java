@@ -110,6 +110,6 @@ class ProbePlannerTest {
     BitSet both = BitSet.valueOf(new long[] {0b11});
     BitSet none = new BitSet();
     return new Digest(
-        1, 0, instantUs, true, both, none, true, List.of(), updates, 0, none, List.of());
+        1, 0, instantUs, true, both, none, none, true, List.of(), updates, 0, none, List.of());
   }
 }

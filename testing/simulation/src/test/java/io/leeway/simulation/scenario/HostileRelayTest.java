@@ -144,6 +144,7 @@ class HostileRelayTest {
         true,
         none,
         none,
+        none,
         true,
         List.of(),
         List.of(),

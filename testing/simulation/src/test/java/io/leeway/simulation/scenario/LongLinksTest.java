@@ -165,6 +165,30 @@ class LongLinksTest {
                 told.by() == asked && told.answer().timestampUs() == instantUs && isBounded(told));
   }
 
+  /** The owner polls twice, and the digest for the first poll says nothing of the second source. */
+  @Test
+  void twoFreshReadsForOneInstantNameNoHealthySourceAsSilent() {
+    ScenarioCluster scene = farApart(340);
+    scene.startRun("a3", "a", 1);
+    scene.startRun("a4", "a", 2);
+    scene.put("first", "sum(load{run=\"r1\"}) within 10");
+    scene.put("second", "sum(load{run=\"r2\"}) within 10");
+    scene.run(6 * BEAT_US);
+    CoordinatorHost owner = scene.ownerOf("a");
+    CoordinatorHost asked =
+        scene.world.coordinators().stream().filter(host -> host != owner).findAny().orElseThrow();
+    scene.runPastBeat(4 * AnswerTimes.FRESH_GRID_US);
+
+    long instantUs = asked.coordinatorApi().refresh("first").orElseThrow();
+    scene.run(AnswerTimes.FRESH_GRID_US / 2);
+    assertThat(asked.coordinatorApi().refresh("second")).hasValue(instantUs);
+
+    assertThat(scene.run(BEAT_US))
+        .filteredOn(told -> told.answer().timestampUs() == instantUs)
+        .anyMatch(told -> isOf(told, "second"))
+        .allMatch(told -> isBounded(told));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {2, 60})
   void aFrequentQueryIsAnsweredBetweenBeats(int leaseSeconds) {
