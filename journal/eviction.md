@@ -23,9 +23,10 @@ The third. It needs one more rule: an evicted coordinator cannot tell dead peers
 None of this has to be right for answers to be right. Partials name their zones, and the merge counts each zone once.
 
 Planned moves (joining, draining, rebalancing) are made just after a beat's deadline, when no instant is open, so they cost no
-answer. A coordinator that is cut from the catalog cannot learn that it has been evicted, so it lets its relays go by
-itself, once a healthy peer has had time to evict it. At first it let go a second sooner than that. On separate machines
-its relays were then sent straight back to it, and a beat was lost, also after every slow election in the catalog.
+answer. A coordinator that is cut from the catalog cannot learn that it has been evicted, so it used to let its relays go by
+itself, once a healthy peer had had time to evict it. At first it let go a second sooner than that. On separate machines
+its relays were then sent straight back to it, and a beat was lost, also after every slow election in the catalog. It now keeps them, and
+[has them ask the others too](missing-members.md#the-last-coordinator).
 
 The wait for one that has lost most of its peers did not work on real machines. Their heartbeats stop at different moments, so at
 its first loss it still counted the others as heard, and evicted a healthy one at once. Random trials could not object, since no answer was wrong. A peer that is

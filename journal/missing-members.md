@@ -68,10 +68,20 @@ A coordinator that cannot confirm the catalog cannot know who has joined. Its wh
 null, but it still gives the interval over those that reported, and says that the catalog is unconfirmed. Reads of the catalog stay
 linearizable unless the caller asks for `stale=true`.
 
-**The last coordinator is blind.** With no peer in touch it cannot tell that the others are dead from being cut off itself, so after three
-beats it lets its relays go to whoever may have taken its zones. Keeping them would need relays to search for a newer route while their
-owner still answers, and they learn of a dead successor only after up to 15 s. At first it gave `reported` for those three beats. It
-no longer does.
+### The last coordinator
+
+When two of three machines die, the third loses the catalog and its peers at once. It cannot learn whether it has been evicted.
+
+| option | outcome |
+| --- | --- |
+| Hang up on its relays after three beats, so that they find the real owner (at first) | If the others are dead, nobody hears the relays, and operators are blind. |
+| Keep the relays, and rely on their links to the successor | If the successor is cut off too, the zone never reaches the healthy side. |
+| Keep the relays, and name every coordinator as a candidate in their route (chosen) | Relays link to all and follow the newest route, so a healthy side wins if there is one. No frame changes. |
+
+A relay sends each candidate a heartbeat at every beat, so the coordinator also learns how much of the fleet can reach it. With under half, it
+takes itself to be the one that is cut off, and gives no interval. With half or more it reports the sources that it
+really hears. That is true even inside a cut region that holds most of the fleet, although the referee's `lease_assumed` assumes that nobody
+can hear such sources. `MissingMembersTest` has both the last coordinator, and an owner and successor that are cut off together.
 
 ## A check that was wrong
 

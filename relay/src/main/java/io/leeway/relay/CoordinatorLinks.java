@@ -172,14 +172,19 @@ final class CoordinatorLinks {
     return wanted;
   }
 
-  /** Only the owner names any. */
+  /** Those that the owner names, or that any coordinator does while it doubts its own route. */
   private List<String> candidates() {
+    List<String> candidates = new ArrayList<>();
     for (CoordinatorLink link : links) {
       Route told = link.route();
-      if (told != null && isToOwner(link)) {
-        return told.candidates();
+      if (told != null && (isToOwner(link) || (told.isInDoubt() && !isOutdated(told)))) {
+        candidates.addAll(told.candidates());
       }
     }
-    return List.of();
+    return candidates;
+  }
+
+  private boolean isOutdated(Route told) {
+    return !told.owner().equals(route.owner());
   }
 }

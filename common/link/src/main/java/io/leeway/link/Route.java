@@ -11,7 +11,8 @@ import java.util.List;
  * @param revision of the sender's catalog. A relay follows the route with the highest
  * @param owner of the relay's zone, or empty if there is none
  * @param successor gets the zone if the owner fails; empty if there is none
- * @param candidates those that are to measure their distance, or are about to take the zone
+ * @param candidates further ones to hold links to: those that are to measure their distance, are
+ *     about to take the zone, or may know of a newer route
  * @param coordinators all that there are, to turn to if neither owner nor successor answers
  */
 public record Route(
@@ -25,6 +26,16 @@ public record Route(
 
   public boolean isFromOwner() {
     return sender.equals(owner);
+  }
+
+  /** For a sender whose catalog may be out of date: the relay will hear every other's route too. */
+  public Route withAllAsCandidates() {
+    return new Route(revision, sender, owner, successor, coordinators, coordinators);
+  }
+
+  /** Only a route {@linkplain #withAllAsCandidates in doubt} has its own sender as a candidate. */
+  public boolean isInDoubt() {
+    return candidates.contains(sender);
   }
 
   /** Whether the two differ in nothing but their revisions. */

@@ -409,7 +409,13 @@ public final class Coordinator implements StateMachine, Link.Listener {
 
     @Override
     public boolean isCutOffSince(long instantUs) {
-      return peers.isCutOffSince(instantUs);
+      if (!peers.isCutOffSince(instantUs)) {
+        return false;
+      }
+      TimeFix now = wallClock.read();
+      long beatUs = replica.catalog().settings().timetable().beatAtOrBefore(instantUs);
+      long beatAtUs = now.monotonicUs() - (now.time().latestUs() - beatUs);
+      return !relayManager.hasHeardHalfOfFleetSince(beatAtUs);
     }
 
     @Override

@@ -75,11 +75,12 @@ public final class Health {
   }
 
   /**
-   * Whether the others have evicted it by now, if any of them can. It may be unable to learn that,
-   * so it must stop telling relays what its own catalog says.
+   * Whether the others may have evicted it by now. It would be unable to learn that, so its relays
+   * must not rely on its word alone for who owns their zones.
    */
-  public boolean isProbablyEvicted(long nowUs) {
-    return nowUs - notEvictableAtUs > LivenessTimes.UNMEASURED.unhealthyGraceUs();
+  public boolean mayBeEvicted(long nowUs) {
+    return (loaded && !catalogCurrent && peers.areAllLost(nowUs))
+        || nowUs - notEvictableAtUs > LivenessTimes.UNMEASURED.unhealthyGraceUs();
   }
 
   /** Judges afresh, and returns when to be called again. */

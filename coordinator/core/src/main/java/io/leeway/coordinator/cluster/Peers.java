@@ -150,8 +150,13 @@ public final class Peers {
 
   /** Whether a peer in touch is healthy. If none is in touch, any may be. */
   boolean mayAnyBeHealthy(long nowUs) {
-    List<String> inTouch = peers.keySet().stream().filter(id -> isInTouch(id, nowUs)).toList();
-    return inTouch.isEmpty() ? !isAlone() : inTouch.stream().anyMatch(this::isHealthy);
+    return areAllLost(nowUs)
+        || peers.keySet().stream().anyMatch(id -> isInTouch(id, nowUs) && isHealthy(id));
+  }
+
+  /** Whether there are other coordinators, and none is in touch. */
+  boolean areAllLost(long nowUs) {
+    return !isAlone() && peers.keySet().stream().noneMatch(id -> isInTouch(id, nowUs));
   }
 
   boolean isAlone() {

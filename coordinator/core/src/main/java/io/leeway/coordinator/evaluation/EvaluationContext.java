@@ -17,7 +17,10 @@ public interface EvaluationContext extends FailureListener, Certifier.CatalogVie
   /** Whether the coordinator's own clock may be relied on. */
   boolean trustsClock();
 
-  /** Whether there are other coordinators, and none has been in touch since the instant. */
+  /**
+   * Whether, since the instant, it has heard from none of its peers and from under half of the
+   * fleet.
+   */
   boolean isCutOffSince(long instantUs);
 
   OutlierRegistry outliers();

@@ -250,8 +250,8 @@ public final class QueryEvaluator {
   }
 
   /**
-   * With word from neither the catalog nor a peer, it is probably this coordinator that is cut off.
-   * The others then name its sources as missing, and it must not contradict them.
+   * With no word from the catalog, a peer or most relays, it is probably this coordinator that is
+   * cut off. The others then name its sources as missing, and it must not contradict them.
    */
   private boolean isIsolated() {
     return !isConfirmed() && context.isCutOffSince(instantUs);

@@ -118,6 +118,22 @@ public final class RelayManager {
     return relaySessions.values().stream().mapToLong(this::roundTripUs).max().orElse(0);
   }
 
+  /**
+   * Whether relays that serve at least half of the fleet have been heard since a monotonic time.
+   */
+  public boolean hasHeardHalfOfFleetSince(long sinceUs) {
+    Roster roster = replica.catalog().rosters().latest();
+    int heard =
+        roster.zones().stream()
+            .filter(
+                zone ->
+                    connections.of(zone.name()).stream()
+                        .anyMatch(relay -> relay.heardAtUs() >= sinceUs))
+            .mapToInt(Zone::size)
+            .sum();
+    return 2 * heard >= roster.sources();
+  }
+
   public void send(RelaySession relaySession, Frame frame) {
     OwnedZone ownedZone = ownedZones.get(relaySession.zone().name());
     if (ownedZone != null && ownedZone.relaySession() == relaySession) {
@@ -181,9 +197,6 @@ public final class RelayManager {
       connections.all().stream().filter(relay -> isDead(relay, nowUs)).forEach(this::hangUp);
       sendHeartbeats(now);
       unsettled = true;
-    }
-    if (health.isProbablyEvicted(nowUs)) {
-      connections.all().forEach(this::hangUp);
     }
     if ((unsettled || roster != assignedRoster) && isInCatalog()) {
       releaseZonesOfOthers();
@@ -300,7 +313,8 @@ public final class RelayManager {
   private void place(String name, TimeFix now) {
     Route route = mover.route(name, now);
     Zone zone = replica.catalog().rosters().zoneNamed(name);
-    connections.of(name).forEach(relay -> relay.sendRouteIfNew(route));
+    Route told = health.mayBeEvicted(now.monotonicUs()) ? route.withAllAsCandidates() : route;
+    connections.of(name).forEach(relay -> relay.sendRouteIfNew(told));
     if (zone != null && replica.catalog().placement().owns(self, zone.number())) {
       connections.of(name).forEach(relay -> attach(relay, zone, now.monotonicUs()));
     } else if (zone != null && health.isHealthy()) {

@@ -1,16 +1,19 @@
 package io.leeway.simulation.scenario;
 
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Status;
 import io.leeway.link.Probe;
 import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
 import io.leeway.simulation.world.Wiretap;
@@ -18,6 +21,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MissingMembersTest {
   private final ScenarioCluster scene = new ScenarioCluster();
@@ -33,6 +38,75 @@ class MissingMembersTest {
         .allMatch(answer -> answer.reason() == Reason.CATALOG_UNCONFIRMED)
         .allMatch(answer -> answer.reported() != null && answer.reported().lo() > 600)
         .allMatch(answer -> answer.missingSources().equals(List.of("a2")));
+  }
+
+  /** Coordinators often share machines with the catalog's members, and are lost with them. */
+  @Test
+  void theLastCoordinatorGoesOnGivingItForItsOwnZones() {
+    CoordinatorHost last = scene.ownerOf("a");
+    scene.world.coordinators().stream().filter(host -> host != last).forEach(Host::kill);
+    scene.world.log().impair((host, way) -> true, Conditions.CUT);
+    scene.run(2 * BEAT_US);
+
+    assertThat(answersTo("a", scene.run(10 * BEAT_US)))
+        .hasSize(10)
+        .allMatch(answer -> answer.reason() == Reason.CATALOG_UNCONFIRMED)
+        .allMatch(answer -> answer.reported() != null && answer.missing() == 0);
+  }
+
+  /** The relays reach all three, but hold links only to the two that are cut off. */
+  @Test
+  void anOwnerAndSuccessorThatAreCutOffKeepNoZoneFromTheThird() {
+    String successor =
+        scene
+            .catalog()
+            .placement()
+            .of(requireNonNull(scene.catalog().rosters().zoneNamed("a")))
+            .successor();
+    CoordinatorHost owner = scene.ownerOf("a");
+    List<CoordinatorHost> all = scene.world.coordinators();
+    List<CoordinatorHost> cut =
+        all.stream().filter(host -> host == owner || host.config().id().equals(successor)).toList();
+    scene.run(30 * BEAT_US);
+    scene.world.log().impair((host, way) -> cut.contains(host), Conditions.CUT);
+    scene
+        .world
+        .network()
+        .impair((from, to) -> all.contains(from) && all.contains(to), Conditions.CUT);
+    scene.run(4 * BEAT_US);
+
+    List<Told> told = scene.run(5 * BEAT_US);
+
+    assertThat(cut).hasSize(2);
+    assertThat(told)
+        .allMatch(one -> (one.answer().status() == Status.BOUNDED) != cut.contains(one.by()));
+    assertThat(answersTo("all", told)).hasSize(5 * all.size());
+  }
+
+  /** Each side can make one relay active, and the agents reach both. */
+  @ParameterizedTest
+  @CsvSource({"0, a", "1, a", "0, abcd", "1, abcd"})
+  void anOwnerThatIsCutOffWithSomeRelaysKeepsNoSourceFromTheOthers(int relay, String sites) {
+    List<Host> cut = new ArrayList<>(List.of(scene.ownerOf("a")));
+    sites
+        .chars()
+        .forEach(site -> cut.add(scene.world.relaysOf(Character.toString(site)).get(relay)));
+    scene.world.log().impair((host, way) -> cut.contains(host), Conditions.CUT);
+    scene
+        .world
+        .network()
+        .impair(
+            (from, to) ->
+                cut.contains(from) != cut.contains(to)
+                    && !(from instanceof SourceHost)
+                    && !(to instanceof SourceHost),
+            Conditions.CUT);
+    scene.run(6 * BEAT_US);
+
+    assertThat(scene.run(20 * BEAT_US))
+        .filteredOn(told -> !cut.contains(told.by()))
+        .hasSize(20 * 2 * 5)
+        .allMatch(told -> told.answer().status() == Status.BOUNDED);
   }
 
   /** The dead server may hold 1,000, which is half of what the bound allows. */
