@@ -73,10 +73,11 @@ class BusyCoordinatorTest {
     assertThat(rig.coordinator.coordinatorApi().problem()).contains("catalog");
     assertThat(rig.toPeer.saysHealthy).isTrue();
     assertThat(rig.toRelay.closed).isFalse();
+    assertThat(rig.toRelay.doubtsRoute).isFalse();
 
     applyWritesFor(30, 2 * MS);
     assertThat(rig.toPeer.saysHealthy).isFalse();
-    assertThat(rig.toRelay.closed).isTrue();
+    assertThat(rig.toRelay.doubtsRoute).isTrue();
   }
 
   @Test

@@ -19,6 +19,7 @@ import io.leeway.link.Link;
 import io.leeway.link.PeerHello;
 import io.leeway.link.RelayHeartbeat;
 import io.leeway.link.RelayHello;
+import io.leeway.link.Route;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
 import io.leeway.protocol.time.Clock;
@@ -47,6 +48,7 @@ final class CoordinatorFixture implements Clock, CatalogLog {
   final class Wire implements Link {
     final List<Long> heartbeatsAtUs = new ArrayList<>();
     boolean saysHealthy;
+    boolean doubtsRoute;
     boolean closed;
 
     @Override
@@ -58,6 +60,8 @@ final class CoordinatorFixture implements Clock, CatalogLog {
       }
       if (frame instanceof PeerHeartbeat heartbeat) {
         saysHealthy = heartbeat.healthy();
+      } else if (frame instanceof Route route) {
+        doubtsRoute = route.isInDoubt();
       }
     }
 
