@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -50,8 +51,13 @@ final class Recovery {
     this.writesFinished = writesFinished;
   }
 
-  /** Runs the world until it has recovered, allowing it so much longer than usual. */
-  void await(long graceUs) {
+  /**
+   * Runs the world until it has recovered.
+   *
+   * @param graceUs how much longer than usual to allow. It is asked at each beat, since a change of
+   *     the lease may be committed only after the faults have stopped
+   */
+  void await(LongSupplier graceUs) {
     int goodBeats = 0;
     while (goodBeats < BEATS_TO_PROVE_IT) {
       long beatUs = context.timetable().beatAfter(context.nowUs());
@@ -59,7 +65,9 @@ final class Recovery {
       Optional<String> complaint = complaints(beatUs).findFirst();
       goodBeats = complaint.isEmpty() ? goodBeats + 1 : 0;
       long deadlineUs =
-          context.calmFromUs() + graceUs + BEATS_TO_RECOVER * context.timetable().beatUs();
+          context.calmFromUs()
+              + graceUs.getAsLong()
+              + BEATS_TO_RECOVER * context.timetable().beatUs();
       if (complaint.isPresent() && beatUs > deadlineUs) {
         throw new Violation(
             this, "faults stopped at " + context.calmFromUs() + ", yet " + complaint.get());

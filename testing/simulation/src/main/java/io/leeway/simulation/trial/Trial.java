@@ -85,7 +85,7 @@ public final class Trial {
 
     context.trace().note("all is calm");
     new Recovery(context, fleet, () -> users.isIdle() && operator.isIdle() && deploys.isIdle())
-        .await(recoveryGraceUs(faultSchedule));
+        .await(() -> recoveryGraceUs(faultSchedule));
     ownership.await();
     new LivingWithMissing(context).check(fleet, deaths);
     context.world().coordinators().forEach(users::list);
