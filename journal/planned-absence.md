@@ -56,3 +56,17 @@ their own with no relay, so relays are unchanged and no answer waits for them. E
 
 `MaintenanceEnds`, `RetirementLimits`, `ExpectedSources` and `Membership` check these claims, each with a planted bug in
 `PlantedBugsTest`. `Deploys` makes the changes in half of all trials: `./leeway simulate --seeds 300`.
+
+## What a review found
+
+**A deploy token could stop the cluster for good.** A selector is stored in its normal spelling, which can be longer than the
+parser accepts. Every coordinator would then have halted on that log entry, and again at each restart. Storing the text as it
+was given would mend this one command. Instead `CatalogReplica` reads back every write before it proposes it.
+
+**A small write can be costly to apply.** With 600 zones of 100 sources, on a busy machine, a selector that matches everything
+took 52 ms although the window was refused, and a window with a source in each zone took 43 ms. One log entry holds up to 500
+writes. Windows of several sources are now started one at a time. One of a single source takes 1 ms and is not queued, since
+with a far catalog a queue would allow only three a second.
+
+**The empty roster is a constant that all threads share,** so it must cache nothing. It cached which zones lack a metric, and
+that halted 2 of 16 test runs with several coordinators in one process.
