@@ -62,14 +62,16 @@ final class FrameSender {
     unacknowledged.headMap(ack.delivered()).clear();
   }
 
-  /** Resends overdue frames, both ways. From then on the stream is responsible for them. */
+  /**
+   * Hands overdue frames to the stream. They get no second set of datagrams, since the receiver is
+   * more often busy than the first set is lost.
+   */
   void resendOverdue(long nowUs) {
     for (Unacknowledged waiting : List.copyOf(unacknowledged.values())) {
       if (waiting.dueUs() <= nowUs) {
         unacknowledged.remove(waiting.frame().number());
         path.onAckOverdue();
         writeNumbered(waiting.frame());
-        trySendShards(waiting.frame(), nowUs);
       }
     }
   }

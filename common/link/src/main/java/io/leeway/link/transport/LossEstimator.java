@@ -14,6 +14,12 @@ final class LossEstimator {
    */
   private static final double BLOCK_FAILURE = 2.5e-4;
 
+  /**
+   * A block that is lost more rarely than this gets no parity. Only the smallest blocks on good
+   * paths are, and parity would double their cost.
+   */
+  private static final double UNPROTECTED_FAILURE = 4e-3;
+
   /** Higher loss is more likely an outage or congestion, and parity helps with neither. */
   private static final double MAX_CORRECTED_LOSS = 0.05;
 
@@ -41,6 +47,9 @@ final class LossEstimator {
 
   int parityFor(int dataShards) {
     double loss = Math.min(lossRate(), MAX_CORRECTED_LOSS);
+    if (chanceOfLosingMoreThan(0, dataShards, loss) < UNPROTECTED_FAILURE) {
+      return 0;
+    }
     int parity = 0;
     while (parity < ReedSolomon.MAX_PARITY_ROWS
         && chanceOfLosingMoreThan(parity, dataShards + parity, loss) > BLOCK_FAILURE) {

@@ -25,7 +25,7 @@ final class RoundTripEstimator {
   }
 
   long ackTimeoutUs() {
-    long marginUs = Math.max(TransportTimes.REPLY_MARGIN_US, 4 * variationUs);
+    long marginUs = Math.max(TransportTimes.ACK_MARGIN_US, 4 * variationUs);
     return Math.min(smoothedUs + marginUs, TransportTimes.LONGEST_ACK_WAIT_US);
   }
 }

@@ -118,6 +118,23 @@ class LinkEndpointTest {
   }
 
   @Test
+  void aSmallFrameOnAGoodPathHasNoParity() {
+    assertThat(datagramsPerFrameAfterLosing(0.001)).isEqualTo(1);
+  }
+
+  @Test
+  void aLateAcknowledgementCostsOneCopy() {
+    far.dropsDatagram = sent -> sent instanceof Ack;
+    far.dialling.endpoint.send(SMALL);
+    int datagrams = far.dialling.sentInDatagrams.size();
+
+    far.run(SECOND_US);
+
+    assertThat(far.dialling.sentOnStream).hasSize(1);
+    assertThat(far.dialling.sentInDatagrams).hasSize(datagrams);
+  }
+
+  @Test
   void everyCopyCountsItsReports() {
     Spike spike = new Spike("s", "load", 1, new TimeInterval(0, 0));
 

@@ -8,6 +8,9 @@ public final class TransportTimes {
   /** The least time allowed for a reply, beyond the round trip. */
   public static final long REPLY_MARGIN_US = 30_000;
 
+  /** The same for an acknowledgement, which waits while a coordinator makes a partial. */
+  public static final long ACK_MARGIN_US = 60_000;
+
   /** A dial fails when its second SYN has had time to be answered on the longest path. */
   public static final long DIAL_TIMEOUT_US =
       SECOND_SYN_US + Timetable.LONGEST_ROUND_TRIP_US + REPLY_MARGIN_US;
