@@ -150,8 +150,8 @@ public final class LocalAggregator {
     return schedule.dueAtUs();
   }
 
-  /** What has changed since the last call. */
-  public Partial amend(Collection<LiveTerm> terms, long nowUs) {
+  /** What has changed since the last call; null if nothing has. */
+  public @Nullable Partial amend(Collection<LiveTerm> terms, long nowUs) {
     List<Request> stale =
         (changedZones.isEmpty() ? singledOut() : terms)
             .stream()

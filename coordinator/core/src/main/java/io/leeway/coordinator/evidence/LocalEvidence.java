@@ -46,6 +46,10 @@ public final class LocalEvidence {
   private final Roster roster;
   private final @Nullable ZoneEvidence[] byZone;
   private final BitSet heardZones = new BitSet();
+
+  /** The heard zones that have had a digest since the last partial. */
+  private final BitSet renewedZones = new BitSet();
+
   private final SortedMap<Integer, Covered> covered = new TreeMap<>();
   private final Long2ObjectMap<Entry> entries = new Long2ObjectOpenHashMap<>();
   private boolean published;
@@ -105,16 +109,13 @@ public final class LocalEvidence {
     return true;
   }
 
-  /** Summarises some terms anew, and returns what has changed since the last call. */
-  public Partial amend(
+  /** Summarises some terms anew. Returns what has changed since the last call, or null. */
+  public @Nullable Partial amend(
       List<Request> requests,
       OutlierRegistry outliers,
       FailureListener failures,
       Progress progress) {
-    for (int zone : heardZones.stream().toArray()) {
-      List<Outliers> found = outliers.describe(heard(zone), roster.zones().get(zone));
-      covered.put(zone, new Covered(zone, heard(zone).silent(), found));
-    }
+    boolean zonesChanged = describeRenewedZones(outliers);
     List<Entry> changed = new ArrayList<>();
     for (Request request : requests) {
       TermSummary summary = summariseOrGiveUp(request, failures);
@@ -124,6 +125,9 @@ public final class LocalEvidence {
         changed.add(entry);
       }
       progress.onStep();
+    }
+    if (published && !zonesChanged && changed.isEmpty()) {
+      return null;
     }
     Partial partial =
         new Partial(
@@ -144,6 +148,18 @@ public final class LocalEvidence {
   public TermSummary summaryOf(ResolvedTerm term) {
     Entry entry = entries.get(term.key());
     return entry == null ? TermSummary.NOTHING : entry.summary();
+  }
+
+  /** Returns whether any description has changed. Each costs a look at all of a zone's values. */
+  private boolean describeRenewedZones(OutlierRegistry outliers) {
+    boolean anyChanged = false;
+    for (int zone : renewedZones.stream().toArray()) {
+      List<Outliers> found = outliers.describe(heard(zone), roster.zones().get(zone));
+      Covered described = new Covered(zone, heard(zone).silent(), found);
+      anyChanged |= !described.equals(covered.put(zone, described));
+    }
+    renewedZones.clear();
+    return anyChanged;
   }
 
   private TermSummary summariseOrGiveUp(Request request, FailureListener failures) {
@@ -199,6 +215,7 @@ public final class LocalEvidence {
   private void put(int zone, @Nullable ZoneEvidence evidence) {
     byZone[zone] = evidence;
     heardZones.set(zone, evidence != null);
+    renewedZones.set(zone, evidence != null);
   }
 
   private ZoneEvidence heard(int zone) {

@@ -156,12 +156,7 @@ final class Round {
       begin(now);
     }
     if (nowUs >= own.dueAtUs()) {
-      Partial partial = own.amend(queries.terms(), nowUs);
-      context.sendToPeers(partial);
-      onPartial(context.self(), partial);
-      if (isBeat() && times.isShortOfTime() && !zoneTimeouts.isWaiting()) {
-        evaluator.onOwnPartial(partial);
-      }
+      publishChanges(nowUs);
     }
     if (isBeat()) {
       reportDarkZones(nowUs);
@@ -177,6 +172,18 @@ final class Round {
     }
     deadline.maybeClose(() -> evaluator.isWaiting() || zoneTimeouts.isWaiting());
     return Math.min(nextUs, Math.min(zoneTimeouts.checkAtUs(), deadline.nextStageAtUs(now, times)));
+  }
+
+  private void publishChanges(long nowUs) {
+    Partial partial = own.amend(queries.terms(), nowUs);
+    if (partial == null) {
+      return;
+    }
+    context.sendToPeers(partial);
+    onPartial(context.self(), partial);
+    if (isBeat() && times.isShortOfTime() && !zoneTimeouts.isWaiting()) {
+      evaluator.onOwnPartial(partial);
+    }
   }
 
   private void reportDarkZones(long nowUs) {

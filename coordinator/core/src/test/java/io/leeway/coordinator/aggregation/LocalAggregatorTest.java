@@ -1,5 +1,6 @@
 package io.leeway.coordinator.aggregation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -86,7 +87,20 @@ class LocalAggregatorTest {
     assertThatThrownBy(() -> own.add(relaySession, unchecked, 0))
         .isInstanceOf(RuntimeException.class);
 
-    assertThat(own.amend(List.of(), 0).zones()).isEmpty();
+    assertThat(requireNonNull(own.amend(List.of(), 0)).zones()).isEmpty();
+  }
+
+  @Test
+  void aDigestThatChangesNothingCausesNoAmendment() {
+    LocalAggregator own =
+        new LocalAggregator(
+            BEAT_US, roster, new OutlierRegistry(), FailureListener.RETHROW, Progress.IGNORED);
+    own.add(relaySession, applied(BEAT_US, true, List.of(update(100))), 0);
+    assertThat(own.amend(List.of(), 0)).isNotNull();
+
+    own.add(relaySession, applied(BEAT_US, false, List.of()), 0);
+
+    assertThat(own.amend(List.of(), 0)).isNull();
   }
 
   @Test
