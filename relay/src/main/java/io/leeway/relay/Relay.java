@@ -65,7 +65,6 @@ public final class Relay implements StateMachine, Link.Listener {
 
   private @Nullable Session session;
   private boolean assignedOnThisLink;
-  private boolean rulesUnsent;
   private long rosterBatchAtUs = Long.MAX_VALUE;
   private long rosterBatchSentAtUs;
   private long spikesSentAtUs;
@@ -252,7 +251,6 @@ public final class Relay implements StateMachine, Link.Listener {
     if (!assignedOnThisLink) {
       assignedOnThisLink = true;
       sourceTable.markAddressesUnsent();
-      rulesUnsent = next.active();
       // After the first digest, which a new owner asks for at once and needs first.
       rosterBatchAtUs = nowUs + ReportTimes.HANDOVER_STATE_US;
     }
@@ -261,18 +259,6 @@ public final class Relay implements StateMachine, Link.Listener {
       // They report at the next beat anyway. This makes them send here, and starts their leases.
       long beatUs = next.timetable().beatAfter(now.time().earliestUs());
       sourceTable.all().forEach(source -> collectors.askToIntroduce(source, beatUs));
-    }
-  }
-
-  /** What an earlier owner ordered, so that the new one need not work it out again. */
-  private void sendRules(Assignment assigned) {
-    List<ForSource> rules =
-        sourceTable.roster().stream()
-            .filter(source -> !source.rules().isEmpty())
-            .map(source -> new ForSource(source.position(), source.rules()))
-            .toList();
-    if (assigned.active() && !rules.isEmpty()) {
-      uplink.send(new FilterRules(assigned.session(), rules));
     }
   }
 
@@ -332,10 +318,6 @@ public final class Relay implements StateMachine, Link.Listener {
       return Long.MAX_VALUE;
     }
     if (nowUs >= rosterBatchAtUs) {
-      if (rulesUnsent) {
-        rulesUnsent = false;
-        sendRules(assignment);
-      }
       RosterRequests requests =
           sourceTable.rosterRequests(assignment.sources(), rosterBatchSentAtUs, nowUs);
       if (!requests.joining().isEmpty() || !requests.leaving().isEmpty()) {

@@ -5,18 +5,10 @@ import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
 
-/**
- * Filter rules for some sources. Downwards they are orders. Upwards, at the start of a link, they
- * are what an earlier coordinator ordered, so that its successor need not learn it all again.
- */
+/** A coordinator's orders for some of a zone's sources. */
 public record FilterRules(long session, List<ForSource> sources) implements Frame {
   /** One rule for each metric. */
   public record ForSource(int position, List<FilterRule> rules) {}
-
-  @Override
-  public int reports() {
-    return sources.size();
-  }
 
   @Override
   public void write(WireWriter out) {

@@ -44,7 +44,7 @@ public final class ReportTimes {
   /** Roster requests and agents' addresses go to the coordinator in batches this far apart. */
   public static final long ROSTER_BATCH_US = 200_000;
 
-  /** A relay sends a new owner its rules and addresses this long after the assignment. */
+  /** A relay sends a new owner its agents' addresses this long after the assignment. */
   public static final long HANDOVER_STATE_US = 10_000;
 
   private ReportTimes() {}

@@ -19,7 +19,6 @@ import io.leeway.protocol.datagram.FilterRule;
 import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.time.TokenBucket;
-import io.leeway.protocol.wire.WireReader;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -140,15 +139,6 @@ public final class OwnedZone {
   /** A spike that is dropped still rides on its source's next report. */
   boolean mayPassOnSpike(long nowUs) {
     return spikeBudget.tryTake(nowUs);
-  }
-
-  /** What an earlier coordinator ordered. */
-  void onRules(RelaySession session, FilterRules inherited) {
-    for (ForSource one : inherited.sources()) {
-      WireReader.require(one.position() < session.zone().size(), "an unknown source");
-      rules.putIfAbsent(
-          idOf(one.position()), one.rules().stream().limit(session.metrics().size()).toList());
-    }
   }
 
   void onDirectory(RelayConnection from, AgentAddresses news) {

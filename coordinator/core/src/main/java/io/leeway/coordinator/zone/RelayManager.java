@@ -13,7 +13,6 @@ import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.link.AgentAddresses;
-import io.leeway.link.FilterRules;
 import io.leeway.link.Frame;
 import io.leeway.link.Link;
 import io.leeway.link.Moves;
@@ -258,11 +257,6 @@ public final class RelayManager {
         relaySession.apply(digest);
         ownedZone.onDigest(digest, nowUs);
         listener.onDigest(relaySession, digest);
-      }
-    } else if (frame instanceof FilterRules rules) {
-      RelaySession relaySession = ownedZone.sessionOf(connection, rules.session());
-      if (relaySession != null) {
-        ownedZone.onRules(relaySession, rules);
       }
     } else if (frame instanceof AgentAddresses directory) {
       ownedZone.onDirectory(connection, directory);
