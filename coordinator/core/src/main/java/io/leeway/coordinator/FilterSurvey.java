@@ -1,13 +1,18 @@
 package io.leeway.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
+import io.leeway.link.evidence.GroupExtreme;
 import io.leeway.link.evidence.PoolPlan.Pool;
 import io.leeway.link.evidence.Sample;
 import io.leeway.link.evidence.SourceSet;
+import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Term;
+import io.leeway.model.reduction.Extreme;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.MemberSet.Slice;
@@ -31,7 +36,7 @@ import java.util.Set;
  * @param members the query's, in all zones
  * @param ownedMembers those in zones whose relay is in session with this coordinator
  * @param sources those of them whose noise is known, thinned out evenly if they are many
- * @param pools one for each group in each zone, up to a limit, if it is a sum and sums are pooled
+ * @param pools one for each group in each zone, up to a limit, for a pooled sum, a max or a min
  */
 public record FilterSurvey(
     String coordinator,
@@ -83,7 +88,9 @@ public record FilterSurvey(
         selected.members(),
         owned,
         filters(zones, 1 + (owned - 1) / MAX_LISTED, metric.tick()),
-        pools(zones, summed(query, term.metric(), roster), metric.tick()));
+        term.reduction() instanceof Extreme extreme
+            ? groupFilters(zones, extreme, metric)
+            : pools(zones, summed(query, term.metric(), roster), metric.tick()));
   }
 
   private static List<SourceFilter> filters(List<Owned> zones, int stride, double tick) {
@@ -133,6 +140,32 @@ public record FilterSurvey(
 
   private static double noiseOf(Sample sample) {
     return sample.noise() < LEAST_NOISE_TICKS ? 0 : sample.noise();
+  }
+
+  /** A max or a min has one filter for its members in each zone, beside their greatest noise. */
+  private static List<ZonePool> groupFilters(List<Owned> zones, Extreme extreme, Metric metric) {
+    List<ZonePool> filters = new ArrayList<>();
+    for (Owned zone : zones.subList(0, Math.min(MAX_LISTED, zones.size()))) {
+      RelaySession session = zone.relaySession();
+      SourceSet group = zone.group();
+      Interval filter = session.filter(new GroupExtreme(group, extreme));
+      Interval range = metric.anyValue();
+      long width = (filter.overlaps(range) ? filter.intersection(range) : filter).width();
+      double noise =
+          group.sources().stream()
+              .mapToObj(source -> session.last(source, group.metric()))
+              .filter(sample -> sample != null && Float.isFinite(sample.noise()))
+              .mapToDouble(sample -> requireNonNull(sample).noise())
+              .max()
+              .orElse(0);
+      filters.add(
+          new ZonePool(
+              session.zone().name(),
+              group.sources().size(),
+              noise * metric.tick(),
+              width * metric.tick()));
+    }
+    return filters;
   }
 
   private static ZonePool measure(Pool pool, RelaySession relaySession, double tick) {

@@ -246,7 +246,7 @@ class ApiTest {
 
     assertThat(sum.at("/pools/0/members").asInt()).isEqualTo(3);
     assertThat(sum.at("/pools/0/width").asDouble()).isBetween(0.5, 2.0);
-    assertThat(owner.get("/v1/queries/worst/filters").json().get("pools")).isEmpty();
+    assertThat(owner.get("/v1/queries/worst/filters").json().get("pools")).hasSize(1);
     assertThat(other.get("/v1/queries/total/filters").text())
         .contains("\"members\":3,\"owned_members\":0");
     assertThat(owner.get("/v1/traffic").json().get("sources").asInt()).isEqualTo(3);

@@ -12,7 +12,9 @@ import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.datagram.HalfWidth;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.OptionalLong;
+import java.util.function.ToLongFunction;
 
 /**
  * What a max needs, and with signs turned a min: a band for each zone's relay, which keeps the
@@ -31,52 +33,69 @@ final class ExtremeFilters {
   /** A spike of twice the bound above the answer must clear a close filter and this margin too. */
   private static final double ALARM = 0.4;
 
-  private ExtremeFilters() {}
+  private final LiveTerm term;
+  private final Extreme extreme;
+  private final int index;
+  private final Metric metric;
+
+  private ExtremeFilters(LiveTerm term, Extreme extreme, Roster roster) {
+    this.term = term;
+    this.extreme = extreme;
+    this.index = term.metricIn(roster);
+    this.metric = roster.metrics().get(index);
+  }
 
   static void allocate(LiveTerm term, Extreme extreme, ZonePlanBuilders zones) {
     List<Slice> own = zones.slicesOf(term);
-    int direction = extreme.direction();
-    OptionalLong bottom =
-        term.statistics()
-            .recent()
-            .mapToLong(value -> direction > 0 ? value.middle() : -value.middle())
-            .min();
-    if (own.isEmpty() || bottom.isEmpty()) {
-      return;
+    if (!own.isEmpty() && term.statistics().latest() != null) {
+      ExtremeFilters filters = new ExtremeFilters(term, extreme, zones.roster());
+      filters.setBands(own, zones);
+      filters.setAlarms(own, zones);
     }
-    Roster roster = zones.roster();
-    int index = term.metricIn(roster);
-    Metric metric = roster.metrics().get(index);
-    long level = direction * bottom.getAsLong();
+  }
+
+  private void setBands(List<Slice> slices, ZonePlanBuilders zones) {
+    long level = leastRecent(Interval::middle);
     AllowedWidth allowance = term.allowance(new Interval(level, level), metric, 1);
     double width = allowance.ticks();
-    boolean alone = term.resolveMembers(roster).slices().size() == 1;
-    // A relative bound is a share of the interval's nearer end, not of its middle.
-    double usable = allowance.relative() ? width / (1 + width / 2 / Math.abs(level)) : width;
-    HalfWidth halfWidth = HalfWidth.of(usable / 2, (double) level, allowance.relative());
+    if (allowance.relative()) {
+      // A relative bound is a share of the interval's nearer end, not of its middle.
+      width /= 1 + width / 2 / Math.abs(level);
+    }
+    HalfWidth halfWidth = HalfWidth.of(width / 2, (double) level, allowance.relative());
+    boolean oneZone = term.resolveMembers(zones.roster()).slices().size() == 1;
+    for (Slice slice : slices) {
+      GroupExtreme group = new GroupExtreme(new SourceSet(index, slice.positions()), extreme);
+      zones
+          .of(slice)
+          .follow(
+              new Band(group, oneZone ? OptionalLong.empty() : OptionalLong.of(level), halfWidth));
+    }
+  }
 
+  private void setAlarms(List<Slice> slices, ZonePlanBuilders zones) {
+    int direction = extreme.direction();
+    long level = leastRecent(value -> extreme.reached(value, value));
+    AllowedWidth allowance = term.allowance(new Interval(level, level), metric, 1);
+    double width = allowance.ticks();
     double tick = metric.tick();
     HalfWidth close = HalfWidth.of(CLOSE * width * tick, level * tick, allowance.relative());
     HalfWidth alarm = HalfWidth.of(ALARM * width * tick, level * tick, allowance.relative());
-    long least =
-        term.statistics()
-            .recent()
-            .mapToLong(value -> direction > 0 ? value.lo() : -value.hi())
-            .min()
-            .orElseThrow();
-    for (Slice slice : own) {
-      ZonePlanBuilder zone = zones.of(slice);
-      GroupExtreme group = new GroupExtreme(new SourceSet(index, slice.positions()), extreme);
-      zone.follow(
-          new Band(group, alone ? OptionalLong.empty() : OptionalLong.of(level), halfWidth));
+    for (Slice slice : slices) {
       for (int i = 0; i < slice.positions().size(); i++) {
-        FilterConstraints limits = zone.limits(slice.positions().get(i), index);
+        FilterConstraints limits = zones.of(slice).limits(slice.positions().get(i), index);
         if (limits != null) {
-          limits.side(direction).stopAt(least + HEIGHT * width, TOLERANCE * width);
+          limits.side(direction).stopAt(direction * level + HEIGHT * width, TOLERANCE * width);
           limits.side(direction).alarmWithin(alarm);
           limits.closeReachAtMost(close);
         }
       }
     }
+  }
+
+  /** The least extreme of one point of each recent result. */
+  private long leastRecent(ToLongFunction<Interval> point) {
+    LongSummaryStatistics points = term.statistics().recent().mapToLong(point).summaryStatistics();
+    return extreme.direction() > 0 ? points.getMin() : points.getMax();
   }
 }

@@ -2,10 +2,12 @@ package io.leeway.coordinator.evidence;
 
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Digest.Update;
+import io.leeway.link.evidence.GroupExtreme;
 import io.leeway.link.evidence.PoolPlan;
 import io.leeway.link.evidence.Sample;
 import io.leeway.link.evidence.SessionState;
 import io.leeway.link.evidence.SourceSet;
+import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Positions;
@@ -92,6 +94,11 @@ public final class RelaySession {
   /** What stands in for a value in pools, and so the best guess at it. */
   public long centre(int source, int metric) {
     return state.centre(source, metric);
+  }
+
+  /** The last one passed on, which is evidence only for instants at which it was kept. */
+  public Interval filter(GroupExtreme group) {
+    return state.filter(group);
   }
 
   /** How often a source's filter has been seen to move in this session. */
