@@ -6,6 +6,7 @@ import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Digest.ScaleFactor;
 import io.leeway.link.evidence.PoolPlan;
 import io.leeway.link.evidence.PoolPlan.Band;
+import io.leeway.link.evidence.PoolPlan.Window;
 import io.leeway.link.evidence.Sample;
 import io.leeway.link.evidence.SessionState;
 import io.leeway.link.evidence.SourceSet;
@@ -58,6 +59,7 @@ final class DigestBuilder {
   void follow(PoolPlan next) {
     next.pools().forEach(pool -> check(pool.group()));
     next.bands().forEach(band -> check(band.of().group()));
+    next.windows().forEach(window -> check(window.group()));
     next.filtered().forEach(this::check);
     pools = new PoolIndex(next, sent.sources());
   }
@@ -113,7 +115,9 @@ final class DigestBuilder {
     return draft;
   }
 
-  /** Those whose max or min needs a report and those that are probed, with the metrics probed. */
+  /**
+   * Those whose max, min or ranks need a report and those that are probed, with the metrics probed.
+   */
   private Map<Positions, List<Integer>> groupsToReport(
       InstantSamples samples, BitSet settled, Probe probe) {
     Map<Positions, List<Integer>> groups = new LinkedHashMap<>();
@@ -123,10 +127,23 @@ final class DigestBuilder {
         groups.put(members, new ArrayList<>());
       }
     }
+    for (Window window : pools.plan().windows()) {
+      if (window.group().sources().allIn(settled) && needsRanks(window.group(), samples)) {
+        groups.put(window.group().sources(), new ArrayList<>());
+      }
+    }
     for (SourceSet group : probe.groups()) {
       groups.computeIfAbsent(group.sources(), absent -> new ArrayList<>()).add(group.metric());
     }
     return groups;
+  }
+
+  private static boolean needsRanks(SourceSet group, InstantSamples samples) {
+    return !samples.hasRanks(group)
+        && group.sources().stream()
+            .anyMatch(
+                source ->
+                    samples.sample(source, group.metric()) != null && !samples.isUpdated(source));
   }
 
   private boolean needsReport(Band band, InstantSamples samples) {

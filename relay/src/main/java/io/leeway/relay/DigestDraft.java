@@ -3,8 +3,10 @@ package io.leeway.relay;
 import io.leeway.link.evidence.Centres;
 import io.leeway.link.evidence.Digest.ScaleFactor;
 import io.leeway.link.evidence.GroupExtreme;
+import io.leeway.link.evidence.PoolPlan;
 import io.leeway.link.evidence.PoolPlan.Band;
 import io.leeway.link.evidence.PoolPlan.Pool;
+import io.leeway.link.evidence.Ranks;
 import io.leeway.link.evidence.Sample;
 import io.leeway.link.evidence.SourceSet;
 import io.leeway.model.metric.Interval;
@@ -39,6 +41,7 @@ final class DigestDraft {
   private final BitSet updates = new BitSet();
   private final List<GroupUpdate> groups = new ArrayList<>();
   private final Set<Positions> reported = new HashSet<>();
+  private int listedReadings;
 
   /** The pools that are still to be kept within their slack. */
   private final BitSet open = new BitSet();
@@ -76,7 +79,7 @@ final class DigestDraft {
   }
 
   int reports() {
-    return reported.size();
+    return reported.size() + listedReadings;
   }
 
   Proposal proposal() {
@@ -152,10 +155,21 @@ final class DigestDraft {
     sources.stream().forEach(source -> count(source, -1));
     shifts.replaceAll((metric, none) -> recentre(new SourceSet(metric, sources)));
     sources.stream().forEach(source -> count(source, 1));
-    if (!shifts.isEmpty() || !filters.isEmpty()) {
-      groups.add(new GroupUpdate(sources, shifts, filters));
+    List<PoolPlan.Window> windows = RankWindows.of(index.windowsOver(sources), samples);
+    if (!shifts.isEmpty() || !filters.isEmpty() || !windows.isEmpty()) {
+      groups.add(new GroupUpdate(sources, shifts, filters, windows));
     }
     reported.add(sources);
+    for (PoolPlan.Window window : windows) {
+      listedReadings +=
+          Ranks.of(
+                  window.group().metric(),
+                  window.expected(),
+                  window.detail(),
+                  samples.readings(window.group()))
+              .listed()
+              .size();
+    }
   }
 
   /** Moves a group's centres to where its sum is likely to be soon, and returns how far. */

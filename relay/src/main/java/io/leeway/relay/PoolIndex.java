@@ -3,6 +3,7 @@ package io.leeway.relay;
 import io.leeway.link.evidence.PoolPlan;
 import io.leeway.link.evidence.PoolPlan.Band;
 import io.leeway.link.evidence.PoolPlan.Pool;
+import io.leeway.link.evidence.PoolPlan.Window;
 import io.leeway.link.evidence.SourceSet;
 import io.leeway.model.roster.Positions;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -20,6 +22,7 @@ final class PoolIndex {
   private final List<Pool> pools;
   private final int[][] bySource;
   private final BitSet[] filteredMetrics;
+  private final Map<Positions, List<Window>> windowsByGroup;
   private final Map<Positions, List<Band>> bandsByGroup = new HashMap<>();
   private final Map<Positions, List<Integer>> byGroup = new HashMap<>();
 
@@ -44,6 +47,8 @@ final class PoolIndex {
           .computeIfAbsent(band.of().group().sources(), absent -> new ArrayList<>())
           .add(band);
     }
+    this.windowsByGroup =
+        plan.windows().stream().collect(Collectors.groupingBy(window -> window.group().sources()));
     this.filteredMetrics = Stream.generate(BitSet::new).limit(sources).toArray(BitSet[]::new);
     for (SourceSet group : plan.filtered()) {
       group.sources().stream().forEach(source -> filteredMetrics[source].set(group.metric()));
@@ -61,6 +66,10 @@ final class PoolIndex {
 
   List<Band> bandsOver(Positions sources) {
     return bandsByGroup.getOrDefault(sources, List.of());
+  }
+
+  List<Window> windowsOver(Positions sources) {
+    return windowsByGroup.getOrDefault(sources, List.of());
   }
 
   boolean isFiltered(int source, int metric) {

@@ -10,8 +10,11 @@ import io.leeway.link.evidence.GroupExtreme;
 import io.leeway.link.evidence.PoolPlan;
 import io.leeway.link.evidence.PoolPlan.Band;
 import io.leeway.link.evidence.PoolPlan.Pool;
+import io.leeway.link.evidence.Ranks;
 import io.leeway.link.evidence.SourceSet;
+import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
+import io.leeway.model.metric.Ticks;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Positions;
@@ -25,6 +28,7 @@ import io.leeway.relay.evidence.InstantSamples;
 import io.leeway.relay.evidence.SourceReport;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -84,7 +88,8 @@ class DigestBuilderTest {
   void aMaxCostsAReportOnlyWhenItMovesWhicheverMemberLeads() {
     GroupExtreme max = new GroupExtreme(group(0, 1, 2), Reduction.MAX);
     builder.follow(
-        new PoolPlan(1, List.of(), List.of(new Band(max, OptionalLong.empty(), TEN)), List.of()));
+        new PoolPlan(
+            1, List.of(), List.of(new Band(max, OptionalLong.empty(), TEN)), List.of(), List.of()));
 
     assertThat(beat(500, 0, 0, 0, 0, 0).reports()).isOne();
     assertThat(beat(-300, 505, 400, 0, 0, 0).reports()).isZero();
@@ -95,11 +100,35 @@ class DigestBuilderTest {
   void aGroupFarBelowTheMaxMayRoam() {
     GroupExtreme max = new GroupExtreme(group(0, 1), Reduction.MAX);
     OptionalLong level = OptionalLong.of(LOAD.ticks(9_000, 9_000).lo());
-    builder.follow(new PoolPlan(1, List.of(), List.of(new Band(max, level, TEN)), List.of()));
+    builder.follow(
+        new PoolPlan(1, List.of(), List.of(new Band(max, level, TEN)), List.of(), List.of()));
     beat(0, 0, 0, 0, 0, 0);
 
     assertThat(beat(3_000, -900, 0, 0, 0, 0).reports()).isZero();
     assertThat(beat(8_100, 0, 0, 0, 0, 0).reports()).isOne();
+  }
+
+  @Test
+  void aMedianInOneZoneCostsOneReport() {
+    PoolPlan.Window median =
+        new PoolPlan.Window(group(0, 1, 2, 3, 4), Interval.ZERO, Ranks.Detail.COUNT, 0.5);
+    builder.follow(new PoolPlan(1, List.of(), List.of(), List.of(median), List.of()));
+
+    Digest digest = beat(900, -400, 30, 700, -800, 0);
+
+    assertThat(digest.reports()).isOne();
+    Ranks ranks = digest.groups().get(0).ranks().get(0);
+    assertThat(ranks.sharpen(Collections.nCopies(5, LOAD.anyValue())).get(2))
+        .isEqualTo(LOAD.ticks(1_030, 1_030));
+  }
+
+  @Test
+  void windowsThatWouldListEveryMemberCostNoMoreThanTheSources() {
+    PoolPlan.Window all =
+        new PoolPlan.Window(group(0, 1, 2, 3, 4), Ticks.ALL, Ranks.Detail.READINGS, Double.NaN);
+    builder.follow(new PoolPlan(1, List.of(), List.of(), List.of(all, all), List.of()));
+
+    assertThat(beat(0, 0, 0, 0, 0, 0).reports()).isEqualTo(6);
   }
 
   @Test
@@ -119,7 +148,7 @@ class DigestBuilderTest {
         pairs().stream()
             .map(pair -> new Band(new GroupExtreme(pair, Reduction.MAX), OptionalLong.empty(), TEN))
             .toList();
-    builder.follow(new PoolPlan(1, List.of(), bands, List.of()));
+    builder.follow(new PoolPlan(1, List.of(), bands, List.of(), List.of()));
     assertThat(beat(0, 0, 0, 0, 0, 0).reports()).isEqualTo(6);
 
     IntStream.range(0, 15).forEach(beat -> beat(0, 0, 0, 0, 0, 0));
@@ -142,6 +171,7 @@ class DigestBuilderTest {
         new PoolPlan(
             1,
             Stream.of(groups).map(group -> new Pool(group, TEN)).toList(),
+            List.of(),
             List.of(),
             List.of()));
   }

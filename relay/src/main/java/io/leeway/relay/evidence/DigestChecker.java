@@ -13,6 +13,7 @@ import io.leeway.link.evidence.GroupReport.Subtotal;
 import io.leeway.link.evidence.PoolPlan;
 import io.leeway.link.evidence.PoolPlan.Band;
 import io.leeway.link.evidence.PoolPlan.Pool;
+import io.leeway.link.evidence.Ranks;
 import io.leeway.link.evidence.Sample;
 import io.leeway.link.evidence.SessionState;
 import io.leeway.link.evidence.SourceSet;
@@ -43,9 +44,13 @@ public final class DigestChecker {
    *
    * @param shifts for each metric whose sum to give, how far to shift the members' centres
    * @param filters for each max or min to give, its next filter
+   * @param windows those about which to give ranks
    */
   public record GroupUpdate(
-      Positions sources, SortedMap<Integer, Long> shifts, Map<GroupExtreme, Interval> filters) {}
+      Positions sources,
+      SortedMap<Integer, Long> shifts,
+      Map<GroupExtreme, Interval> filters,
+      List<PoolPlan.Window> windows) {}
 
   private final long session;
   private final SessionState sent;
@@ -145,6 +150,12 @@ public final class DigestChecker {
                 extrema.add(new Extremum(metric, of.extreme(), value, samples.peak(of), filter));
               }
             });
-    return new GroupReport(group.sources(), subtotals, extrema);
+    List<Ranks> ranks = new ArrayList<>();
+    for (PoolPlan.Window window : group.windows()) {
+      int metric = window.group().metric();
+      List<Interval> readings = samples.readings(new SourceSet(metric, group.sources()));
+      ranks.add(Ranks.of(metric, window.expected(), window.detail(), readings));
+    }
+    return new GroupReport(group.sources(), subtotals, extrema, ranks);
   }
 }

@@ -121,6 +121,16 @@ public final class InstantSamples {
         .orElseThrow();
   }
 
+  /** Whether the coordinator has been sent the ranks of the group's present members. */
+  public boolean hasRanks(SourceSet group) {
+    return claims != null && claims.ranked(group) != null;
+  }
+
+  /** Of those members whose values are known. */
+  public List<Interval> readings(SourceSet group) {
+    return group.valuesGiven(source -> reading(source, group.metric()));
+  }
+
   /** Of those members whose values are known. */
   Interval sum(SourceSet group) {
     return group.sumGiven(source -> reading(source, group.metric()));

@@ -11,6 +11,7 @@ import io.leeway.link.evidence.Digest.ScaleFactor;
 import io.leeway.link.evidence.GroupExtreme;
 import io.leeway.link.evidence.PoolPlan;
 import io.leeway.link.evidence.PoolPlan.Pool;
+import io.leeway.link.evidence.Ranks;
 import io.leeway.link.evidence.Sample;
 import io.leeway.link.evidence.SessionState;
 import io.leeway.link.evidence.SourceSet;
@@ -60,6 +61,7 @@ class DigestCheckerTest {
       }
       Pool pool = proposal.plan().pools().get(0);
       assertThat(claims.sum(pool.group()).contains(samples.sum(pool.group()))).isTrue();
+      assertRanksHold(claims.ranked(pool.group()), samples.readings(pool.group()));
       GroupExtreme max = proposal.plan().bands().get(0).of();
       if (digest.kept().get(1)) {
         assertThat(claims.extremeIfKept(max).contains(requireNonNull(samples.extreme(max))))
@@ -87,7 +89,8 @@ class DigestCheckerTest {
   void aSubtotalIsNotTakenToCountAMemberThatReportsLater() {
     DigestChecker checker = new DigestChecker(1, SOURCES, 1);
     SourceSet pair = new SourceSet(0, Positions.of(BitSet.valueOf(new long[] {0b11})));
-    GroupUpdate both = new GroupUpdate(pair.sources(), new TreeMap<>(Map.of(0, 0L)), Map.of());
+    GroupUpdate both =
+        new GroupUpdate(pair.sources(), new TreeMap<>(Map.of(0, 0L)), Map.of(), List.of());
     InstantSamples samples = new InstantSamples(0, ROSTER, METRICS);
     samples.add(0, report(0, 0), metric -> true);
     checker.digest(
@@ -107,6 +110,14 @@ class DigestCheckerTest {
         0);
 
     assertThat(samples.hasSubtotal(pair)).isFalse();
+  }
+
+  private static void assertRanksHold(@Nullable List<Interval> claimed, List<Interval> readings) {
+    long[] lows = readings.stream().mapToLong(Interval::lo).sorted().toArray();
+    long[] highs = readings.stream().mapToLong(Interval::hi).sorted().toArray();
+    for (int rank = 0; claimed != null && rank < lows.length; rank++) {
+      assertThat(claimed.get(rank).contains(new Interval(lows[rank], highs[rank]))).isTrue();
+    }
   }
 
   private static void assertHolds(@Nullable Interval claim, @Nullable Sample truth) {
@@ -153,13 +164,20 @@ class DigestCheckerTest {
         new GroupUpdate(
             group.sources(),
             new TreeMap<>(Map.of(0, random.nextLong(-999, 999))),
-            Map.of(max, new Interval(0, random.nextLong(256 * 130))));
+            Map.of(max, new Interval(0, random.nextLong(256 * 130))),
+            List.of(window(group, Ranks.Detail.COUNT), window(group, Ranks.Detail.READINGS)));
     List<GroupUpdate> reports = random.nextBoolean() ? List.of(report) : List.of();
     return new Proposal(
         List.of(factor),
         someSources(),
         reports,
-        new PoolPlan(1, List.of(pool), List.of(band), List.of()));
+        new PoolPlan(1, List.of(pool), List.of(band), List.of(), List.of()));
+  }
+
+  private PoolPlan.Window window(SourceSet group, Ranks.Detail detail) {
+    long lo = 256 * random.nextLong(100, 120);
+    return new PoolPlan.Window(
+        group, new Interval(lo, lo + random.nextLong(2_000)), detail, Double.NaN);
   }
 
   private BitSet someSources() {

@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,8 @@ public final class Claims {
 
   private final Map<SourceSet, Reported<Subtotal>> subtotals = new HashMap<>();
   private final Map<GroupExtreme, Reported<Extremum>> extrema = new HashMap<>();
+
+  private final Map<SourceSet, Reported<List<Interval>>> ranked = new HashMap<>();
 
   public Claims(SessionState state) {
     this.state = state;
@@ -56,7 +59,7 @@ public final class Claims {
       updated.set(update.position());
     }
     for (GroupReport report : groups) {
-      if (subtotals.size() + extrema.size() < state.maxGroupValues()) {
+      if (subtotals.size() + extrema.size() + ranked.size() < state.maxGroupValues()) {
         claim(report);
       }
     }
@@ -84,6 +87,11 @@ public final class Claims {
   /** Likewise. */
   public @Nullable Extremum extremum(GroupExtreme of) {
     return current(extrema.get(of), of.group());
+  }
+
+  /** Likewise: where the group's smallest value is, its second smallest, and so on. */
+  public @Nullable List<Interval> ranked(SourceSet group) {
+    return current(ranked.get(group), group);
   }
 
   /** Where the sum of a group's known values is, going by its members and by its subtotal. */
@@ -149,6 +157,13 @@ public final class Claims {
       GroupExtreme of = report.groupOf(extremum);
       intersect(extreme(of), extremum.value());
       extrema.put(of, new Reported<>(known(of.group()), extremum));
+    }
+    for (Ranks ranks : report.ranks()) {
+      SourceSet group = new SourceSet(ranks.metric(), report.sources());
+      List<Interval> members =
+          Objects.requireNonNullElseGet(
+              ranked(group), () -> group.valuesGiven(source -> value(source, group.metric())));
+      ranked.put(group, new Reported<>(members.size(), ranks.sharpen(members)));
     }
   }
 

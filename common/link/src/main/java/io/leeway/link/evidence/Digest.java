@@ -90,7 +90,10 @@ public record Digest(
     }
   }
 
-  /** One for each source or group. Scale factors are a statistic of the group of all present. */
+  /**
+   * One for each source or group, and for each reading listed in a group's ranks. Scale factors are
+   * a statistic of the group of all present.
+   */
   @Override
   public int reports() {
     Set<Positions> reported = new HashSet<>();
@@ -99,7 +102,11 @@ public record Digest(
     if (!scaleFactors.isEmpty()) {
       reported.add(Positions.of(present));
     }
-    return reported.size();
+    return reported.size()
+        + groups.stream()
+            .flatMap(group -> group.ranks().stream())
+            .mapToInt(ranks -> ranks.listed().size())
+            .sum();
   }
 
   @Override

@@ -12,7 +12,8 @@ import java.util.List;
  * A group of sources reported as one. It speaks of those members that are present and whose values
  * are known.
  */
-public record GroupReport(Positions sources, List<Subtotal> subtotals, List<Extremum> extrema) {
+public record GroupReport(
+    Positions sources, List<Subtotal> subtotals, List<Extremum> extrema, List<Ranks> ranks) {
   /**
    * The sum of the members' readings of a metric.
    *
@@ -59,10 +60,11 @@ public record GroupReport(Positions sources, List<Subtotal> subtotals, List<Extr
 
   void write(WireWriter out) {
     sources.write(out);
-    out.list(subtotals, Subtotal::write).list(extrema, Extremum::write);
+    out.list(subtotals, Subtotal::write).list(extrema, Extremum::write).list(ranks, Ranks::write);
   }
 
   static GroupReport read(WireReader in) {
-    return new GroupReport(Positions.read(in), in.list(Subtotal::read), in.list(Extremum::read));
+    return new GroupReport(
+        Positions.read(in), in.list(Subtotal::read), in.list(Extremum::read), in.list(Ranks::read));
   }
 }

@@ -1,6 +1,7 @@
 package io.leeway.link.evidence;
 
 import io.leeway.link.Frame;
+import io.leeway.model.metric.Interval;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.wire.WireReader;
@@ -13,9 +14,10 @@ import java.util.OptionalLong;
  *
  * @param filtered the values whose agents' own filters are needed, as by a quantile
  */
-public record PoolPlan(long id, List<Pool> pools, List<Band> bands, List<SourceSet> filtered)
+public record PoolPlan(
+    long id, List<Pool> pools, List<Band> bands, List<Window> windows, List<SourceSet> filtered)
     implements Frame {
-  public static final PoolPlan NONE = new PoolPlan(0, List.of(), List.of(), List.of());
+  public static final PoolPlan NONE = new PoolPlan(0, List.of(), List.of(), List.of(), List.of());
 
   /**
    * A group whose sum the relay keeps near the sum of its centres, so that opposite moves cancel.
@@ -64,16 +66,42 @@ public record PoolPlan(long id, List<Pool> pools, List<Band> bands, List<SourceS
     }
   }
 
+  /**
+   * A group whose {@link Ranks} are wanted at every instant, since its values move too much for
+   * filters.
+   *
+   * @param expected in ticks, where the whole query's result is likely to be
+   * @param q if the group is the whole query, the quantile, which the relay can find; otherwise NaN
+   */
+  public record Window(SourceSet group, Interval expected, Ranks.Detail detail, double q) {
+    void write(WireWriter out) {
+      group.write(out);
+      expected.write(out.float64(q).choice(detail));
+    }
+
+    static Window read(WireReader in) {
+      SourceSet group = SourceSet.read(in);
+      double q = in.float64();
+      Ranks.Detail detail = in.choice(Ranks.Detail.values());
+      return new Window(group, Interval.read(in), detail, q);
+    }
+  }
+
   @Override
   public void write(WireWriter out) {
     out.unsigned(id)
         .list(pools, Pool::write)
         .list(bands, Band::write)
+        .list(windows, Window::write)
         .list(filtered, SourceSet::write);
   }
 
   public static PoolPlan read(WireReader in) {
     return new PoolPlan(
-        in.unsigned(), in.list(Pool::read), in.list(Band::read), in.list(SourceSet::read));
+        in.unsigned(),
+        in.list(Pool::read),
+        in.list(Band::read),
+        in.list(Window::read),
+        in.list(SourceSet::read));
   }
 }

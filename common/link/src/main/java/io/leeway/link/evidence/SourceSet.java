@@ -4,6 +4,8 @@ import io.leeway.model.metric.Interval;
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,11 @@ public record SourceSet(int metric, Positions sources) {
       sum = value == null ? sum : sum.plus(value);
     }
     return sum;
+  }
+
+  /** The intervals of those members that have one. */
+  public List<Interval> valuesGiven(IntFunction<@Nullable Interval> bySource) {
+    return sources.stream().mapToObj(bySource).filter(Objects::nonNull).toList();
   }
 
   public boolean fits(int zoneSize, int metrics) {

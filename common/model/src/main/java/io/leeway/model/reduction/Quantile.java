@@ -41,9 +41,9 @@ public record Quantile(BigDecimal q) implements BandedReduction {
     long[] highs = new long[lows.length];
     int next = 0;
     for (Readings zone : zones) {
-      for (int member = 0; member < zone.size(); member++, next++) {
-        lows[next] = zone.value(member).lo();
-        highs[next] = zone.value(member).hi();
+      for (Interval value : zone.unordered()) {
+        lows[next] = value.lo();
+        highs[next++] = value.hi();
       }
     }
     QuantileGrid grid = new QuantileGrid(focus);

@@ -3,6 +3,8 @@ package io.leeway.model.reduction;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Sides;
 import io.leeway.model.reduction.PartialAggregate.Peaked;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** What is known, for one instant, of those members in one zone that have a value. */
 public interface Readings {
@@ -12,6 +14,11 @@ public interface Readings {
 
   /** Where a member's value was. */
   Interval value(int member);
+
+  /** Where the members' values are, in any order and perhaps more sharply than member by member. */
+  default List<Interval> unordered() {
+    return IntStream.range(0, size()).mapToObj(this::value).toList();
+  }
 
   /** Its value, stretched to take in any spikes since the last beat. */
   Interval extremes(int member);

@@ -6,6 +6,7 @@ import io.leeway.coordinator.terms.TermStatistics;
 import io.leeway.link.evidence.SourceSet;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
+import io.leeway.model.reduction.AllowedWidth;
 import io.leeway.model.reduction.BandedReduction;
 import io.leeway.model.reduction.ExclusionBand;
 import io.leeway.model.reduction.Quantile;
@@ -37,10 +38,13 @@ final class ExclusionFilters {
       return;
     }
     Interval level = new Interval(lately.middle(), lately.middle());
-    ExclusionBand band =
-        reduction.band(lately, term.allowance(level, metric, scope.members()), metric);
+    AllowedWidth allowance = term.allowance(level, metric, scope.members());
+    ExclusionBand band = reduction.band(lately, allowance, metric);
     if (reduction instanceof Quantile quantile) {
       band = stretchForMissing(band, quantile, lately, term.statistics().latest());
+      if (new QuantileWindows(term, quantile, lately, allowance.ticks(), zones).maybeUse()) {
+        return;
+      }
     }
     for (Slice slice : own) {
       ZonePlanBuilder zone = zones.of(slice);

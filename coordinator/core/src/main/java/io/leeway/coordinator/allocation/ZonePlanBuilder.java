@@ -10,6 +10,7 @@ import io.leeway.link.evidence.GroupExtreme;
 import io.leeway.link.evidence.PoolPlan;
 import io.leeway.link.evidence.PoolPlan.Band;
 import io.leeway.link.evidence.PoolPlan.Pool;
+import io.leeway.link.evidence.PoolPlan.Window;
 import io.leeway.link.evidence.Sample;
 import io.leeway.link.evidence.SourceSet;
 import io.leeway.model.metric.Metric;
@@ -42,6 +43,7 @@ public final class ZonePlanBuilder {
   private final Map<SourceSet, AllocationUnit> units = new LinkedHashMap<>();
   private final Map<GroupExtreme, Band> bands = new LinkedHashMap<>();
   private final Map<Integer, BitSet> filtered = new TreeMap<>();
+  private final List<Window> windows = new ArrayList<>();
   private List<Pool> pools;
 
   /** By source. Both are copied at the start, since digests go on arriving while a plan is made. */
@@ -64,7 +66,7 @@ public final class ZonePlanBuilder {
   }
 
   /** The last one passed on, or null if nothing is known of the value. */
-  private @Nullable Sample sample(int source, int metric) {
+  @Nullable Sample sample(int source, int metric) {
     return samples[source][metric];
   }
 
@@ -108,6 +110,10 @@ public final class ZonePlanBuilder {
     bands.merge(band.of(), band, ZonePlanBuilder::stricter);
   }
 
+  void follow(Window window) {
+    windows.add(window);
+  }
+
   /** Has the relay pass on these values' own filters. */
   public void useFilters(SourceSet group) {
     group.sources().addTo(filtered.computeIfAbsent(group.metric(), metric -> new BitSet()));
@@ -118,9 +124,10 @@ public final class ZonePlanBuilder {
     List<SourceSet> values = new ArrayList<>();
     filtered.forEach((metric, sources) -> values.add(new SourceSet(metric, Positions.of(sources))));
     PoolPlan last = relaySession.latestPlan();
-    PoolPlan wanted = new PoolPlan(last.id(), pools, List.copyOf(bands.values()), values);
+    PoolPlan wanted = new PoolPlan(last.id(), pools, List.copyOf(bands.values()), windows, values);
     if (ownedZone.relaySession() == relaySession && !wanted.equals(last)) {
-      ownedZone.send(relaySession.record(wanted.pools(), wanted.bands(), wanted.filtered()));
+      ownedZone.send(
+          relaySession.record(wanted.pools(), wanted.bands(), wanted.windows(), wanted.filtered()));
     }
   }
 

@@ -4,6 +4,7 @@ import static io.leeway.protocol.wire.WireReader.require;
 
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.GroupReport;
+import io.leeway.link.evidence.Ranks;
 import io.leeway.link.evidence.Sample;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Ticks;
@@ -36,7 +37,8 @@ final class DigestValidator {
   private static void check(GroupReport report, int sources, int metrics) {
     require(report.sources().allBelow(sources), "a group of unknown sources");
     require(
-        report.subtotals().size() + report.extrema().size() <= 3 * metrics,
+        report.subtotals().size() + report.extrema().size() <= 3 * metrics
+            && report.ranks().size() <= Ranks.MAX_PER_GROUP,
         "more values than a group has");
     for (GroupReport.Subtotal subtotal : report.subtotals()) {
       require(subtotal.metric() < metrics, "a sum of an unknown metric");
@@ -47,6 +49,16 @@ final class DigestValidator {
       require(extremum.metric() < metrics, "an extreme of an unknown metric");
       require(extremum.peak() == Ticks.clamp(extremum.peak()), "a peak is too large");
       checkAround(extremum.value(), extremum.filter());
+    }
+    for (Ranks ranks : report.ranks()) {
+      require(ranks.metric() < metrics, "ranks of an unknown metric");
+      require(
+          (long) ranks.below() + ranks.within() + ranks.listed().size() <= sources,
+          "too many members are ranked");
+      require(
+          Ticks.ALL.contains(ranks.window())
+              && ranks.listed().stream().allMatch(Ticks.ALL::contains),
+          "a value is too large");
     }
   }
 

@@ -71,6 +71,12 @@ public final class GroupEvidence implements Readings {
   }
 
   @Override
+  public List<Interval> unordered() {
+    List<Interval> ranked = zone.ranked(group);
+    return ranked == null ? Readings.super.unordered() : ranked;
+  }
+
+  @Override
   public Interval extremes(int member) {
     return zone.extremes(known[member], group.metric());
   }

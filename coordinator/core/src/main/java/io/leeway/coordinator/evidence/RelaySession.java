@@ -110,8 +110,11 @@ public final class RelaySession {
    * Numbers a plan that is about to be sent, and keeps it to make sense of digests that name it.
    */
   public PoolPlan record(
-      List<PoolPlan.Pool> pools, List<PoolPlan.Band> bands, List<SourceSet> filtered) {
-    PoolPlan plan = new PoolPlan(plans.lastKey() + 1, pools, bands, filtered);
+      List<PoolPlan.Pool> pools,
+      List<PoolPlan.Band> bands,
+      List<PoolPlan.Window> windows,
+      List<SourceSet> filtered) {
+    PoolPlan plan = new PoolPlan(plans.lastKey() + 1, pools, bands, windows, filtered);
     plans.put(plan.id(), plan);
     if (plans.size() > PLANS_KEPT) {
       plans.pollFirstEntry();

@@ -142,6 +142,13 @@ public final class ZoneEvidence {
     return new Peaked(value, reported == null ? peak : extreme.further(peak, reported.peak()));
   }
 
+  /** Null if no ranks were reported, or if every member's reading has been since. */
+  @Nullable List<Interval> ranked(SourceSet group) {
+    boolean exact =
+        group.sources().stream().allMatch(source -> isSharp(source) || !claims.isPresent(source));
+    return exact ? null : claims.ranked(group);
+  }
+
   /** A known value, stretched to take in any spikes since the last beat. */
   Interval extremes(int source, int metric) {
     Sample sample = updates[source] == null ? null : updates[source].samples().get(metric);

@@ -31,6 +31,7 @@ public final class TermStatistics {
   private final Overbooking overbooking = new Overbooking();
   private double booked = MOST_TRUST;
   private Interval focus = Interval.ZERO;
+  private boolean usesWindows;
   private double ownDemand;
   private double othersDemand = Double.NaN;
 
@@ -98,6 +99,15 @@ public final class TermStatistics {
           Math.max(
               LEAST_TRUST, Math.min(MOST_TRUST, trust * (fitted ? TRUST_REGAINED : TRUST_LOST)));
     }
+  }
+
+  /** Whether the last plan had relays report this quantile's ranks, in place of filters. */
+  public boolean usesWindows() {
+    return usesWindows;
+  }
+
+  public void onMethodChosen(boolean windows) {
+    usesWindows = windows;
   }
 
   /** This coordinator's claim on the width; zero until it has made a plan. */

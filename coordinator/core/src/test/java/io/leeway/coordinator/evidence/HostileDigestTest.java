@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.GroupReport;
+import io.leeway.link.evidence.Ranks;
 import io.leeway.link.evidence.Sample;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
@@ -89,16 +90,35 @@ class HostileDigestTest {
     assertMalformed(digest(RANGE, RANGE, extremum(0, 0, new Interval(5, 6))));
   }
 
+  @Test
+  void ranksMustBeOfAKnownMetricAndWithinTheTicks() {
+    relaySession.apply(digest(RANGE, RANGE, ranks(new Ranks(0, RANGE, 0, 0, List.of(RANGE)))));
+
+    assertMalformed(digest(RANGE, RANGE, ranks(new Ranks(1, RANGE, 0, 0, List.of()))));
+    assertMalformed(digest(RANGE, RANGE, ranks(new Ranks(0, BEYOND, 0, 0, List.of()))));
+    assertMalformed(digest(RANGE, RANGE, ranks(new Ranks(0, RANGE, 0, 0, List.of(BEYOND)))));
+    assertMalformed(
+        digest(RANGE, RANGE, ranks(new Ranks(0, RANGE, Integer.MAX_VALUE, 0, List.of()))));
+  }
+
+  private static GroupReport ranks(Ranks ranks) {
+    return new GroupReport(WHOLE_ZONE, List.of(), List.of(), List.of(ranks));
+  }
+
   private static GroupReport subtotal(int metric, Interval sum) {
     return new GroupReport(
-        WHOLE_ZONE, List.of(new GroupReport.Subtotal(metric, sum, Long.MAX_VALUE)), List.of());
+        WHOLE_ZONE,
+        List.of(new GroupReport.Subtotal(metric, sum, Long.MAX_VALUE)),
+        List.of(),
+        List.of());
   }
 
   private static GroupReport extremum(int metric, long peak, Interval filter) {
     return new GroupReport(
         WHOLE_ZONE,
         List.of(),
-        List.of(new GroupReport.Extremum(metric, Reduction.MAX, Interval.ZERO, peak, filter)));
+        List.of(new GroupReport.Extremum(metric, Reduction.MAX, Interval.ZERO, peak, filter)),
+        List.of());
   }
 
   private void assertMalformed(Digest digest) {

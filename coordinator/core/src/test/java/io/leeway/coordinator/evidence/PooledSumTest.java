@@ -33,6 +33,7 @@ class PooledSumTest {
         relaySession.record(
             List.of(new PoolPlan.Pool(new SourceSet(0, ONE), new HalfWidth(200, false))),
             List.of(),
+            List.of(),
             List.of());
     Interval reading = new Interval(10, 10);
     Sample sample = new Sample(reading, new Interval(0, 1_000), 10, 1, reading);
@@ -54,6 +55,7 @@ class PooledSumTest {
     PoolPlan plan =
         relaySession.record(
             List.of(new PoolPlan.Pool(new SourceSet(0, ONE), new HalfWidth(5, false))),
+            List.of(),
             List.of(),
             List.of());
     Interval reading = new Interval(10, 10);

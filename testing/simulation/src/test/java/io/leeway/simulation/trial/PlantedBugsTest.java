@@ -85,7 +85,7 @@ class PlantedBugsTest {
             return new PoolPlan(id, confirmed.pools().stream()
                 .map(old -> ordered.stream().filter(pool -> pool.group().equals(old.group()))
                     .findAny().orElse(old))
-                .toList(), confirmed.bands(), confirmed.filtered());
+                .toList(), confirmed.bands(), confirmed.windows(), confirmed.filtered());
             """)),
 
     /** The two ends disagree: the coordinator keeps the centres from before a report. */
@@ -94,7 +94,14 @@ class PlantedBugsTest {
         new Patch(
             "coordinator.evidence.RelaySession",
             "digest.updates(), digest.groups());",
-            "digest.updates(), digest.groups().stream().map(group -> new io.leeway.link.evidence.GroupReport(group.sources(), List.of(), group.extrema())).toList());")),
+            "digest.updates(), digest.groups().stream().map(group -> new io.leeway.link.evidence.GroupReport(group.sources(), List.of(), group.extrema(), group.ranks())).toList());")),
+
+    MEMBERS_COUNTED_IN_A_WINDOW_ARE_TAKEN_TO_BE_AT_ITS_LOWER_END(
+        "Containment",
+        new Patch(
+            "link.evidence.Ranks",
+            "Collections.nCopies(within, window)",
+            "Collections.nCopies(within, new Interval(window.lo(), window.lo()))")),
 
     A_SUBTOTAL_LEAVES_OUT_A_MEMBER(
         "Containment",

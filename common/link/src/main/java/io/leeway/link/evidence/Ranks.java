@@ -1,0 +1,83 @@
+package io.leeway.link.evidence;
+
+import io.leeway.model.metric.Interval;
+import io.leeway.model.metric.Ticks;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * How a group's readings of a metric lie about a window, which is all that a quantile needs. The
+ * members that are not accounted for here are wholly above the window.
+ *
+ * @param below how many are wholly below it
+ * @param within how many are wholly inside it, and not listed
+ * @param listed the other readings that reach into it, in no order
+ */
+public record Ranks(int metric, Interval window, int below, int within, List<Interval> listed) {
+  /** The most that one report of a group may have. */
+  public static final int MAX_PER_GROUP = 16;
+
+  /** What is said of the readings inside a window. */
+  public enum Detail {
+    COUNT,
+    READINGS
+  }
+
+  public static Ranks of(int metric, Interval window, Detail detail, List<Interval> readings) {
+    int below = 0;
+    int within = 0;
+    List<Interval> listed = new ArrayList<>();
+    for (Interval reading : readings) {
+      if (reading.hi() < window.lo()) {
+        below++;
+      } else if (detail == Detail.COUNT && window.contains(reading)) {
+        within++;
+      } else if (window.overlaps(reading)) {
+        listed.add(reading);
+      }
+    }
+    return new Ranks(metric, window, below, within, listed);
+  }
+
+  /**
+   * Where the smallest value is, the second smallest, and so on.
+   *
+   * @param members where each value is known to be by other evidence
+   */
+  public List<Interval> sharpen(List<Interval> members) {
+    int above = members.size() - below - within - listed.size();
+    WireReader.require(above >= 0, "more members are ranked than have values");
+    List<Interval> claimed = new ArrayList<>(listed);
+    claimed.addAll(Collections.nCopies(within, window));
+    claimed.addAll(Collections.nCopies(below, new Interval(-Ticks.LIMIT, window.lo())));
+    claimed.addAll(Collections.nCopies(above, new Interval(window.hi(), Ticks.LIMIT)));
+    List<Interval> one = byRank(claimed);
+    List<Interval> other = byRank(members);
+    return IntStream.range(0, one.size())
+        .mapToObj(rank -> Claims.intersect(one.get(rank), other.get(rank)))
+        .toList();
+  }
+
+  /** The k-th value lies between the k-th lower end and the k-th upper end. */
+  private static List<Interval> byRank(List<Interval> values) {
+    long[] lows = values.stream().mapToLong(Interval::lo).sorted().toArray();
+    long[] highs = values.stream().mapToLong(Interval::hi).sorted().toArray();
+    return IntStream.range(0, lows.length)
+        .mapToObj(rank -> new Interval(lows[rank], highs[rank]))
+        .toList();
+  }
+
+  void write(WireWriter out) {
+    window.write(out.unsigned(metric));
+    out.unsigned(below).unsigned(within).list(listed, Interval::write);
+  }
+
+  static Ranks read(WireReader in) {
+    return new Ranks(
+        in.index(), Interval.read(in), in.index(), in.index(), in.list(Interval::read));
+  }
+}
