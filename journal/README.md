@@ -16,6 +16,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | --- | --- |
 | [readings-in-every-report](readings-in-every-report.md) | Every report carries the exact value, so probes and pools need nothing more from agents. |
 | [pooled-slack](pooled-slack.md) | A relay checks a sum's members together, and not each in its own filter. *Its rejection of overbooking was later reversed.* |
+| [group-reports](group-reports.md) | A relay can report a group's subtotal, max or min as one value. |
 | [ceilings](ceilings.md) | A max sets its ceilings by the lowest of its last six answers. *Relays have since taken over these filters from agents.* |
 | [quantiles](quantiles.md) | Partials count interval ends on a grid, and only members near the quantile get narrow filters. |
 | [sharing-between-coordinators](sharing-between-coordinators.md) | Every coordinator gets every partial, and they share a sum's width by their noise. |

@@ -2,6 +2,8 @@
 
 This describes filters in the agents. Since d10ce801 the relay keeps one filter for each group's max, and the agents' ceilings serve for alarms.
 
+Partly replaced by [group reports](group-reports.md).
+
 ## The problem
 
 A max meets its bound while every member's filter stays under the top of a band, and at least one member's stays inside the band. The obvious band is around the

@@ -1,5 +1,7 @@
 # Pooled slack, and what it took to make it pay
 
+Partly replaced by [group reports](group-reports.md).
+
 ## The problem
 
 With a filter in each source, 63% of kestrel's sources escape at every beat: the bounds that people ask for are about as

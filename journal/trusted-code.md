@@ -41,3 +41,8 @@ The trusted *packages* are larger than this path, since they also hold the other
 The coordinator used to work out each group's sum as its zone's digest came in, guessing from the last beat what would be
 asked. That cache lived inside the trusted classes, and we removed it. A relay now adds up each pool twice, once to choose
 updates and once to check.
+
+## Since then
+
+[Group reports](group-reports.md) added `Centres` and `GroupReport` to the path, and answers with missing members made several of
+its files longer. The same list with those two came to 38 files and 4,231 lines, without the new classes for missing members.
