@@ -113,7 +113,5 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [traffic-counters](traffic-counters.md) | The traffic counters were checked against the kernel's. |
 | [two-cores](two-cores.md) | Clients limit their concurrent handshakes, so the fault tests pass on two cores. |
 | [separate-machines](separate-machines.md) | Runs on up to 1,000 machines, and what they missed. |
-| [audit-history](audit-history.md) | The runs, findings and reviews of the independent audit, up to 0.1.0. |
-| [audit-in-the-field](audit-in-the-field.md) | The audit checks the newer promises on a second cluster, and over lossy links. |
 | [protocol-versions](protocol-versions.md) | Each message names its version, so processes can be upgraded one at a time. |
 | [what-a-release-contains](what-a-release-contains.md) | Testing commands are an extension, which a release leaves out. |

@@ -65,5 +65,5 @@ argument, and only the last was built.
 
 ## Not done
 
-Coordinators trust each other, so a peer's frames have no quota. An exception in a relay still stops its process, and
-with it a coordinator that has one built in. A relay's quota was not measured against a full-size cluster.
+Coordinators trust each other, so a peer's frames have no quota. An exception in a relay then still stopped its process, and
+with it a coordinator that had one built in. The relay is now restarted instead. A relay's quota was not measured against a full-size cluster.
