@@ -121,7 +121,7 @@ public final class Certifier {
       if (!standing.equals(view.catalog().queries().get(standing.id()))) {
         throw new IllegalArgumentException("the catalog has another revision of " + standing.id());
       }
-      if (!confirmed && groups.isEmpty()) {
+      if (!confirmed && (groups.isEmpty() || isRosterOutOfDate())) {
         return Answer.unavailable(standing, instantUs, expiresUs(), Reason.CATALOG_UNCONFIRMED);
       }
       Alert alert = standing.query().alert();
@@ -149,6 +149,12 @@ public final class Certifier {
 
     public TermResult resultOf(ResolvedTerm term) {
       return results.of(term);
+    }
+
+    /** The round may have begun while the replica was still reading the log, as after a restart. */
+    private boolean isRosterOutOfDate() {
+      Roster known = view.catalog().rosters().at(instantUs);
+      return known == null || known.version() != answeredBy.version();
     }
 
     private int countExcluded(Group group) {

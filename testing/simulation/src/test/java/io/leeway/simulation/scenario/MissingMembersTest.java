@@ -15,6 +15,7 @@ import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.SimulatedLog.Way;
 import io.leeway.simulation.world.SourceHost;
 import io.leeway.simulation.world.Wiretap;
 import java.util.ArrayList;
@@ -107,6 +108,26 @@ class MissingMembersTest {
         .filteredOn(told -> !cut.contains(told.by()))
         .hasSize(20 * 2 * 5)
         .allMatch(told -> told.answer().status() == Status.BOUNDED);
+  }
+
+  /** As after a restart, it opens a beat while it is still reading the log. */
+  @Test
+  void aCoordinatorGivesNoIntervalByARosterThatItKnowsToBeOutOfDate() {
+    scene.put("new", "sum(load{run=\"r1\"}) within 10");
+    scene.run(BEAT_US);
+    CoordinatorHost behind = scene.ownerOf("b");
+    scene.world.log().impair((host, way) -> host == behind && way == Way.WRITING, Conditions.CUT);
+    Runnable catchUp = scene.world.log().impair((host, way) -> host == behind, Conditions.CUT);
+    scene.run(5 * BEAT_US);
+    scene.startRun("a3", "a", 1);
+    scene.run(4 * BEAT_US);
+    scene.runPastBeat(10_000);
+    catchUp.run();
+
+    assertThat(answersTo("new", scene.run(3 * BEAT_US)))
+        .hasSizeGreaterThanOrEqualTo(8)
+        .allMatch(answer -> answer.status() == Status.UNAVAILABLE || answer.members() == 1);
+    assertThat(behind.coordinatorApi().catalog().rosters().latest().sources()).isEqualTo(9);
   }
 
   /** The dead server may hold 1,000, which is half of what the bound allows. */
