@@ -20,6 +20,7 @@ public final class Health {
   private boolean catalogCurrent;
   private boolean clockSound;
   private boolean checking;
+  private int stepsSeen;
 
   /** Its clock has been compared with another, or there was none to compare it with. */
   private boolean compared;
@@ -94,6 +95,10 @@ public final class Health {
     }
     if (!loaded || mayKeepZones(nowUs) || !peers.mayAnyBeHealthy(nowUs)) {
       notEvictableAtUs = nowUs;
+    }
+    if (stepsSeen != wallClock.steps()) {
+      stepsSeen = wallClock.steps();
+      peers.forgetAgreements();
     }
     clockSound = loaded && isClockSound(now);
     long beatUs = replica.catalog().settings().timetable().beatAtOrBefore(now.time().earliestUs());

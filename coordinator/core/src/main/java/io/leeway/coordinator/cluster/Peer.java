@@ -160,6 +160,12 @@ final class Peer {
     }
   }
 
+  void forgetAgreement() {
+    if (comparison == Comparison.AGREES) {
+      comparison = Comparison.NONE;
+    }
+  }
+
   void onClosed(Link link) {
     if (link == outgoing) {
       outgoing = null;

@@ -159,6 +159,11 @@ public final class Peers {
     return !isAlone() && peers.keySet().stream().noneMatch(id -> isInTouch(id, nowUs));
   }
 
+  /** This coordinator's clock has been stepped, so those that agreed with it must do so again. */
+  void forgetAgreements() {
+    peers.values().forEach(Peer::forgetAgreement);
+  }
+
   boolean isAlone() {
     return peers.isEmpty();
   }

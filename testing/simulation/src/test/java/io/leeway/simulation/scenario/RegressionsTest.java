@@ -11,6 +11,7 @@ import io.leeway.coordinator.answer.Status;
 import io.leeway.link.Assignment;
 import io.leeway.link.ShortAssignment;
 import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.time.WallClock;
 import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
@@ -33,6 +34,20 @@ class RegressionsTest {
   private static final long MILLISECOND_US = 1_000;
 
   private final ScenarioCluster scene = new ScenarioCluster();
+
+  /** The dead one last agreed with it before the step, which must not outvote the live one. */
+  @Test
+  void aSteppedClockIsNotTrustedOnTheWordOfADeadCoordinator() {
+    CoordinatorHost stepped = scene.world.coordinators().get(1);
+    scene.world.coordinators().get(0).kill();
+    scene.run(2 * BEAT_US);
+
+    stepped.clock().stepWall(300_000_000);
+
+    assertThat(scene.run(WallClock.PROBATION_US + 5 * BEAT_US))
+        .isNotEmpty()
+        .noneMatch(told -> told.by() == stepped);
+  }
 
   /** The new relay cannot know when the silence began, and no coordinator kept the beat in it. */
   @Test
