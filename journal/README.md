@@ -46,6 +46,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [deadline-extension](deadline-extension.md) | The deadline was extended only while the cluster was late. *Superseded by answer-deadline.* |
 | [far-clocks](far-clocks.md) | An answer that clock uncertainty keeps too wide is tried at a second instant. |
 | [lost-packets](lost-packets.md) | Long links send frames in datagrams with parity, and fall back on TCP. |
+| [planet-traffic](planet-traffic.md) | Small frames on good paths have no parity, and empty amendments and old filter rules are not sent. |
 | [spread](spread.md) | The operator can spread a fleet's reports over up to 350 ms. |
 
 ## Failover

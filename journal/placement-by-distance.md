@@ -39,8 +39,8 @@ Considered, and not built:
 
 - **A link to every coordinator.** No route and no measuring, but 136,000 connections for a million sources on 16 coordinators.
 - **Digests to the successor at every beat,** so that its first would be small. That doubles the reports into coordinators, which are at
-  2.9% of a budget of 3.5%. So a first digest still has every source's sample, about 45 bytes each with three metrics. The relay's filter rules follow
-  it, and no longer go ahead of it.
+  2.9% of a budget of 3.5%. So a first digest still has every source's sample, about 45 bytes each with three metrics. The relay's filter rules
+  are [no longer sent](planet-traffic.md).
 - **Starting a planned move's session from the previous beat's reports.** The first real digest would then be small, but if the plan
   of pools arrived after it, sums would be too wide and need a probe. A full digest is exact.
 
