@@ -254,7 +254,7 @@ test("an estimate is shown beside the answer", async (t) => {
   t.after(() => cluster.put("settings", settings));
   await cluster.put("queries/followed", { query: "max(load) within 1" });
   await visit("queries/followed");
-  keepSetting(t, "s1", (tick) => (tick % 20 < 7 ? 80 : 10));
+  keepSetting(t, "s1", (tick) => (tick % 20 < 13 ? 10 : 80));
 
   await see(".headline", /bounded.*Estimate since/);
   await see("#band circle.estimate");
