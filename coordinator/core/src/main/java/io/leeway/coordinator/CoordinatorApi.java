@@ -222,13 +222,21 @@ public final class CoordinatorApi {
         rounds.outliers().breaches(silentSources.roster()));
   }
 
-  /** Empty if there is no such query. */
+  /**
+   * Empty if there is no such query. Relays report most sources only as groups, so a small query's
+   * members are also probed, which brings the next survey up to date.
+   */
   public Optional<FilterSurvey> surveyFilters(String queryId) {
+    LiveQuery query = registry.query(queryId);
+    if (query == null) {
+      return Optional.empty();
+    }
     Roster roster = rounds.rosterInFocus(wallClock.read());
-    return Optional.ofNullable(registry.query(queryId))
-        .map(
-            query ->
-                FilterSurvey.of(
-                    id, query, roster, replica.scanner(), relayManager.relaySessions()));
+    FilterSurvey survey =
+        FilterSurvey.of(id, query, roster, replica.scanner(), relayManager.relaySessions());
+    if (survey.ownedMembers() > 0 && survey.members() <= FilterSurvey.MAX_LISTED) {
+      gatherStatistics(query.standing().query(), unused -> {});
+    }
+    return Optional.of(survey);
   }
 }

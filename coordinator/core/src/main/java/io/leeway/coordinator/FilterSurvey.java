@@ -46,7 +46,7 @@ public record FilterSurvey(
     List<SourceFilter> sources,
     List<ZonePool> pools) {
 
-  private static final int MAX_LISTED = 400;
+  static final int MAX_LISTED = 400;
 
   /**
    * The estimate for a value that has stopped moving decays for ever. Below this it counts as 0.
