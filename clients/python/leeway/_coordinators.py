@@ -21,8 +21,10 @@ from ._model import BadRequest, Conflict, Denied, Json, LeewayError, NotFound, U
 FAILURES = (Unavailable, OSError, HTTPException, ValueError, KeyError)
 
 _PROBE_INTERVAL_S = 10.0
+_DOUBT_FACTOR = 10  # One whose readiness or distance is in doubt is probed this much more often.
 _PROBE_TIMEOUT_S = 3.0
 _SAMPLES_KEPT = 12
+_SAMPLES_TO_CONFIRM = 6  # Three probes. Fewer can all fall in one busy moment.
 
 
 @dataclass
@@ -31,7 +33,17 @@ class _Path:
 
     samples_s: deque[float] = field(default_factory=lambda: deque(maxlen=_SAMPLES_KEPT))
     failed_s: float = -math.inf  # Until a probe that began later finds it ready.
-    next_probe_s: float = -math.inf
+    probed_s: float = -math.inf  # When the last probe began.
+    probing: bool = False
+
+    def distance_s(self) -> float:
+        """Noise only adds to a round trip, so a coordinator is near until it is proven far."""
+        return min(self.samples_s) if len(self.samples_s) >= _SAMPLES_TO_CONFIRM else 0
+
+    def is_probe_due(self) -> bool:
+        in_doubt = self.failed_s > -math.inf or len(self.samples_s) < _SAMPLES_TO_CONFIRM
+        gap_s = _PROBE_INTERVAL_S / _DOUBT_FACTOR if in_doubt else _PROBE_INTERVAL_S
+        return not self.probing and local_s() >= self.probed_s + gap_s
 
 
 class Coordinators:
@@ -59,7 +71,7 @@ class Coordinators:
             def rank(address: str) -> tuple[float, float]:
                 path = self._paths[address]
                 near_s = nearest_s + _margin_s(nearest_s)
-                return path.failed_s, max(near_s, min(path.samples_s, default=0))
+                return path.failed_s, max(near_s, path.distance_s())
 
             return sorted(self._paths, key=rank)
 
@@ -72,8 +84,8 @@ class Coordinators:
             if best_s is None or current_s is None or self._paths[best].failed_s > -math.inf:
                 return None
             nearest_s = self._nearest_s()
+            much_nearer = self._paths[current].distance_s() > nearest_s + 2 * _margin_s(nearest_s)
         given = list(self._paths)
-        much_nearer = current_s > nearest_s + 2 * _margin_s(nearest_s)
         as_near = best_s <= current_s + _margin_s(current_s)
         given_earlier = given.index(best) < given.index(current)
         return best if much_nearer or (as_near and given_earlier) else None
@@ -91,8 +103,8 @@ class Coordinators:
         """Returns at once."""
         with self._lock:
             for address, path in self._paths.items():
-                if local_s() >= path.next_probe_s:
-                    path.next_probe_s = local_s() + _PROBE_INTERVAL_S
+                if path.is_probe_due():
+                    path.probing, path.probed_s = True, local_s()
                     threading.Thread(target=self._probe, args=(address,), daemon=True).start()
 
     def _probe(self, address: str) -> None:
@@ -110,10 +122,11 @@ class Coordinators:
                         path.samples_s.append(local_s() - sent_s)
         except FAILURES:
             self.failed(address)
-            return
-        with self._lock:
-            if path.failed_s < began_s:
-                path.failed_s = -math.inf
+        finally:
+            with self._lock:
+                path.probing = False
+                if path.failed_s < began_s:
+                    path.failed_s = -math.inf
 
     def _nearest_s(self) -> float:
         working = (path for path in self._paths.values() if path.failed_s == -math.inf)

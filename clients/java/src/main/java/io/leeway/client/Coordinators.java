@@ -87,7 +87,7 @@ final class Coordinators {
     URI best = available.get(0);
     long nearestUs = nearestUs(available);
     long currentUs = roundTripUs(current).orElse(nearestUs);
-    boolean muchNearer = currentUs > nearestUs + 2 * marginUs(nearestUs);
+    boolean muchNearer = distanceUs(current) > nearestUs + 2 * marginUs(nearestUs);
     boolean givenEarlier =
         given.indexOf(best) < given.indexOf(current)
             && roundTripUs(best).orElse(Long.MAX_VALUE) <= currentUs + marginUs(currentUs);
@@ -95,8 +95,10 @@ final class Coordinators {
   }
 
   synchronized void failed(URI coordinator) {
+    long nowNs = System.nanoTime();
     failuresNs.remove(coordinator);
-    failuresNs.put(coordinator, System.nanoTime());
+    failuresNs.put(coordinator, nowNs);
+    probe(coordinator).onFailure(nowNs);
   }
 
   int count() {
@@ -112,12 +114,17 @@ final class Coordinators {
     return failedNs != null && !probe(coordinator).wasReadyAfter(failedNs);
   }
 
-  /** One that has not been measured yet counts as near. The sort is stable. */
+  /** The sort is stable. */
   private List<URI> byDistance(List<URI> some) {
     long nearUs = nearestUs(some) + marginUs(nearestUs(some));
     Map<URI, Long> distancesUs = new HashMap<>();
-    some.forEach(each -> distancesUs.put(each, Math.max(nearUs, roundTripUs(each).orElse(0))));
+    some.forEach(each -> distancesUs.put(each, Math.max(nearUs, distanceUs(each))));
     return some.stream().sorted(Comparator.comparing(distancesUs::get)).toList();
+  }
+
+  /** Noise only adds to a round trip, so a coordinator counts as near until it is proven far. */
+  private long distanceUs(URI coordinator) {
+    return probe(coordinator).confirmedRoundTripUs().orElse(0);
   }
 
   private long nearestUs(List<URI> some) {

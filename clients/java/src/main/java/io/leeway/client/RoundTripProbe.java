@@ -23,8 +23,11 @@ final class RoundTripProbe {
   /** The round trip is the least of these, so a lost packet or a busy moment does not change it. */
   private static final int SAMPLES_KEPT = 12;
 
-  /** A coordinator that is not ready is probed this many times as often. */
-  private static final int UNREADY_FACTOR = 5;
+  /** Three probes. Fewer can all fall in one busy moment, such as the start of the process. */
+  private static final int SAMPLES_TO_CONFIRM = 6;
+
+  /** A coordinator whose readiness or distance is in doubt is probed this many times as often. */
+  private static final int DOUBT_FACTOR = 10;
 
   private static final long TIMEOUT_MS = 3_000;
   private static final Map<HttpClient, Map<URI, RoundTripProbe>> ALL = new WeakHashMap<>();
@@ -36,6 +39,7 @@ final class RoundTripProbe {
   /** When the last probe that found the coordinator ready began. */
   private OptionalLong readyNs = OptionalLong.empty();
 
+  private OptionalLong failedNs = OptionalLong.empty();
   private boolean running;
   private boolean unready;
 
@@ -62,6 +66,16 @@ final class RoundTripProbe {
     return samplesUs.stream().mapToLong(Long::longValue).min();
   }
 
+  /** Empty until there are enough samples to tell a far coordinator from a busy moment. */
+  synchronized OptionalLong confirmedRoundTripUs() {
+    return samplesUs.size() < SAMPLES_TO_CONFIRM ? OptionalLong.empty() : roundTripUs();
+  }
+
+  /** A client has given up on the coordinator, and needs to know soon when it is ready again. */
+  synchronized void onFailure(long nanoTime) {
+    failedNs = OptionalLong.of(nanoTime);
+  }
+
   /** Whether the last probe had no reply, or was told that the coordinator cannot answer. */
   synchronized boolean isUnready() {
     return unready;
@@ -73,13 +87,19 @@ final class RoundTripProbe {
 
   private synchronized boolean claimIfDue(long intervalUs) {
     long nowNs = System.nanoTime();
-    long gapNs = 1_000 * (unready ? intervalUs / UNREADY_FACTOR : intervalUs);
+    long gapNs = 1_000 * (isInDoubt() ? intervalUs / DOUBT_FACTOR : intervalUs);
     if (running || (startedNs.isPresent() && nowNs - startedNs.getAsLong() < gapNs)) {
       return false;
     }
     running = true;
     startedNs = OptionalLong.of(nowNs);
     return true;
+  }
+
+  private boolean isInDoubt() {
+    boolean failed = failedNs.isPresent() && !wasReadyAfter(failedNs.getAsLong());
+    boolean measuring = !samplesUs.isEmpty() && samplesUs.size() < SAMPLES_TO_CONFIRM;
+    return unready || failed || measuring;
   }
 
   private CompletableFuture<HttpResponse<Void>> sample(HttpClient http) {

@@ -10,6 +10,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -22,6 +24,9 @@ final class FakeCoordinator implements AutoCloseable {
   record Request(String method, String target, @Nullable String idempotencyKey, String body) {}
 
   private static final long START_NS = System.nanoTime();
+
+  /** The clients of a process share what they know of an address, so no two tests may share one. */
+  private static final Set<Integer> USED_PORTS = ConcurrentHashMap.newKeySet();
 
   final List<Request> requests = new CopyOnWriteArrayList<>();
 
@@ -49,16 +54,27 @@ final class FakeCoordinator implements AutoCloseable {
   private volatile String replyBody = "{}";
 
   FakeCoordinator() {
-    try {
-      server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    server = bindUnusedPort();
     server.createContext("/", this::handle);
     server.createContext("/readyz", this::handleProbe);
     server.setExecutor(thread);
     server.start();
     thread.scheduleWithFixedDelay(() -> send(heartbeat(lagUs)), 50, 50, TimeUnit.MILLISECONDS);
+  }
+
+  private static HttpServer bindUnusedPort() {
+    try {
+      while (true) {
+        HttpServer bound =
+            HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        if (USED_PORTS.add(bound.getAddress().getPort())) {
+          return bound;
+        }
+        bound.stop(0);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   static long nowUs() {
