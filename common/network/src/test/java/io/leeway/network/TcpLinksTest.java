@@ -102,6 +102,8 @@ class TcpLinksTest {
     try (ServerSocket deaf = new ServerSocket(0)) {
       Link link = client.dial("127.0.0.1:" + deaf.getLocalPort(), dialled -> {});
       try (Socket accepted = deaf.accept()) {
+        // The kernel accepts before the dialling end knows that it is connected.
+        client.awaitConnection(link);
         for (int i = 0; i < 3 * TcpLink.MAX_UNSENT_BYTES >> 20; i++) {
           client.runner.execute(() -> link.send(LARGE));
         }
@@ -175,10 +177,7 @@ class TcpLinksTest {
   /** The second frame follows the key's arrival, and so goes in a datagram and on the stream. */
   private static void sendTwiceAsIfDistant(End client, End echoing) throws InterruptedException {
     Link link = client.dial(echoing.address(), dialled -> {});
-    while (!client.runner.call(
-        () -> ((TcpLink) link).handler() instanceof TcpConnection tcp && tcp.isConnected())) {
-      Thread.sleep(10);
-    }
+    client.awaitConnection(link);
     client.runner.execute(() -> ((TcpLink) link).onConnected(100_000));
     for (int i = 0; i < 2; i++) {
       client.runner.execute(() -> link.send(HELLO));
@@ -235,6 +234,13 @@ class TcpLinksTest {
             then.accept(link);
             return link;
           });
+    }
+
+    void awaitConnection(Link link) throws InterruptedException {
+      while (!runner.call(
+          () -> ((TcpLink) link).handler() instanceof TcpConnection tcp && tcp.isConnected())) {
+        Thread.sleep(10);
+      }
     }
 
     /** These, and nothing more. */
