@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * What is known of a query at one instant.
  *
  * @param expiresUs from when it must not be shown as current
- * @param estimate of its value or, if it has groups, of how they stand together
+ * @param estimate its interval and label or, if it has groups, their combined status. Unlike an
+ *     {@link Estimate}, it is not a guess
  * @param groups every group that has members at the instant, in the order of their labels' values
  */
 public record Answer(

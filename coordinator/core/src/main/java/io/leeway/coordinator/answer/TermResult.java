@@ -72,7 +72,7 @@ public record TermResult(
         : reduction.withMissing(summary.partial(), assumed, metric);
   }
 
-  /** The value of a query that has this one term. */
+  /** The interval and label of a query that has this one term. It is not an {@link Estimate}. */
   public Result estimate(Query query) {
     Aggregate aggregate = query.aggregate();
     if (members == 0 && !aggregate.isZeroWhenEmpty()) {

@@ -39,7 +39,7 @@ public record AnswerJson(
     }
   }
 
-  /** All of an estimate but its status, which is put first for whoever reads the JSON. */
+  /** All of a result but its status, which is put first for whoever reads the JSON. */
   record EstimateJson(
       @Nullable AlertState alert,
       @Nullable Basis alertOn,
