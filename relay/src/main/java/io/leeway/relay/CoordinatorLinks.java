@@ -52,7 +52,12 @@ final class CoordinatorLinks {
   }
 
   @Nullable CoordinatorLink find(Link link) {
-    return links.stream().filter(one -> one.link() == link).findAny().orElse(null);
+    for (CoordinatorLink one : links) {
+      if (one.link() == link) {
+        return one;
+      }
+    }
+    return null;
   }
 
   /** Empty if it is not known. */
@@ -66,8 +71,12 @@ final class CoordinatorLinks {
   }
 
   boolean isAlive(String address) {
-    return links.stream()
-        .anyMatch(link -> link.state() == State.ALIVE && link.address().equals(address));
+    for (CoordinatorLink link : links) {
+      if (link.state() == State.ALIVE && link.address().equals(address)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean isToOwner(CoordinatorLink link) {
@@ -128,10 +137,13 @@ final class CoordinatorLinks {
   }
 
   private long search(Set<String> wanted, long nowUs) {
+    if (!isSearching()) {
+      return Long.MAX_VALUE;
+    }
     boolean promising =
         links.stream()
             .anyMatch(link -> !wanted.contains(link.address()) && link.state() != State.SUSPECT);
-    if (!isSearching() || promising) {
+    if (promising) {
       return Long.MAX_VALUE;
     } else if (nowUs < searchAtUs) {
       return searchAtUs;
@@ -161,8 +173,12 @@ final class CoordinatorLinks {
   }
 
   private boolean isLinkedTo(String address) {
-    return links.stream()
-        .anyMatch(link -> link.address().equals(address) || link.dialled().equals(address));
+    for (CoordinatorLink link : links) {
+      if (link.address().equals(address) || link.dialled().equals(address)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private Set<String> wanted() {

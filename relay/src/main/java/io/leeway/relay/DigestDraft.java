@@ -176,8 +176,9 @@ final class DigestDraft {
   private long recentre(SourceSet group) {
     IntPredicate movable = source -> samples.isPresent(source) && !updates.get(source);
     long shift = 0;
-    for (int source : group.sources().stream().filter(movable).toArray()) {
-      Sample sample = samples.sample(source, group.metric());
+    for (int i = 0; i < group.sources().size(); i++) {
+      int source = group.sources().get(i);
+      Sample sample = movable.test(source) ? samples.sample(source, group.metric()) : null;
       shift += sample == null ? 0 : sample.centre() - centres.of(source, group.metric());
     }
     centres.shift(group, shift, movable);

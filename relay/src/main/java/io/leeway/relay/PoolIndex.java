@@ -7,13 +7,13 @@ import io.leeway.link.evidence.PoolPlan.Window;
 import io.leeway.link.evidence.SourceSet;
 import io.leeway.model.roster.Positions;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A plan, arranged by source and by group, with its pools smallest first. */
@@ -32,16 +32,12 @@ final class PoolIndex {
         plan.pools().stream()
             .sorted(Comparator.comparingInt(pool -> pool.group().sources().size()))
             .toList();
-    List<IntStream.Builder> ofSource = Stream.generate(IntStream::builder).limit(sources).toList();
+
     for (int pool = 0; pool < pools.size(); pool++) {
       Positions members = pools.get(pool).group().sources();
       byGroup.computeIfAbsent(members, absent -> new ArrayList<>()).add(pool);
-      for (int i = 0; i < members.size(); i++) {
-        ofSource.get(members.get(i)).add(pool);
-      }
     }
-    this.bySource =
-        ofSource.stream().map(builder -> builder.build().toArray()).toArray(int[][]::new);
+    this.bySource = indexBySource(pools, sources);
     for (Band band : plan.bands()) {
       bandsByGroup
           .computeIfAbsent(band.of().group().sources(), absent -> new ArrayList<>())
@@ -53,6 +49,27 @@ final class PoolIndex {
     for (SourceSet group : plan.filtered()) {
       group.sources().stream().forEach(source -> filteredMetrics[source].set(group.metric()));
     }
+  }
+
+  private static int[][] indexBySource(List<Pool> pools, int sources) {
+    int[] counts = new int[sources];
+    for (Pool pool : pools) {
+      Positions members = pool.group().sources();
+      for (int i = 0; i < members.size(); i++) {
+        counts[members.get(i)]++;
+      }
+    }
+    int[][] bySource = new int[sources][];
+    Arrays.setAll(bySource, source -> new int[counts[source]]);
+    int[] filled = new int[sources];
+    for (int pool = 0; pool < pools.size(); pool++) {
+      Positions members = pools.get(pool).group().sources();
+      for (int i = 0; i < members.size(); i++) {
+        int source = members.get(i);
+        bySource[source][filled[source]++] = pool;
+      }
+    }
+    return bySource;
   }
 
   PoolPlan plan() {

@@ -254,6 +254,7 @@ final class ReportCollector {
 
   private void askAgain(BitSet positions, Requester requester) {
     positions.stream()
+        .filter(position -> !samples.isPresent(position))
         .mapToObj(this::sourceAt)
         .filter(source -> !hasReportFrom(source))
         .forEach(source -> requester.askAgain(source, instantUs));

@@ -3,6 +3,7 @@ package io.leeway.relay.estimate;
 import io.leeway.link.MovePlan;
 import io.leeway.link.MovePlan.Kind;
 import io.leeway.link.Moves;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
@@ -92,8 +93,15 @@ final class CommonMove {
 
   /** NaN if it is known of too few of the sample. */
   private double median(ToDoubleFunction<TrackedValue> measure) {
-    double[] sorted =
-        sample.stream().mapToDouble(measure).filter(Double::isFinite).sorted().toArray();
-    return sorted.length < SMALLEST_SAMPLE ? Double.NaN : sorted[sorted.length / 2];
+    double[] finite = new double[sample.size()];
+    int count = 0;
+    for (TrackedValue value : sample) {
+      double measured = measure.applyAsDouble(value);
+      if (Double.isFinite(measured)) {
+        finite[count++] = measured;
+      }
+    }
+    Arrays.sort(finite, 0, count);
+    return count < SMALLEST_SAMPLE ? Double.NaN : finite[count / 2];
   }
 }

@@ -8,10 +8,11 @@ import io.leeway.link.evidence.Sample;
 import io.leeway.link.evidence.SourceSet;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
+import io.leeway.model.reduction.Extreme;
+import io.leeway.model.roster.Positions;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -113,12 +114,20 @@ public final class InstantSamples {
 
   /** The furthest that any of them certainly went since the last beat. There must be some. */
   public long peak(GroupExtreme of) {
-    return of.group().sources().stream()
-        .mapToObj(source -> sample(source, of.group().metric()))
-        .filter(Objects::nonNull)
-        .mapToLong(sample -> of.extreme().reached(sample.reading(), sample.extremes()))
-        .reduce(of.extreme()::further)
-        .orElseThrow();
+    Extreme extreme = of.extreme();
+    Positions members = of.group().sources();
+    long none = -extreme.direction() * Long.MAX_VALUE;
+    long peak = none;
+    for (int i = 0; i < members.size(); i++) {
+      Sample sample = sample(members.get(i), of.group().metric());
+      if (sample != null) {
+        peak = extreme.further(peak, extreme.reached(sample.reading(), sample.extremes()));
+      }
+    }
+    if (peak == none) {
+      throw new IllegalArgumentException("a group without values has no peak");
+    }
+    return peak;
   }
 
   /** Whether the coordinator has been sent the ranks of the group's present members. */

@@ -21,8 +21,13 @@ import org.jspecify.annotations.Nullable;
  * checks this same class against its sources' readings before it sends a digest.
  */
 public final class Claims {
-  /** What was reported of a group, which holds until more of its members have values. */
-  private record Reported<T>(int members, T value) {}
+  /**
+   * What was reported of a group, which holds until more of its members have values.
+   *
+   * @param members how many of them had values
+   * @param knownValues how many values the zone had: until it has more, no group has more
+   */
+  private record Reported<T>(int members, int knownValues, T value) {}
 
   private final SessionState state;
   private final BitSet present = new BitSet();
@@ -35,6 +40,8 @@ public final class Claims {
   private final Map<GroupExtreme, Reported<Extremum>> extrema = new HashMap<>();
 
   private final Map<SourceSet, Reported<List<Interval>>> ranked = new HashMap<>();
+
+  private int knownValues;
 
   public Claims(SessionState state) {
     this.state = state;
@@ -72,6 +79,10 @@ public final class Claims {
   /** Whether the source's readings for this instant have been passed on. */
   public boolean isUpdated(int source) {
     return updated.get(source);
+  }
+
+  public boolean areAllUpdated(SourceSet group) {
+    return group.sources().allIn(updated);
   }
 
   /** Where a source's value was, or null if nothing is claimed. */
@@ -143,6 +154,9 @@ public final class Claims {
       Interval value = sample == null ? null : part.apply(sample);
       Interval earlier = values[metric][source];
       values[metric][source] = earlier == null ? value : intersect(earlier, value);
+      if (earlier == null && value != null) {
+        knownValues++;
+      }
     }
     present.set(source);
   }
@@ -151,28 +165,37 @@ public final class Claims {
     for (Subtotal subtotal : report.subtotals()) {
       SourceSet group = report.groupOf(subtotal);
       intersect(sum(group), subtotal.sum());
-      subtotals.put(group, new Reported<>(known(group), subtotal));
+      subtotals.put(group, new Reported<>(known(group), knownValues, subtotal));
     }
     for (Extremum extremum : report.extrema()) {
       GroupExtreme of = report.groupOf(extremum);
       intersect(extreme(of), extremum.value());
-      extrema.put(of, new Reported<>(known(of.group()), extremum));
+      extrema.put(of, new Reported<>(known(of.group()), knownValues, extremum));
     }
     for (Ranks ranks : report.ranks()) {
       SourceSet group = new SourceSet(ranks.metric(), report.sources());
       List<Interval> members =
           Objects.requireNonNullElseGet(
               ranked(group), () -> group.valuesGiven(source -> value(source, group.metric())));
-      ranked.put(group, new Reported<>(members.size(), ranks.sharpen(members)));
+      ranked.put(group, new Reported<>(members.size(), knownValues, ranks.sharpen(members)));
     }
   }
 
   private <T> @Nullable T current(@Nullable Reported<T> reported, SourceSet group) {
-    return reported != null && reported.members() == known(group) ? reported.value() : null;
+    if (reported == null) {
+      return null;
+    }
+    boolean holds = reported.knownValues() == knownValues || reported.members() == known(group);
+    return holds ? reported.value() : null;
   }
 
   private int known(SourceSet group) {
-    return (int)
-        group.sources().stream().filter(source -> value(source, group.metric()) != null).count();
+    int known = 0;
+    for (int i = 0; i < group.sources().size(); i++) {
+      if (value(group.sources().get(i), group.metric()) != null) {
+        known++;
+      }
+    }
+    return known;
   }
 }

@@ -114,11 +114,11 @@ public final class ZoneEvidence {
   }
 
   public boolean isSharp(SourceSet group) {
-    return claims.subtotal(group) != null || group.sources().stream().allMatch(this::isSharp);
+    return claims.subtotal(group) != null || claims.areAllUpdated(group);
   }
 
   public boolean isSharp(GroupExtreme of) {
-    return claims.extremum(of) != null || of.group().sources().stream().allMatch(this::isSharp);
+    return claims.extremum(of) != null || claims.areAllUpdated(of.group());
   }
 
   /** Valid until the next digest. Terms that have the same members here share it. */
@@ -136,8 +136,8 @@ public final class ZoneEvidence {
   Peaked sharpen(GroupExtreme of, Peaked ofMembers) {
     Extreme extreme = of.extreme();
     Extremum reported = claims.extremum(of);
-    Interval value =
-        extremes.containsKey(of) ? extremes.get(of) : requireNonNull(claims.extreme(of));
+    Interval kept = extremes.get(of);
+    Interval value = kept != null ? kept : requireNonNull(claims.extreme(of));
     long peak = extreme.further(ofMembers.peak(), extreme.reached(value, value));
     return new Peaked(value, reported == null ? peak : extreme.further(peak, reported.peak()));
   }

@@ -1,0 +1,44 @@
+package io.leeway.link.evidence;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.link.evidence.Digest.Update;
+import io.leeway.link.evidence.GroupReport.Subtotal;
+import io.leeway.model.metric.Interval;
+import io.leeway.model.roster.Positions;
+import java.util.BitSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ClaimsTest {
+  private static final Interval VALUE = new Interval(5, 5);
+
+  private final SessionState state = new SessionState(3, 1);
+  private final Claims claims = new Claims(state);
+  private final BitSet present = new BitSet();
+
+  @Test
+  void aSubtotalHoldsUntilAnotherMemberOfItsGroupHasAValue() {
+    BitSet firstTwo = new BitSet();
+    firstTwo.set(0, 2);
+    SourceSet group = new SourceSet(0, Positions.of(firstTwo));
+    Subtotal subtotal = new Subtotal(0, VALUE, 0);
+
+    arrive(0, List.of(new GroupReport(group.sources(), List.of(subtotal), List.of(), List.of())));
+    assertThat(claims.subtotal(group)).isEqualTo(subtotal);
+
+    arrive(2, List.of());
+    assertThat(claims.subtotal(group)).isEqualTo(subtotal);
+
+    arrive(1, List.of());
+    assertThat(claims.subtotal(group)).isNull();
+  }
+
+  private void arrive(int source, List<GroupReport> groups) {
+    present.set(source);
+    Sample sample = new Sample(VALUE, VALUE, VALUE.lo(), 0, VALUE);
+    List<Update> updates = List.of(new Update(source, List.of(sample)));
+    state.apply(present, List.of(), updates, groups);
+    claims.add(present, updates, groups);
+  }
+}
