@@ -54,6 +54,13 @@ of the older digests. "Far" has 12,000 sources at 20, 90, 180 and 300 ms from al
 - A grouped answer that could never be bounded waited for probes that could only decide its alert (seed 295).
 - Roster notice went from 0.5 s to 1 s. Every replica must compute the same beat, so it cannot be measured.
 
+The audit over lossy links found two answers that were cut short, and were corrected milliseconds later. Both have a test in `MissingMembersTest`.
+
+- A query with a dark zone never waited for the catalog, so a coordinator far from the catalog's leader gave open ends and no `act_on`.
+  One that already lacked members now waits for the confirmation until the deadline. We tried making a first loss wait too: it was flagged
+  at 0.8 s and not 0.55 s, which `aSlowCatalogDoesNotDelayTheNewsOfASilentSource` forbids. So a first loss can still be told unconfirmed.
+- A new query with a dead member counted as having just lost it, and a zone with no summary yet was counted as missing. A new query now waits.
+
 ## Results
 
 At 58871631, with group reports and [retries at a second instant](far-clocks.md), one run each. No promise was broken.

@@ -54,10 +54,13 @@ public final class LatestAnswers {
     answerListener.onDeleted(query);
   }
 
-  /** Whether the query's latest answer had members missing. */
-  public boolean lacksMembers(String query) {
-    Answer last = latest.get(query);
-    return last != null && last.missing() > 0;
+  /** Whether the query's present expression has an answer, and the latest had no member missing. */
+  public boolean hadAllMembers(StandingQuery query) {
+    Answer last = latest.get(query.id());
+    return last != null
+        && last.timestampUs() >= query.sinceUs()
+        && last.status() != Status.UNAVAILABLE
+        && last.missing() == 0;
   }
 
   public Stream<String> watchedQueries() {

@@ -221,7 +221,7 @@ public final class QueryEvaluator {
 
   private void answer(LiveQuery query, AnswerBuilder builder, Pacing pacing) {
     boolean mayWait = deadline.isOverdue() && !isBadNews(query);
-    if (mayWait && (!isConfirmed() || members.isAnyAwaited(query, roster))) {
+    if (awaitsTheCatalog(query) || (mayWait && members.isAnyAwaited(query, roster))) {
       queue.markHeld(query.number());
       return;
     }
@@ -262,12 +262,19 @@ public final class QueryEvaluator {
   }
 
   /**
-   * The loss of a source or a zone must not wait. But a query that lacked members at the last beat
-   * too waits like any other, or it would be cut short at every beat while a server is dead.
+   * The loss of a source or a zone must not wait for others. But a query that is new, or lacked
+   * members at the last beat too, waits like any other, or a dead server would cut it short.
    */
   private boolean isBadNews(LiveQuery query) {
     return members.isAnyDark(query, roster)
-        || (!latestAnswers.lacksMembers(query.standing().id()) && members.isAnyMissing(query));
+        || (latestAnswers.hadAllMembers(query.standing()) && members.isAnyMissing(query));
+  }
+
+  /** Only a first loss is told unconfirmed. A zone that stays dark is no reason for open ends. */
+  private boolean awaitsTheCatalog(LiveQuery query) {
+    return deadline.isOverdue()
+        && !isConfirmed()
+        && !(latestAnswers.hadAllMembers(query.standing()) && isBadNews(query));
   }
 
   /** A retry gives a bounded answer or none, since the beat's own answer says what is wrong. */

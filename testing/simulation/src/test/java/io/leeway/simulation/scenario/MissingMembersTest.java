@@ -158,6 +158,38 @@ class MissingMembersTest {
         .allMatch(answer -> answer.estimate().actOn() == Basis.REPORTED);
   }
 
+  @Test
+  void aQueryWithAZoneThatStaysDarkWaitsForASlowCatalog() {
+    scene.put("tolerant", "sum(load) within 1% tolerate 2 missing");
+    scene.world.relaysOf("a").forEach(Host::kill);
+    scene.run(4 * BEAT_US);
+    scene.world.log().impair((host, way) -> true, Conditions.delayed(400_000, 0));
+
+    assertThat(answersTo("tolerant", scene.run(3 * BEAT_US)))
+        .isNotEmpty()
+        .allMatch(answer -> answer.estimate().actOn() == Basis.REPORTED);
+  }
+
+  /** One coordinator hears of the query late, so its first partial has no summary for it. */
+  @Test
+  void aNewQueryWithADeadMemberWaitsForEveryZonesSummary() {
+    CoordinatorHost late =
+        scene.world.coordinators().stream()
+            .filter(host -> host != scene.ownerOf("a"))
+            .findFirst()
+            .orElseThrow();
+    scene.source("a2").kill();
+    scene.run(4 * BEAT_US);
+    scene.runPastBeat(BEAT_US - 50_000);
+    scene.world.log().impair((host, way) -> host == late, Conditions.delayed(700_000, 0));
+    scene.put("new", "min(load) within 100");
+
+    assertThat(scene.run(BEAT_US))
+        .filteredOn(told -> told.by() != late && told.answer().query().equals("new"))
+        .isNotEmpty()
+        .allMatch(told -> told.answer().missing() == 1);
+  }
+
   /** With one of ten dead, the median may be the fourth or the fifth of the other nine. */
   @Test
   void aQuantileIsNotProbedAtEveryBeatForTheRankThatADeadServerMoves() {
