@@ -86,3 +86,49 @@ Three fields were kept for speed, and had never been measured alone. These are m
 | `PartialMerger`'s array of partials | merging and building answers | 378 to 418 | 447 to 477 | kept, though with 4 it makes no difference |
 | the size kept in `GroupEvidence` | summaries | 54 to 58 | 57 to 58 | removed; with 4 it was 40 to 45 against 40 to 42 |
 | the bitmap of zones heard | summaries | 54 to 58 | 53 to 68 | kept, but only because the code is shorter with it |
+
+## After group reports and estimates
+
+With group reports, estimates and the work for long links, full-size Kestrel cost more than at `fa388a0`. On a quiet machine coordinators went from
+0.69-0.72 cores to 1.04-1.06 at `77eb0343`, and relays from 0.93-1.00 to 1.38-1.39. With `--estimate-budget 4` they took 1.37 and 1.65.
+
+This profile is a flight recording of 20 s of one real run, with 60,000 sources and estimates on. The machine was busy and starting the recording made
+zones go missing for some beats, so answers with missing members weigh more in it than they should. The shares are of samples in Java code.
+
+| coordinators, 9,616 samples | share | relays, 3,651 samples | share |
+| --- | --- | --- | --- |
+| building answers and probing | 22% | making digests, nearly half of it for probes | 32% |
+| planning filters | 17% | estimates: moves, reviews and orders | 19% |
+| summaries of terms | 16% | sending frames | 8% |
+| taking in digests | 15% | the uplink's work at each poll | 8% |
+| estimates | 7% | opening datagrams | 6% |
+| sending answers to clients | 4% | indexing each new plan | 5% |
+
+There is no one cause. We changed only what leaves behaviour the same:
+
+- **`Claims` counted a group's known values at every use of its report,** which was 6.6% of a coordinator's samples, spread over the rows above. It now counts
+  again only if the zone has gained a value since the report.
+- **A relay's hottest streams are loops:** a group's peak, the median of a common move, the index of a plan, and the searches of its links at each poll.
+  It also no longer looks up the report of a source that is present before deciding not to ask it again.
+
+| in the order run, on a shared machine | coordinators, cores | relays, cores | bounded | age p50 | age p99 |
+| --- | --- | --- | --- | --- | --- |
+| before, load about 40 | 1.41 | 1.50 | 93.4% | 0.298 s | 0.476 s |
+| after | 1.32 | 1.35 | 100% | 0.264 s | 0.367 s |
+| before | 1.29 | 1.45 | 100% | 0.188 s | 0.252 s |
+| after, load about 20 | 1.22 | 1.26 | 100% | 0.187 s | 0.269 s |
+
+So relays gained about 12%. Coordinators gained about 6%, which is what the profile predicts but less than the spread between runs. Age did not measurably change.
+A replay of 8,000 sources and `./leeway simulate --seeds 100` print the same before and after. Each row is Kestrel of 60 s, measured over its last 20:
+
+    ./leeway bench --workload kestrel --estimate-budget 4
+
+Most of the added cost remains. Three leads, none of them tried:
+
+- Each digest, even one that answers a probe of one group, makes the relay and then the coordinator check every pool and band of the zone again.
+  Checking only the groups that it touches would need care, since both checks are in the trusted core.
+- Maps keyed by groups compare arrays of positions, because a plan, a digest and a slice each have their own copy. That is about 7% of a coordinator's samples.
+- About a minute after the start, the optimising compiler had used 33 s of one coordinator's 77 s, and 26 s of one relay process's 73 s, some of that because of
+  the recording. Short runs therefore probably overstate the steady cost, and more so as the code grows.
+
+A profile of a replay did not help: about a third of its samples are the simulated agents, and digests are under 6%.
