@@ -114,6 +114,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [traffic-counters](traffic-counters.md) | The traffic counters were checked against the kernel's. |
 | [two-cores](two-cores.md) | Clients limit their concurrent handshakes, so the fault tests pass on two cores. |
 | [separate-machines](separate-machines.md) | Runs on up to 1,000 machines, and what they missed. |
+| [far-machines](far-machines.md) | Long, lossy links, power failures and cut regions, on two dozen separate machines. |
 | [protocol-versions](protocol-versions.md) | Each message names its version, so processes can be upgraded one at a time. |
 | [what-a-release-contains](what-a-release-contains.md) | Testing commands are an extension, which a release leaves out. |
 | [newcomer-read](newcomer-read.md) | A newcomer followed three questions from the README into the code, and what misled was mended. |
