@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.client.Answer;
 import io.leeway.client.LeewayClient;
+import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.security.Access;
 import io.leeway.security.Tokens;
 import io.leeway.server.HostileClient.Attack;
@@ -66,10 +68,10 @@ class HostileClientIT {
 
       SoftAssertions softly = new SoftAssertions();
       for (Attack attack : attacks) {
-        long before = liveBytes();
+        long before = liveBytes(seen);
         softly.assertThat(hostile.run(attack)).as(attack.name()).doesNotContain(401, 403, 500);
         await(hostile::openWatches, watches -> watches <= 1);
-        softly.assertThat(liveBytes() - before).as(attack.name()).isLessThan(maxGrowthBytes);
+        softly.assertThat(liveBytes(seen) - before).as(attack.name()).isLessThan(maxGrowthBytes);
         softly.assertThat(bystander.listQueries()).as(attack.name()).isNotEmpty();
       }
       int answers = seen.size();
@@ -102,7 +104,15 @@ class HostileClientIT {
     return token;
   }
 
-  private static long liveBytes() {
+  /**
+   * The collection that this forces stops the whole process, and with it the bystander's agent and
+   * relay. Across a beat that would end the agent's lease, so it is done in a beat's first half.
+   */
+  private static long liveBytes(List<Answer> seen) throws Exception {
+    long halfBeatUs = Timetable.DEFAULT.beatUs() / 2;
+    await(
+        () -> seen.isEmpty() ? 0 : seen.get(seen.size() - 1).timestampUs(),
+        beatUs -> Clock.SYSTEM.wallUs() < beatUs + halfBeatUs);
     ManagementFactory.getMemoryMXBean().gc();
     return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
   }
