@@ -85,12 +85,15 @@ Alarms and notices keep their own path from agent to coordinator. A notice is ce
 query that opts out. They share what they can: an alarm counts as a move, so no value is sent twice, and spikes now travel between
 coordinators in the same batches as estimates. That saved 0.15 on noisy.
 
-## Why the budget is 4 by default
+## Why the budget is 0 by default
 
 A budget of 4 meets the targets for off and for source_messages, but not those for coordinator_reports:
-[2.05 against 1.8 on kestrel, and 4.97 against 4.7 on noisy](../docs/benchmarks.md#following-the-truth). For that reason the budget was 0 at
-first. We then turned it on. In a real run of kestrel it took the share that is off from 7.6% to 1.3%, for 0.3 points of reports and
-0.6 of a core. Reports stay at a fifth of the 10% that the user allows, and a user who needs the last tenths can set 0.
+[2.05 against 1.8 on kestrel, and 4.97 against 4.7 on noisy](../docs/benchmarks.md#following-the-truth).
+
+We turned it on all the same (`8582d001`), because in a real run of kestrel it took the share that is off from about 7.5% to 1.3%, for
+0.3 points of reports and 0.6 of a core. We guessed that `planet` had room for it, and that was wrong. With seed 301, sources sent
+12.49% (limit 12), messages were 1.15% (1) and reports 3.70% (3.5). On long links the retries for uncertain clocks already use half a
+point of the sources' messages. So the default went back to 0. It can become 4 once retries and estimates draw on one budget.
 
 Not tried: telling the relay
 the middle of each answer, so that it can correct a rack's or a site's sum. We guess that it is worth 0.3 points on kestrel.

@@ -1,6 +1,5 @@
 package io.leeway.simulation.trial;
 
-import io.leeway.catalog.state.Settings;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.time.WallClock;
 import io.leeway.simulation.invariant.Violation;
@@ -16,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One seed's run. The same seed and the same code always give the same run. */
 public final class Trial {
+  /** Trials run with estimates on, so that the promises are checked beside them. */
+  private static final double USUAL_ESTIMATE_BUDGET = 4;
+
   /** A negative seed has the cluster and faults of the positive one, with this for estimates. */
   private static final double AMPLE_ESTIMATE_BUDGET = 30;
 
@@ -29,8 +31,7 @@ public final class Trial {
 
   private Trial(long signedSeed, @Nullable Consumer<String> reader) {
     long seed = Math.abs(signedSeed);
-    double estimateBudget =
-        signedSeed < 0 ? AMPLE_ESTIMATE_BUDGET : Settings.DEFAULT_ESTIMATE_BUDGET;
+    double estimateBudget = signedSeed < 0 ? AMPLE_ESTIMATE_BUDGET : USUAL_ESTIMATE_BUDGET;
     SplittableRandom generator = new SplittableRandom(seed);
     World world = new World(generator.nextLong());
     Trace trace = new Trace(world.timeline(), reader);
