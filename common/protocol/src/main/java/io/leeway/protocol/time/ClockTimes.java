@@ -36,6 +36,9 @@ public final class ClockTimes {
   /** A coordinator stands down while a step of its clock leaves more uncertainty than this. */
   public static final long TOLERABLE_STEP_US = 50_000;
 
+  /** A round trip that is longer than this cannot confirm a coordinator's clock. */
+  public static final long SLOWEST_COMPARISON_US = 2 * Timetable.LONGEST_ROUND_TRIP_US;
+
   /** A coordinator that has just started waits this long for a peer's clock to compare with. */
   public static final long COMPARISON_WAIT_US = 1_500_000;
 

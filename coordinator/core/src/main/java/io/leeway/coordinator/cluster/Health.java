@@ -25,6 +25,9 @@ public final class Health {
   /** Its clock has been compared with another, or there was none to compare it with. */
   private boolean compared;
 
+  /** Its clock has been stepped by more than is tolerable, and no peer has agreed with it since. */
+  private boolean stepUnconfirmed;
+
   private long loadedAtUs;
   private long checkedAtUs;
   private long lastCheckTookUs;
@@ -132,9 +135,12 @@ public final class Health {
         now.time().widthUs()
             - wallClock.wallClockOnly().time().widthUs()
             - wallClock.driftSinceStepUs();
+    boolean largeStep = stepUs > ClockTimes.TOLERABLE_STEP_US;
+    stepUnconfirmed = (stepUnconfirmed || largeStep) && agreeing == 0 && !peers.isAlone();
     return compared
         && wallClock.isErrorKnown()
         && disagreeing <= agreeing
-        && stepUs <= ClockTimes.TOLERABLE_STEP_US;
+        && !largeStep
+        && !stepUnconfirmed;
   }
 }

@@ -8,10 +8,12 @@ import io.leeway.coordinator.frame.PeerHeartbeat;
 import io.leeway.link.Frame;
 import io.leeway.link.Link;
 import io.leeway.link.PeerHello;
+import io.leeway.protocol.time.ClockTimes;
 import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.RoundTrip;
 import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.TimeInterval;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -155,8 +157,24 @@ final class Peer {
     // It may be answering an earlier run of this coordinator, whose monotonic clock was another.
     if (knownSinceUs <= echo.askedAtUs() && echo.askedAtUs() <= nowUs) {
       roundTrip.onEcho(echo, nowUs);
-      boolean agrees = echo.arrivingAt(nowUs).time().overlaps(now.time());
-      comparison = agrees ? Comparison.AGREES : Comparison.DISAGREES;
+      compareClocks(echo, now);
+    }
+  }
+
+  /**
+   * An agreement counts only if the peer could have refuted a wrong clock. It could not if a step
+   * has left it unsure of the time, or if its heartbeat was long on the way.
+   */
+  private void compareClocks(Echo echo, TimeFix now) {
+    TimeInterval onArrival = echo.arrivingAt(now.monotonicUs()).time();
+    long uncertaintyUs = echo.time().widthUs();
+    boolean knowsTime =
+        isHealthy() || uncertaintyUs <= now.time().widthUs() + ClockTimes.TOLERABLE_STEP_US;
+    boolean prompt = onArrival.widthUs() - uncertaintyUs <= ClockTimes.SLOWEST_COMPARISON_US;
+    if (!onArrival.overlaps(now.time())) {
+      comparison = Comparison.DISAGREES;
+    } else if (knowsTime && prompt) {
+      comparison = Comparison.AGREES;
     }
   }
 

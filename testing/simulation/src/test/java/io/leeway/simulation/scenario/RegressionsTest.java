@@ -49,6 +49,26 @@ class RegressionsTest {
         .noneMatch(told -> told.by() == stepped);
   }
 
+  /** The other's own step leaves it so unsure of the time that it could not have disagreed. */
+  @Test
+  void aSteppedClockIsNotTrustedUntilACoordinatorThatKnowsTheTimeAgrees() {
+    CoordinatorHost stepped = scene.world.coordinators().get(1);
+    CoordinatorHost unsure = scene.world.coordinators().get(2);
+    scene.world.coordinators().get(0).kill();
+    unsure.clock().stepWall(600_000_000);
+    stepped.clock().stepWall(300_000_000);
+    scene.run(BEAT_US);
+    unsure.kill();
+
+    assertThat(scene.run(WallClock.PROBATION_US + 5 * BEAT_US)).isEmpty();
+
+    stepped.clock().stepWall(-300_000_000);
+    scene.world.coordinators().get(0).start();
+
+    assertThat(scene.run(WallClock.PROBATION_US + 5 * BEAT_US))
+        .anyMatch(told -> told.by() == stepped && told.answer().status() == Status.BOUNDED);
+  }
+
   /** The new relay cannot know when the silence began, and no coordinator kept the beat in it. */
   @Test
   void aLapseIsShownAlthoughRelaysWereReplacedAndEveryCoordinatorSleptThroughIt() {
