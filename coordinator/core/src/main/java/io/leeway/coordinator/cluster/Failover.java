@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A suspect peer is evicted as soon as half of the others have lost touch with it too. One lossy
  * path cannot bring that about, and a coordinator that is itself cut off gets no such second
- * opinion. Without one it waits until the peer is lost, by when the others have evicted it.
+ * opinion. Without one it waits until the peer is lost, by when the others have evicted it. If
+ * another still hears the peer, only one path has failed, and that is given longer to recover.
  */
 public final class Failover {
   /**
@@ -128,7 +129,10 @@ public final class Failover {
     }
     long agreeing = others.stream().filter(other -> peers.findsSilent(other, id, nowUs)).count();
     boolean confirmed = 2 * agreeing >= others.size() - 1;
-    return confirmed || state == State.LOST ? "its heartbeats have stopped" : null;
+    boolean heardByOthers =
+        others.stream().filter(other -> peers.isInTouch(other, nowUs)).count() > agreeing;
+    boolean lost = state == State.LOST && (graceIsOver || !heardByOthers);
+    return confirmed || lost ? "its heartbeats have stopped" : null;
   }
 
   /** One that reaches only some of the active coordinators stays out. */

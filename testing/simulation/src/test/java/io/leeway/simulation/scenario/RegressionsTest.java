@@ -69,6 +69,20 @@ class RegressionsTest {
         .anyMatch(told -> told.by() == stepped && told.answer().status() == Status.BOUNDED);
   }
 
+  /** A few losses in a row stall a link for this long. The third coordinator hears both ends. */
+  @Test
+  void twoSecondsOfSilenceOnOnePathEvictNobody() {
+    CoordinatorHost one = scene.world.coordinators().get(0);
+    CoordinatorHost other = scene.world.coordinators().get(1);
+
+    scene.world.network().impair((from, to) -> from == one && to == other, Conditions.CUT);
+
+    for (int step = 0; step < 22; step++) {
+      scene.run(SECOND_US / 10);
+      assertThat(scene.catalog().placement().coordinators()).allMatch(entry -> entry.active());
+    }
+  }
+
   /** The new relay cannot know when the silence began, and no coordinator kept the beat in it. */
   @Test
   void aLapseIsShownAlthoughRelaysWereReplacedAndEveryCoordinatorSleptThroughIt() {
