@@ -63,7 +63,7 @@ Each was read by someone who wrote neither the test nor the change.
 | `TrueAlerts` judges an alert over those that reported. | **Not quite:** one also passed if it was true over all. **Tightened.** |
 | `LivingWithMissing` excuses a dead member that was last heard outside its range (41fbec3b). | The old check was wrong for ratios. But the new one takes the system's word for it, and `OwnRanges` accepted any open end. See finding 1. |
 | An unconfirmed answer may go by any roster that has been in force. | **Looser than the promise,** which is the roster that was last known. See finding 4. |
-| `old_owners_are_shunned` became `adopted_zones_do_not_return` after it failed. | **No,** though the promise was withdrawn on purpose. Its point was that a failover avoids a coordinator that relays cannot reach. A new drill only times such a failover. In seeds 32 and 33 it passed although a zone went to that coordinator and had to be adopted (3.76 s in seed 32), since a successor is replaced only after up to 20 s. |
+| `old_owners_are_shunned` became `adopted_zones_do_not_return` after it failed. | **No.** Its point was that a failover avoids a coordinator that relays cannot reach. A new drill only times such a failover. In seeds 32 and 33 it passed although a zone went to that coordinator and had to be adopted (3.76 s in seed 32), since a successor is replaced only after up to 20 s. The system was then fixed: for 30 s after any zone cannot reach a coordinator, [a failover passes over it](placement-by-distance.md#wrong-guesses). |
 | The simulation's truth counts a value outside its range as it is. | **Yes.** The old truth had the same mistake as the system. Only members that may be missing are brought back to the range. |
 | `Containment` skips an interval with no ends, and checks a ratio's `reported`. An alert over no members need not be decided. | **Yes.** Each follows a promise. |
 | The audit's bad values became NaN only, and a ratio's `reported` was checked only for silent members. | **No. Restored** by two drills, and by a narrower exception. |

@@ -54,6 +54,9 @@ network, a replay of `kestrel` with 6,000 sources pays for the second link with 
   and the audit's check that an unreachable owner inherits nothing made us see that. Relays now report a successor that they cannot reach, and the
   owner has it replaced. Before, one zone's complaint barred a coordinator from *all* zones for five minutes. In our first full-size run three zones were adopted
   during the rush of enrolment, which would have barred three of the four coordinators.
+- **That each zone's own report was enough.** It takes up to 20 s, and in that time the audit saw failovers give zones to a coordinator that no relay could reach.
+  Now an eviction passes over a coordinator that *any* zone has found out of reach in the last 30 s, if there is another choice (`PlacementTest`).
+  The cost, not measured: a zone that could have reached its successor must open new links, perhaps to a farther coordinator.
 - **That a complaint and a silent zone always mean a broken path.** On a starved machine, relays found running coordinators unreachable during enrolment, and their
   zones then avoided the nearest one. While a coordinator may only be busy, a complaint must now stand for two beats.
 - **That any relay's complaint should start an adoption.** If only the active relay is cut off, the other can take over and the zone need not move.

@@ -1,6 +1,7 @@
 package io.leeway.catalog.state;
 
 import static io.leeway.catalog.state.ZonePlacement.NOBODY;
+import static io.leeway.protocol.time.CatalogTimes.AVOIDED_BY_ALL_US;
 import static io.leeway.protocol.time.CatalogTimes.DISTANCE_PER_SHARE_MS;
 import static io.leeway.protocol.time.CatalogTimes.DISTANCE_TOLERANCE_MS;
 
@@ -48,10 +49,34 @@ final class Balancer {
     this.fairShare = total / Math.max(1, eligible.size());
   }
 
-  /** Gives a zone whose owner has gone to its successor or, if it has none, to the cheapest. */
+  /**
+   * Moves an evicted coordinator's zones. One that any zone has lately failed to reach gets them
+   * only if there is no other choice, since their own relays may not have noticed the fault yet.
+   */
+  void failOver(String evicted) {
+    List<String> reachable = eligible.stream().filter(id -> !isAvoidedByAll(id)).toList();
+    for (Zone zone : zones) {
+      if (of(zone).owner().equals(evicted)) {
+        List<String> choices =
+            reachable.stream().filter(id -> !of(zone).avoids(id, nowUs)).toList();
+        place(zone, choices.isEmpty() ? eligible : choices);
+      }
+    }
+  }
+
   void placeOrphan(Zone zone) {
+    place(zone, eligible);
+  }
+
+  /** Gives a zone to its successor or, if that is not among the choices, to the cheapest. */
+  private void place(Zone zone, List<String> choices) {
     String successor = of(zone).successor();
-    move(zone, eligible.contains(successor) ? successor : cheapest(eligible, id -> cost(zone, id)));
+    move(zone, choices.contains(successor) ? successor : cheapest(choices, id -> cost(zone, id)));
+  }
+
+  private boolean isAvoidedByAll(String coordinator) {
+    return placements.stream()
+        .anyMatch(zone -> zone.wasUnreachableWithin(coordinator, AVOIDED_BY_ALL_US, nowUs));
   }
 
   /** Whether a planned move of the zone is worth making. From a draining owner, any is. */

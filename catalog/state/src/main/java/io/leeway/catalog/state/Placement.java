@@ -115,7 +115,7 @@ public final class Placement {
     } else if (command instanceof Activate activate) {
       outcome = activate(activate.coordinator(), revision);
     } else if (command instanceof Evict evict) {
-      outcome = evict(evict, revision, stampUs);
+      outcome = evict(evict, zones, revision, stampUs);
     } else if (command instanceof Drain drain) {
       outcome = drain(drain.coordinator(), drain.draining(), revision);
     } else if (command instanceof Adopt adopt) {
@@ -196,7 +196,7 @@ public final class Placement {
         : put(entry.with(true, entry.draining(), revision), revision);
   }
 
-  private Outcome evict(Evict evict, long revision, long stampUs) {
+  private Outcome evict(Evict evict, List<Zone> zones, long revision, long stampUs) {
     CoordinatorEntry entry = coordinators.get(evict.target());
     if (entry == null
         || !entry.active()
@@ -206,7 +206,9 @@ public final class Placement {
     }
     evictions.put(entry.id(), evictions.getOrDefault(entry.id(), Backoff.UNUSED).usedAt(stampUs));
     placements.forEach(zone -> zone.stopAvoiding(entry.id()));
-    return put(entry.with(false, entry.draining(), entry.seenAt()), revision);
+    coordinators.put(entry.id(), entry.with(false, entry.draining(), entry.seenAt()));
+    balancer(zones, stampUs).failOver(entry.id());
+    return Outcome.done(revision);
   }
 
   private Outcome drain(String id, boolean draining, long revision) {

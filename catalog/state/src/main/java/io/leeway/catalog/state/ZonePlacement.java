@@ -70,8 +70,12 @@ public final class ZonePlacement {
   }
 
   boolean avoids(String coordinator, long nowUs) {
+    return wasUnreachableWithin(coordinator, CatalogTimes.AVOIDED_US, nowUs);
+  }
+
+  boolean wasUnreachableWithin(String coordinator, long periodUs, long nowUs) {
     Long atUs = unreachableAtUs.get(coordinator);
-    return atUs != null && Math.abs(nowUs - atUs) < CatalogTimes.AVOIDED_US;
+    return atUs != null && Math.abs(nowUs - atUs) < periodUs;
   }
 
   void measure(String coordinator, int roundTripMs, long nowUs) {

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,7 +34,7 @@ class PlacementTest {
   private static final int ZONES = 30;
   private static final long SECOND_US = 1_000_000;
 
-  private final Catalog catalog = new Catalog(new RosterScanner(Progress.IGNORED));
+  private Catalog catalog = new Catalog(new RosterScanner(Progress.IGNORED));
   private long nowUs;
 
   PlacementTest() {
@@ -91,6 +92,51 @@ class PlacementTest {
   }
 
   @Test
+  void anEvictionGivesNoZoneToACoordinatorFromWhichOneWasJustAdopted() {
+    adoptAZoneFromC();
+    int before = share("c");
+    nowUs += 25 * SECOND_US;
+    catalog = Catalog.fromSnapshot(catalog.toSnapshot(), new RosterScanner(Progress.IGNORED));
+
+    evict("a");
+
+    assertThat(share("c")).isEqualTo(before);
+    assertThat(owners()).containsOnly("b", "c");
+  }
+
+  @Test
+  void anOlderAdoptionDoesNotKeepOtherZonesFromTheirSuccessor() {
+    adoptAZoneFromC();
+    int before = share("c");
+    nowUs += 31 * SECOND_US;
+
+    evict("a");
+
+    assertThat(share("c")).isGreaterThan(before);
+  }
+
+  @Test
+  void anAdoptionFromACoordinatorThatHadFailedIsNotHeldAgainstIt() {
+    adoptAZoneFromC();
+    evict("c");
+    join("c");
+
+    evict("a");
+
+    assertThat(share("c")).isPositive();
+  }
+
+  @Test
+  void theLastCoordinatorGetsEveryZoneEvenIfOneWasJustAdoptedFromIt() {
+    adoptAZoneFromC();
+
+    evict("b");
+    evict("a");
+
+    assertThat(owners()).containsOnly("c");
+  }
+
+  @Test
   void anAdoptedZoneIsNotMovedBackAndIsAdoptedAgainOnlyAfterLongerAndLongerWaits() {
     join("b");
     assertThat(apply(new Adopt("b", "a", 0)).kind()).isEqualTo(Kind.DONE);
@@ -144,6 +190,12 @@ class PlacementTest {
     assertThat(catalog.placement().plannedMoves(zones(), nowUs)).isEmpty();
   }
 
+  private void adoptAZoneFromC() {
+    join("b", "c");
+    settle();
+    assertThat(apply(new Adopt("b", "c", owners().indexOf("c"))).kind()).isEqualTo(Kind.DONE);
+  }
+
   private void settle() {
     for (int round = 0; round < ZONES; round++) {
       Map<Integer, String> plan = catalog.placement().plannedMoves(zones(), nowUs);
@@ -161,7 +213,12 @@ class PlacementTest {
 
   private void evict(String id) {
     long seenAt = requireNonNull(catalog.placement().coordinator(id)).seenAt();
-    apply(new Evict(id.equals("a") ? "b" : "a", id, seenAt, /* takeover= */ false));
+    String by =
+        Stream.of("a", "b", "c")
+            .filter(other -> !other.equals(id) && catalog.placement().isActive(other))
+            .findFirst()
+            .orElseThrow();
+    apply(new Evict(by, id, seenAt, /* takeover= */ false));
   }
 
   private void measure(String id, IntUnaryOperator roundTripMs) {

@@ -36,6 +36,12 @@ public final class CatalogTimes {
   public static final long AVOIDED_US = 300_000_000;
 
   /**
+   * A failover passes over a coordinator for this long after any zone could not reach it. By then
+   * the other zones' relays have tested their own links to it, which takes two idle heartbeats.
+   */
+  public static final long AVOIDED_BY_ALL_US = 3 * LivenessTimes.IDLE_HEARTBEAT_US;
+
+  /**
    * A zone's distance from a coordinator is measured again after this. Until then it only falls.
    */
   public static final long DISTANCE_LASTS_US = 600_000_000;
