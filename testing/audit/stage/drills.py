@@ -99,6 +99,9 @@ class Prelude(Drill):
 
 
 class Failovers(Drill):
+    # Relays test an idle link to their zone's successor every 20 s.
+    _NOTICED_S = 22
+
     def run(self):
         self._strand_zone()
         for fault in (self.pause, self.kill):
@@ -113,13 +116,34 @@ class Failovers(Drill):
         self.settle()
 
     def _fail_over_past_unreachable(self):
-        """An owner dies while another coordinator, which is well, is out of every relay's reach."""
-        unreachable = self.dice.choice(COORDINATORS)
+        """Coordinators die while another, which is well, is out of every relay's reach. The first
+        dies soon after that one has lost its zones. Later each dies in turn, since the API does
+        not say whose successor it was."""
+        unreachable = self.dice.choice(sorted(self._owners_by(COORDINATORS).values()))
+        others = [coordinator for coordinator in COORDINATORS if coordinator != unreachable]
         with self.network.partition([unreachable], ALL_RELAYS):
+            noticed_s = time.monotonic() + self._NOTICED_S
             time.sleep(4 * BEAT_S)
-            owners = self.api.insist(self.dice, "GET", "/v1/status")["zones"]
-            victim = self.dice.choice([z["owner"] for z in owners if z["owner"] != unreachable])
-            self.kill([victim], seconds=4, fails_over=True, unreachable=unreachable)
+            owners = [c for c in self._owners_by(COORDINATORS).values() if c != unreachable]
+            self._kill_noting_owners(self.dice.choice(owners), unreachable, 4, fails_over=True)
+            time.sleep(max(0, noticed_s - time.monotonic()))
+            for victim in others:
+                self.settle()
+                self._kill_noting_owners(victim, unreachable, 3)
+
+    def _kill_noting_owners(self, victim, unreachable, seconds, **certain):
+        living = [c for c in self.cluster.near_coordinators if c != victim]
+        with ThreadPoolExecutor(1) as threads:
+            killing = threads.submit(self.kill, [victim], seconds=seconds, **certain)
+            while not killing.done():
+                owners = self._owners_by(living)
+                self.journal.note("successors", owners=owners, unreachable=unreachable)
+                time.sleep(0.1)
+            killing.result()
+
+    def _owners_by(self, coordinators):
+        zones = self.api.insist(self.dice, "GET", "/v1/status", among=coordinators)["zones"]
+        return {zone["name"]: zone["owner"] for zone in zones}
 
     def _strand_zone(self):
         """Its relays cannot reach its owner, which is well, but can reach the others."""

@@ -204,6 +204,10 @@ def zones_given_back(record):
     record.placements = [first, first]
 
 
+def zone_given_to_the_unreachable(record):
+    record.successors = [{**p, "owners": {"z1": p["unreachable"]}} for p in record.successors]
+
+
 def silences_left_to_expire(record):
     """Raw watchers are told of nothing until 1.25 s after its beat, where 1.1 s is promised."""
 

@@ -60,8 +60,9 @@ def the_missing_are_named(record):
 
 
 def only_the_guilty_are_blamed(record):
-    """During a fault that is made alone, the names are its victims', and the reason is theirs. An
-    unconfirmed catalog is the graver reason, and `bystanders_stay_bounded` fails if that lasts."""
+    """During a fault that is made alone, the names are its victims', and the reason is theirs. On
+    lossy links the catalog may be confirmed late. `bystanders_stay_bounded` fails if that lasts."""
+    excused = ["catalog_unconfirmed"] if record.begin["links"] == "lossy" else []
     for fault in (fault for fault in record.faults if fault.get("harms_only")):
         reasons = fault["harms_only"]
         for answer in record.answers_during(fault["from_us"], fault["at_us"]):
@@ -71,7 +72,7 @@ def only_the_guilty_are_blamed(record):
                 is_right = (
                     len(named) == min(data["missing"], MAX_NAMES)
                     and named <= reasons.keys()
-                    and data["reason"] in (_gravest(reasons, named), "catalog_unconfirmed")
+                    and data["reason"] in (_gravest(reasons, named), *excused)
                 )
                 yield is_right, answer
 

@@ -32,7 +32,7 @@ class Record:
         self.rosters, self.abandoned = of["roster"], of["abandoned"]
         self.refused_writes, self.placements = of["refused write"], of["owners"]
         self.limited_rosters, self.settings = of["limited roster"], of["settings"]
-        self.estimates = of["estimate"]
+        self.estimates, self.successors = of["estimate"], of["successors"]
         self.truth = Truth(folder / "record", self.begin, of)
 
         self.writes = defaultdict(list)

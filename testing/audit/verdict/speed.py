@@ -125,6 +125,12 @@ def adopted_zones_do_not_return(record):
             yield owners[zone] != before[zone], (zone, before, owners)
 
 
+def the_unreachable_get_no_zone(record):
+    """Neither soon after its own zones were adopted, nor once every relay has tried it."""
+    for placement in record.successors:
+        yield placement["unreachable"] not in placement["owners"].values(), placement
+
+
 def lateness_hides_no_silence(record):
     """However late the cluster is, a watcher is told in 3 s, and need not rely on the expiry. They
     are counted from the last beat that the silent can have reported for."""
