@@ -19,12 +19,14 @@ class Api:
         self._tls = ssl.create_default_context(cafile=cluster.keys / "ca.pem")
         self._headers = {"Authorization": "Bearer " + cluster.tokens.get(role, "forged")}
         self._journal = journal
+        # Like the real clients, it allows a request a few round trips more on long links.
+        self._distance_s = 4 * 2 * cluster.links.one_way_s
 
     def call(self, coordinator, method, path, body=None, key=None, timeout_s=1.0):
         """Makes one attempt, and records it. The status is 0 if no reply came."""
         call = dict(to=coordinator, method=method, path=path, request=body, key=key, status=0)
         headers = self._headers | ({"Idempotency-Key": key} if key else {})
-        connection = self._connect(coordinator, timeout_s)
+        connection = self._connect(coordinator, timeout_s + self._distance_s)
         call["sent_us"] = now_us()
         try:
             connection.request(method, path, body and json.dumps(body), headers)

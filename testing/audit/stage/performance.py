@@ -5,6 +5,7 @@ The parts run side by side, each on a cluster of its own, so that a run takes ha
 
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 from . import absences, coincidences, drills, faults, membership, refusals, workload
 from .clients import RANDOM_IDS, STEADY_IDS, TOLERANT_IDS, Actor, Load
@@ -86,5 +87,7 @@ def _set_up(cluster, operator):
     ask("PUT", "/v1/settings", workload.SETTINGS)
     queries = {id: workload.random_query(operator.dice) for id in RANDOM_IDS}
     queries |= {id: workload.tolerant_query(operator.dice) for id in TOLERANT_IDS}
-    for id, query in (queries | workload.FIXED_QUERIES | workload.EMPTY_ALERTS).items():
-        operator.write(id, query, among=cluster.near_coordinators)
+    queries |= workload.FIXED_QUERIES | workload.EMPTY_ALERTS
+    put = partial(operator.write, among=cluster.near_coordinators)
+    with ThreadPoolExecutor(16) as threads:
+        list(threads.map(put, queries, queries.values()))
