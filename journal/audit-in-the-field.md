@@ -26,6 +26,8 @@ Every run is here. The machine had 32 cores, and other work kept its load betwee
 | 58871631 | 31 | No breach. Six checks had nothing to look at, since estimates and maintenance were not yet built. |
 | af60e5ef | 32, lossy | **Findings 2, 3 and 5,** and two checks that were out of date. Five had nothing to look at. |
 | d7d835f9 | 33 | **Finding 4** failed four checks. The other 65 passed. |
+| 4190ead5 | 34 | All 70 passed. |
+| 4190ead5 | 35, lossy | No verdict: the audit's timeout was too short to put its queries. **Finding 6.** |
 
 ## Findings
 
@@ -41,6 +43,11 @@ Every run is here. The machine had 32 cores, and other work kept its load betwee
    was not to be acted on. The simulation allowed this, since an empty roster had once been in force.
 5. **A query's first answer can count members as missing that it does not name.** One that was put 17 ms before a beat had 31 missing,
    with the reason `source_silent`, and named one. Only two were silent, and a right answer followed in 10 ms. The interval was true.
+6. **A catalog leader that is far from both followers stays there, and is slow.** With 300 ms and 1% loss between them, most writes took
+   over a second. With one write always pending, the coordinators beside the followers stood down briefly on 80 of about 480 beats. **Not fixed.**
+
+Finding 1 was fixed by 9aaa34e0, 2 by 65ef3742, 4 by 5e7148f9 and 5 by 09e0177b. That last one also mends finding 3, except at the beat
+in which a member is first lost.
 
 ## Checks that were themselves wrong
 
@@ -50,7 +57,10 @@ Every run is here. The machine had 32 cores, and other work kept its load betwee
   so fast that there were no answers between them.
 - The audit allowed a change of the roster half a second's notice, where the guarantees now say a second (seed 32).
 - `only_the_guilty_are_blamed` began to judge `catalog_unconfirmed` answers when those gained a count of the missing, and refused their
-  reason (seed 32). It now checks only their names.
+  reason (seed 32). On lossy links it now checks only their names.
+- The drill with an unreachable coordinator only timed the failover, and passed although zones went to that coordinator. A review found
+  this. `the_unreachable_get_no_zone` now checks it, and the system was fixed (4190ead5).
+- Each request had 1 s, however long the link (seed 35). It now has four round trips more.
 
 ## Changes to fault tests since fa388a0
 
@@ -74,3 +84,7 @@ Each was read by someone who wrote neither the test nor the change.
 | `UplinkTest` was rewritten, and the test of a newcomer's share moved. | **Yes,** for a new design. A scenario still checks that zones move in steps. |
 | `HostileClientIT` waits for watches to close, and `HostileAgentTest` counts by timestamp. Judged from their authors' notes. | **Yes.** The attacks and limits are the same. |
 | `HostileDigestTest`, `GreedyQueryTest`, `AccessTest`, `RosterRetention`, `Footprint`, the `*IT` tests and the other planted bugs. | **Yes.** They follow new names, types and roles. |
+| `Recovery` reads its allowance for a shortened lease at each beat (fcdb7add). | **Yes.** It is the same allowance, for a change that is committed late. |
+| `BusyCoordinatorTest` expects a doubted route in place of a closed link (ad0ae91f). | **Yes,** for a new design. A new scenario checks that the zone then moves. |
+| `HostileClientIT` forces its collection away from beats (c1457ee8), and `TcpLinksTest` waits for its connection. | **Yes.** Each failure was the test's own doing. The attacks, limits and assertions are the same. |
+| Trials run with estimates on. | **Yes,** but no random trial now runs with them off, which is the default. The same is true of the audit. |
