@@ -88,3 +88,18 @@ itself, the HTTP API and the clients' failover are tested with real processes on
 ## To repeat it
 
     ./leeway simulate --seeds 100000
+
+## Seeds that still fail
+
+    ./leeway simulate --seed 20001 --seeds 5000
+
+At `4190ead5`, three of these 5,000 seeds fail. None gives a wrong interval. They are not mended.
+
+| seed | invariant | what happens |
+| --- | --- | --- |
+| 20628 | `OwnershipSettles` | A zone changes its successor long after the recovery. Its owner stays. |
+| 22456 | `Recovery` | An alert on a ratio that equals its threshold stays unknown. |
+| 24273 | `LivingWithMissing` | A quantile with one member missing is too wide, though there is room. |
+
+Seeds 14934 and 15370 failed `LivingWithMissing` shortly before: over round trips near 400 ms, a probe came too late. They pass now, but
+probably only because the timing has shifted.
