@@ -5,6 +5,7 @@ import io.leeway.client.ClusterStatus;
 import io.leeway.client.LeewayClient;
 import io.leeway.client.LeewayException;
 import io.leeway.client.Metric;
+import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.workload.Workload;
 import java.io.IOException;
 import java.util.Optional;
@@ -13,10 +14,10 @@ import java.util.function.Supplier;
 /** What must be done to a new cluster before the first query is put. Each step blocks. */
 public record Setup(LeewayClient client, Workload workload, long deadlineUs) {
   /**
-   * An enrolment counts from the first beat that is half a second away. After that long, and a
+   * An enrolment counts from the first beat after the roster's notice. After that long, and a
    * little for the clocks, no beat is left at which a new query could be answered without it.
    */
-  private static final long NOTICE_US = 550_000;
+  private static final long NOTICE_US = CatalogTimes.ROSTER_NOTICE_US + 50_000;
 
   private static final long POLL_US = 100_000;
 
