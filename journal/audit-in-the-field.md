@@ -28,6 +28,7 @@ Every run is here. The machine had 32 cores, and other work kept its load betwee
 | d7d835f9 | 33 | **Finding 4** failed four checks. The other 65 passed. |
 | 4190ead5 | 34 | All 70 passed. |
 | 4190ead5 | 35, lossy | No verdict: the audit's timeout was too short to put its queries. **Finding 6.** |
+| 4190ead5 | 35, lossy | With that timeout mended. The storm **failed** `known_silences_do_not_wait` (169 of 7,799, all the Python client's), and nothing else. The drills ended early, and up to then **failed** `only_the_guilty_are_blamed` (15 answers), and nothing else. |
 
 ## Findings
 
@@ -46,8 +47,12 @@ Every run is here. The machine had 32 cores, and other work kept its load betwee
 6. **A catalog leader that is far from both followers stays there, and is slow.** With 300 ms and 1% loss between them, most writes took
    over a second. With one write always pending, the coordinators beside the followers stood down briefly on 80 of about 480 beats. **Not fixed.**
 
-Finding 1 was fixed by 9aaa34e0, 2 by 65ef3742, 4 by 5e7148f9 and 5 by 09e0177b. That last one also mends finding 3, except at the beat
-in which a member is first lost.
+Finding 1 was fixed by 9aaa34e0, and 4 by 5e7148f9. 09e0177b mends finding 3, except at the beat in which a member is first lost.
+Findings 2 and 5 were worked on (65ef3742, 09e0177b), but seed 35 shows that **both remain**. Finding 2 came in 2 of 13 failovers. Finding 5
+came for two queries that were put 0.3 and 0.5 s after a beat, and no right answer followed for that beat.
+
+In seed 35 the overloaded coordinator stopped completing TLS handshakes, so the drill gave up. The cause is not known. The drill stops one
+thread with ptrace, and if that thread is then running Java code, the next garbage collection would wait for it and stop the others.
 
 ## Checks that were themselves wrong
 
