@@ -1,0 +1,101 @@
+package io.leeway.protocol.expression;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A regular expression in the common part of RE2's syntax, matched against whole values. The JDK's
+ * matcher can take exponential time, and the agent library has no dependencies. This one backtracks
+ * but tries each instruction at most once at each position, as RE2's BitState does, so its time is
+ * in proportion to the text times the program. Immutable.
+ */
+public final class Regex {
+  /** One step of a program. Jumps are relative, so that a piece of a program can be copied. */
+  sealed interface Instruction {}
+
+  /** Takes one code point, if it is in the set. */
+  record Take(IntPredicate set) implements Instruction {}
+
+  /** Goes to {@code first}, and if that fails to {@code second}. */
+  record Split(int first, int second) implements Instruction {}
+
+  /** Notes the position: slot 2n is the start of group n, and 2n + 1 its end. */
+  record Save(int slot) implements Instruction {}
+
+  enum Anchor implements Instruction {
+    START,
+    END
+  }
+
+  private record Attempt(int step, int position, int[] saved) {}
+
+  private final List<Instruction> program;
+  private final int groups;
+
+  Regex(List<Instruction> program, int groups) {
+    this.program = List.copyOf(program);
+    this.groups = groups;
+  }
+
+  /** Throws {@link IllegalArgumentException} if the pattern is wrong, or costs too much. */
+  public static Regex compile(String pattern) {
+    return new RegexCompiler(pattern).compile();
+  }
+
+  public boolean matches(String text) {
+    return groups(text) != null;
+  }
+
+  /** The whole text and then each group's part of it, or null if it does not match. */
+  public @Nullable List<String> groups(String text) {
+    int[] unset = new int[2 * groups];
+    BitSet tried = new BitSet();
+    Deque<Attempt> attempts = new ArrayDeque<>();
+    attempts.push(new Attempt(0, 0, unset));
+    while (!attempts.isEmpty()) {
+      Attempt attempt = attempts.pop();
+      int state = attempt.position() * (program.size() + 1) + attempt.step();
+      if (attempt.step() == program.size()) {
+        if (attempt.position() == text.length()) {
+          return captured(text, attempt.saved());
+        }
+      } else if (!tried.get(state)) {
+        tried.set(state);
+        advance(attempt, text, attempts);
+      }
+    }
+    return null;
+  }
+
+  private void advance(Attempt attempt, String text, Deque<Attempt> attempts) {
+    int step = attempt.step();
+    int position = attempt.position();
+    int[] saved = attempt.saved();
+    Instruction instruction = program.get(step);
+    if (instruction instanceof Take take) {
+      if (position < text.length() && take.set().test(text.codePointAt(position))) {
+        attempts.push(new Attempt(step + 1, text.offsetByCodePoints(position, 1), saved));
+      }
+    } else if (instruction instanceof Split split) {
+      attempts.push(new Attempt(step + split.second(), position, saved));
+      attempts.push(new Attempt(step + split.first(), position, saved));
+    } else if (instruction instanceof Save save) {
+      int[] changed = saved.clone();
+      changed[save.slot()] = position;
+      attempts.push(new Attempt(step + 1, position, changed));
+    } else if (position == (instruction == Anchor.START ? 0 : text.length())) {
+      attempts.push(new Attempt(step + 1, position, saved));
+    }
+  }
+
+  private List<String> captured(String text, int[] saved) {
+    String[] parts = new String[groups];
+    Arrays.setAll(parts, group -> text.substring(saved[2 * group], saved[2 * group + 1]));
+    return List.of(parts);
+  }
+}

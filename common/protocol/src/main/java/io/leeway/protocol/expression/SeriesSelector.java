@@ -1,0 +1,48 @@
+package io.leeway.protocol.expression;
+
+import static io.leeway.protocol.expression.Texts.require;
+import static java.util.stream.Collectors.joining;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+
+/** The series of one metric that pass every matcher, now or {@code offset} ago. */
+public record SeriesSelector(String metric, List<LabelMatcher> matchers, Duration offset)
+    implements ServerExpression {
+
+  /** The most that a window and an offset may come to, together. */
+  public static final Duration LONGEST_HISTORY = Duration.ofHours(24);
+
+  public SeriesSelector {
+    Texts.checkName(metric);
+    require(
+        !offset.isNegative() && offset.compareTo(LONGEST_HISTORY) <= 0,
+        "an offset must be between 0s and 24h");
+    offset = Duration.ofMillis(offset.toMillis());
+    matchers =
+        matchers.stream().distinct().sorted(Comparator.comparing(LabelMatcher::text)).toList();
+  }
+
+  public static SeriesSelector of(String metric, LabelMatcher... matchers) {
+    return new SeriesSelector(metric, List.of(matchers), Duration.ZERO);
+  }
+
+  @Override
+  public String text() {
+    return text("");
+  }
+
+  @Override
+  public List<ServerExpression> operands() {
+    return List.of();
+  }
+
+  String text(String window) {
+    String labels = matchers.stream().map(LabelMatcher::text).collect(joining(", ", "{", "}"));
+    return metric
+        + (matchers.isEmpty() ? "" : labels)
+        + window
+        + (offset.isZero() ? "" : " offset " + Texts.duration(offset));
+  }
+}

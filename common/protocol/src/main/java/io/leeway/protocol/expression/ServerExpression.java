@@ -1,0 +1,33 @@
+package io.leeway.protocol.expression;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * An expression over one server's series, in a subset of PromQL. Instances are immutable, and their
+ * constructors put them in canonical form, so two spellings of one expression are equal. A
+ * constructor throws {@link IllegalArgumentException}, with a message for the query's author, if
+ * the expression has no meaning.
+ */
+public sealed interface ServerExpression
+    permits Constant, SeriesSelector, WindowCall, Call, Binary, Aggregation, LabelReplace {
+
+  /** The canonical text, which is valid PromQL. */
+  String text();
+
+  /** The expressions directly inside this one. */
+  List<ServerExpression> operands();
+
+  /** Whether its value is one number without labels, and not a set of series. */
+  default boolean isScalar() {
+    return false;
+  }
+
+  /** This expression and all those inside it, outermost first. */
+  default List<ServerExpression> parts() {
+    List<ServerExpression> parts = new ArrayList<>();
+    parts.add(this);
+    operands().forEach(operand -> parts.addAll(operand.parts()));
+    return parts;
+  }
+}
