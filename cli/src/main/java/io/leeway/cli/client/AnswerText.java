@@ -161,8 +161,8 @@ final class AnswerText {
     return exact.setScale(places, direction).stripTrailingZeros().toPlainString();
   }
 
-  private static void addRanking(Table table, Result estimate, String labels) {
-    for (Ranked ranked : estimate.ranking()) {
+  private static void addRanking(Table table, Result result, String labels) {
+    for (Ranked ranked : result.ranking()) {
       boolean certain = ranked.bestRank() == ranked.worstRank();
       String rank = ranked.bestRank() + (certain ? "" : " to " + ranked.worstRank());
       table.row(rank, ranked.source(), interval(ranked.lo(), ranked.hi()), labels);

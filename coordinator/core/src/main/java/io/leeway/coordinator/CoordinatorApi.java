@@ -191,7 +191,7 @@ public final class CoordinatorApi {
     for (StandingQuery query : catalog().queries().values()) {
       Answer answer = latestAnswers.serve(query, nowUs);
       answers.merge(answer.status(), 1, Integer::sum);
-      usable += answer.estimate().actOn() == null ? 0 : 1;
+      usable += answer.result().actOn() == null ? 0 : 1;
     }
     List<CoordinatorStatus> coordinatorStatuses =
         placement.coordinators().stream()

@@ -68,7 +68,7 @@ class ContainedFailureTest {
 
     Map<String, Answer> answers = answersOfTheNextBeat();
     assertThat(answers).containsKey("first");
-    assertThat(requireNonNull(answers.get("top")).estimate().reason())
+    assertThat(requireNonNull(answers.get("top")).result().reason())
         .isEqualTo(Reason.INTERNAL_ERROR);
     assertThat(rig.failures).contains("answering the query top");
   }

@@ -105,7 +105,7 @@ final class SmallCluster implements AnswerListener {
   @Override
   public void onAnswers(List<Answer> answers) {
     for (Answer answer : answers) {
-      Range range = answer.estimate().range();
+      Range range = answer.result().range();
       if (answer.query().equals(HONEST_QUERY)
           && answer.status() == Status.BOUNDED
           && !liarWasFirst()) {

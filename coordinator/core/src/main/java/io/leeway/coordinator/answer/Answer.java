@@ -13,8 +13,7 @@ import org.jspecify.annotations.Nullable;
  * What is known of a query at one instant.
  *
  * @param expiresUs from when it must not be shown as current
- * @param estimate its interval and label or, if it has groups, their combined status. Unlike an
- *     {@link Estimate}, it is not a guess
+ * @param result its interval and label or, if it has groups, their combined status
  * @param groups every group that has members at the instant, in the order of their labels' values
  */
 public record Answer(
@@ -22,17 +21,17 @@ public record Answer(
     long revision,
     long timestampUs,
     long expiresUs,
-    Result estimate,
+    Result result,
     List<Group> groups) {
 
   /** The members that share these values of the labels in a query's {@code by}. */
-  public record Group(SortedMap<String, String> labels, Result estimate) {}
+  public record Group(SortedMap<String, String> labels, Result result) {}
 
   public static Answer unavailable(
       StandingQuery query, long timestampUs, long expiresUs, Reason reason) {
     Result none = Result.unavailable(reason);
-    Result estimate = query.query().alert() == null ? none : none.withAlert(AlertDecision.UNKNOWN);
-    return new Answer(query.id(), query.revision(), timestampUs, expiresUs, estimate, List.of());
+    Result result = query.query().alert() == null ? none : none.withAlert(AlertDecision.UNKNOWN);
+    return new Answer(query.id(), query.revision(), timestampUs, expiresUs, result, List.of());
   }
 
   /** A query without {@code by} must have one group, which becomes its whole answer. */
@@ -45,44 +44,44 @@ public record Answer(
         timestampUs,
         expiresUs,
         grouped
-            ? sumUp(query.query(), groups.stream().map(Group::estimate).toList())
-            : groups.get(0).estimate(),
+            ? sumUp(query.query(), groups.stream().map(Group::result).toList())
+            : groups.get(0).result(),
         grouped ? groups : List.of());
   }
 
   public Status status() {
-    return estimate.status();
+    return result.status();
   }
 
   public @Nullable Range range() {
-    return estimate.range();
+    return result.range();
   }
 
   public @Nullable Reason reason() {
-    return estimate.reason();
+    return result.reason();
   }
 
   public int members() {
-    return estimate.members();
+    return result.members();
   }
 
   public int missing() {
-    return estimate.missing();
+    return result.missing();
   }
 
   public List<String> missingSources() {
-    return estimate.missingSources();
+    return result.missingSources();
   }
 
   public @Nullable Range reported() {
-    return estimate.reported();
+    return result.reported();
   }
 
   /** How much it leaves open. Of two that are otherwise alike, the one with less is the better. */
   public int doubts() {
-    int doubts = estimate.doubts();
+    int doubts = result.doubts();
     for (Group group : groups) {
-      doubts += group.estimate().doubts();
+      doubts += group.result().doubts();
     }
     return doubts;
   }

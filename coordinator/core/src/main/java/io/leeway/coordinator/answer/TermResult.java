@@ -72,8 +72,8 @@ public record TermResult(
         : reduction.withMissing(summary.partial(), assumed, metric);
   }
 
-  /** The interval and label of a query that has this one term. It is not an {@link Estimate}. */
-  public Result estimate(Query query) {
+  /** The interval and label of a query that has this one term. */
+  public Result result(Query query) {
     Aggregate aggregate = query.aggregate();
     if (members == 0 && !aggregate.isZeroWhenEmpty()) {
       return Result.unavailable(Reason.NO_MEMBERS);
@@ -94,7 +94,7 @@ public record TermResult(
    *
    * @param inEither how many sources are members of one sum or both
    */
-  public Result estimateOver(TermResult denominator, int inEither, Query query) {
+  public Result resultOver(TermResult denominator, int inEither, Query query) {
     if (denominator.members == 0) {
       return Result.unavailable(Reason.NO_MEMBERS);
     }

@@ -32,11 +32,11 @@ final class ShownValues {
       LongFunction<@Nullable TermEstimate> terms,
       long nowUs) {
     Map<SortedMap<String, String>, Result> results = new HashMap<>();
-    answer.groups().forEach(group -> results.put(group.labels(), group.estimate()));
+    answer.groups().forEach(group -> results.put(group.labels(), group.result()));
     Map<LiveGroup, ShownValue> values = new HashMap<>(2);
     byQuery.put(answer.query(), values);
     for (LiveGroup group : query.groups()) {
-      Result result = group.labels().isEmpty() ? answer.estimate() : results.get(group.labels());
+      Result result = group.labels().isEmpty() ? answer.result() : results.get(group.labels());
       Range range = result != null && result.status() == Status.BOUNDED ? result.range() : null;
       TermEstimate term = terms.apply(group.terms().get(0).key());
       if (result != null && range != null && term != null) {

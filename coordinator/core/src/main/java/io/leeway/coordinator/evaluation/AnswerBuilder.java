@@ -42,12 +42,12 @@ final class AnswerBuilder {
     Query query = standing.query();
     Answer answer = batch.answer(standing, groups);
     Map<SortedMap<String, String>, Result> values = new HashMap<>();
-    answer.groups().forEach(group -> values.put(group.labels(), group.estimate()));
+    answer.groups().forEach(group -> values.put(group.labels(), group.result()));
     boolean settled = true;
     boolean narrowable = false;
     for (LiveGroup group : groups) {
       List<TermResult> terms = group.terms().stream().map(this::find).toList();
-      Result value = values.getOrDefault(group.labels(), answer.estimate());
+      Result value = values.getOrDefault(group.labels(), answer.result());
       boolean groupSettled = terms.stream().allMatch(TermResult::isSettled);
       settled &= groupSettled;
       if (groupSettled && value.reason() != Reason.CATALOG_UNCONFIRMED) {

@@ -171,11 +171,11 @@ public final class Certifier {
           expression.isGrouped() ? expression.ofGroup(group.labels()).terms() : expression.terms();
       TermResult first = resultOf(asked, group, 0);
       if (!expression.isRatio()) {
-        return first.estimate(query);
+        return first.result(query);
       }
       MemberSet above = group.terms().get(0).resolveMembers(answeredBy);
       MemberSet below = group.terms().get(1).resolveMembers(answeredBy);
-      return first.estimateOver(resultOf(asked, group, 1), above.membersWith(below), query);
+      return first.resultOver(resultOf(asked, group, 1), above.membersWith(below), query);
     }
 
     private TermResult resultOf(List<Term> asked, Group group, int index) {

@@ -40,8 +40,8 @@ final class MeasuredGroup {
       return null;
     }
     return query.expression().isRatio()
-        ? find(0).estimateOver(find(1), members(1).size(), query).range()
-        : find(0).estimate(query).range();
+        ? find(0).resultOver(find(1), members(1).size(), query).range()
+        : find(0).result(query).range();
   }
 
   /** Readings involve no filters, so any width that they leave comes from clock error. */

@@ -76,15 +76,15 @@ class TermResultTest {
     long guess = random.nextInt(-300_000, 300_000);
     Interval focus = new Interval(guess, guess + (1L << random.nextInt(20)));
 
-    Result estimate = fleet.find(asked.reduction(), focus).estimate(asked.query());
+    Result result = fleet.find(asked.reduction(), focus).result(asked.query());
 
-    Range range = estimate.range();
-    assertThat(range == null).isEqualTo(estimate.missing() == estimate.members());
+    Range range = result.range();
+    assertThat(range == null).isEqualTo(result.missing() == result.members());
     if (range != null) {
       assertThat(asked.truth(fleet)).isBetween(range.lo(), range.hi());
     }
-    if (estimate.status() == Status.BOUNDED) {
-      assertThat(estimate.missing()).isZero();
+    if (result.status() == Status.BOUNDED) {
+      assertThat(result.missing()).isZero();
       assertThat(requireNonNull(range).hi() - range.lo()).isLessThanOrEqualTo(4);
     }
   }
@@ -107,7 +107,7 @@ class TermResultTest {
       termResult = fleet.find(asked.reduction(), termResult.summary().value());
     }
 
-    assertThat(termResult.estimate(asked.query()).status()).isEqualTo(Status.BOUNDED);
+    assertThat(termResult.result(asked.query()).status()).isEqualTo(Status.BOUNDED);
   }
 
   @Property
@@ -118,14 +118,14 @@ class TermResultTest {
     int sign = highest ? 1 : -1;
     Query query = Query.parse((highest ? "topk(" : "bottomk(") + k + ", m) within 2");
 
-    Result estimate = fleet.find(new TopK(k, sign), Interval.ZERO).estimate(query);
+    Result result = fleet.find(new TopK(k, sign), Interval.ZERO).result(query);
 
     Map<String, Ranked> named =
-        estimate.ranking().stream().collect(Collectors.toMap(Ranked::source, ranked -> ranked));
-    assertThat(named).hasSize(Math.min(k, estimate.members() - estimate.missing()));
+        result.ranking().stream().collect(Collectors.toMap(Ranked::source, ranked -> ranked));
+    assertThat(named).hasSize(Math.min(k, result.members() - result.missing()));
     for (Member member : fleet.members) {
       Ranked ranked = named.get(member.id());
-      Range cutOff = estimate.range();
+      Range cutOff = result.range();
       if (ranked != null) {
         int rank = 1 + count(fleet.values(), other -> sign * other > sign * member.value());
         assertThat(member.value()).isBetween(ranked.range().lo(), ranked.range().hi());
@@ -141,10 +141,10 @@ class TermResultTest {
     Sampled fleet = new Sampled(random, false);
     fleet.probe(member -> true);
 
-    Result estimate =
-        fleet.find(new TopK(4, 1), Interval.ZERO).estimate(Query.parse("topk(4, m) within 2"));
+    Result result =
+        fleet.find(new TopK(4, 1), Interval.ZERO).result(Query.parse("topk(4, m) within 2"));
 
-    assertThat(estimate.ranking()).allMatch(ranked -> ranked.bestRank() == ranked.worstRank());
+    assertThat(result.ranking()).allMatch(ranked -> ranked.bestRank() == ranked.worstRank());
   }
 
   @Property
@@ -154,27 +154,27 @@ class TermResultTest {
     bottom.probe(member -> random.nextInt(10) > 0);
     TermResult denominator = bottom.find(Reduction.SUM, Interval.ZERO);
 
-    Result estimate =
+    Result result =
         top.find(Reduction.SUM, Interval.ZERO)
-            .estimateOver(
+            .resultOver(
                 denominator,
                 top.members.size() + bottom.members.size(),
                 Query.parse("sum(m) / sum(m) within 5%"));
 
-    Range range = estimate.range();
+    Range range = result.range();
     if (range != null) {
       // Compared as numbers, since isBetween would put -0.0 below 0.0.
       double truth = sum(top.values()) / sum(bottom.values());
       assertThat(range).matches(r -> r.lo() <= truth && truth <= r.hi(), "holds " + truth);
-    } else if (estimate.missing() == 0) {
-      assertThat(estimate.reason()).isEqualTo(Reason.DIVISION_BY_ZERO);
+    } else if (result.missing() == 0) {
+      assertThat(result.reason()).isEqualTo(Reason.DIVISION_BY_ZERO);
       assertThat(0L)
           .isBetween(denominator.summary().value().lo(), denominator.summary().value().hi());
     }
     boolean anyMissing =
         Stream.concat(top.members.stream(), bottom.members.stream())
             .anyMatch(member -> member.evidence() == null);
-    assertThat(anyMissing && estimate.status() == Status.BOUNDED).isFalse();
+    assertThat(anyMissing && result.status() == Status.BOUNDED).isFalse();
   }
 
   private static Case percentile(int percent) {

@@ -85,10 +85,10 @@ public enum Series {
 
   static List<Sample> samplesOf(Answer answer) {
     List<Sample> samples = new ArrayList<>();
-    samples.add(new Sample(trackOf(answer.query()), pointOf(answer, answer.estimate())));
+    samples.add(new Sample(trackOf(answer.query()), pointOf(answer, answer.result())));
     for (Answer.Group group : answer.groups()) {
       Map<String, String> track = trackOf(answer.query(), group.labels());
-      samples.add(new Sample(track, pointOf(answer, group.estimate())));
+      samples.add(new Sample(track, pointOf(answer, group.result())));
     }
     return samples;
   }
@@ -119,22 +119,22 @@ public enum Series {
     return condition ? 1.0 : 0.0;
   }
 
-  private static Point pointOf(Answer answer, Result estimate) {
-    Range range = estimate.range();
-    Range reported = estimate.reported();
+  private static Point pointOf(Answer answer, Result result) {
+    Range range = result.range();
+    Range reported = result.reported();
     return new Point(
         answer.timestampUs(),
         answer.expiresUs(),
         answer.revision(),
-        estimate.status(),
+        result.status(),
         range == null ? null : range.lo(),
         range == null ? null : range.hi(),
-        estimate.reason(),
-        estimate.members(),
-        estimate.missing(),
+        result.reason(),
+        result.members(),
+        result.missing(),
         reported == null ? null : new Point.Ends(reported.lo(), reported.hi()),
-        estimate.withinBound(),
-        estimate.actOn());
+        result.withinBound(),
+        result.actOn());
   }
 
   /** This series' value at an instant, from the latest point until then. Null if it has none. */

@@ -109,12 +109,12 @@ class HistoryTest {
   @Test
   void aGroupHasATrackOfItsOwnWhichEndsWithItsQuery() {
 
-    Result estimate = answer("q", 1, Status.BOUNDED).estimate();
+    Result result = answer("q", 1, Status.BOUNDED).result();
     Answer.Group group =
-        new Answer.Group(new TreeMap<>(Map.of("site", "ams", "query", "")), estimate);
+        new Answer.Group(new TreeMap<>(Map.of("site", "ams", "query", "")), result);
     Map<String, String> track = Map.of("query", "q", "site", "ams", "exported_query", "(none)");
 
-    history.onAnswers(List.of(new Answer("q", 1, SECOND, 4 * SECOND, estimate, List.of(group))));
+    history.onAnswers(List.of(new Answer("q", 1, SECOND, 4 * SECOND, result, List.of(group))));
 
     assertThat(history.between(track, 0, SECOND, 9)).extracting(Point::hi).containsExactly(2.0);
     assertThat(history.isDeleted(track)).isFalse();

@@ -50,10 +50,10 @@ final class EstimatesFollowAnswers {
   private static boolean isBounded(Answer answer, Estimate estimate) {
     Stream<Result> results =
         answer.groups().isEmpty()
-            ? Stream.of(answer.estimate())
+            ? Stream.of(answer.result())
             : answer.groups().stream()
                 .filter(group -> group.labels().equals(estimate.labels()))
-                .map(Answer.Group::estimate);
+                .map(Answer.Group::result);
     return results.anyMatch(result -> result.status() == Status.BOUNDED);
   }
 

@@ -96,9 +96,9 @@ public final class InvariantChecker implements AnswerListener {
   /** A group that was shown and no longer is has become unavailable. */
   private void checkGroups(Answer answer, CatalogHistory.Revision revision) {
     Map<SortedMap<String, String>, Result> results = new LinkedHashMap<>();
-    Result gone = Answer.unavailable(revision.standing(), 0, 0, Reason.NO_MEMBERS).estimate();
+    Result gone = Answer.unavailable(revision.standing(), 0, 0, Reason.NO_MEMBERS).result();
     shown.getOrDefault(answer.query(), List.of()).forEach(labels -> results.put(labels, gone));
-    answer.groups().forEach(group -> results.put(group.labels(), group.estimate()));
+    answer.groups().forEach(group -> results.put(group.labels(), group.result()));
     shown.put(answer.query(), answer.groups().stream().map(Answer.Group::labels).toList());
     results.forEach(
         (labels, estimate) ->

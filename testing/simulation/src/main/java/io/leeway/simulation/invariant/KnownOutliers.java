@@ -37,7 +37,7 @@ final class KnownOutliers implements Invariant {
     if (claim.moments().size() != 1 || answer.reason() == Reason.CATALOG_UNCONFIRMED) {
       return;
     }
-    for (Part part : answer.estimate().coverage().missing().parts()) {
+    for (Part part : answer.result().coverage().missing().parts()) {
       for (int member = 0; member < part.sources().size(); member++) {
         boolean open = part.assumed().value(member).hi() >= Ticks.LIMIT;
         require(

@@ -31,7 +31,7 @@ final class OwnRanges implements Invariant {
             .anyMatch(moment -> allowsForAll(range, moment.forgetting(claim::missingOf), claim)),
         "it does not allow for all that a missing member may hold",
         claim);
-    for (Part part : claim.answer().estimate().coverage().missing().parts()) {
+    for (Part part : claim.answer().result().coverage().missing().parts()) {
       require(
           claim.matching().flatMap(MemberValues::sums).anyMatch(sum -> assumesNoMore(part, sum)),
           "it assumes more of " + part + " than their limits",

@@ -31,7 +31,7 @@ final class TrueAlerts implements Invariant {
   @Override
   public void check(Claim claim) {
     Alert alert = claim.query().alert();
-    AlertState state = claim.answer().estimate().alert();
+    AlertState state = claim.answer().result().alert();
     require((alert == null) == (state == null), "only an alert has a state, and each has", claim);
     if (alert == null || state == AlertState.UNKNOWN) {
       return;
@@ -46,7 +46,7 @@ final class TrueAlerts implements Invariant {
         claim);
     boolean firing = state == AlertState.FIRING;
     boolean overReported =
-        requireNonNull(claim.answer().estimate().alertDecision()).basis() == Basis.REPORTED;
+        requireNonNull(claim.answer().result().alertDecision()).basis() == Basis.REPORTED;
     // With `for`, some instants of the window may have been decided over all.
     boolean mayBeOverAll = !overReported || alert.forUs() > 0;
     LongPredicate bearsOut =

@@ -37,18 +37,17 @@ final class TrueGroups {
                 groups -> groups.size() == labels.size() && groups.equals(Set.copyOf(labels))),
         "its groups are not the roster's",
         answer);
-    List<Result> groups = answer.groups().stream().map(Answer.Group::estimate).toList();
+    List<Result> groups = answer.groups().stream().map(Answer.Group::result).toList();
     require(
         answer.status() != Status.BOUNDED
             || groups.stream().allMatch(group -> group.status() == Status.BOUNDED),
         "it is bounded, and a group is not",
         answer);
     require(
-        answer.estimate().actOn() == null
-            || groups.stream().allMatch(group -> group.actOn() != null),
+        answer.result().actOn() == null || groups.stream().allMatch(group -> group.actOn() != null),
         "it may be acted on, and a group may not",
         answer);
-    AlertState alert = answer.estimate().alert();
+    AlertState alert = answer.result().alert();
     require(
         (alert == AlertState.FIRING)
             == groups.stream().anyMatch(group -> group.alert() == AlertState.FIRING),

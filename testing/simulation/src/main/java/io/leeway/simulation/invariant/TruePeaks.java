@@ -16,7 +16,7 @@ final class TruePeaks implements Invariant {
 
   @Override
   public void check(Claim claim) {
-    Double peak = claim.answer().estimate().peak();
+    Double peak = claim.answer().result().peak();
     if (peak == null) {
       return;
     }

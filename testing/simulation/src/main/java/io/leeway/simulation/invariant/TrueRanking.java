@@ -17,7 +17,7 @@ final class TrueRanking implements Invariant {
   @Override
   public void check(Claim claim) {
     Answer answer = claim.answer();
-    List<Ranked> ranking = answer.estimate().ranking();
+    List<Ranked> ranking = answer.result().ranking();
     Range cutOff = answer.range();
     if (cutOff == null
         || !(claim.query().expression().terms().get(0).reduction() instanceof TopK top)) {

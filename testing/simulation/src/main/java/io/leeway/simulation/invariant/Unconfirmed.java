@@ -12,7 +12,7 @@ import io.leeway.model.metric.Range;
 final class Unconfirmed implements Invariant {
   @Override
   public void check(Claim claim) {
-    Result value = claim.answer().estimate();
+    Result value = claim.answer().result();
     if (value.reason() != Reason.CATALOG_UNCONFIRMED) {
       return;
     }

@@ -30,7 +30,7 @@ final class Usable implements Invariant {
 
   @Override
   public void check(Claim claim) {
-    Result value = claim.answer().estimate();
+    Result value = claim.answer().result();
     require(
         !value.withinBound() || meets(value.range(), 1, claim),
         "it is not within the bound",
@@ -52,7 +52,7 @@ final class Usable implements Invariant {
 
   private void checkMayBeActedOn(Claim claim) {
     Answer answer = claim.answer();
-    Range interval = answer.estimate().actOn() == Basis.ALL ? answer.range() : answer.reported();
+    Range interval = answer.result().actOn() == Basis.ALL ? answer.range() : answer.reported();
     require(meets(interval, 1, claim), "the interval to act on misses the bound", claim);
     require(
         answer.timestampUs() <= claim.revision().untilUs(), "its revision was out of force", claim);
@@ -92,7 +92,7 @@ final class Usable implements Invariant {
     Bound bound = claim.query().bound();
     return range != null
         && Stream.concat(
-                Stream.of(range), claim.answer().estimate().ranking().stream().map(Ranked::range))
+                Stream.of(range), claim.answer().result().ranking().stream().map(Ranked::range))
             .allMatch(
                 each ->
                     !each.isOpen() && each.hi() - each.lo() <= share * Width.allowed(bound, each));

@@ -21,7 +21,7 @@ final class Width implements Invariant {
         claim);
     if (claim.isBounded()) {
       checkWidth(requireNonNull(answer.range()), claim);
-      answer.estimate().ranking().forEach(ranked -> checkWidth(ranked.range(), claim));
+      answer.result().ranking().forEach(ranked -> checkWidth(ranked.range(), claim));
     }
   }
 

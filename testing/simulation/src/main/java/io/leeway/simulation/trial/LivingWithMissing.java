@@ -53,12 +53,11 @@ final class LivingWithMissing {
 
   private void check(Query query, Answer answer) {
     if (answer.groups().isEmpty()) {
-      check(query, answer.estimate(), answer);
+      check(query, answer.result(), answer);
     }
     answer
         .groups()
-        .forEach(
-            group -> check(TrueValue.ofGroup(query, group.labels()), group.estimate(), answer));
+        .forEach(group -> check(TrueValue.ofGroup(query, group.labels()), group.result(), answer));
   }
 
   private void check(Query query, Result value, Answer answer) {

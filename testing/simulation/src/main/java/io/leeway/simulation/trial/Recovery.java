@@ -128,28 +128,28 @@ final class Recovery {
       return true;
     }
     return answer.groups().isEmpty()
-        ? isGood(answer.estimate(), query.query(), answer.timestampUs())
+        ? isGood(answer.result(), query.query(), answer.timestampUs())
         : answer.groups().stream()
             .allMatch(
                 group ->
                     isGood(
-                        group.estimate(),
+                        group.result(),
                         TrueValue.ofGroup(query.query(), group.labels()),
                         answer.timestampUs()));
   }
 
   /** An alert that need not wait must be decided too. A ratio's members are its denominator's. */
-  private boolean isGood(Result estimate, Query query, long instantUs) {
-    if (estimate.status() == Status.BOUNDED) {
+  private boolean isGood(Result result, Query query, long instantUs) {
+    if (result.status() == Status.BOUNDED) {
       Alert alert = query.alert();
       return alert == null
           || alert.forUs() > 0
-          || estimate.alert() != AlertState.UNKNOWN
+          || result.alert() != AlertState.UNKNOWN
           || isOnThreshold(query, alert, instantUs);
     }
     List<Term> terms = query.expression().terms();
     Roster roster = context.catalog().rosters().latest();
-    return estimate.reason() == Reason.NO_MEMBERS
+    return result.reason() == Reason.NO_MEMBERS
         && TrueValue.members(terms.get(terms.size() - 1), roster).findAny().isEmpty();
   }
 

@@ -142,7 +142,7 @@ class MissingMembersTest {
 
     assertThat(answersTo("roomy", scene.run(3 * BEAT_US)))
         .isNotEmpty()
-        .allMatch(answer -> answer.missing() == 1 && answer.estimate().withinBound());
+        .allMatch(answer -> answer.missing() == 1 && answer.result().withinBound());
     assertThat(probes).isEmpty();
   }
 
@@ -155,7 +155,7 @@ class MissingMembersTest {
 
     assertThat(answersTo("tolerant", scene.run(3 * BEAT_US)))
         .isNotEmpty()
-        .allMatch(answer -> answer.estimate().actOn() == Basis.REPORTED);
+        .allMatch(answer -> answer.result().actOn() == Basis.REPORTED);
   }
 
   @Test
@@ -167,7 +167,7 @@ class MissingMembersTest {
 
     assertThat(answersTo("tolerant", scene.run(3 * BEAT_US)))
         .isNotEmpty()
-        .allMatch(answer -> answer.estimate().actOn() == Basis.REPORTED);
+        .allMatch(answer -> answer.result().actOn() == Basis.REPORTED);
   }
 
   /** One coordinator hears of the query late, so its first partial has no summary for it. */

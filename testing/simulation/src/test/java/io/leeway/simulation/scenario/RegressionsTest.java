@@ -152,7 +152,7 @@ class RegressionsTest {
 
     assertThat(answersTo("a", scene.run(2 * BEAT_US)))
         .isNotEmpty()
-        .allMatch(answer -> requireNonNull(answer.estimate().peak()) < 500);
+        .allMatch(answer -> requireNonNull(answer.result().peak()) < 500);
   }
 
   @Test

@@ -19,18 +19,18 @@ final class Facts {
   private static final double SLACK = 0.05;
 
   private final Answer answer;
-  private final Result estimate;
+  private final Result result;
 
   Facts(Answer answer, Map<String, String> labels) {
     this.answer = answer;
-    this.estimate =
+    this.result =
         labels.isEmpty()
-            ? answer.estimate()
+            ? answer.result()
             : answer.groups().stream()
                 .filter(group -> group.labels().equals(labels))
                 .findAny()
                 .orElseThrow(() -> new AssertionError("no such group in " + answer))
-                .estimate();
+                .result();
   }
 
   void check(String fact) {
@@ -40,27 +40,27 @@ final class Facts {
   private boolean holds(String[] words) {
     List<String> rest = List.of(words).subList(1, words.length);
     return switch (words[0]) {
-      case "bounded", "widened", "unavailable" -> is(estimate.status(), words[0]);
-      case "firing", "clear", "unknown" -> is(estimate.alert(), words[0]);
-      case "usable" -> is(estimate.actOn(), words[2]);
-      case "unusable" -> estimate.actOn() == null;
-      case "within" -> estimate.withinBound();
-      case "beyond" -> !estimate.withinBound();
+      case "bounded", "widened", "unavailable" -> is(result.status(), words[0]);
+      case "firing", "clear", "unknown" -> is(result.alert(), words[0]);
+      case "usable" -> is(result.actOn(), words[2]);
+      case "unusable" -> result.actOn() == null;
+      case "within" -> result.withinBound();
+      case "beyond" -> !result.withinBound();
       case "decided" ->
-          estimate.alertDecision() != null && is(estimate.alertDecision().basis(), words[2]);
-      case "reason" -> is(estimate.reason(), words[1]);
-      case "holds" -> covers(estimate.range(), parseDouble(words[1]), parseDouble(words[1]));
-      case "from" -> isAbout(estimate.range(), parseDouble(words[1]), parseDouble(words[3]));
-      case "above" -> estimate.range() != null && estimate.range().lo() > parseDouble(words[1]);
-      case "below" -> estimate.range() != null && estimate.range().hi() < parseDouble(words[1]);
-      case "reported" -> covers(estimate.reported(), parseDouble(words[1]), parseDouble(words[1]));
-      case "members" -> estimate.members() == Integer.parseInt(words[1]);
+          result.alertDecision() != null && is(result.alertDecision().basis(), words[2]);
+      case "reason" -> is(result.reason(), words[1]);
+      case "holds" -> covers(result.range(), parseDouble(words[1]), parseDouble(words[1]));
+      case "from" -> isAbout(result.range(), parseDouble(words[1]), parseDouble(words[3]));
+      case "above" -> result.range() != null && result.range().lo() > parseDouble(words[1]);
+      case "below" -> result.range() != null && result.range().hi() < parseDouble(words[1]);
+      case "reported" -> covers(result.reported(), parseDouble(words[1]), parseDouble(words[1]));
+      case "members" -> result.members() == Integer.parseInt(words[1]);
       case "missing" ->
-          estimate.missing() == rest.size() && estimate.missingSources().containsAll(rest);
+          result.missing() == rest.size() && result.missingSources().containsAll(rest);
       case "groups" -> answer.groups().size() == Integer.parseInt(words[1]);
       case "ranks" ->
           Set.copyOf(rest)
-              .equals(estimate.ranking().stream().map(Facts::spell).collect(Collectors.toSet()));
+              .equals(result.ranking().stream().map(Facts::spell).collect(Collectors.toSet()));
       default -> throw new IllegalArgumentException("there is no such fact: " + words[0]);
     };
   }

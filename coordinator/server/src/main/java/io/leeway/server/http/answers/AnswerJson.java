@@ -23,11 +23,10 @@ public record AnswerJson(
     Status status,
     long timestampUs,
     long expiresUs,
-    @JsonUnwrapped EstimateJson estimate,
+    @JsonUnwrapped ResultJson result,
     @JsonInclude(Include.NON_EMPTY) List<GroupJson> groups) {
 
-  record GroupJson(
-      Map<String, String> labels, Status status, @JsonUnwrapped EstimateJson estimate) {}
+  record GroupJson(Map<String, String> labels, Status status, @JsonUnwrapped ResultJson result) {}
 
   record RangeJson(double lo, double hi) {}
 
@@ -40,7 +39,7 @@ public record AnswerJson(
   }
 
   /** All of a result but its status, which is put first for whoever reads the JSON. */
-  record EstimateJson(
+  record ResultJson(
       @Nullable AlertState alert,
       @Nullable Basis alertOn,
       @Nullable Basis actOn,
@@ -57,26 +56,26 @@ public record AnswerJson(
       @Nullable Double peak,
       @JsonInclude(Include.NON_EMPTY) List<RankedJson> ranking) {
 
-    static EstimateJson of(Result estimate) {
-      Range range = estimate.range();
-      Range reported = estimate.reported();
-      AlertDecision alert = estimate.alertDecision();
-      return new EstimateJson(
-          estimate.alert(),
+    static ResultJson of(Result result) {
+      Range range = result.range();
+      Range reported = result.reported();
+      AlertDecision alert = result.alertDecision();
+      return new ResultJson(
+          result.alert(),
           alert == null ? null : alert.basis(),
-          estimate.actOn(),
+          result.actOn(),
           range == null ? null : range.lo(),
           range == null ? null : range.hi(),
-          range == null ? null : estimate.allowedWidth(),
-          estimate.withinBound(),
-          estimate.members(),
-          estimate.missing(),
-          estimate.coverage().excluded(),
-          estimate.reason(),
-          estimate.missingSources(),
+          range == null ? null : result.allowedWidth(),
+          result.withinBound(),
+          result.members(),
+          result.missing(),
+          result.coverage().excluded(),
+          result.reason(),
+          result.missingSources(),
           reported == null ? null : new RangeJson(reported.lo(), reported.hi()),
-          estimate.peak(),
-          estimate.ranking().stream().map(RankedJson::of).toList());
+          result.peak(),
+          result.ranking().stream().map(RankedJson::of).toList());
     }
   }
 
@@ -87,14 +86,12 @@ public record AnswerJson(
         answer.status(),
         answer.timestampUs(),
         answer.expiresUs(),
-        EstimateJson.of(answer.estimate()),
+        ResultJson.of(answer.result()),
         answer.groups().stream()
             .map(
                 group ->
                     new GroupJson(
-                        group.labels(),
-                        group.estimate().status(),
-                        EstimateJson.of(group.estimate())))
+                        group.labels(), group.result().status(), ResultJson.of(group.result())))
             .toList());
   }
 }

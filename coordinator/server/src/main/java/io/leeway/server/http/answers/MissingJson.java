@@ -25,7 +25,7 @@ record MissingJson(String query, long timestampUs, Iterable<SourceJson> sources)
   }
 
   static MissingJson of(Answer answer) {
-    List<Part> parts = answer.estimate().coverage().missing().parts();
+    List<Part> parts = answer.result().coverage().missing().parts();
     return new MissingJson(
         answer.query(),
         answer.timestampUs(),
