@@ -14,6 +14,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each client tries to tie up more than the 64 MiB that all of them together may. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -22,8 +24,10 @@ class StalledClientTest {
 
   @TempDir Path dir;
 
-  @Test
-  void oneThatAsksAndNeverReadsIsCutOff() throws Exception {
+  /** In bursts, its requests pile up. One at a time, only the replies do. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 1})
+  void oneThatAsksAndNeverReadsIsCutOff(int burst) throws Exception {
     byte[] request = "GET /v1/openapi.yaml HTTP/1.1\r\nHost: a\r\n\r\n".getBytes(US_ASCII);
     try (Cluster cluster = new Cluster(dir)) {
       URI address = cluster.coordinator("c1").httpAddress();
@@ -37,7 +41,7 @@ class StalledClientTest {
                   for (int sent = 0; sent < 256 * MIB / replyBytes; sent++) {
                     greedy.getOutputStream().write(request);
                     // This also keeps it from running far ahead of the server.
-                    if (sent % 100 == 0) {
+                    if (sent % burst == 0) {
                       assertThat(bystander.get("/healthz").status()).isEqualTo(200);
                     }
                   }

@@ -8,12 +8,16 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.util.ReferenceCountUtil;
 
-/** Counts one connection's unanswered requests, of which Vert.x would queue any number. */
+/**
+ * Limits how far one connection may ask ahead of what it reads. Vert.x would queue all the requests
+ * that arrive together, and would keep a connection whose replies are backed up until it is idle.
+ */
 final class PipelineLimit extends ChannelDuplexHandler {
   private static final int MAX_UNANSWERED = 32;
 
   private final Runnable onExceeded;
   private int unanswered;
+  private boolean exceeded;
 
   PipelineLimit(Runnable onExceeded) {
     this.onExceeded = onExceeded;
@@ -21,10 +25,14 @@ final class PipelineLimit extends ChannelDuplexHandler {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    if (message instanceof HttpRequest && ++unanswered == MAX_UNANSWERED + 1) {
-      onExceeded.run();
+    if (message instanceof HttpRequest && !exceeded) {
+      unanswered++;
+      exceeded = unanswered > MAX_UNANSWERED || !context.channel().isWritable();
+      if (exceeded) {
+        onExceeded.run();
+      }
     }
-    if (unanswered > MAX_UNANSWERED) {
+    if (exceeded) {
       ReferenceCountUtil.release(message);
     } else {
       context.fireChannelRead(message);
