@@ -3,14 +3,16 @@ package io.leeway.simulation.trial;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.simulation.trial.Mutant.Patch;
+import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A simulation that passes proves something only if it would have failed. Each of these must. */
-@Tag("planted-bugs")
 class PlantedBugsTest {
   /** Far more than any needs, so that a change which reshuffles the seeds does not matter. */
   private static final int MAX_SEEDS = 300;
@@ -372,6 +374,15 @@ class PlantedBugsTest {
     }
   }
 
+  /** Quick, so that a change which moves the code of a bug is noticed in every build. */
+  @ParameterizedTest
+  @EnumSource
+  void canBePlanted(Bug bug, @TempDir Path scratch) throws IOException {
+    new Mutant(bug.patch, scratch).close();
+  }
+
+  @Tag("planted-bugs")
+  @Execution(ExecutionMode.CONCURRENT)
   @ParameterizedTest
   @EnumSource
   void isCaught(Bug bug, @TempDir Path scratch) throws Exception {
