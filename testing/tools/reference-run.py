@@ -34,6 +34,7 @@ def main():
     parser.add_argument("--seconds", type=int, help="default: the workload's usual length")
     parser.add_argument("--far", action="store_true", help="over planet's network")
     parser.add_argument("--worst-loss", type=float, metavar="PERCENT", help="the loss on planet's 1%% links")
+    parser.add_argument("--cut-leader", action="store_true", help="have the catalog's leader in the region that is cut")
     parser.add_argument("--keep", type=Path, metavar="DIR", help="keep the workload and the record here")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="leeway-reference-") as scratch:
@@ -43,6 +44,7 @@ def main():
         bench = output_of(ROOT / "leeway", "bench", "--workload", workload, "--record", record)
         print(options.name, "seed", options.seed, "bench exit", bench.returncode)
         print(*(" ".join(line.split()) for line in bench.stdout.splitlines() if "catalog, coordinators, relays" in line))
+        print(*(line for line in bench.stdout.splitlines() if "the catalog's leader was in" in line))
         judged = output_of(sys.executable, "-B", SHARED / "referee/referee.py", workload, record, "--json")
         if not judged.stdout:
             sys.exit(bench.stderr[-1000:] + judged.stderr[-500:])
@@ -61,6 +63,17 @@ def generate(options, workload):
         sys.exit(made.stderr)
     if options.far or options.worst_loss:
         (workload / "network.json").write_text(json.dumps(planet_network(options.worst_loss or 1)))
+    if options.cut_leader:
+        number_the_cut_member_last(workload)
+
+
+def number_the_cut_member_last(workload):
+    """Members with equal histories elect the last of them. The bench says which one led at the cut."""
+    faults = map(json.loads, (workload / "faults.jsonl").read_text().splitlines())
+    cut = {region for fault in faults if fault["fault"] == "cut_region" for region in fault["where"]["region"]}
+    network = json.loads((workload / "network.json").read_text())
+    network["catalog"].sort(key=lambda region: region in cut)
+    (workload / "network.json").write_text(json.dumps(network))
 
 
 def planet_network(worst_loss):
