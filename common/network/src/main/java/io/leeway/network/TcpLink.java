@@ -230,7 +230,7 @@ final class TcpLink implements Link, TcpConnection.Listener {
     /** Waits a turn after the timer, so that acknowledgements in the socket are read first. */
     @Override
     public void setTimer(long dueUs) {
-      Runnable timer = () -> links.runner().deliver(() -> handle(endpoint::onTimer));
+      Runnable timer = () -> links.runner().deliver(() -> handle(() -> endpoint.onTimer(dueUs)));
       after(dueUs - Clock.SYSTEM.monotonicUs() + 1, () -> after(0, timer));
     }
   }

@@ -86,7 +86,7 @@ final class TransportTarget implements Target {
         endpoint.onDatagram(message.packetNumber(), message.bytes().duplicate());
       }
       endpoint.send(new PeerHello("reply"));
-      endpoint.onTimer();
+      endpoint.onTimer(0);
     }
 
     byte[] script() {

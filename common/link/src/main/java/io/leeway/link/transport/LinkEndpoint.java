@@ -85,12 +85,12 @@ public final class LinkEndpoint {
     sender.moveUnacknowledgedToStream();
   }
 
-  public void onTimer() {
-    long nowUs = clock.monotonicUs();
-    if (timerDueUs <= nowUs) {
+  /** The timer that was set for this time has fired. If it is early, it is set again. */
+  public void onTimer(long dueUs) {
+    if (dueUs == timerDueUs) {
       timerDueUs = Long.MAX_VALUE;
     }
-    sender.resendOverdue(nowUs);
+    sender.resendOverdue(clock.monotonicUs());
     maybeSetTimer();
   }
 

@@ -30,6 +30,6 @@ public interface LinkSockets {
   /** Datagrams with this id and key may be sent and received from now on. */
   void openDatagrams(LinkAccepted accepted);
 
-  /** Has {@link LinkEndpoint#onTimer} called at this time on the monotonic clock. */
+  /** Has {@link LinkEndpoint#onTimer} called with this time, when the monotonic clock shows it. */
   void setTimer(long dueUs);
 }

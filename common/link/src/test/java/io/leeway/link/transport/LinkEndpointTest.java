@@ -80,6 +80,17 @@ class LinkEndpointTest {
   }
 
   @Test
+  void aTimerThatFiresEarlyIsSetAgain() {
+    far.dropsDatagram = sent -> true;
+    far.timersEarlyByUs = 1_000;
+    far.dialling.endpoint.send(SMALL);
+
+    far.run(ONE_WAY_US + TransportTimes.LONGEST_ACK_WAIT_US);
+
+    assertThat(far.accepting.delivered).containsExactly(SMALL);
+  }
+
+  @Test
   void blockedDatagramsAreGivenUpAndTriedAgainLater() {
     far.dropsDatagram = sent -> true;
     sendEverySecond(6);

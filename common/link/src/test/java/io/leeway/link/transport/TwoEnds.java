@@ -23,6 +23,7 @@ final class TwoEnds implements Clock {
   Predicate<Frame> dropsDatagram = frame -> false;
   LongSupplier datagramJitterUs = () -> 0;
   long streamDelayUs;
+  long timersEarlyByUs;
   int datagramCopies = 1;
 
   private final TreeMap<Long, Queue<Runnable>> events = new TreeMap<>();
@@ -125,7 +126,8 @@ final class TwoEnds implements Clock {
 
     @Override
     public void setTimer(long dueUs) {
-      at(dueUs, endpoint::onTimer);
+      at(dueUs - timersEarlyByUs, () -> endpoint.onTimer(dueUs));
+      timersEarlyByUs = 0;
     }
 
     private End other() {

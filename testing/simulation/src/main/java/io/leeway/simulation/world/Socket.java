@@ -179,7 +179,9 @@ final class Socket implements Link, LinkSockets {
   @Override
   public void setTimer(long dueUs) {
     long atUs = host.clock().trueTimeOf(dueUs) + 1;
-    host.world.timeline().at(atUs, () -> program().handle(() -> receive(endpoint::onTimer)));
+    host.world
+        .timeline()
+        .at(atUs, () -> program().handle(() -> receive(() -> endpoint.onTimer(dueUs))));
   }
 
   private void write(int bytes, Runnable arrival) {
