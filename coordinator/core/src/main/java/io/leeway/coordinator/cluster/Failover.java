@@ -20,10 +20,15 @@ import org.jspecify.annotations.Nullable;
  * decision costs only a reconfirmation: the catalog's log settles races, and answers never depend
  * on who is thought to own a zone.
  *
- * <p>A suspect peer is evicted as soon as half of the others have lost touch with it too. One lossy
- * path cannot bring that about, and a coordinator that is itself cut off gets no such second
- * opinion. Without one it waits until the peer is lost, by when the others have evicted it. If
- * another still hears the peer, only one path has failed, and that is given longer to recover.
+ * <p>A peer that is silent or unhealthy is evicted after a grace period. A silent one goes sooner,
+ * by what the other active coordinators say of it:
+ *
+ * <ul>
+ *   <li>At once, if at least half of them have lost touch with it too, which one lossy path cannot
+ *       bring about. Likewise if there are no others, since waiting would bring no second opinion.
+ *   <li>When it is lost, if none of them says that it hears the peer. If it is this coordinator
+ *       that is cut off, the others have evicted it by then.
+ * </ul>
  */
 public final class Failover {
   /**
@@ -103,36 +108,39 @@ public final class Failover {
     List<String> ids = others.stream().map(CoordinatorEntry::id).toList();
     troubledSinceUs.keySet().retainAll(ids);
     for (CoordinatorEntry other : others) {
-      String reason = reasonToEvict(other.id(), ids, nowUs);
-      if (reason != null) {
+      String id = other.id();
+      if (hasFailed(id, ids, nowUs)) {
+        String reason =
+            peers.isInTouch(id, nowUs)
+                ? "it reports that it is unhealthy"
+                : "its heartbeats have stopped";
         propose(
-            new Evict(self, other.id(), other.seenAt(), /* takeover= */ false),
-            () -> decisions.note("evicted " + other.id(), reason));
+            new Evict(self, id, other.seenAt(), /* takeover= */ false),
+            () -> decisions.note("evicted " + id, reason));
       }
     }
   }
 
-  private @Nullable String reasonToEvict(String id, List<String> others, long nowUs) {
+  private boolean hasFailed(String id, List<String> others, long nowUs) {
     State state = peers.state(id, nowUs);
     if (state == State.CONNECTING || (state == State.IN_TOUCH && peers.isHealthy(id))) {
       troubledSinceUs.remove(id);
-      return null;
+      return false;
     }
     long troubledUs = nowUs - troubledSinceUs.computeIfAbsent(id, first -> nowUs);
-    boolean graceIsOver = troubledUs >= peers.timeouts(id).unhealthyGraceUs();
-    if (state == State.IN_TOUCH) {
-      return graceIsOver ? "it reports that it is unhealthy" : null;
+    return troubledUs >= peers.timeouts(id).unhealthyGraceUs()
+        || (state != State.IN_TOUCH && isSilenceConclusive(id, others, nowUs));
+  }
+
+  private boolean isSilenceConclusive(String id, List<String> others, long nowUs) {
+    if (hasNoQueries() || peers.mayOnlyBeBusy(id, nowUs)) {
+      return false;
     }
-    boolean mayOnlyBeBusy = hasNoQueries() || peers.mayOnlyBeBusy(id, nowUs);
-    if (mayOnlyBeBusy && !graceIsOver) {
-      return null;
-    }
+    long inTouch = others.stream().filter(other -> peers.isInTouch(other, nowUs)).count();
     long agreeing = others.stream().filter(other -> peers.findsSilent(other, id, nowUs)).count();
     boolean confirmed = 2 * agreeing >= others.size() - 1;
-    boolean heardByOthers =
-        others.stream().filter(other -> peers.isInTouch(other, nowUs)).count() > agreeing;
-    boolean lost = state == State.LOST && (graceIsOver || !heardByOthers);
-    return confirmed || lost ? "its heartbeats have stopped" : null;
+    boolean undisputed = agreeing == inTouch;
+    return confirmed || (undisputed && peers.state(id, nowUs) == State.LOST);
   }
 
   /** One that reaches only some of the active coordinators stays out. */
