@@ -119,6 +119,12 @@ public final class Claims {
     return reported == null ? ofMembers : intersect(ofMembers, reported.value());
   }
 
+  /** Its reported ranks, sharpened by the readings that have come since. Null if it has none. */
+  public @Nullable List<Interval> rankedWithReadings(SourceSet group) {
+    List<Interval> reported = ranked(group);
+    return reported == null ? null : Ranks.intersectByRank(reported, valuesOf(group));
+  }
+
   /** Where the max or min of a group's known values is, if the latest digest says it is kept. */
   public Interval extremeIfKept(GroupExtreme of) {
     return state.filter(of);
@@ -174,11 +180,13 @@ public final class Claims {
     }
     for (Ranks ranks : report.ranks()) {
       SourceSet group = new SourceSet(ranks.metric(), report.sources());
-      List<Interval> members =
-          Objects.requireNonNullElseGet(
-              ranked(group), () -> group.valuesGiven(source -> value(source, group.metric())));
+      List<Interval> members = Objects.requireNonNullElseGet(ranked(group), () -> valuesOf(group));
       ranked.put(group, new Reported<>(members.size(), knownValues, ranks.sharpen(members)));
     }
+  }
+
+  private List<Interval> valuesOf(SourceSet group) {
+    return group.valuesGiven(source -> value(source, group.metric()));
   }
 
   private <T> @Nullable T current(@Nullable Reported<T> reported, SourceSet group) {

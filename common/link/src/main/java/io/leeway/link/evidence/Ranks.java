@@ -55,8 +55,13 @@ public record Ranks(int metric, Interval window, int below, int within, List<Int
     claimed.addAll(Collections.nCopies(within, window));
     claimed.addAll(Collections.nCopies(below, new Interval(-Ticks.LIMIT, window.lo())));
     claimed.addAll(Collections.nCopies(above, new Interval(window.hi(), Ticks.LIMIT)));
-    List<Interval> one = byRank(claimed);
-    List<Interval> other = byRank(members);
+    return intersectByRank(claimed, members);
+  }
+
+  /** What two accounts of the same values, each in any order, together say of each rank. */
+  static List<Interval> intersectByRank(List<Interval> first, List<Interval> second) {
+    List<Interval> one = byRank(first);
+    List<Interval> other = byRank(second);
     return IntStream.range(0, one.size())
         .mapToObj(rank -> Claims.intersect(one.get(rank), other.get(rank)))
         .toList();

@@ -34,6 +34,27 @@ class ClaimsTest {
     assertThat(claims.subtotal(group)).isNull();
   }
 
+  @Test
+  void oneProbedReadingSharpensTheRanksOfItsGroup() {
+    Interval filter = new Interval(0, 100);
+    Sample wide = new Sample(VALUE, filter, VALUE.lo(), 0, VALUE);
+    present.set(0, 2);
+    state.apply(present, List.of(), List.of(update(0, wide), update(1, wide)), List.of());
+    SourceSet group = new SourceSet(0, Positions.of(present));
+    Ranks oneBelow = new Ranks(0, new Interval(50, 60), 1, 0, List.of());
+    GroupReport report = new GroupReport(group.sources(), List.of(), List.of(), List.of(oneBelow));
+    claims.add(present, List.of(), List.of(report));
+
+    claims.add(present, List.of(update(0, wide)), List.of());
+
+    assertThat(claims.rankedWithReadings(group))
+        .containsExactly(new Interval(0, 5), new Interval(60, 100));
+  }
+
+  private static Update update(int source, Sample sample) {
+    return new Update(source, List.of(sample));
+  }
+
   private void arrive(int source, List<GroupReport> groups) {
     present.set(source);
     Sample sample = new Sample(VALUE, VALUE, VALUE.lo(), 0, VALUE);

@@ -142,11 +142,9 @@ public final class ZoneEvidence {
     return new Peaked(value, reported == null ? peak : extreme.further(peak, reported.peak()));
   }
 
-  /** Null if no ranks were reported, or if every member's reading has been since. */
+  /** Null if no ranks were reported. Only a later digest can have readings that sharpen them. */
   @Nullable List<Interval> ranked(SourceSet group) {
-    boolean exact =
-        group.sources().stream().allMatch(source -> isSharp(source) || !claims.isPresent(source));
-    return exact ? null : claims.ranked(group);
+    return latest.first() ? claims.ranked(group) : claims.rankedWithReadings(group);
   }
 
   /** A known value, stretched to take in any spikes since the last beat. */
