@@ -421,7 +421,9 @@ public final class Coordinator implements StateMachine, Link.Listener {
     @Override
     public AnswerTimes answerTimes() {
       return new AnswerTimes(
-          relayManager.longestRoundTripUs(), peers.longestRoundTripUs(clock.monotonicUs()));
+          relayManager.longestRoundTripUs(),
+          peers.longestRoundTripUs(clock.monotonicUs()),
+          health.catalogRoundTripUs());
     }
 
     @Override

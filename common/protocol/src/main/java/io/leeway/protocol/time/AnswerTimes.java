@@ -14,8 +14,9 @@ import static io.leeway.protocol.time.Timetable.PREVIOUS_EXPIRY_US;
  *
  * @param relayRoundTripUs to the farthest of its active relays
  * @param peerRoundTripUs to the farthest other coordinator
+ * @param catalogRoundTripUs the least that a confirmation of the catalog takes
  */
-public record AnswerTimes(long relayRoundTripUs, long peerRoundTripUs) {
+public record AnswerTimes(long relayRoundTripUs, long peerRoundTripUs, long catalogRoundTripUs) {
   /** All of a beat's evidence is due by then if every link is short: the last lease has ended. */
   public static final long LOCAL_DUE_US = ReportTimes.WIDEST_SPREAD_US + GRACE_US;
 
@@ -60,6 +61,7 @@ public record AnswerTimes(long relayRoundTripUs, long peerRoundTripUs) {
   public AnswerTimes {
     relayRoundTripUs = designedFor(relayRoundTripUs);
     peerRoundTripUs = designedFor(peerRoundTripUs);
+    catalogRoundTripUs = designedFor(catalogRoundTripUs);
   }
 
   /** How long a partial waits for the first digest of a zone at this distance. */
@@ -84,7 +86,8 @@ public record AnswerTimes(long relayRoundTripUs, long peerRoundTripUs) {
 
   /** How long after a beat all its evidence has arrived, unless something is lost or has failed. */
   public long dueUs() {
-    return Math.min(LOCAL_DUE_US + relayRoundTripUs + peerRoundTripUs / 2, deadlineUs());
+    long slowestPathUs = Math.max(relayRoundTripUs + peerRoundTripUs / 2, catalogRoundTripUs);
+    return Math.min(LOCAL_DUE_US + slowestPathUs, deadlineUs());
   }
 
   /**
@@ -117,8 +120,9 @@ public record AnswerTimes(long relayRoundTripUs, long peerRoundTripUs) {
 
   /** The waits are linear in the round trips, so the extremes are enough to check. */
   static void check() {
-    new AnswerTimes(0, 0).checkOrder();
-    new AnswerTimes(LONGEST_ROUND_TRIP_US, LONGEST_ROUND_TRIP_US).checkOrder();
+    new AnswerTimes(0, 0, 0).checkOrder();
+    new AnswerTimes(LONGEST_ROUND_TRIP_US, LONGEST_ROUND_TRIP_US, LONGEST_ROUND_TRIP_US)
+        .checkOrder();
     require(
         DIGEST_WAIT_US + PROBE_PASSES * PROBE_WORK_US,
         LOCAL_DUE_US,

@@ -58,7 +58,7 @@ public final class ClockTimes {
         "one jump of a value cannot widen both a beat and its retry");
     require(
         RETRY_INSTANT_US + Timetable.LONGEST_ROUND_TRIP_US,
-        new AnswerTimes(Timetable.LONGEST_ROUND_TRIP_US, 0).deadlineUs(),
+        new AnswerTimes(Timetable.LONGEST_ROUND_TRIP_US, 0, 0).deadlineUs(),
         "the farthest zone can answer a retry by the beat's deadline");
     require(
         ReportTimes.SITE_ROUND_TRIP_US,

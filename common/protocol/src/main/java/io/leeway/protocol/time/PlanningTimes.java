@@ -26,7 +26,8 @@ public final class PlanningTimes {
         beatUs - LAST_PLAN_US,
         "the first plan is finished before the second");
     require(AnswerTimes.LATEST_DEADLINE_US, LAST_MOVE_US, "every beat has time for moves");
-    AnswerTimes farthest = new AnswerTimes(LONGEST_ROUND_TRIP_US, LONGEST_ROUND_TRIP_US);
+    AnswerTimes farthest =
+        new AnswerTimes(LONGEST_ROUND_TRIP_US, LONGEST_ROUND_TRIP_US, LONGEST_ROUND_TRIP_US);
     require(
         farthest.deadlineUs() + CatalogTimes.COMMIT_US,
         beatUs,

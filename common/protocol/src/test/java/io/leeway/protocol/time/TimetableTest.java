@@ -95,7 +95,7 @@ class TimetableTest {
   void everyPairOfRoundTripsKeepsTheInequalities(
       @ForAll @LongRange(min = -1, max = 1_000_000) long relayRoundTripUs,
       @ForAll @LongRange(min = -1, max = 1_000_000) long peerRoundTripUs) {
-    AnswerTimes times = new AnswerTimes(relayRoundTripUs, peerRoundTripUs);
+    AnswerTimes times = new AnswerTimes(relayRoundTripUs, peerRoundTripUs, 0);
 
     assertThatNoException().isThrownBy(times::checkOrder);
     assertThat(times.dueUs()).isBetween(AnswerTimes.LOCAL_DUE_US, times.deadlineUs());

@@ -6,6 +6,7 @@ import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.ClockTimes;
 import io.leeway.protocol.time.LivenessTimes;
+import io.leeway.protocol.time.RoundTrip;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.WallClock;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ public final class Health {
   private final CatalogReplica replica;
   private final Peers peers;
   private final WallClock wallClock;
+  private final RoundTrip catalogRoundTrip = new RoundTrip();
   private boolean loaded;
   private boolean catalogCurrent;
   private boolean clockSound;
@@ -65,6 +67,11 @@ public final class Health {
         || (clockSound
             && replica.isCatchingUp(nowUs)
             && nowUs - healthyAtUs < LivenessTimes.LONGEST_CATCH_UP_US);
+  }
+
+  /** The least that the recent confirmations have taken. */
+  public long catalogRoundTripUs() {
+    return catalogRoundTrip.leastUs();
   }
 
   /** Why it is not healthy, or null. */
@@ -119,6 +126,9 @@ public final class Health {
   private void onChecked(boolean current) {
     checking = false;
     lastCheckTookUs = clock.monotonicUs() - checkedAtUs;
+    if (current) {
+      catalogRoundTrip.onSample(lastCheckTookUs);
+    }
     catalogCurrent = current;
     loaded |= current;
   }

@@ -51,11 +51,13 @@ final class AnswerBuilder {
       boolean groupSettled = terms.stream().allMatch(TermResult::isSettled);
       settled &= groupSettled;
       if (groupSettled && value.reason() != Reason.CATALOG_UNCONFIRMED) {
-        narrowable |= noteShortfalls(query, group, value, terms);
+        Set<Shortfall> shortfalls = noteShortfalls(query, group, value, terms);
+        narrowable |= !shortfalls.isEmpty();
+        settled &= !Shortfall.areWorthWaitingFor(shortfalls, group, terms);
       }
     }
 
-    return new Draft(answer, settled && !narrowable, narrowable);
+    return new Draft(answer, settled, narrowable);
   }
 
   /** Of every term that an answer has used. */
@@ -82,8 +84,7 @@ final class AnswerBuilder {
     return termResults.computeIfAbsent(term, batch::resultOf);
   }
 
-  /** Returns whether the value has any. */
-  private boolean noteShortfalls(
+  private Set<Shortfall> noteShortfalls(
       Query query, LiveGroup group, Result value, List<TermResult> terms) {
     Set<Shortfall> shortfalls = Shortfall.of(query, group, value, terms);
     for (Shortfall shortfall : shortfalls) {
@@ -97,6 +98,6 @@ final class AnswerBuilder {
     if (shortfalls.contains(Shortfall.TOO_WIDE)) {
       tooWide.addAll(group.terms());
     }
-    return !shortfalls.isEmpty();
+    return shortfalls;
   }
 }

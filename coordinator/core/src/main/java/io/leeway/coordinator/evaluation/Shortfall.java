@@ -55,6 +55,21 @@ enum Shortfall {
     return found;
   }
 
+  /**
+   * Whether to hold an answer back for probes. An alert whose value is on its threshold stays
+   * undecided, since each reading is rounded outwards to a tick.
+   */
+  static boolean areWorthWaitingFor(
+      Set<Shortfall> shortfalls, LiveGroup group, List<TermResult> terms) {
+    if (!shortfalls.equals(EnumSet.of(UNDECIDED))) {
+      return !shortfalls.isEmpty();
+    }
+    boolean areSums = group.terms().get(0).reduction() == Reduction.SUM;
+    return terms.stream()
+        .map(TermResult::summary)
+        .anyMatch(summary -> summary.value().width() > (areSums ? summary.reporting() : 1));
+  }
+
   ProbeTarget target(LiveGroup group, LiveTerm term, TermResult result) {
     Interval reported = result.summary().value();
     return switch (this) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Settings;
+import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.Timetable;
@@ -132,11 +133,38 @@ class LongLinksTest {
     scene.put("odd", "sum(load) by (id) / sum(load{site=\"a\"}) by (id) > 1 within 0.5");
     scene.run(3 * BEAT_US);
 
-    long dueUs = new AnswerTimes(160 * MS, 160 * MS).dueUs() + 10 * MS;
+    long dueUs = new AnswerTimes(160 * MS, 160 * MS, 160 * MS).dueUs() + 10 * MS;
     assertThat(scene.run(3 * BEAT_US))
         .filteredOn(told -> isOf(told, "odd"))
         .isNotEmpty()
         .allMatch(told -> told.atUs() - told.answer().timestampUs() < dueUs);
+  }
+
+  @Test
+  void anAlertThatOnlyRoundingLeavesUndecidedIsAnsweredAtOnce() {
+    ScenarioCluster scene = farApart(0);
+    scene.put("level", "sum(load{site=\"a\"}) / sum(load{site=~\"a\"}) < 1 within 0.5");
+    scene.run(3 * BEAT_US);
+
+    assertThat(scene.run(3 * BEAT_US))
+        .filteredOn(told -> isOf(told, "level"))
+        .isNotEmpty()
+        .allMatch(told -> told.atUs() - told.answer().timestampUs() < AnswerTimes.LOCAL_DUE_US);
+  }
+
+  /** The catalog is 300 ms away, and the beat's confirmation has to be sent again. */
+  @Test
+  void aFirstLossWaitsForADistantCatalogUntilThatIsOverdue() {
+    ScenarioCluster scene =
+        new ScenarioCluster(
+            world -> world.log().impair((host, way) -> true, Conditions.delayed(150 * MS, 0)));
+    scene.source("a2").kill();
+    scene.world.log().impair((host, way) -> true, Conditions.delayed(200 * MS, 0));
+
+    assertThat(scene.run(BEAT_US))
+        .filteredOn(told -> isOf(told, "all"))
+        .extracting(told -> told.answer().reason())
+        .containsOnly(Reason.SOURCE_SILENT);
   }
 
   @Test
