@@ -44,7 +44,7 @@ def main():
         bench = output_of(ROOT / "leeway", "bench", "--workload", workload, "--record", record)
         print(options.name, "seed", options.seed, "bench exit", bench.returncode)
         print(*(" ".join(line.split()) for line in bench.stdout.splitlines() if "catalog, coordinators, relays" in line))
-        print(*(line for line in bench.stdout.splitlines() if "the catalog's leader was in" in line))
+        print(*(line for line in bench.stderr.splitlines() if "the catalog's leader was in" in line))
         judged = output_of(sys.executable, "-B", SHARED / "referee/referee.py", workload, record, "--json")
         if not judged.stdout:
             sys.exit(bench.stderr[-1000:] + judged.stderr[-500:])
