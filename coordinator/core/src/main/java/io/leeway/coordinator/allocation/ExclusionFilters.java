@@ -41,8 +41,15 @@ final class ExclusionFilters {
     AllowedWidth allowance = term.allowance(level, metric, scope.members());
     ExclusionBand band = reduction.band(lately, allowance, metric);
     if (reduction instanceof Quantile quantile) {
-      band = stretchForMissing(band, quantile, lately, term.statistics().latest());
-      if (new QuantileWindows(term, quantile, lately, allowance.ticks(), zones).maybeUse()) {
+      Interval reachable = stretchForMissing(lately, quantile, term.statistics().latest());
+      band =
+          new ExclusionBand(
+              band.bottom() - (lately.lo() - reachable.lo()),
+              band.top() + (reachable.hi() - lately.hi()),
+              band.tolerance(),
+              band.close());
+      if (new QuantileWindows(term, quantile, lately, reachable, allowance.ticks(), zones)
+          .maybeUse()) {
         return;
       }
     }
@@ -62,18 +69,14 @@ final class ExclusionFilters {
    * Each missing member can move a quantile by one rank. The members at those ranks must not roam,
    * or the whole interval would reach as far as they may, and every member would be probed.
    */
-  private static ExclusionBand stretchForMissing(
-      ExclusionBand band, Quantile quantile, Interval lately, @Nullable TermResult latest) {
+  private static Interval stretchForMissing(
+      Interval lately, Quantile quantile, @Nullable TermResult latest) {
     if (latest == null || latest.missing() == 0 || latest.missing() > MOST_MISSING) {
-      return band;
+      return lately;
     }
     Quantile.Shift shift =
         quantile.shiftBy(latest.summary().partial(), latest.assumed(), latest.metric());
-    return new ExclusionBand(
-        band.bottom() - Math.max(0, lately.lo() - shift.downTo()),
-        band.top() + Math.max(0, shift.upTo() - lately.hi()),
-        band.tolerance(),
-        band.close());
+    return new Interval(Math.min(lately.lo(), shift.downTo()), Math.max(lately.hi(), shift.upTo()));
   }
 
   /** From the least to the greatest of the recent results' middles; null if there are none. */

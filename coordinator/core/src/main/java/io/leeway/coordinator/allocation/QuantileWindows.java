@@ -40,10 +40,16 @@ final class QuantileWindows {
   /** NaN unless one relay has all the members, and so can find the result itself. */
   private final double q;
 
+  /**
+   * Chooses the window.
+   *
+   * @param reachable the recent results, and the ranks to which missing members can move them
+   */
   QuantileWindows(
       LiveTerm term,
       Quantile quantile,
       Interval lately,
+      Interval reachable,
       double allowedTicks,
       ZonePlanBuilders zones) {
     this.term = term;
@@ -52,15 +58,17 @@ final class QuantileWindows {
     this.metric = term.metricIn(zones.roster());
     this.lately = lately;
     boolean oneZone = term.resolveMembers(zones.roster()).slices().size() == 1;
+    // If the missing leave no room within the bound, no answer needs those ranks to be sharp.
+    Interval covered = reachable.width() - lately.width() <= allowedTicks ? reachable : lately;
     // A result outside the window has every member probed, so it is wider than the recent results.
-    double least = 2.0 * lately.width();
+    double least = 2.0 * covered.width();
     double countable = COUNTED_WIDTH * allowedTicks;
     this.detail = oneZone || least <= countable ? Ranks.Detail.COUNT : Ranks.Detail.READINGS;
     double reach = Math.max(least, countable) / 2;
     this.window =
         new Interval(
-            Ticks.clamp((long) (lately.middle() - reach)),
-            Ticks.clamp((long) (lately.middle() + reach)));
+            Ticks.clamp((long) (covered.middle() - reach)),
+            Ticks.clamp((long) (covered.middle() + reach)));
     this.q = oneZone ? quantile.q().doubleValue() : Double.NaN;
   }
 

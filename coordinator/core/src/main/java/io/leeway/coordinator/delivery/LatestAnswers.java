@@ -1,5 +1,7 @@
 package io.leeway.coordinator.delivery;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerListener;
@@ -54,13 +56,17 @@ public final class LatestAnswers {
     answerListener.onDeleted(query);
   }
 
-  /** Whether the query's present expression has an answer, and the latest had no member missing. */
-  public boolean hadAllMembers(StandingQuery query) {
+  /** Whether the latest answer is for the query's present expression, and is available. */
+  public boolean hasInterval(StandingQuery query) {
     Answer last = latest.get(query.id());
     return last != null
         && last.timestampUs() >= query.sinceUs()
-        && last.status() != Status.UNAVAILABLE
-        && last.missing() == 0;
+        && last.status() != Status.UNAVAILABLE;
+  }
+
+  /** Whether there is such an answer, and it had no member missing. */
+  public boolean hadAllMembers(StandingQuery query) {
+    return hasInterval(query) && requireNonNull(latest.get(query.id())).missing() == 0;
   }
 
   public Stream<String> watchedQueries() {

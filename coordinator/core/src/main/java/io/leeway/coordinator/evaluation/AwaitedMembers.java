@@ -33,6 +33,13 @@ final class AwaitedMembers {
         .anyMatch(term -> term.metricIn(roster) >= 0 && !areAllAccountedFor(term, roster));
   }
 
+  /** Whether some members' coordinator has spoken for their zone without knowing of the query. */
+  boolean isAnyUnsummarised(LiveQuery query, Roster roster) {
+    return query.terms().stream()
+        .filter(term -> term.metricIn(roster) >= 0)
+        .anyMatch(term -> merger.lacksSummary(term, term.resolveMembers(roster)));
+  }
+
   /** Whether a member is known not to be coming, so that the query cannot become bounded. */
   boolean isAnyMissing(LiveQuery query) {
     return query.terms().stream().anyMatch(term -> merger.merge(term).givenUp() > 0);

@@ -221,7 +221,9 @@ public final class QueryEvaluator {
 
   private void answer(LiveQuery query, AnswerBuilder builder, Pacing pacing) {
     boolean mayWait = deadline.isOverdue() && !isBadNews(query);
-    if (awaitsTheCatalog(query) || (mayWait && members.isAnyAwaited(query, roster))) {
+    if (awaitsTheCatalog(query)
+        || isNewToAPeer(query)
+        || (mayWait && members.isAnyAwaited(query, roster))) {
       queue.markHeld(query.number());
       return;
     }
@@ -275,6 +277,16 @@ public final class QueryEvaluator {
     return deadline.isOverdue()
         && !isConfirmed()
         && !(latestAnswers.hadAllMembers(query.standing()) && isBadNews(query));
+  }
+
+  /**
+   * An answer would count that peer's healthy members as missing. A query that has no answer yet
+   * loses nothing by going without one.
+   */
+  private boolean isNewToAPeer(LiveQuery query) {
+    return deadline.isEvidenceDue()
+        && !latestAnswers.hasInterval(query.standing())
+        && members.isAnyUnsummarised(query, roster);
   }
 
   /** A retry gives a bounded answer or none, since the beat's own answer says what is wrong. */

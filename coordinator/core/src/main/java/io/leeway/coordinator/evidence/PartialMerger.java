@@ -9,6 +9,7 @@ import io.leeway.model.roster.Roster;
 import io.leeway.protocol.wire.WireReader;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -113,6 +114,12 @@ public final class PartialMerger {
       members += entry == null ? 0 : entry.summary().reporting() + entry.summary().givenUp();
     }
     return members;
+  }
+
+  /** Whether a partial covers some of these members, and does not mention their term. */
+  public boolean lacksSummary(ResolvedTerm term, MemberSet members) {
+    return Arrays.stream(countedPartials)
+        .anyMatch(one -> !one.entries.containsKey(term.key()) && members.touches(one.zones));
   }
 
   public TermSummary merge(ResolvedTerm term) {

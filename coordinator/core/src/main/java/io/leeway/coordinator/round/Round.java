@@ -139,9 +139,14 @@ final class Round {
     evaluator.onDark(zones);
   }
 
+  /** Even after the beat has closed here, another coordinator may be waiting for the summaries. */
   void onQueryChanged(LiveQuery query, long nowUs) {
-    if (!deadline.isClosed() && (isBeat() || queries.includes(query))) {
+    boolean included = queries.includes(query);
+    boolean toAnswer = !deadline.isClosed() && (isBeat() || included);
+    if (included || toAnswer) {
       query.terms().forEach(term -> own.add(term, nowUs));
+    }
+    if (toAnswer) {
       evaluator.onQueryChanged(query);
     }
   }

@@ -19,11 +19,14 @@ import io.leeway.simulation.world.SimulatedLog.Way;
 import io.leeway.simulation.world.SourceHost;
 import io.leeway.simulation.world.Wiretap;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MissingMembersTest {
   private final ScenarioCluster scene = new ScenarioCluster();
@@ -188,6 +191,59 @@ class MissingMembersTest {
         .filteredOn(told -> told.by() != late && told.answer().query().equals("new"))
         .isNotEmpty()
         .allMatch(told -> told.answer().missing() == 1);
+  }
+
+  /** One coordinator hears of the query after its own beat has closed, or after the deadline. */
+  @ParameterizedTest
+  @ValueSource(longs = {800_000, 1_300_000})
+  void aQueryThatACoordinatorLearnsOfLateBlamesNobody(long lateUs) {
+    CoordinatorHost late = scene.world.coordinators().get(1);
+    scene.runPastBeat(BEAT_US - 50_000);
+
+    Runnable lift =
+        scene.world.log().impair((host, way) -> host == late, Conditions.delayed(lateUs, 0));
+    scene.put("new", "min(load) within 100");
+    scene.run(40_000);
+    lift.run();
+
+    assertThat(answersTo("new", scene.run(BEAT_US)))
+        .isNotEmpty()
+        .allMatch(answer -> answer.status() == Status.BOUNDED);
+  }
+
+  @Test
+  void aNoisyQuantileIsNotProbedAtEveryBeatForTheRankThatADeadServerMoves() {
+    List<SourceHost> noisy = startTradingPlaces();
+    scene.put("median", "quantile(0.5, load{run=\"r1\"}) within 20");
+    scene.run(10 * BEAT_US);
+    noisy.get(0).kill();
+    scene.run(8 * BEAT_US);
+
+    List<Probe> probes = recordProbes();
+
+    assertThat(answersTo("median", scene.run(3 * BEAT_US)))
+        .isNotEmpty()
+        .allMatch(answer -> answer.missing() == 1 && answer.result().withinBound());
+    assertThat(probes).isEmpty();
+  }
+
+  /** Servers whose values are 30 apart. At each beat all but the first swap them at random. */
+  private List<SourceHost> startTradingPlaces() {
+    deleteQueries();
+    List<Integer> places = new ArrayList<>(IntStream.range(1, 30).boxed().toList());
+    List<SourceHost> hosts =
+        IntStream.range(0, 30)
+            .mapToObj(i -> scene.startRun("q" + i, i % 2 == 0 ? "a" : "b", 1, 30.0 * i))
+            .toList();
+    Random random = new Random(1);
+    Runnable trade =
+        () -> {
+          Collections.shuffle(places, random);
+          IntStream.range(1, 30).forEach(i -> scene.set("q" + i, 30.0 * places.get(i - 1)));
+        };
+    scene.world.timeline().every(BEAT_US, trade);
+    scene.run(4 * BEAT_US);
+    return hosts;
   }
 
   /** With one of ten dead, the median may be the fourth or the fifth of the other nine. */

@@ -160,8 +160,9 @@ final class ScenarioCluster {
     world.relaysOf(site).forEach(relay -> config.relay(relay.address()));
     SourceHost host = world.addSource(id, config.build());
     host.start();
-    host.set(0, value);
-    truth.values().open(id, nowUs()).add(LOAD.name(), nowUs(), value);
+    sources.put(id, host);
+    series.put(id, truth.values().open(id, nowUs()));
+    set(id, value);
     return host;
   }
 
