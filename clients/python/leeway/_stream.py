@@ -27,8 +27,9 @@ _MAX_LINE_BYTES = 64 << 20  # Above the largest answer: 1,000 groups that each r
 class StreamReader(threading.Thread):
     """Hands each event but the heartbeats to `on_event`, until `stopping` is set.
 
-    To move to a better coordinator without a gap, it starts a second reader there, and ends once
-    it has read up to that one's first heartbeat. If that one fails first, this one carries on.
+    To leave an unhealthy coordinator, or to move to a better one, it starts a second reader there,
+    and ends once it has read up to that one's first heartbeat. So a move leaves no gap. If that one
+    fails first, or the reason for the move has gone by then, this one carries on.
     """
 
     def __init__(
@@ -48,6 +49,8 @@ class StreamReader(threading.Thread):
         self._successor: StreamReader | None = None
         self._replaced_at_us: int | None = None  # The time in its successor's first heartbeat.
         self._failures_in_a_row = 0
+        self._wants_to_move = False
+        self._next_attempt_s = 0.0  # To leave an unhealthy coordinator, once all have been tried.
 
     def run(self) -> None:
         address = self._coordinators.in_order()[0]
@@ -89,10 +92,14 @@ class StreamReader(threading.Thread):
                         return
                     server_time = (server_time or ServerTime(sent_s, now_us)).having(now_us)
                     may_leave = local_s() > opened_s + _SHORTEST_STAY_S
-                    self._check_health(data["healthy"], may_leave)
-                    if self._predecessor:
-                        self._predecessor._replaced_at_us = now_us
-                        self._predecessor = None
+                    if data["healthy"]:
+                        self._on_healthy()
+                    elif uncertainties_s:  # Not the first heartbeat, so the stream is in use.
+                        self._seek_healthier_than(address)
+                    elif not self._all_have_failed():  # An unhealthy one is better than none.
+                        raise Unavailable("not healthy")
+                    if not self._take_over(now_us):
+                        return
                     uncertainties_s.append(local_s() - server_time.earliest_local_s(now_us))
                     too_uncertain = min(uncertainties_s) > self._max_uncertainty_s(address)
                     if too_uncertain and may_leave and not held_back:
@@ -100,7 +107,8 @@ class StreamReader(threading.Thread):
                     self._coordinators.probe_if_due()
                     if local_s() > stay_until_s:
                         stay_until_s = local_s() + _STAY_S * random.uniform(1, 3)
-                        self._maybe_move_from(address)
+                        if not self._is_moving() and self._coordinators.better_than(address):
+                            self._start_successor()
                 elif name == "notice" or self._replaced_at_us is None:
                     held_back.append((name, data))
                 if server_time:
@@ -109,20 +117,43 @@ class StreamReader(threading.Thread):
                     held_back.clear()
         raise Unavailable("the stream ended")
 
-    def _check_health(self, healthy: bool, may_leave: bool) -> None:
-        """An unhealthy coordinator is better than none: its answers say what is wrong."""
-        if healthy:
-            self._failures_in_a_row = 0
-        elif may_leave or not self._all_have_failed():
-            raise Unavailable("not healthy")
+    def _take_over(self, now_us: int) -> bool:
+        """Replaces the predecessor, if any. Returns False, and so ends, if that one stays."""
+        if self._predecessor and not self._predecessor._wants_to_move:
+            self._replaced_at_us = now_us
+            return False
+        if self._predecessor:
+            self._predecessor._replaced_at_us = now_us
+            self._predecessor = None
+        return True
 
-    def _maybe_move_from(self, address: str) -> None:
-        moving = self._successor and self._successor.is_alive()
-        if not moving and self._coordinators.better_than(address):
-            self._successor = StreamReader(
-                self._coordinators, self._ids, self._on_event, self._stopping, self
-            )
-            self._successor.start()
+    def _on_healthy(self) -> None:
+        if self._failures_in_a_row:
+            self._failures_in_a_row = 0
+            self._wants_to_move = False
+
+    def _seek_healthier_than(self, address: str) -> None:
+        """The stream stays open meanwhile: its answers say what is wrong, and that may pass."""
+        if not self._failures_in_a_row:
+            _LOG.warning("%s: not healthy", address)
+            self._failures_in_a_row = 1
+        self._coordinators.failed(address)
+        self._wants_to_move = True
+        must_pause = self._all_have_failed() and local_s() < self._next_attempt_s
+        if not self._is_moving() and not must_pause:
+            self._failures_in_a_row += 1
+            self._next_attempt_s = local_s() + _SHORTEST_STAY_S
+            self._start_successor()
+
+    def _is_moving(self) -> bool:
+        return bool(self._successor and self._successor.is_alive())
+
+    def _start_successor(self) -> None:
+        self._wants_to_move = True
+        self._successor = StreamReader(
+            self._coordinators, self._ids, self._on_event, self._stopping, self
+        )
+        self._successor.start()
 
     def _silence_s(self, address: str) -> float:
         """Three heartbeats and a little. On a long path it allows for a heartbeat that is lost, is

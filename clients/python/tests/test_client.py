@@ -134,6 +134,31 @@ class WatchTest(WithTwoCoordinators):
 
         self.expect(self.watch(), "a bounded 200")
 
+    @mock.patch("leeway._stream.StreamReader._silence_s", lambda *_: 60)
+    def test_reads_on_from_an_unhealthy_coordinator_while_the_next_does_not_reply(self) -> None:
+        self.first.events.append(("answer", answer("a", 100)))
+        watch = self.watch()
+        self.expect(watch, "a bounded 100")
+        self.second.paused = True
+
+        self.first.healthy = False
+        while not self.second.keys:
+            time.sleep(0.01)
+        self.first.healthy = True
+        self.first.events.append(("answer", answer("a", 200)))
+
+        self.expect(watch, "a bounded 200")
+
+    def test_moves_off_a_coordinator_that_stays_unhealthy(self) -> None:
+        self.first.events.append(("answer", answer("a", 100)))
+        self.second.events.append(("answer", answer("a", 200)))
+        watch = self.watch()
+        self.expect(watch, "a bounded 100")
+
+        self.first.healthy = False
+
+        self.expect(watch, "a bounded 200")
+
     @mock.patch("leeway._stream._STAY_S", 0.2)
     def test_moves_to_a_much_nearer_coordinator_and_repeats_no_notice(self) -> None:
         spike = "notice", {"query": "a", "source": "s", "from_us": 1, "until_us": 2, "lo": 7.5}
