@@ -23,7 +23,9 @@ WEST = ["m3", "c3", "c4", "z3", "z4", *RELAYS["z3"], *RELAYS["z4"]]
 HTTP_PORT, LINK_PORT, RELAY_PORT, CATALOG_PORT = 7400, 7410, 7420, 7430
 _JVM = ["java", "-Xmx400m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData"]
 _JAVAC = ["javac", "-proc:none", "-J-XX:-UsePerfData"]
-_PTRACE_SEIZE, _PTRACE_INTERRUPT, _PTRACE_DETACH, _WAIT_FOR_THREADS = 0x4206, 0x4207, 17, 1 << 30
+_PTRACE_SEIZE, _PTRACE_INTERRUPT, _PTRACE_CONT, _PTRACE_DETACH = 0x4206, 0x4207, 7, 17
+_WAIT_FOR_THREADS = 1 << 30
+_EPOLL_WAITS = {"232", "281", "441", "22"}  # The system calls' numbers on x86-64, and on ARM.
 
 
 def wait_until(condition, what, limit_s=60):
@@ -37,6 +39,16 @@ def wait_until(condition, what, limit_s=60):
 def _ptrace(request, thread):
     if ctypes.CDLL(None, use_errno=True).ptrace(request, thread, None, None) != 0:
         raise OSError(ctypes.get_errno(), "cannot stop one thread: the audit needs ptrace")
+
+
+def _stop_if_idle(thread):
+    """One that is stopped in Java code would hold up the next collection, and so all threads."""
+    _ptrace(_PTRACE_INTERRUPT, thread)
+    os.waitpid(thread, _WAIT_FOR_THREADS)
+    if Path(f"/proc/{thread}/syscall").read_text().split()[0] in _EPOLL_WAITS:
+        return True
+    _ptrace(_PTRACE_CONT, thread)
+    return False
 
 
 def _is_coordinators(thread):
@@ -94,8 +106,7 @@ class Cluster:
         threads = Path(f"/proc/{self._running(coordinator).pid}/task").iterdir()
         (thread,) = (int(t.name) for t in threads if _is_coordinators(t))
         _ptrace(_PTRACE_SEIZE, thread)
-        _ptrace(_PTRACE_INTERRUPT, thread)
-        os.waitpid(thread, _WAIT_FOR_THREADS)
+        wait_until(lambda: _stop_if_idle(thread), f"{coordinator}'s thread to be idle")
         yield
         _ptrace(_PTRACE_DETACH, thread)
 
