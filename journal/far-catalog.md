@@ -49,3 +49,16 @@ Only that run shows the fix. Such a catalog also makes the median answer 0.6 s o
 
 Reading the last logged entry from a majority would confirm in one round trip, and during an election too. It would work only with the
 bundled members, and would need a new argument about old disks.
+
+## A leader far from its followers
+
+ZooKeeper elects the longest history, and then the highest id. In the audit that was the one member in the west, 300 ms from the other two.
+A write from the east then crossed the link four times, and the eastern coordinators stood down on 80 of about 480 beats.
+
+- **Bias the election by distance.** All members must rank the candidates alike, but each measures for itself.
+- **Have a far member wait before every election.** When a near leader dies, the far member is needed at once.
+- **Wait only at start, and resign later if need be** (chosen, in `LeaderPlacement`). Each member tells the others its round trip to a
+  quorum, from the surveys that it makes anyway. A member gives way if a majority is of members whose round trip is under half of its own less
+  100 ms. It resigns only while all are following, and less often each time. To the others that is a short pause, so the argument about old disks is unchanged.
+
+The members of `planet` are 65 to 135 ms apart, and none gives way. A follower measures its distances only when it starts.

@@ -29,16 +29,22 @@ public final class CatalogMember implements AutoCloseable {
   /** Completes when the member is to stop, with what went wrong if it was not asked to. */
   private final CompletableFuture<Optional<String>> end = new CompletableFuture<>();
 
-  private CatalogMember(MemberConfig config, MemberStatusServer statusServer) throws IOException {
+  private CatalogMember(
+      MemberConfig config, MemberStatusServer statusServer, MemberDistances distances)
+      throws IOException {
     this.config = config;
     this.statusServer = statusServer;
     this.disk = new MemberDisk(Files.createDirectories(config.dataDir()), this::onDiskFailure);
-    this.peer = load();
+    this.peer = load(distances);
     this.thread = Threads.daemon("catalog-member-" + config.id(), this::run);
   }
 
   /** Starts a member, and returns without waiting for the others. */
   public static CatalogMember start(MemberConfig config) throws IOException {
+    return start(config, new MemberDistances(config.members().size()));
+  }
+
+  static CatalogMember start(MemberConfig config, MemberDistances distances) throws IOException {
     PeerSettings.applyToProcess();
     if (config.credentials() != null) {
       MemberTls.applyToProcess(config.credentials());
@@ -48,7 +54,7 @@ public final class CatalogMember implements AutoCloseable {
         new MemberStatusServer(
             config.id(), config.statusAddress(config.id()), MemberTls.amongMembers(config));
     try {
-      CatalogMember member = new CatalogMember(config, statusServer);
+      CatalogMember member = new CatalogMember(config, statusServer, distances);
       statusServer.serve(member.peer::status);
       member.thread.start();
       member.end.thenRun(member.thread::interrupt);
@@ -83,9 +89,9 @@ public final class CatalogMember implements AutoCloseable {
     }
   }
 
-  private GuardedPeer load() throws IOException {
+  private GuardedPeer load(MemberDistances distances) throws IOException {
     try {
-      return new GuardedPeer(config, disk);
+      return new GuardedPeer(config, disk, distances);
     } catch (IOException | RuntimeException e) {
       throw new IOException(
           "cannot use %s (%s). ".formatted(config.dataDir(), e.getMessage())
@@ -99,6 +105,9 @@ public final class CatalogMember implements AutoCloseable {
     try (statusServer) {
       peer.awaitEvidence();
       PeerSettings.start(peer, config);
+      Thread placement = Threads.daemon("catalog-placement-" + config.id(), peer::watchPlacement);
+      placement.start();
+      end.thenRun(placement::interrupt);
       peer.join();
       fail("its ZooKeeper server ended. Start it again.");
     } catch (IOException | RuntimeException e) {

@@ -1,6 +1,8 @@
 package io.leeway.catalog.zookeeper;
 
 import java.io.IOException;
+import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.LearnerHandler;
@@ -15,8 +17,35 @@ final class DiskAwareLeader extends Leader {
   /** How long a follower that answers every ping may take to acknowledge a write. */
   private static final int SLOW_DISK_MS = 10_000;
 
-  DiskAwareLeader(GuardedPeer peer, LeaderZooKeeperServer server) throws IOException {
+  /** ZooKeeper's leader steps down in good order when it finds that its server is not running. */
+  private static final class Server extends LeaderZooKeeperServer {
+    private volatile boolean resigned;
+
+    Server(GuardedPeer peer, FileTxnSnapLog log, ZKDatabase database) throws IOException {
+      super(log, peer, database);
+    }
+
+    @Override
+    public boolean isRunning() {
+      return !resigned && super.isRunning();
+    }
+  }
+
+  private final Server server;
+
+  private DiskAwareLeader(GuardedPeer peer, Server server) throws IOException {
     super(peer, server);
+    this.server = server;
+  }
+
+  static DiskAwareLeader of(GuardedPeer peer, FileTxnSnapLog log, ZKDatabase database)
+      throws IOException {
+    return new DiskAwareLeader(peer, new Server(peer, log, database));
+  }
+
+  /** Has an election held. May be called on any thread. */
+  void resign() {
+    server.resigned = true;
   }
 
   /**

@@ -10,7 +10,6 @@ import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.FastLeaderElection;
 import org.apache.zookeeper.server.quorum.Leader;
-import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.Vote;
 import org.apache.zookeeper.server.util.ZxidUtils;
@@ -32,27 +31,37 @@ final class GuardedPeer extends QuorumPeer {
 
   private final MemberDisk disk;
   private final VoteGuard guard;
-  private volatile @Nullable Leader leading;
+  private final MemberDistances distances;
+  private final LeaderPlacement placement;
+  private volatile @Nullable DiskAwareLeader leading;
   private volatile boolean caughtUp;
 
   /** Reads the disk. The server is started once {@link #awaitEvidence} has returned. */
-  GuardedPeer(MemberConfig config, MemberDisk disk) throws IOException {
+  GuardedPeer(MemberConfig config, MemberDisk disk, MemberDistances distances) throws IOException {
     this.disk = disk;
-    this.guard = new VoteGuard(config, this::status);
+    this.guard = new VoteGuard(config, this::status, distances);
+    this.distances = distances;
+    this.placement = new LeaderPlacement(config, guard, distances);
     PeerSettings.apply(this, config, disk);
     // A copy to throw away: the server loads its own when it starts, and cannot load it twice.
     settleAt(new ZKDatabase(disk).loadDataBase());
   }
 
   void awaitEvidence() throws IOException, InterruptedException {
-    guard.awaitEvidence();
+    placement.onStart(guard.awaitEvidence());
+  }
+
+  /** Resigns whenever it leads from far away. Runs until it is interrupted. */
+  void watchPlacement() {
+    placement.watch(() -> leading);
   }
 
   /** May be called on any thread. */
   MemberStatus status() throws IOException, InterruptedException {
     awaitOwnProposals();
     long epochStart = ZxidUtils.makeZxid(getCurrentEpoch(), 0);
-    return new MemberStatus(Math.max(epochStart, disk.durableZxid()), getAcceptedEpoch());
+    return new MemberStatus(
+        Math.max(epochStart, disk.durableZxid()), getAcceptedEpoch(), distances.toQuorumUs());
   }
 
   @Override
@@ -63,7 +72,7 @@ final class GuardedPeer extends QuorumPeer {
       public Vote lookForLeader() throws InterruptedException {
         try {
           Vote vote = elect(election);
-          PeerSettings.setTimeouts(GuardedPeer.this, getPeerState(), guard.longestRoundTripUs());
+          PeerSettings.setTimeouts(GuardedPeer.this, getPeerState(), distances.longestUs());
           return vote;
         } catch (IOException e) {
           // The disk has reported it, and the member is stopping. ZooKeeper asks again till then.
@@ -80,7 +89,7 @@ final class GuardedPeer extends QuorumPeer {
 
   @Override
   protected Leader makeLeader(FileTxnSnapLog log) throws IOException {
-    return new DiskAwareLeader(this, new LeaderZooKeeperServer(log, this, getZkDb()));
+    return DiskAwareLeader.of(this, log, getZkDb());
   }
 
   @Override
@@ -95,7 +104,7 @@ final class GuardedPeer extends QuorumPeer {
   @Override
   protected synchronized void setLeader(@Nullable Leader leader) {
     super.setLeader(leader);
-    leading = leader;
+    leading = (DiskAwareLeader) leader;
   }
 
   @Override
@@ -112,6 +121,9 @@ final class GuardedPeer extends QuorumPeer {
   @SuppressWarnings("NullAway")
   private Vote elect(Election election) throws IOException, InterruptedException {
     settleAt(getLastLoggedZxid());
+    if (placement.maybeAbstain()) {
+      discardNotifications(election);
+    }
     while (true) {
       Vote vote = election.lookForLeader();
       if (vote == null || caughtUp) {

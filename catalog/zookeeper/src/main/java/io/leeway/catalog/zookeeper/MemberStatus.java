@@ -7,8 +7,9 @@ package io.leeway.catalog.zookeeper;
  *     the last epoch that it joined if that is later. A history that reaches as far as another has
  *     every committed write that the other has
  * @param promisedEpoch it has promised to follow no leader of an earlier epoch
+ * @param toQuorumUs its round trip to a majority, or {@link MemberDistances#UNKNOWN}
  */
-record MemberStatus(long historyZxid, long promisedEpoch) {
+record MemberStatus(long historyZxid, long promisedEpoch, long toQuorumUs) {
   /** Whether it has never been part of a catalog, as far as its disk knows. */
   boolean isEmpty() {
     return historyZxid == 0;

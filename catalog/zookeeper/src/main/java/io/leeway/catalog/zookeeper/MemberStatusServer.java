@@ -2,6 +2,7 @@ package io.leeway.catalog.zookeeper;
 
 import io.leeway.protocol.time.Clock;
 import java.io.DataInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -20,13 +21,15 @@ import org.slf4j.LoggerFactory;
  * Tells whoever connects this member's status, and closes the connection. Big-endian:
  *
  * <pre>
- * | "LWS1" (4) | member id (4) | history zxid (8) | promised epoch (8) |
+ * | "LWS1" (4) | member id (4) | history zxid (8) | promised epoch (8) | us to a quorum (8) |
  * </pre>
+ *
+ * <p>Members of earlier releases neither send the last field nor read it.
  */
 final class MemberStatusServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(MemberStatusServer.class);
   private static final int MAGIC = 0x4c575331;
-  private static final int REPLY_BYTES = 24;
+  private static final int REPLY_BYTES = 32;
   private static final int TIMEOUT_MS = 2_000;
 
   /** Throws if it cannot be sure that the status covers all that the member has proposed. */
@@ -67,7 +70,7 @@ final class MemberStatusServer implements AutoCloseable {
         LOG.warn("{} is not member {}: give every member the same list", address, id);
         return Optional.empty();
       }
-      return Optional.of(new MemberStatus(in.readLong(), in.readLong()));
+      return Optional.of(new MemberStatus(in.readLong(), in.readLong(), readDistanceUs(in)));
     } catch (IOException e) {
       return Optional.empty();
     }
@@ -82,6 +85,14 @@ final class MemberStatusServer implements AutoCloseable {
     socket.close();
   }
 
+  private static long readDistanceUs(DataInputStream in) throws IOException {
+    try {
+      return in.readLong();
+    } catch (EOFException e) {
+      return MemberDistances.UNKNOWN;
+    }
+  }
+
   private void answerAll(Source source) {
     while (!socket.isClosed()) {
       try (Socket asker = socket.accept()) {
@@ -91,6 +102,7 @@ final class MemberStatusServer implements AutoCloseable {
         MemberStatus status = source.status();
         ByteBuffer reply = ByteBuffer.allocate(REPLY_BYTES).putInt(MAGIC).putInt(id);
         reply.putLong(status.historyZxid()).putLong(status.promisedEpoch());
+        reply.putLong(status.toQuorumUs());
         asker.getOutputStream().write(reply.array());
       } catch (IOException e) {
         LOG.debug("Left a status request unanswered", e);

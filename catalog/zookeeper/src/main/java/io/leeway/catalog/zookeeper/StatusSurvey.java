@@ -1,5 +1,6 @@
 package io.leeway.catalog.zookeeper;
 
+import io.leeway.protocol.time.CatalogTimes;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -48,6 +49,17 @@ record StatusSurvey(int size, Map<Integer, MemberStatus> statuses) {
     return candidate != null
         && statuses.values().stream()
             .allMatch(other -> other.historyZxid() <= candidate.historyZxid());
+  }
+
+  /** Whether a majority is of members that would each be a much quicker leader than this one. */
+  boolean hasNearerMajorityThan(int id) {
+    MemberStatus member = statuses.get(id);
+    if (member == null || member.toQuorumUs() == MemberDistances.UNKNOWN) {
+      return false;
+    }
+    long muchQuickerUs = (member.toQuorumUs() - CatalogTimes.FAR_LEADER_US) / 2;
+    return statuses.values().stream().filter(one -> one.toQuorumUs() < muchQuickerUs).count()
+        > size / 2;
   }
 
   long greatestPromisedEpoch() {

@@ -1,6 +1,5 @@
 package io.leeway.catalog.zookeeper;
 
-import io.leeway.protocol.time.RoundTrip;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,13 +42,15 @@ final class VoteGuard {
   private final MemberStatusServer.Source self;
   private final @Nullable SSLContext tls;
   private final Path acceptLossFile;
-  private final Map<Integer, RoundTrip> roundTrips = new HashMap<>();
+  private final MemberDistances distances;
   private boolean lossAccepted;
   private long nextWarningNs = System.nanoTime() + FIRST_WARNING_NS;
 
-  VoteGuard(MemberConfig config, MemberStatusServer.Source self) throws IOException {
+  VoteGuard(MemberConfig config, MemberStatusServer.Source self, MemberDistances distances)
+      throws IOException {
     this.config = config;
     this.self = self;
+    this.distances = distances;
     this.tls = MemberTls.amongMembers(config);
     this.acceptLossFile = config.dataDir().resolve(ACCEPT_LOSS_FILE).toAbsolutePath();
     // One that is here already was meant for another occasion, and may have come with an old disk.
@@ -57,9 +58,13 @@ final class VoteGuard {
   }
 
   /** Returns once enough members have answered for the result of an election to be approved. */
-  void awaitEvidence() throws IOException, InterruptedException {
+  StatusSurvey awaitEvidence() throws IOException, InterruptedException {
     Retries retries = new Retries();
-    while (!suffices(takeSurvey(config.id()))) {
+    while (true) {
+      StatusSurvey survey = takeSurvey(config.id());
+      if (suffices(survey)) {
+        return survey;
+      }
       retries.rest();
     }
   }
@@ -79,13 +84,11 @@ final class VoteGuard {
     return Optional.of(survey);
   }
 
-  /** To the farthest member, as measured by the surveys so far. */
-  long longestRoundTripUs() {
-    return roundTrips.values().stream().mapToLong(RoundTrip::leastUs).max().orElse(0);
-  }
-
-  /** A leader is asked last, or under load its followers would seem to be ahead of it. */
-  private StatusSurvey takeSurvey(int lastId) throws IOException, InterruptedException {
+  /**
+   * Any thread may call. A leader is asked last, or under load its followers would seem to be ahead
+   * of it.
+   */
+  StatusSurvey takeSurvey(int lastId) throws IOException, InterruptedException {
     int size = config.members().size();
     Map<Integer, MemberStatus> statuses = new HashMap<>();
     for (int i = 0; i < size; i++) {
@@ -93,8 +96,7 @@ final class VoteGuard {
       if (id == config.id()) {
         statuses.put(id, self.status());
       } else {
-        LongConsumer onConnected =
-            tookUs -> roundTrips.computeIfAbsent(id, any -> new RoundTrip()).onSample(tookUs);
+        LongConsumer onConnected = tookUs -> distances.onSample(id, tookUs);
         MemberStatusServer.ask(id, config.statusAddress(id), tls, onConnected)
             .ifPresent(status -> statuses.put(id, status));
       }

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -43,7 +45,7 @@ class CatalogMemberTest {
   void backsNoLeaderThatLacksAWriteAndKeepsPromisesThatItHearsOf() throws IOException {
     List<InetSocketAddress> addresses = Ports.forMembers(3);
     MemberConfig third = config(3, addresses, true);
-    AtomicReference<MemberStatus> claim = new AtomicReference<>(new MemberStatus(0, 0));
+    AtomicReference<MemberStatus> claim = new AtomicReference<>(new MemberStatus(0, 0, 0));
     try (MemberStatusServer server = new MemberStatusServer(3, third.statusAddress(3), null);
         Client client = new Client(third.connectString())) {
       server.serve(() -> Objects.requireNonNull(claim.get()));
@@ -51,11 +53,11 @@ class CatalogMemberTest {
       client.write("founded");
       stop();
 
-      claim.set(new MemberStatus(ZxidUtils.makeZxid(20, 1), 20));
+      claim.set(new MemberStatus(ZxidUtils.makeZxid(20, 1), 20, 0));
       start(2, addresses, true);
       assertThat(client.tryConfirm(SEVERAL_ELECTIONS)).isFalse();
 
-      claim.set(new MemberStatus(1, 20));
+      claim.set(new MemberStatus(1, 20, 0));
       assertThat(client.read()).contains("founded");
       assertThat(promisedEpochOf(config(1, addresses, true))).isGreaterThan(20);
     }
@@ -128,7 +130,7 @@ class CatalogMemberTest {
     List<InetSocketAddress> ports = Ports.forMembers(4);
     MemberConfig first = config(1, ports.subList(0, 3), true);
     MemberConfig second = config(2, List.of(ports.get(0), ports.get(1), ports.get(3)), true);
-    MemberStatus empty = new MemberStatus(0, 0);
+    MemberStatus empty = new MemberStatus(0, 0, 0);
     Notification late = new Notification();
     AtomicInteger queued = new AtomicInteger();
     try (MemberStatusServer forFirst = new MemberStatusServer(3, first.statusAddress(3), null);
@@ -154,6 +156,49 @@ class CatalogMemberTest {
       assertThat(queued).hasPositiveValue();
       assertThat(notificationsOf(watched).orElseThrow()).doesNotContain(late);
     }
+  }
+
+  /** At first all are far apart. Then the two followers turn out to be next to each other. */
+  @Test
+  void aLeaderThatIsFarFromAMajorityHandsOverAndLosesNoWrite() throws Exception {
+    List<InetSocketAddress> addresses = Ports.forMembers(3);
+    Set<Integer> near = ConcurrentHashMap.newKeySet();
+    for (int id = 1; id <= 3; id++) {
+      members.add(CatalogMember.start(config(id, addresses, true), distancesOf(id, near)));
+    }
+    try (Client client = new Client(config(1, addresses, true).connectString())) {
+      client.write("before");
+      int far = awaitLeaderAmong(Set.of(1, 2, 3));
+
+      IntStream.rangeClosed(1, 3).filter(id -> id != far).forEach(near::add);
+
+      awaitLeaderAmong(near);
+      client.write("after");
+      assertThat(client.read()).contains("before", "after");
+    }
+  }
+
+  private static MemberDistances distancesOf(int id, Set<Integer> near) {
+    return new MemberDistances(3) {
+      @Override
+      synchronized long toQuorumUs() {
+        return near.contains(id) ? 1_000 : 300_000;
+      }
+    };
+  }
+
+  private int awaitLeaderAmong(Set<Integer> ids) throws Exception {
+    long deadlineNs = System.nanoTime() + Client.PATIENCE.toNanos();
+    while (System.nanoTime() < deadlineNs) {
+      for (int id : ids) {
+        Object peer = tryToReadFieldValue(CatalogMember.class, "peer", members.get(id - 1)).get();
+        if (((QuorumPeer) peer).getPeerState() == QuorumPeer.ServerState.LEADING) {
+          return id;
+        }
+      }
+      Thread.sleep(20);
+    }
+    throw new AssertionError("none of " + ids + " came to lead");
   }
 
   /** Empty until its first election. */

@@ -40,12 +40,33 @@ class StatusSurveyTest {
   }
 
   /** One word for each member: how far its history reaches, or a dash if it is absent. */
+  /** Each member's milliseconds to a quorum. The question is about the first. */
+  @ParameterizedTest
+  @CsvSource({
+    "300 1 1, true",
+    "80 1 1, false",
+    "135 65 65, false",
+    "300 260 260, false",
+    "300 1 1 1 300, true",
+    "300 1 1 300 300, false"
+  })
+  void onlyAMemberThatIsFarFromAMajorityGivesWay(String distancesMs, boolean givesWay) {
+    String[] words = distancesMs.split(" ", -1);
+    Map<Integer, MemberStatus> statuses = new HashMap<>();
+    for (int i = 0; i < words.length; i++) {
+      statuses.put(i + 1, new MemberStatus(1, 1, 1_000 * Long.parseLong(words[i])));
+    }
+
+    assertThat(new StatusSurvey(words.length, statuses).hasNearerMajorityThan(1))
+        .isEqualTo(givesWay);
+  }
+
   private static StatusSurvey survey(String histories) {
     String[] words = histories.split(" ");
     Map<Integer, MemberStatus> statuses = new HashMap<>();
     for (int i = 0; i < words.length; i++) {
       if (!words[i].equals("-")) {
-        statuses.put(i + 1, new MemberStatus(Long.parseLong(words[i]), 1));
+        statuses.put(i + 1, new MemberStatus(Long.parseLong(words[i]), 1, 0));
       }
     }
     return new StatusSurvey(words.length, statuses);

@@ -52,6 +52,15 @@ public final class CatalogTimes {
   /** And a coordinator that has one more fair share of the load counts as this much farther. */
   public static final int DISTANCE_PER_SHARE_MS = 60;
 
+  /** A catalog leader that is no farther than this from a quorum is never worth an election. */
+  public static final long FAR_LEADER_US = 100_000;
+
+  /** Between a leader's looks at whether it is far from the other members. */
+  public static final long LEADER_REVIEW_US = 2_000_000;
+
+  /** A far member stays out of an election for this long, so that the near ones settle it. */
+  public static final long ABSTENTION_US = 2_000_000;
+
   /** The longest maintenance window: 30 days. */
   public static final long LONGEST_MAINTENANCE_US = 30 * 24 * 3_600_000_000L;
 
