@@ -9,6 +9,7 @@ import io.leeway.bench.local.Placement;
 import io.leeway.bench.local.ProcessFaults;
 import io.leeway.bench.local.RollingRestart;
 import io.leeway.bench.local.Sizing;
+import io.leeway.bench.local.Starvation;
 import io.leeway.bench.network.RouterReport;
 import io.leeway.bench.role.Background;
 import io.leeway.bench.role.Merger;
@@ -60,6 +61,7 @@ public final class Bench {
   private final Parts parts;
   private boolean rollingRestart;
   private boolean fromCold;
+  private Starvation starvation = Starvation.NONE;
   private OptionalDouble estimateBudget = OptionalDouble.empty();
 
   /**
@@ -113,13 +115,19 @@ public final class Bench {
     estimateBudget = OptionalDouble.of(budget);
   }
 
+  /** For the whole run. The fleet is given no more time to report than it would be without. */
+  public void starve(Starvation chosen) {
+    starvation = chosen;
+  }
+
   public Outcome run(Launcher.Program program) throws IOException, InterruptedException {
     Path scratch = record.path().resolve(SCRATCH);
     Folders.delete(scratch);
     List<Usage> usage;
     ColdStart.Launch launch;
     try (Placement placement = new Placement(workload, sizing, scratch);
-        Launcher launcher = new Launcher(program, sizing, record.path().resolve(LOGS))) {
+        Launcher launcher =
+            new Launcher(program, sizing, starvation, record.path().resolve(LOGS))) {
       LocalCluster cluster =
           new LocalCluster(shape, secrets, workload, sizing, launcher, placement, scratch);
       progress.accept(
@@ -131,6 +139,7 @@ public final class Bench {
                   cluster.relays().zones().size(),
                   secrets.folder().isPresent() ? "on" : "off"));
       try (Opening opening = fromCold ? openCold(cluster, launcher) : open(cluster, launcher)) {
+        starvation.checkNames(launcher.children());
         usage = replay(cluster, launcher, opening);
         launch = opening.launch().await();
       }

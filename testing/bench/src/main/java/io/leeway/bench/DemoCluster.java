@@ -9,6 +9,7 @@ import io.leeway.bench.local.Launcher;
 import io.leeway.bench.local.LocalCluster;
 import io.leeway.bench.local.Placement;
 import io.leeway.bench.local.Sizing;
+import io.leeway.bench.local.Starvation;
 import io.leeway.bench.local.TemporaryFolder;
 import io.leeway.bench.role.Background;
 import io.leeway.bench.role.Setup;
@@ -73,7 +74,8 @@ public record DemoCluster(int port, int sources, Consumer<String> out) {
     Recipe recipe = Recipe.of(sources, LOOP_SECONDS);
     Sizing sizing = Sizing.of(sources, recipe.metrics());
     try (TemporaryFolder folder = new TemporaryFolder();
-        Launcher launcher = new Launcher(program, sizing, folder.path().resolve("logs"))) {
+        Launcher launcher =
+            new Launcher(program, sizing, Starvation.NONE, folder.path().resolve("logs"))) {
       Path workloadFolder = folder.path().resolve("workload");
       Generator.write(recipe, List.of(), workloadFolder);
       Workload workload = Weather.allowForMissing(workloadFolder);

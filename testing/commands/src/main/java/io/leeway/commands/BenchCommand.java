@@ -3,6 +3,7 @@ package io.leeway.commands;
 import io.leeway.bench.Bench;
 import io.leeway.bench.local.Launcher;
 import io.leeway.bench.local.LocalCluster;
+import io.leeway.bench.local.Starvation;
 import io.leeway.bench.local.TemporaryFolder;
 import io.leeway.workload.Network;
 import io.leeway.workload.Shard;
@@ -11,10 +12,12 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -110,6 +113,19 @@ public final class BenchCommand implements Callable<Integer> {
           "Messages a minute for each source; 0 for no estimates. Default: the cluster's.")
   @Nullable Double estimateBudget;
 
+  @Option(
+      names = "--starve",
+      paramLabel = "NAME",
+      split = ",",
+      description = "Have these processes, such as c1 or relays-0, share cores with busy loops.")
+  Set<String> starved = new HashSet<>();
+
+  @Option(
+      names = "--starved-cores",
+      paramLabel = "N",
+      description = "How many cores they get, each with one busy loop. Default: ${DEFAULT-VALUE}.")
+  int starvedCores = 2;
+
   @Mixin FleetOptions fleet;
   @Mixin OutputOption output;
 
@@ -127,6 +143,9 @@ public final class BenchCommand implements Callable<Integer> {
       Bench bench = new Bench(workloadFolder, recordFolder, shape, !noSecurity, progress::println);
       if (rollingRestart) {
         bench.addRollingRestart();
+      }
+      if (!starved.isEmpty()) {
+        bench.starve(Starvation.of(starved, starvedCores));
       }
       if (coldStart) {
         bench.startFromCold();

@@ -152,7 +152,8 @@ public final class Child {
     }
   }
 
-  private static Process spawn(List<String> command, Path log) throws IOException {
+  /** Starts a process that cannot outlive this one. */
+  static Process spawn(List<String> command, Path log) throws IOException {
     List<String> tethered = new ArrayList<>(List.of("sh", "-c", TETHER, "sh"));
     tethered.addAll(command);
     return new ProcessBuilder(tethered)

@@ -20,22 +20,31 @@ public final class Launcher implements AutoCloseable {
 
   private final Program program;
   private final Sizing sizing;
+  private final Starvation starvation;
   private final Path logs;
   private final List<Child> children = new CopyOnWriteArrayList<>();
+  private final List<Process> busyLoops = new ArrayList<>();
 
-  public Launcher(Program program, Sizing sizing, Path logs) throws IOException {
+  public Launcher(Program program, Sizing sizing, Starvation starvation, Path logs)
+      throws IOException {
     this.program = program;
     this.sizing = sizing;
+    this.starvation = starvation;
     this.logs = Files.createDirectories(logs);
+    for (List<String> busyLoop : starvation.busyLoops()) {
+      busyLoops.add(Child.spawn(busyLoop, logs.resolve("busy-loops.log")));
+    }
   }
 
   public Child start(
       ProcessRole duty, String name, Host host, int heapMegabytes, Arguments arguments)
       throws IOException {
     List<String> command = new ArrayList<>(host.commandPrefix());
+    command.addAll(starvation.commandPrefix(name));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(sizing.collectorOptions(duty));
     command.addAll(sizing.compilerOptions());
+    command.addAll(starvation.javaOptions(name));
     command.addAll(List.of("-Xms" + heapMegabytes + "m", "-Xmx" + heapMegabytes + "m"));
     // The JVM's statistics file is memory-mapped, and a busy disk can stall a pause on it.
     command.addAll(List.of("-XX:+PerfDisableSharedMem", "-XX:+ExitOnOutOfMemoryError"));
@@ -63,5 +72,6 @@ public final class Launcher implements AutoCloseable {
   @Override
   public void close() {
     children.forEach(Child::kill);
+    busyLoops.forEach(Process::destroyForcibly);
   }
 }
