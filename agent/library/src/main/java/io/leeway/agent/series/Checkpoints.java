@@ -1,0 +1,123 @@
+package io.leeway.agent.series;
+
+import io.leeway.protocol.expression.Unknown;
+import java.util.Arrays;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rows of numbers from some of the samples in a span of time, oldest first. The oldest is the one
+ * nearest to the start of the span. They are at least a 64th of the span apart, so a day takes no
+ * more memory than a minute.
+ */
+final class Checkpoints {
+  private static final int STEPS = 64;
+  static final int MAX_ROWS = STEPS + 2;
+
+  /** Growing by a little wastes little, and it stops once the span has filled. */
+  private static final int GROWTH = 4;
+
+  private final long spanUs;
+  private final int fields;
+
+  /** Two rings. The rows are in one array, since thousands of agents may share a heap. */
+  private long[] timesUs = {};
+
+  private double[] cells = Values.NONE;
+  private int width;
+  private int first;
+  private int size;
+  private long nowUs;
+  private boolean filled;
+
+  /**
+   * Starts with no series.
+   *
+   * @param spanUs 0 to keep only the sample before
+   * @param fields the cells that each series has in a row
+   */
+  Checkpoints(long spanUs, int fields) {
+    this.spanUs = spanUs;
+    this.fields = fields;
+  }
+
+  /** Moves the end of the span. Returns why the rows do not cover it, or null if they do. */
+  @Nullable Unknown advanceTo(long atUs) {
+    long stepUs = atUs - nowUs;
+    nowUs = atUs;
+    if (size == 0) {
+      return Unknown.WINDOW_FILLING;
+    }
+    while (size > 1 && Math.abs(ageUs(1) - spanUs) <= Math.abs(ageUs(0) - spanUs)) {
+      first = slot(1);
+      size--;
+    }
+    filled |= ageUs(0) + Math.min(stepUs, spanUs / STEPS) / 2 >= spanUs;
+    if (!filled) {
+      return Unknown.WINDOW_FILLING;
+    }
+    return spanUs > 0 && ageUs(0) > spanUs * 3 / 2 ? Unknown.WINDOW_TOO_SHORT : null;
+  }
+
+  /** Adds a copy of the row, as of the end of the span, unless the last is too recent. */
+  boolean offer(double[] row) {
+    if (size > 0 && ageUs(size - 1) < spanUs / STEPS) {
+      return false;
+    }
+    if (size == timesUs.length) {
+      copyRows(size + GROWTH, width, UnaryOperator.identity());
+    }
+    timesUs[slot(size)] = nowUs;
+    System.arraycopy(row, 0, cells, start(size), width);
+    size++;
+    return true;
+  }
+
+  /** A new series has zero in every row. */
+  void rearrange(int[] origins) {
+    copyRows(
+        timesUs.length, origins.length * fields, row -> Values.rearranged(row, origins, fields));
+  }
+
+  /** Sets one cell of every row. */
+  void fill(int column, double value) {
+    for (int row = 0; row < size; row++) {
+      cells[start(row) + column] = value;
+    }
+  }
+
+  int size() {
+    return size;
+  }
+
+  double get(int row, int column) {
+    return cells[start(row) + column];
+  }
+
+  long ageUs(int row) {
+    return nowUs - timesUs[slot(row)];
+  }
+
+  private int slot(int row) {
+    int slot = first + row;
+    return slot < timesUs.length ? slot : slot - timesUs.length;
+  }
+
+  private int start(int row) {
+    return slot(row) * width;
+  }
+
+  private void copyRows(int capacity, int nextWidth, UnaryOperator<double[]> change) {
+    long[] nextTimesUs = new long[capacity];
+    double[] nextCells = new double[capacity * nextWidth];
+    for (int row = 0; row < size; row++) {
+      nextTimesUs[row] = timesUs[slot(row)];
+      double[] changed = change.apply(Arrays.copyOfRange(cells, start(row), start(row) + width));
+      System.arraycopy(changed, 0, nextCells, row * nextWidth, nextWidth);
+    }
+    timesUs = nextTimesUs;
+    cells = nextCells;
+    width = nextWidth;
+    first = 0;
+  }
+}

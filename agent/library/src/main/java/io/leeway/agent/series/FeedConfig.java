@@ -1,0 +1,40 @@
+package io.leeway.agent.series;
+
+import java.time.Duration;
+import java.util.function.Predicate;
+
+/**
+ * What is known of an input before it is read.
+ *
+ * @param maxAge how long a scrape stands if no other follows
+ * @param mayHave the metrics that it could ever have. Until it has been read, all are unknown.
+ * @param labels added to each of its series, as {@code job} is
+ */
+public record FeedConfig(
+    Duration maxAge, Predicate<String> mayHave, Labels labels, NewCounters newCounters) {
+
+  /** What the first value of a counter means, if the scrape before did not have it. */
+  public enum NewCounters {
+    /** The counter has just been made, so all of that is a rise. */
+    START_AT_ZERO,
+    /** The counter may be an old one that was hidden, so its rise is counted from there on. */
+    START_AT_FIRST_VALUE
+  }
+
+  /** An input that may have any metric, and whose counters are made as they first count. */
+  public static FeedConfig of(Duration maxAge) {
+    return new FeedConfig(maxAge, metric -> true, Labels.NONE, NewCounters.START_AT_ZERO);
+  }
+
+  public FeedConfig withOnly(Predicate<String> metrics) {
+    return new FeedConfig(maxAge, metrics, labels, newCounters);
+  }
+
+  public FeedConfig withLabels(Labels added) {
+    return new FeedConfig(maxAge, mayHave, added, newCounters);
+  }
+
+  public FeedConfig withNewCounters(NewCounters meaning) {
+    return new FeedConfig(maxAge, mayHave, labels, meaning);
+  }
+}

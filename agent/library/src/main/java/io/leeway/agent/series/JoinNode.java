@@ -1,0 +1,105 @@
+package io.leeway.agent.series;
+
+import io.leeway.protocol.expression.Binary;
+import io.leeway.protocol.expression.Matching;
+import io.leeway.protocol.expression.Matching.Cardinality;
+import io.leeway.protocol.expression.Unknown;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Arithmetic or a comparison between two sets of series. It has a series for each on the "many"
+ * side, which is the left unless {@code group_right} is written. Where Prometheus would fail the
+ * query because a series has several partners, the value is unknown.
+ */
+final class JoinNode extends Node {
+  private static final int NOBODY = -1;
+  private static final int SEVERAL = -2;
+
+  private final Binary binary;
+  private final Matching matching;
+  private final Node many;
+  private final Node one;
+  private int[] manyGroups = {};
+  private int[] oneGroups = {};
+
+  /** For each group, the series that is present on the "one" side. */
+  private int[] partners = {};
+
+  /** The partners from which the result's labels were copied. */
+  private int[] labelledWith = {};
+
+  JoinNode(Binary binary, Node left, Node right) {
+    super(List.of(left, right));
+    this.binary = binary;
+    this.matching = binary.matching();
+    this.many = isSwapped() ? right : left;
+    this.one = isSwapped() ? left : right;
+  }
+
+  @Override
+  void bind() {
+    Groups groups = new Groups(matching.on());
+    manyGroups = groups.assign(many.series);
+    oneGroups = groups.assign(one.series);
+    partners = new int[groups.count()];
+    findPartners();
+    label();
+  }
+
+  @Override
+  void compute() {
+    findPartners();
+    if (!matching.copied().isEmpty() && !Arrays.equals(partners, labelledWith)) {
+      label();
+    }
+    for (int i = 0; i < values.length; i++) {
+      int partner = Values.isPresent(many.values[i]) ? partners[manyGroups[i]] : NOBODY;
+      values[i] = partner < 0 ? Values.ABSENT : apply(many.values[i], one.values[partner]);
+      if (partner == SEVERAL) {
+        problem = Unknown.AMBIGUOUS;
+      } else if (partner >= 0 && matching.cardinality() == Cardinality.ONE_TO_ONE) {
+        // The partner is taken, so another series of this group would be one too many.
+        partners[manyGroups[i]] = SEVERAL;
+      }
+    }
+  }
+
+  private double apply(double ofMany, double ofOne) {
+    double left = isSwapped() ? ofOne : ofMany;
+    double right = isSwapped() ? ofMany : ofOne;
+    return Operators.apply(binary.operator(), left, right, left);
+  }
+
+  private boolean isSwapped() {
+    return matching.cardinality() == Cardinality.GROUP_RIGHT;
+  }
+
+  private void findPartners() {
+    Arrays.fill(partners, NOBODY);
+    for (int i = 0; i < oneGroups.length; i++) {
+      if (Values.isPresent(one.values[i])) {
+        partners[oneGroups[i]] = partners[oneGroups[i]] == NOBODY ? i : SEVERAL;
+      }
+    }
+  }
+
+  private void label() {
+    Labels[] labels = new Labels[manyGroups.length];
+    Arrays.setAll(labels, this::labelsOf);
+    setSeries(labels);
+    labelledWith = partners.clone();
+  }
+
+  private Labels labelsOf(int index) {
+    Labels labels = many.series[index];
+    if (matching.cardinality() == Cardinality.ONE_TO_ONE) {
+      return labels.keeping(matching.on()::keeps);
+    }
+    int partner = partners[manyGroups[index]];
+    for (String copied : matching.copied()) {
+      labels = labels.with(copied, partner < 0 ? "" : one.series[partner].get(copied));
+    }
+    return labels;
+  }
+}

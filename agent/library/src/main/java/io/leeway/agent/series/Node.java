@@ -1,0 +1,92 @@
+package io.leeway.agent.series;
+
+import io.leeway.protocol.expression.Unknown;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One part of an expression, and its latest value: the series that it may have, and for each a
+ * number or {@link Values#ABSENT}. A scalar is one series without labels. The array of labels is
+ * replaced when it changes, and never written to.
+ */
+abstract class Node {
+  static final Labels[] NO_SERIES = {};
+  static final Labels[] ONE_SERIES = {Labels.NONE};
+
+  private final Node[] operands;
+
+  /** The operands' series when {@link #bind} was last called. */
+  private final Labels[][] bound;
+
+  Labels[] series = NO_SERIES;
+  double[] values = Values.NONE;
+
+  /** If there is one, the series and values mean nothing. */
+  @Nullable Unknown problem;
+
+  /** When the oldest scrape that the value depends on will be too old. */
+  long freshUntilUs = Long.MAX_VALUE;
+
+  /** Whether it is to be recomputed, or has been, in the present evaluation. */
+  boolean changed = true;
+
+  Node(List<Node> operands) {
+    this.operands = operands.toArray(Node[]::new);
+    this.bound = new Labels[this.operands.length][];
+  }
+
+  /** Works out the series from those of the operands, which are new. */
+  abstract void bind();
+
+  /** Works out the values from those of the operands, which are known. It may set a problem. */
+  abstract void compute();
+
+  void update() {
+    for (Node operand : operands) {
+      changed |= operand.changed;
+    }
+    if (!changed) {
+      return;
+    }
+    problem = null;
+    freshUntilUs = Long.MAX_VALUE;
+    for (Node operand : operands) {
+      dependOn(operand.problem, operand.freshUntilUs);
+    }
+    if (problem == null) {
+      bindIfNew();
+      compute();
+    }
+  }
+
+  /** Ends an evaluation. */
+  void settle() {
+    changed = false;
+  }
+
+  /** Of two problems it keeps the later in {@link Unknown}, which is the less likely to pass. */
+  final void dependOn(@Nullable Unknown otherProblem, long otherFreshUntilUs) {
+    if (otherProblem != null && (problem == null || otherProblem.compareTo(problem) > 0)) {
+      problem = otherProblem;
+    }
+    freshUntilUs = Math.min(freshUntilUs, otherFreshUntilUs);
+  }
+
+  final void setSeries(Labels[] next) {
+    series = next;
+    if (values.length != next.length) {
+      values = new double[next.length];
+    }
+  }
+
+  private void bindIfNew() {
+    boolean same = true;
+    for (int i = 0; i < operands.length; i++) {
+      same &= bound[i] == operands[i].series;
+      bound[i] = operands[i].series;
+    }
+    if (!same) {
+      bind();
+    }
+  }
+}

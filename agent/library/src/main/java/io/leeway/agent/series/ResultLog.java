@@ -1,0 +1,129 @@
+package io.leeway.agent.series;
+
+import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.keyed.ExpressionReading;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.time.Clock;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An expression's results over the last few seconds. Each stands from when it is added until the
+ * next is, or until its scrapes are too old. The time is read under the lock, so nothing is ever
+ * added at a time that has already been read about.
+ */
+final class ResultLog {
+  /** As for a gauge: a report may be asked for again this long after its instant. */
+  private static final long HORIZON_US = 3_000_000;
+
+  private static final int MAX_RESULTS = 64;
+  private static final Key[] NO_KEYS = {};
+
+  /** Used again once it is beyond the horizon, so that a steady expression allocates nothing. */
+  private static final class Result {
+    long sinceUs;
+    long freshUntilUs;
+    @Nullable Unknown problem;
+    Key[] keys = NO_KEYS;
+    double[] values = Values.NONE;
+  }
+
+  private final Clock clock;
+
+  /** Oldest first. */
+  private final List<Result> results = new ArrayList<>(0);
+
+  ResultLog(Clock clock) {
+    this.clock = clock;
+  }
+
+  synchronized void add(Key[] keys, double[] values, long freshUntilUs) {
+    Result result = append(null, freshUntilUs);
+    result.keys = keys;
+    if (result.values.length != values.length) {
+      result.values = new double[values.length];
+    }
+    System.arraycopy(values, 0, result.values, 0, values.length);
+  }
+
+  synchronized void addUnknown(Unknown problem) {
+    append(problem, Long.MAX_VALUE);
+  }
+
+  synchronized ExpressionReading between(long fromUs, long untilUs) {
+    List<KeyedValue> hull = null;
+    long stoodUntilUs = untilUs;
+    for (int i = results.size() - 1; i >= 0; i--) {
+      Result result = results.get(i);
+      if (result.sinceUs > untilUs) {
+        continue;
+      }
+      if (result.problem != null) {
+        return ExpressionReading.unknown(result.problem);
+      }
+      if (result.freshUntilUs < stoodUntilUs) {
+        return ExpressionReading.unknown(Unknown.INPUT_FAILED);
+      }
+      hull = hull == null ? valuesOf(result) : hullOf(hull, valuesOf(result));
+      if (result.sinceUs < fromUs) {
+        return ExpressionReading.of(hull);
+      }
+      stoodUntilUs = result.sinceUs;
+    }
+    return ExpressionReading.unknown(Unknown.NOT_EVALUATED);
+  }
+
+  private Result append(@Nullable Unknown problem, long freshUntilUs) {
+    long nowUs = clock.monotonicUs();
+    boolean oldestIsSpent =
+        results.size() == MAX_RESULTS
+            || (results.size() > 1 && nowUs - results.get(1).sinceUs > HORIZON_US);
+    Result result = oldestIsSpent ? results.remove(0) : new Result();
+    result.sinceUs = nowUs;
+    result.freshUntilUs = freshUntilUs;
+    result.problem = problem;
+    results.add(result);
+    return result;
+  }
+
+  private static List<KeyedValue> valuesOf(Result result) {
+    List<KeyedValue> values = new ArrayList<>(result.values.length);
+    for (int i = 0; i < result.values.length; i++) {
+      double value = result.values[i];
+      if (Double.isFinite(value)) {
+        values.add(KeyedValue.of(result.keys[i], value, value));
+      } else if (Values.isPresent(value)) {
+        values.add(
+            KeyedValue.of(result.keys[i], Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY));
+      }
+    }
+    return values;
+  }
+
+  /** A key that is in only one of the two may or may not have been there. */
+  private static List<KeyedValue> hullOf(List<KeyedValue> later, List<KeyedValue> earlier) {
+    Map<Key, KeyedValue> unmatched = new LinkedHashMap<>();
+    earlier.forEach(value -> unmatched.put(value.key(), value));
+    List<KeyedValue> hull = new ArrayList<>();
+    for (KeyedValue value : later) {
+      KeyedValue other = unmatched.remove(value.key());
+      hull.add(other == null ? doubtful(value) : spanning(value, other));
+    }
+    unmatched.values().forEach(value -> hull.add(doubtful(value)));
+    return hull;
+  }
+
+  private static KeyedValue doubtful(KeyedValue value) {
+    return KeyedValue.perhaps(value.key(), value.lo(), value.hi());
+  }
+
+  private static KeyedValue spanning(KeyedValue first, KeyedValue second) {
+    double lo = Math.min(first.lo(), second.lo());
+    double hi = Math.max(first.hi(), second.hi());
+    return new KeyedValue(first.key(), lo, hi, Math.min(first.surely(), second.surely()), 1);
+  }
+}

@@ -1,0 +1,23 @@
+package io.leeway.agent.series;
+
+/** What one agent will hold. Going over a limit makes only the expressions concerned unknown. */
+public final class SeriesLimits {
+  public static final int SERIES_PER_METRIC = 5_000;
+
+  /** Beyond this, the input's largest metric is given up. */
+  public static final int SERIES_PER_INPUT = 20_000;
+
+  /** In the names and values of one series' labels. */
+  public static final int LABEL_CHARACTERS = 1_000;
+
+  /**
+   * Numbers held for all expressions together, in history and in intermediate results. It bounds
+   * memory and the work for each scrape alike. Beyond it, the largest selection is given up.
+   */
+  static final long CELLS = 4_000_000;
+
+  /** What one series costs in each part of an expression, with its labels and indexes. */
+  static final int CELLS_PER_PART = 8;
+
+  private SeriesLimits() {}
+}

@@ -1,0 +1,58 @@
+package io.leeway.agent.series;
+
+import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.keyed.ExpressionReading;
+import io.leeway.protocol.time.Clock;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Evaluates the cluster's expressions over one server's series. Inputs publish through feeds, on
+ * any threads, and do all the work. One thread sets the expressions and reads their values, and it
+ * never waits for an evaluation.
+ */
+public final class SeriesStore {
+  private final Clock clock;
+  private final Evaluator evaluator;
+  private Map<ServerExpression, ResultLog> logs = Map.of();
+
+  /** The server's labels, and its id as {@code instance}, read as labels of every series. */
+  public SeriesStore(Clock clock, String id, Map<String, String> serverLabels) {
+    this.clock = clock;
+    this.evaluator = new Evaluator(clock, Labels.of(serverLabels).with("instance", id));
+  }
+
+  /** Any thread may call. The metrics that the input may have are unknown until it publishes. */
+  public Feed addFeed(FeedConfig config) {
+    Feed feed = new Feed(evaluator, config);
+    evaluator.add(feed);
+    return feed;
+  }
+
+  /**
+   * Replaces the expressions. One that was already there keeps its history, as does any part that a
+   * new one has in common with an old one.
+   */
+  public void setExpressions(Collection<ServerExpression> expressions) {
+    Map<ServerExpression, ResultLog> next = new LinkedHashMap<>();
+    for (ServerExpression expression : expressions) {
+      ResultLog kept = logs.get(expression);
+      next.putIfAbsent(expression, kept == null ? new ResultLog(clock) : kept);
+    }
+    if (!next.equals(logs)) {
+      logs = Collections.unmodifiableMap(next);
+      evaluator.request(logs);
+    }
+  }
+
+  /** All that the expression can have been at an instant between two monotonic times. */
+  public ExpressionReading read(ServerExpression expression, long fromUs, long untilUs) {
+    ResultLog log = logs.get(expression);
+    return log == null
+        ? ExpressionReading.unknown(Unknown.NOT_EVALUATED)
+        : log.between(fromUs, untilUs);
+  }
+}

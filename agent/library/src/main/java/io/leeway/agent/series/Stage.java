@@ -1,0 +1,20 @@
+package io.leeway.agent.series;
+
+import io.leeway.protocol.expression.Unknown;
+import org.jspecify.annotations.Nullable;
+
+/** Something that turns each series' samples, as they come, into a function of its past. */
+interface Stage {
+  /**
+   * Takes a sample of each series, which may be absent, and puts its result in its place.
+   *
+   * @return why the results mean nothing, or null if they hold
+   */
+  @Nullable Unknown apply(double[] values, long atUs);
+
+  /** Follows a change in the list of series: each has its old index, or -1 if it is new. */
+  void rearrange(int[] origins);
+
+  /** The most numbers that it will ever hold for one series. */
+  int cellsPerSeries();
+}

@@ -1,0 +1,14 @@
+/**
+ * One server's labelled series, and the server expressions over them. docs/series.md says what the
+ * values mean.
+ *
+ * <p>An input publishes each {@link io.leeway.agent.series.Scrape} through its {@link
+ * io.leeway.agent.series.Feed}. The expressions are a graph of {@code Node}s, in which equal parts
+ * are shared. Its leaves keep a {@code Track} for each feed, which holds the history of the
+ * selected series and of no others. A node works out its labels only when those of its operands
+ * change, so a steady scrape costs arithmetic on arrays and nothing else. Each result goes into a
+ * {@code ResultLog}, which is all that the agent's thread reads.
+ *
+ * <p>Nothing here has a thread of its own, and time comes only from the clock that is handed in.
+ */
+package io.leeway.agent.series;

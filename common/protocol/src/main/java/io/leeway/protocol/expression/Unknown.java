@@ -1,0 +1,23 @@
+package io.leeway.protocol.expression;
+
+/** Why a server cannot give an expression's value. The order is part of the wire format. */
+public enum Unknown {
+  NOT_EVALUATED("the expression has not been evaluated yet"),
+  WINDOW_FILLING("a window or offset has not filled yet"),
+  INPUT_FAILED("an input has failed, or has gone silent"),
+  WINDOW_TOO_SHORT("a window is shorter than the time between samples"),
+  AMBIGUOUS("several series stand where there must be one"),
+  TOO_MANY_SERIES("a metric has too many series"),
+  TOO_MANY_KEYS("the expression has too many groups"),
+  TOO_MANY_EXPRESSIONS("the server has too many expressions");
+
+  private final String explanation;
+
+  Unknown(String explanation) {
+    this.explanation = explanation;
+  }
+
+  public String explanation() {
+    return explanation;
+  }
+}
