@@ -7,10 +7,12 @@ import io.leeway.coordinator.answer.Notice;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.model.query.Query;
+import io.leeway.model.roster.Roster;
 import io.leeway.simulation.truth.CatalogHistory;
 import io.leeway.simulation.truth.MemberValues;
 import io.leeway.simulation.truth.TrueValue;
 import io.leeway.simulation.truth.Truth;
+import io.leeway.simulation.world.CoordinatorHost;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,7 +23,11 @@ import java.util.SortedMap;
  * Checks all that one coordinator publishes, from its start until it dies, against every invariant.
  */
 public final class InvariantChecker implements AnswerListener {
+  /** An answer, and the latest version of the roster that its coordinator knew when giving it. */
+  private record Given(Answer answer, long rosterVersion) {}
+
   private final Truth truth;
+  private final CoordinatorHost host;
   private final List<Invariant> invariants;
   private final TrueNotices notices;
   private final TrueGroups groups;
@@ -30,11 +36,15 @@ public final class InvariantChecker implements AnswerListener {
   /** By query, the groups of its last answer. */
   private final Map<String, List<SortedMap<String, String>>> shown = new HashMap<>();
 
-  public InvariantChecker(Truth truth) {
+  /** By query. A client may read an answer after its coordinator has learned more. */
+  private final Map<String, Given> lastGiven = new HashMap<>();
+
+  public InvariantChecker(Truth truth, CoordinatorHost host) {
+    this.host = host;
     this.truth = truth;
     this.notices = new TrueNotices(truth);
     this.estimates = new EstimatesFollowAnswers(truth);
-    this.groups = new TrueGroups(truth);
+    this.groups = new TrueGroups();
     this.invariants =
         List.of(
             new Order(truth),
@@ -63,13 +73,14 @@ public final class InvariantChecker implements AnswerListener {
               .orElseThrow(
                   () -> new Violation(new CurrentRevision(), "no such revision: " + answer));
       Query query = revision.standing().query();
+      List<Roster> rosters = rostersFor(answer);
       if (query.expression().isGrouped()) {
-        groups.check(answer, query);
+        groups.check(answer, query, rosters);
       }
       if (answer.groups().isEmpty()) {
-        check(answer, revision, Map.of());
+        check(answer, revision, Map.of(), rosters);
       }
-      checkGroups(answer, revision);
+      checkGroups(answer, revision, rosters);
       estimates.onAnswer(answer);
     }
   }
@@ -93,8 +104,17 @@ public final class InvariantChecker implements AnswerListener {
     }
   }
 
+  private List<Roster> rostersFor(Answer answer) {
+    Given given = lastGiven.get(answer.query());
+    if (given == null || given.answer() != answer) {
+      given = new Given(answer, host.coordinatorApi().catalog().rosters().latest().version());
+      lastGiven.put(answer.query(), given);
+    }
+    return truth.catalogHistory().rostersFor(answer, given.rosterVersion());
+  }
+
   /** A group that was shown and no longer is has become unavailable. */
-  private void checkGroups(Answer answer, CatalogHistory.Revision revision) {
+  private void checkGroups(Answer answer, CatalogHistory.Revision revision, List<Roster> rosters) {
     Map<SortedMap<String, String>, Result> results = new LinkedHashMap<>();
     Result gone = Answer.unavailable(revision.standing(), 0, 0, Reason.NO_MEMBERS).result();
     shown.getOrDefault(answer.query(), List.of()).forEach(labels -> results.put(labels, gone));
@@ -111,15 +131,18 @@ public final class InvariantChecker implements AnswerListener {
                     estimate,
                     List.of()),
                 revision,
-                labels));
+                labels,
+                rosters));
   }
 
-  private void check(Answer answer, CatalogHistory.Revision revision, Map<String, String> labels) {
+  private void check(
+      Answer answer,
+      CatalogHistory.Revision revision,
+      Map<String, String> labels,
+      List<Roster> rosters) {
     Query query = TrueValue.ofGroup(revision.standing().query(), labels);
     List<MemberValues> moments =
-        answer.range() == null
-            ? List.of()
-            : truth.moments(query, answer.timestampUs(), truth.catalogHistory().rostersFor(answer));
+        answer.range() == null ? List.of() : truth.moments(query, answer.timestampUs(), rosters);
     Claim claim = new Claim(answer, revision, labels, moments);
     invariants.forEach(invariant -> invariant.check(claim));
   }

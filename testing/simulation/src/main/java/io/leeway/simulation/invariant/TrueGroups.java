@@ -6,22 +6,16 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.model.query.Query;
+import io.leeway.model.roster.Roster;
 import io.leeway.simulation.truth.TrueValue;
-import io.leeway.simulation.truth.Truth;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /** An answer has exactly the roster's groups, and its status is no better than theirs allow. */
 final class TrueGroups {
-  private final Truth truth;
-
-  TrueGroups(Truth truth) {
-    this.truth = truth;
-  }
-
-  /** For a query with "by". */
-  void check(Answer answer, Query query) {
+  /** For a query with "by", and the rosters that its answer may go by. */
+  void check(Answer answer, Query query, List<Roster> rosters) {
     List<Map<String, String>> labels =
         answer.groups().stream().<Map<String, String>>map(Answer.Group::labels).toList();
     if (labels.isEmpty()) {
@@ -31,7 +25,7 @@ final class TrueGroups {
       }
     }
     require(
-        truth.catalogHistory().rostersFor(answer).stream()
+        rosters.stream()
             .map(roster -> TrueValue.groups(query, roster))
             .anyMatch(
                 groups -> groups.size() == labels.size() && groups.equals(Set.copyOf(labels))),

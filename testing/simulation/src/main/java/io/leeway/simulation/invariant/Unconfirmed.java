@@ -7,7 +7,8 @@ import io.leeway.model.metric.Range;
 
 /**
  * An answer by a catalog that was not confirmed promises nothing of the true value, and gives the
- * interval over those that reported. The other invariants hold that to some roster of the past.
+ * interval over those that reported. The other invariants hold that to the roster that its
+ * coordinator last knew.
  */
 final class Unconfirmed implements Invariant {
   @Override

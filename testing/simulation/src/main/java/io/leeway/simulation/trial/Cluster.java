@@ -61,8 +61,9 @@ final class Cluster {
     }
   }
 
-  private AnswerListener newWitness(Host host) {
-    AnswerListener checker = context.trace().overhear(host, new InvariantChecker(context.truth()));
+  private AnswerListener newWitness(CoordinatorHost host) {
+    AnswerListener checker =
+        context.trace().overhear(host, new InvariantChecker(context.truth(), host));
     checkers.put(host, checker);
     return checker;
   }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One seed's run. The same seed and the same code always give the same run. */
 public final class Trial {
-  /** Trials run with estimates on, so that the promises are checked beside them. */
+  /** Two trials in three run with estimates on, so that the promises are checked beside them. */
   private static final double USUAL_ESTIMATE_BUDGET = 4;
 
   /** A negative seed has the cluster and faults of the positive one, with this for estimates. */
@@ -31,7 +31,7 @@ public final class Trial {
 
   private Trial(long signedSeed, @Nullable Consumer<String> reader) {
     long seed = Math.abs(signedSeed);
-    double estimateBudget = signedSeed < 0 ? AMPLE_ESTIMATE_BUDGET : USUAL_ESTIMATE_BUDGET;
+    double estimateBudget = estimateBudgetOf(signedSeed);
     SplittableRandom generator = new SplittableRandom(seed);
     World world = new World(generator.nextLong());
     Trace trace = new Trace(world.timeline(), reader);
@@ -67,6 +67,13 @@ public final class Trial {
       crash.printStackTrace(new PrintWriter(stack));
       return trial.failure(seed, "Crash", stack.toString());
     }
+  }
+
+  private static double estimateBudgetOf(long signedSeed) {
+    if (signedSeed < 0) {
+      return AMPLE_ESTIMATE_BUDGET;
+    }
+    return signedSeed % 3 == 0 ? 0 : USUAL_ESTIMATE_BUDGET;
   }
 
   private void play() {

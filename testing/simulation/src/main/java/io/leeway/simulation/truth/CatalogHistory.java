@@ -73,14 +73,22 @@ public final class CatalogHistory implements CatalogReplica.Observer {
     return rosters;
   }
 
-  /** Those that an answer may go by. One that is unconfirmed may go by any that there has been. */
-  public List<Roster> rostersFor(Answer answer) {
+  /**
+   * Those that an answer may go by. One that is unconfirmed goes by the last that its coordinator
+   * knew for the instant.
+   *
+   * @param knownVersion the latest version of the roster that had reached that coordinator
+   */
+  public List<Roster> rostersFor(Answer answer, long knownVersion) {
     if (answer.reason() != Reason.CATALOG_UNCONFIRMED) {
       return rostersAt(answer.timestampUs());
     }
     return enrolments.stream()
         .filter(enrolment -> enrolment.startUs() <= answer.timestampUs())
         .map(Enrolment::roster)
+        .filter(roster -> roster.version() <= knownVersion)
+        .max(Comparator.comparingLong(Roster::version))
+        .stream()
         .toList();
   }
 

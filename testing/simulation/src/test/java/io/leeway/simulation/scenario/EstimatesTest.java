@@ -18,6 +18,7 @@ import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.invariant.InvariantChecker;
 import io.leeway.simulation.truth.Truth;
 import io.leeway.simulation.truth.Values;
+import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.RelayHost;
 import io.leeway.simulation.world.SourceHost;
@@ -183,8 +184,8 @@ class EstimatesTest {
     world.timeline().runUntil(world.timeline().nowUs() + us);
   }
 
-  private AnswerListener listenTo(Host host) {
-    InvariantChecker checker = new InvariantChecker(truth);
+  private AnswerListener listenTo(CoordinatorHost host) {
+    InvariantChecker checker = new InvariantChecker(truth, host);
     return new AnswerListener() {
       @Override
       public void onAnswers(List<Answer> answers) {

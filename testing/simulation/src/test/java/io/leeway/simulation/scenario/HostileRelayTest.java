@@ -3,16 +3,18 @@ package io.leeway.simulation.scenario;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.Settings;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.link.AgentAddresses;
-import io.leeway.link.FilterRules;
 import io.leeway.link.Frame;
+import io.leeway.link.Moves;
 import io.leeway.link.RosterRequests;
 import io.leeway.link.evidence.Digest;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Zone;
-import io.leeway.protocol.datagram.FilterRule;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
@@ -42,6 +44,7 @@ class HostileRelayTest {
   private static final List<String> SITES = List.of("a", "b", "c", "d");
   private static final int BEATS = 10;
   private static final int ANSWERS_PER_BEAT = 4;
+  private static final double ESTIMATE_BUDGET = 30;
 
   private final ScenarioCluster scene = new ScenarioCluster();
   private final List<String> sharingAnOwner =
@@ -97,9 +100,10 @@ class HostileRelayTest {
 
   @Test
   void aRelayThatSendsMoreOfEverythingLeavesMemoryFlat() {
+    scene.submit(new Command.Configure(new Settings(Timetable.DEFAULT, 0, ESTIMATE_BUDGET)));
     // So that it also speaks between a source's retirement and the end of the session.
     scene.put("hostile", "sum(load{site=\"" + hostile + "\"}) within 20% every 450ms");
-    followEachDigestWith(digest -> List.of(newListings(), manyRules(digest), churn()));
+    followEachDigestWith(digest -> List.of(newListings(), manyMoves(digest), churn()));
     assertBystanderIsAnswered();
     assertBystanderIsAnswered();
     long before = footprint();
@@ -163,10 +167,10 @@ class HostileRelayTest {
   }
 
   /** For the last source of the zone, which is a new one at each beat. */
-  private FilterRules manyRules(Digest digest) {
-    List<FilterRule> rules = Collections.nCopies(10_000, FilterRule.EXACT);
-    return new FilterRules(
-        digest.session(), List.of(new FilterRules.ForSource(zone().size() > 2 ? 2 : 0, rules)));
+  private Moves manyMoves(Digest digest) {
+    Moves.OfSource move = new Moves.OfSource(zone().size() > 2 ? 2 : 0, 0, serial, 1);
+    return new Moves(
+        digest.session(), digest.instantUs(), 0, Collections.nCopies(10_000, move), List.of());
   }
 
   /** Enrols a made-up source, and retires the last one. */

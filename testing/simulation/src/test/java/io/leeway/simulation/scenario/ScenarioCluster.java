@@ -179,8 +179,8 @@ final class ScenarioCluster {
     host.start();
   }
 
-  private AnswerListener listenTo(Host host) {
-    InvariantChecker checker = new InvariantChecker(truth);
+  private AnswerListener listenTo(CoordinatorHost host) {
+    InvariantChecker checker = new InvariantChecker(truth, host);
     listeners.put(host, checker);
     return new AnswerListener() {
       @Override

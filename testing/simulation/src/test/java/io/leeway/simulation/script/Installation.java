@@ -17,6 +17,7 @@ import io.leeway.simulation.invariant.InvariantChecker;
 import io.leeway.simulation.truth.Truth;
 import io.leeway.simulation.truth.Values;
 import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
 import io.leeway.simulation.world.World;
@@ -162,8 +163,8 @@ final class Installation {
     return taken;
   }
 
-  private AnswerListener listenTo(Host host) {
-    InvariantChecker checker = new InvariantChecker(truth);
+  private AnswerListener listenTo(CoordinatorHost host) {
+    InvariantChecker checker = new InvariantChecker(truth, host);
     return new AnswerListener() {
       @Override
       public void onAnswers(List<Answer> answers) {

@@ -2,6 +2,7 @@ package io.leeway.simulation.trial;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.simulation.invariant.Violation;
 import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;
@@ -85,6 +86,20 @@ final class Mutant implements AutoCloseable {
     return failures.isEmpty()
         ? Optional.empty()
         : Optional.of((String) field(failures.get(0), "invariant"));
+  }
+
+  /** The invariant that a script breaks, if any. */
+  Optional<String> brokenBy(Class<? extends Runnable> script) throws ReflectiveOperationException {
+    Runnable patched = (Runnable) loader.loadClass(script.getName()).getConstructor().newInstance();
+    try {
+      patched.run();
+      return Optional.empty();
+    } catch (RuntimeException e) {
+      if (!e.getClass().getName().equals(Violation.class.getName())) {
+        throw e;
+      }
+      return Optional.of((String) field(e, "invariant"));
+    }
   }
 
   @Override

@@ -2,10 +2,12 @@ package io.leeway.simulation.trial;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.simulation.scenario.LateReports;
 import io.leeway.simulation.trial.Mutant.Patch;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -381,10 +383,21 @@ class PlantedBugsTest {
     new Mutant(bug.patch, scratch).close();
   }
 
+  /** It needs a coincidence that is too rare to leave to the seeds. */
+  @Test
+  void aHiddenLapseIsCaughtByAScript(@TempDir Path scratch) throws Exception {
+    Bug bug = Bug.A_LATE_REPORT_HIDES_A_LAPSED_LEASE;
+    new LateReports().run();
+
+    try (Mutant mutant = new Mutant(bug.patch, scratch)) {
+      assertThat(mutant.brokenBy(LateReports.class)).hasValue(bug.caughtBy);
+    }
+  }
+
   @Tag("planted-bugs")
   @Execution(ExecutionMode.CONCURRENT)
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "A_LATE_REPORT_HIDES_A_LAPSED_LEASE")
   void isCaught(Bug bug, @TempDir Path scratch) throws Exception {
     int maxSeeds =
         bug == Bug.A_POOL_SHRINKS_BEFORE_IT_IS_CONFIRMED ? MAX_SEEDS_FOR_A_POOL : MAX_SEEDS;
