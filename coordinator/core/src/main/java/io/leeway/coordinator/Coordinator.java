@@ -33,15 +33,21 @@ import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.explain.StatisticsRequests;
 import io.leeway.coordinator.failure.FailureListener;
+import io.leeway.coordinator.frame.AnswerCounts;
 import io.leeway.coordinator.frame.DarkZones;
+import io.leeway.coordinator.frame.Feedback;
 import io.leeway.coordinator.frame.PeerHeartbeat;
 import io.leeway.coordinator.frame.PeerMoves;
 import io.leeway.coordinator.frame.Refresh;
 import io.leeway.coordinator.frame.StatisticsReply;
 import io.leeway.coordinator.frame.StatisticsRequest;
+import io.leeway.coordinator.frame.Subscription;
 import io.leeway.coordinator.notice.SpikeNotifier;
 import io.leeway.coordinator.round.RoundContext;
 import io.leeway.coordinator.round.Rounds;
+import io.leeway.coordinator.share.AnsweredQueries;
+import io.leeway.coordinator.share.Sharing;
+import io.leeway.coordinator.share.Subscribers;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.coordinator.zone.RelayManager;
@@ -64,13 +70,14 @@ import io.leeway.protocol.time.StateMachine;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.time.WallClock;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
- * Owns some zones, allocates their filters, and answers every query. It keeps nothing on disk: what
+ * Owns some zones, allocates their filters, and answers queries. It keeps nothing on disk: what
  * must last is in the catalog, and the rest is told again by the relays.
  *
  * <p>Each beat has two halves. Until the deadline it turns evidence into answers ({@link Rounds}).
@@ -94,6 +101,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
   private final QueryBudget budget;
   private final TermRegistry registry;
   private final LatestAnswers latestAnswers;
+  private final Sharing sharing;
   private final Rounds rounds;
   private final OutlierRegistry outliers = new OutlierRegistry();
   private final Retries retries;
@@ -141,6 +149,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     this.registry = new TermRegistry(budget, replica.scanner());
     this.estimator = new Estimator(wiring, registry, answerListener);
     this.latestAnswers = new LatestAnswers(estimator);
+    this.sharing = new Sharing(config.id(), peers, registry, latestAnswers, answerListener);
     this.retries = new Retries(latestAnswers);
     this.rounds = new Rounds(wiring, registry, latestAnswers);
     this.leaseChangeTimer = new LeaseChangeTimer(replica);
@@ -159,6 +168,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
             relayManager,
             registry,
             latestAnswers,
+            sharing,
             rounds,
             statisticsRequests,
             silenceRetirer);
@@ -188,6 +198,12 @@ public final class Coordinator implements StateMachine, Link.Listener {
       peers.onHeartbeat(peer, heartbeat, wallClock.wallClockOnly());
     } else if (frame instanceof Partial partial) {
       rounds.onPartial(peer, partial, now);
+    } else if (frame instanceof Feedback feedback) {
+      rounds.onFeedback(feedback);
+    } else if (frame instanceof Subscription subscription) {
+      sharing.subscribers().onSubscription(peer, subscription, rounds::ownPartials);
+    } else if (frame instanceof AnswerCounts counts) {
+      sharing.counts().onCounts(peer, counts);
     } else if (frame instanceof DarkZones dark) {
       rounds.onDarkZones(dark);
     } else if (frame instanceof Refresh refresh) {
@@ -215,9 +231,10 @@ public final class Coordinator implements StateMachine, Link.Listener {
     busyHeartbeats.onPoll(now.monotonicUs());
     long nextUs = health.poll(now);
     nextUs =
-        Math.min(
-            nextUs, peers.poll(now, health.mayKeepZones(now.monotonicUs()), rounds::ownPartials));
+        Math.min(nextUs, peers.poll(now, health.mayKeepZones(now.monotonicUs()), this::greeting));
+    updateSubscription(now);
     nextUs = Math.min(nextUs, rounds.poll(now));
+    nextUs = Math.min(nextUs, sharing.poll(now));
     maybeDoMaintenance(now);
     failover.poll(now.monotonicUs());
     decisions.noteProblem(coordinatorApi.problem());
@@ -233,6 +250,18 @@ public final class Coordinator implements StateMachine, Link.Listener {
     return Math.min(nextUs, replica.poll(now.time().earliestUs()));
   }
 
+  private List<Frame> greeting(String peer) {
+    return sharing.greeting(peer, rounds.ownPartials());
+  }
+
+  private void updateSubscription(TimeFix now) {
+    BitSet added =
+        sharing.update(rounds.rosterInFocus(now), replica.catalog().placement(), now.monotonicUs());
+    if (!added.isEmpty()) {
+      rounds.onSubscribed(added);
+    }
+  }
+
   /** Once a beat, when it has closed. */
   private void maybeDoMaintenance(TimeFix now) {
     long beatUs = timetable().beatAtOrBefore(now.time().earliestUs());
@@ -241,6 +270,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     }
     maintainedBeatUs = beatUs;
     planner.onBeatClosed(beatUs);
+    sharing.onBeatClosed(now);
     if (now.time().earliestUs() - beatUs > PlanningTimes.LAST_MOVE_US) {
       return;
     }
@@ -307,6 +337,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
         budget.setCapacity(capacity());
         peers.sync(replica.catalog().placement(), clock.monotonicUs());
         relayManager.onCatalogChanged();
+        sharing.answered().onPlacementChanged();
       }
       if (command instanceof Announce announce) {
         failover.onAnnounced(announce.coordinator(), clock.monotonicUs());
@@ -328,6 +359,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
       replica.catalog().queries().keySet().forEach(Coordinator.this::syncQuery);
       peers.sync(replica.catalog().placement(), clock.monotonicUs());
       relayManager.onCatalogChanged();
+      sharing.answered().onPlacementChanged();
     }
 
     @Override
@@ -400,6 +432,16 @@ public final class Coordinator implements StateMachine, Link.Listener {
     @Override
     public Retries retries() {
       return retries;
+    }
+
+    @Override
+    public AnsweredQueries answered() {
+      return sharing.answered();
+    }
+
+    @Override
+    public Subscribers subscribers() {
+      return sharing.subscribers();
     }
 
     @Override

@@ -19,9 +19,11 @@ import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.delivery.LatestAnswers;
 import io.leeway.coordinator.explain.QueryStatistics;
 import io.leeway.coordinator.explain.StatisticsRequests;
+import io.leeway.coordinator.frame.AnswerCounts;
 import io.leeway.coordinator.frame.Refresh;
 import io.leeway.coordinator.round.Rounds;
 import io.leeway.coordinator.round.SilentSources;
+import io.leeway.coordinator.share.Sharing;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.coordinator.zone.RelayManager;
@@ -32,11 +34,14 @@ import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.WallClock;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +57,7 @@ public final class CoordinatorApi {
   private final RelayManager relayManager;
   private final TermRegistry registry;
   private final LatestAnswers latestAnswers;
+  private final Sharing sharing;
   private final Rounds rounds;
   private final StatisticsRequests statisticsRequests;
   private final RefreshBudget refreshBudget;
@@ -67,6 +73,7 @@ public final class CoordinatorApi {
       RelayManager relayManager,
       TermRegistry registry,
       LatestAnswers latestAnswers,
+      Sharing sharing,
       Rounds rounds,
       StatisticsRequests statisticsRequests,
       SilenceRetirer silenceRetirer) {
@@ -79,6 +86,7 @@ public final class CoordinatorApi {
     this.relayManager = relayManager;
     this.registry = registry;
     this.latestAnswers = latestAnswers;
+    this.sharing = sharing;
     this.rounds = rounds;
     this.statisticsRequests = statisticsRequests;
     this.silenceRetirer = silenceRetirer;
@@ -136,6 +144,34 @@ public final class CoordinatorApi {
     return entry.draining() ? "it is draining" : null;
   }
 
+  /** Those of some queries that exist. No ids means all, here and below. */
+  public Collection<StandingQuery> queries(Set<String> ids) {
+    Map<String, StandingQuery> all = catalog().queries();
+    return ids.isEmpty()
+        ? all.values()
+        : ids.stream().map(all::get).filter(Objects::nonNull).toList();
+  }
+
+  /** Has queries answered here from now on, for as long as the answer listener watches them. */
+  public void watch(Set<String> ids) {
+    sharing.onWatch(ids, wallClock.read().monotonicUs());
+  }
+
+  /** Has queries answered here for the next few minutes. */
+  public void keepAnswering(Set<String> ids) {
+    sharing.onRead(ids, wallClock.read().monotonicUs());
+  }
+
+  /**
+   * Keeps answering some queries, and calls back when {@link #latest} may be asked for them. That
+   * is at once, unless they were not being answered here: then it takes a round trip to the peers.
+   */
+  public void whenAnswered(Set<String> ids, Runnable done) {
+    keepAnswering(ids);
+    sharing.awaitFirstAnswers(queries(ids), wallClock.read(), done);
+  }
+
+  /** A coordinator of a large cluster has answers only to the queries that it is asked for. */
   public Answer latest(StandingQuery query) {
     return latestAnswers.serve(query, nowUs());
   }
@@ -146,6 +182,7 @@ public final class CoordinatorApi {
    * @return that instant, or nothing if there is no such query or fresh answers have cost too much
    */
   public OptionalLong refresh(String queryId) {
+    keepAnswering(Set.of(queryId));
     TimeFix now = wallClock.read();
     LiveQuery query = registry.query(queryId);
     Roster roster = rounds.rosterInFocus(now);
@@ -182,17 +219,13 @@ public final class CoordinatorApi {
 
   public ClusterOverview overview() {
     Placement placement = catalog().placement();
-    long nowUs = nowUs();
+    Collection<StandingQuery> queries = catalog().queries().values();
+    AnswerCounts counts = sharing.counts().total(queries, wallClock.read());
     Map<Status, Integer> answers = new EnumMap<>(Status.class);
-    for (Status status : Status.values()) {
-      answers.put(status, 0);
-    }
-    int usable = 0;
-    for (StandingQuery query : catalog().queries().values()) {
-      Answer answer = latestAnswers.serve(query, nowUs);
-      answers.merge(answer.status(), 1, Integer::sum);
-      usable += answer.result().actOn() == null ? 0 : 1;
-    }
+    answers.put(Status.BOUNDED, counts.bounded());
+    answers.put(Status.WIDENED, counts.widened());
+    answers.put(
+        Status.UNAVAILABLE, Math.max(0, queries.size() - counts.bounded() - counts.widened()));
     List<CoordinatorStatus> coordinatorStatuses =
         placement.coordinators().stream()
             .map(
@@ -215,7 +248,7 @@ public final class CoordinatorApi {
         new ClusterOverview.Retirements(
             catalog().fleet().retirements().unconfirmed().size(), silenceRetirer.heldBack()),
         answers,
-        usable,
+        counts.usable(),
         admission.use(),
         coordinatorStatuses,
         zones,

@@ -64,6 +64,13 @@ public final class ReplayCommand implements Callable<Integer> {
           "Messages a minute for each source; 0 for no estimates. Default: ${DEFAULT-VALUE}.")
   double estimateBudget = Settings.DEFAULT_ESTIMATE_BUDGET;
 
+  @Option(
+      names = "--coordinators",
+      defaultValue = "4",
+      paramLabel = "N",
+      description = "Unless a network.json places them. Default: ${DEFAULT-VALUE}.")
+  int coordinators;
+
   @Option(names = "--record", paramLabel = "DIR", description = "Keep the run's record here.")
   @Nullable Path recordDir;
 
@@ -77,7 +84,8 @@ public final class ReplayCommand implements Callable<Integer> {
             allocator,
             MICROSECONDS.convert(clockError),
             new Settings(new Timetable(MICROSECONDS.convert(lease)), 0, estimateBudget),
-            MICROSECONDS.convert(roundTrip));
+            MICROSECONDS.convert(roundTrip),
+            coordinators);
     Workload workload = workloadOption.read();
     Replay.Result result =
         recordDir == null

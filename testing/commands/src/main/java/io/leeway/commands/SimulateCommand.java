@@ -4,6 +4,7 @@ import io.leeway.cli.CommandFailure;
 import io.leeway.cli.Exit;
 import io.leeway.simulation.trial.Campaign;
 import io.leeway.simulation.trial.CheckCounts;
+import io.leeway.simulation.trial.ClusterSize;
 import io.leeway.simulation.trial.Trial;
 import io.leeway.simulation.trial.TrialResults;
 import io.leeway.simulation.trial.TrialResults.Failure;
@@ -48,6 +49,11 @@ final class SimulateCommand implements Callable<Integer> {
       description = "How many seeds to run at once. Default: one for each core.")
   int threads = Runtime.getRuntime().availableProcessors();
 
+  @Option(
+      names = "--large",
+      description = "Have 5 to 10 coordinators, which share the queries, in place of 1 to 5.")
+  boolean large;
+
   @Option(names = "--trace", description = "Print every fault, message and answer of one seed.")
   boolean trace;
 
@@ -61,10 +67,11 @@ final class SimulateCommand implements Callable<Integer> {
     }
     SimulatedLogs.turnOff();
     PrintWriter out = spec.commandLine().getOut();
+    ClusterSize size = large ? ClusterSize.LARGE : ClusterSize.SMALL;
     TrialResults findings =
         trace
-            ? Trial.run(firstSeed, out::println)
-            : Campaign.run(firstSeed, seeds, threads, this::showProgress);
+            ? Trial.run(firstSeed, size, out::println)
+            : Campaign.run(firstSeed, seeds, size, threads, this::showProgress);
     CheckCounts checked = findings.checked();
     out.printf(
         "Through %,d faults: %,d bounded, %,d widened and %,d unavailable answers, %,d notices and %,d estimates.%n",
@@ -99,7 +106,9 @@ final class SimulateCommand implements Callable<Integer> {
           List<Long> some = all.stream().limit(SEEDS_NAMED).map(Failure::seed).toList();
           out.printf("%s failed in %d, among them %s.%n", invariant, all.size(), some);
           out.printf("Seed %d, %s%n", first.seed(), first.description());
-          out.printf("To replay it: ./leeway simulate --seed %d --trace%n%n", first.seed());
+          out.printf(
+              "To replay it: ./leeway simulate --seed %d%s --trace%n%n",
+              first.seed(), large ? " --large" : "");
         });
     out.printf("%,d of %,d seeds failed.%n", failures.size(), seeds);
   }

@@ -27,8 +27,8 @@ package io.leeway.protocol.time;
  *
  * <p>That is with short links. Long ones make evidence due later, and the deadline earlier.
  *
- * <p>{@link LivenessTimes}, {@link ClockTimes}, {@link CatalogTimes} and {@link NoticeTimes} hold
- * the waits that run at any point of a beat.
+ * <p>{@link LivenessTimes}, {@link ClockTimes}, {@link CatalogTimes}, {@link NoticeTimes} and
+ * {@link SharingTimes} hold the waits that run at any point of a beat.
  */
 public record Timetable(long leaseUs) {
   public static final long SHORTEST_LEASE_US = 2_000_000;
@@ -64,6 +64,7 @@ public record Timetable(long leaseUs) {
     ClockTimes.check(beatUs);
     CatalogTimes.check(beatUs);
     NoticeTimes.check(beatUs);
+    SharingTimes.check();
   }
 
   public long beatUs() {

@@ -13,6 +13,11 @@ public interface AnswerListener {
     return Stream.empty();
   }
 
+  /** Whether a client is watching the query, by its id or among all. It need not exist. */
+  default boolean isWatched(String query) {
+    return false;
+  }
+
   void onNotice(Notice notice);
 
   /** Each follows the latest answer to its query. */

@@ -13,12 +13,14 @@ import io.leeway.link.Link;
 import io.leeway.link.PeerHello;
 import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.TimeFix;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A coordinator's links to all the others in the catalog. */
@@ -87,6 +89,10 @@ public final class Peers {
   public void onClosed(Link link) {
     senders.remove(link);
     peers.values().forEach(peer -> peer.onClosed(link));
+  }
+
+  public Set<String> ids() {
+    return Collections.unmodifiableSet(peers.keySet());
   }
 
   public void broadcast(Frame frame) {
@@ -185,7 +191,7 @@ public final class Peers {
    *
    * @param greeting the frames that a coordinator on a new link needs first
    */
-  public long poll(TimeFix now, boolean healthy, Supplier<List<? extends Frame>> greeting) {
+  public long poll(TimeFix now, boolean healthy, Function<String, List<Frame>> greeting) {
     long nowUs = now.monotonicUs();
     readUntilUs = polledAtUs;
     polledAtUs = nowUs;
@@ -201,10 +207,11 @@ public final class Peers {
       sentAtUs = nowUs;
     }
     long nextUs = heartbeatAtUs;
-    for (Peer peer : peers.values()) {
+    for (String id : peers.keySet()) {
+      Peer peer = peer(id);
       boolean dialled = peer.maybeDial(dialer, self, nowUs, listenedUntil(nowUs));
       if (dialled) {
-        greeting.get().forEach(peer::send);
+        greeting.apply(id).forEach(peer::send);
       }
       if (dialled || heartbeatDue) {
         peer.sendHeartbeat(now, listenedUntil(nowUs), healthy, silent);

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Each query's latest answer. Everything that clients are told passes here, and so stays in order.
@@ -35,13 +36,19 @@ public final class LatestAnswers {
    */
   public Answer serve(StandingQuery query, long nowUs) {
     Answer answer = latest.get(query.id());
-    if (answer != null && nowUs < answer.expiresUs() && answer.timestampUs() >= query.sinceUs()) {
+    if (answer != null && isCurrent(answer, query, nowUs)) {
       return answer;
     }
     long timestampUs = answer == null ? Math.max(floorUs, query.sinceUs()) : answer.timestampUs();
     Answer none = Answer.unavailable(query, timestampUs, nowUs, Reason.NO_CURRENT_ANSWER);
     latest.putIfAbsent(query.id(), none);
     return none;
+  }
+
+  /** Null if there is none, or it has expired, or it was for another expression. */
+  public @Nullable Answer current(StandingQuery query, long nowUs) {
+    Answer answer = latest.get(query.id());
+    return answer != null && isCurrent(answer, query, nowUs) ? answer : null;
   }
 
   /** Whether the query's latest answer, however old, is widened or unavailable. */
@@ -86,6 +93,12 @@ public final class LatestAnswers {
       answerListener.onAnswers(batch);
       batch = new ArrayList<>();
     }
+  }
+
+  private static boolean isCurrent(Answer answer, StandingQuery query, long nowUs) {
+    return nowUs < answer.expiresUs()
+        && answer.timestampUs() >= query.sinceUs()
+        && answer.reason() != Reason.NO_CURRENT_ANSWER;
   }
 
   /**

@@ -4,6 +4,8 @@ import io.leeway.coordinator.evidence.Certifier;
 import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.failure.FailureListener;
+import io.leeway.coordinator.share.AnsweredQueries;
+import io.leeway.coordinator.share.Subscribers;
 import io.leeway.link.Frame;
 import io.leeway.model.roster.Progress;
 
@@ -26,6 +28,10 @@ public interface EvaluationContext extends FailureListener, Certifier.CatalogVie
   OutlierRegistry outliers();
 
   Retries retries();
+
+  AnsweredQueries answered();
+
+  Subscribers subscribers();
 
   /** Does nothing if the session has ended. */
   void sendToRelay(RelaySession relaySession, Frame frame);

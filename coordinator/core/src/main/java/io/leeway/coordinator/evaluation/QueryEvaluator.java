@@ -11,23 +11,21 @@ import io.leeway.coordinator.evidence.Certifier;
 import io.leeway.coordinator.evidence.Certifier.AbsentZones;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.PartialMerger;
-import io.leeway.coordinator.probe.ProbePlanner;
+import io.leeway.coordinator.frame.Feedback;
 import io.leeway.coordinator.probe.ProbePlanner.Pacing;
 import io.leeway.coordinator.terms.LiveGroup;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
-import io.leeway.model.metric.Interval;
-import io.leeway.model.reduction.PartialAggregate;
-import io.leeway.model.reduction.Reduction;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.TimeFix;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -39,7 +37,6 @@ import java.util.function.Consumer;
 public final class QueryEvaluator {
   private final long instantUs;
   private final RoundQueries queries;
-  private final PartialMerger merger;
   private final Certifier certifier;
   private final AnswerDeadline deadline;
   private final EvaluationContext context;
@@ -48,8 +45,13 @@ public final class QueryEvaluator {
   private final QueryQueue queue = new QueryQueue();
   private final AwaitedMembers members;
   private final EarlyProbes earlyProbes;
+  private final TermTuner tuner;
+  private final List<Feedback> feedback = new ArrayList<>();
+
+  /** The queries that were subscribed to after the instant, by their numbers. */
+  private final BitSet latecomers = new BitSet();
+
   private Roster roster;
-  private ProbePlanner probePlanner;
 
   private long narrowAgainAtUs = Long.MAX_VALUE;
 
@@ -63,7 +65,6 @@ public final class QueryEvaluator {
       LatestAnswers latestAnswers) {
     this.instantUs = queries.instantUs();
     this.queries = queries;
-    this.merger = merger;
     this.members = new AwaitedMembers(merger);
     this.earlyProbes = new EarlyProbes(queries, context);
     this.deadline = deadline;
@@ -71,7 +72,7 @@ public final class QueryEvaluator {
     this.registry = registry;
     this.latestAnswers = latestAnswers;
     this.roster = own.roster();
-    this.probePlanner = new ProbePlanner(own, context.poolsSums());
+    this.tuner = new TermTuner(queries, own, merger, context, registry);
     this.certifier = new Certifier(instantUs, merger, context, context.outliers());
   }
 
@@ -94,15 +95,15 @@ public final class QueryEvaluator {
   /** The evidence has been moved to another roster. */
   public void onMoved(LocalAggregator own) {
     roster = own.roster();
-    probePlanner = new ProbePlanner(own, context.poolsSums());
+    tuner.onMoved(own);
     reconsiderAll();
   }
 
   /** The merger has a new summary of the term with this key. */
   public void onSummary(long key) {
-    LiveTerm term = registry.withKey(key);
+    LiveTerm term = context.answered().needs(key) ? registry.withKey(key) : null;
     if (term != null && isWorthDrafting(term)) {
-      term.groups().forEach(group -> queue.add(group.query().number()));
+      term.groups().forEach(group -> reconsider(group.query()));
       if (!isConfirmed() && term.metricIn(roster) >= 0) {
         earlyProbes.onUnconfirmed(term);
       }
@@ -117,6 +118,16 @@ public final class QueryEvaluator {
         earlyProbes.onOwnSummary(term, entry.summary());
       }
     }
+  }
+
+  public void onFeedback(Feedback received) {
+    feedback.add(received);
+  }
+
+  /** This coordinator has begun to answer these queries, and their summaries are on the way. */
+  public void onSubscribed(BitSet added) {
+    latecomers.or(added);
+    reconsider(added);
   }
 
   /** Their owner has stopped waiting for these zones. */
@@ -134,11 +145,11 @@ public final class QueryEvaluator {
 
   public void onQueryChanged(LiveQuery query) {
     queue.reopen(query.number());
-    queue.add(query.number());
+    reconsider(query);
   }
 
   public void reconsiderAll() {
-    queue.addAll(queries.numbers());
+    reconsider(context.answered().numbers());
   }
 
   public void favourWatched() {
@@ -162,19 +173,44 @@ public final class QueryEvaluator {
             && context.catalog().leaseChange() == null;
     long deadlineAtUs = now.monotonicAfter(instantUs + times.deadlineUs());
     Pacing pacing = new Pacing(nowUs, times.probePassUs(), deadlineAtUs);
+    if (!feedback.isEmpty()) {
+      actOnFeedback(pacing);
+    }
     if (mayAnswer && !earlyProbes.isEmpty()) {
       registry.admit(roster);
-      earlyProbes.probeAll(certifier.batch(roster, AbsentZones.AWAITED), probePlanner, pacing);
-      probePlanner.flush(instantUs, context::sendToRelay);
+      earlyProbes.probeAll(
+          certifier.batch(roster, AbsentZones.AWAITED), tuner.probePlanner(), pacing);
+      tuner.flush(nowUs);
     }
     if (mayAnswer && (isConfirmed() || deadline.isEvidenceDue()) && !queue.isEmpty()) {
       conclude(pacing);
-      probePlanner.flush(instantUs, context::sendToRelay);
       if (!queue.isEmpty()) {
+        tuner.flush(nowUs);
         return nowUs + 1;
       }
     }
-    return narrowAgainAtUs;
+    return Math.min(narrowAgainAtUs, tuner.flush(nowUs));
+  }
+
+  private void reconsider(LiveQuery query) {
+    if (context.answered().includes(query)) {
+      queue.add(query.number());
+    }
+  }
+
+  private void reconsider(BitSet numbers) {
+    BitSet ofThisInstant = (BitSet) numbers.clone();
+    ofThisInstant.and(queries.numbers());
+    queue.addAll(ofThisInstant);
+  }
+
+  private void actOnFeedback(Pacing pacing) {
+    registry.admit(roster);
+    Certifier.Batch batch = certifier.batch(roster, AbsentZones.SILENT);
+    feedback.stream()
+        .filter(received -> received.rosterVersion() == roster.version())
+        .forEach(received -> tuner.onFeedback(received, batch, pacing));
+    feedback.clear();
   }
 
   private void conclude(Pacing pacing) {
@@ -184,27 +220,22 @@ public final class QueryEvaluator {
             certifier.batch(
                 roster, deadline.isEvidenceDue() ? AbsentZones.SILENT : AbsentZones.AWAITED));
     for (LiveQuery query : queue.takeSome(registry)) {
-      if (queries.includes(query)) {
+      if (queries.includes(query) && context.answered().includes(query)) {
         answerOrGiveUp(query, builder, pacing);
         context.progress().onStep();
       }
     }
     // All are remembered first, since what a ratio allows one sum depends on the other.
-    forEachTermResult(builder, this::remember);
-    forEachTermResult(builder, (term, termResult) -> narrow(term, termResult, builder, pacing));
+    Map<LiveTerm, TermResult> results = builder.termResults();
+    results.forEach((term, result) -> tuner.isolate(term, () -> tuner.remember(term, result)));
+    if (isConfirmed()) {
+      results.forEach(
+          (term, result) -> tuner.isolate(term, () -> narrow(term, result, builder, pacing)));
+    }
   }
 
-  private void forEachTermResult(AnswerBuilder builder, BiConsumer<LiveTerm, TermResult> action) {
-    builder
-        .termResults()
-        .forEach(
-            (term, termResult) -> {
-              try {
-                action.accept(term, termResult);
-              } catch (RuntimeException e) {
-                context.onFailure("narrowing " + term.term(), e);
-              }
-            });
+  private void narrow(LiveTerm term, TermResult result, AnswerBuilder builder, Pacing pacing) {
+    narrowAgainAtUs = Math.min(narrowAgainAtUs, tuner.narrow(term, result, builder, queue, pacing));
   }
 
   private void answerOrGiveUp(LiveQuery query, AnswerBuilder builder, Pacing pacing) {
@@ -227,6 +258,7 @@ public final class QueryEvaluator {
       queue.markHeld(query.number());
       return;
     }
+
     StandingQuery standing = query.standing();
     Optional<List<LiveGroup>> groups = query.groupsIn(roster);
     if (groups.isEmpty() || isIsolated()) {
@@ -280,12 +312,12 @@ public final class QueryEvaluator {
   }
 
   /**
-   * An answer would count that peer's healthy members as missing. A query that has no answer yet
-   * loses nothing by going without one.
+   * An answer would count that peer's healthy members as missing. A query that has no answer yet,
+   * or has just been subscribed to, loses nothing by going without one.
    */
   private boolean isNewToAPeer(LiveQuery query) {
     return deadline.isEvidenceDue()
-        && !latestAnswers.hasInterval(query.standing())
+        && (latecomers.get(query.number()) || !latestAnswers.hasInterval(query.standing()))
         && members.isAnyUnsummarised(query, roster);
   }
 
@@ -307,7 +339,8 @@ public final class QueryEvaluator {
 
   private boolean awaitsAProbe(LiveQuery query, AnswerBuilder builder, long nowUs) {
     return query.terms().stream()
-        .anyMatch(term -> builder.isBeyondBound(term) && probePlanner.mayYetNarrow(term, nowUs));
+        .anyMatch(
+            term -> builder.isBeyondBound(term) && tuner.probePlanner().mayYetNarrow(term, nowUs));
   }
 
   private boolean isWorthDrafting(LiveQuery query) {
@@ -323,49 +356,5 @@ public final class QueryEvaluator {
 
   private boolean isWorthDrafting(LiveTerm term) {
     return deadline.isEvidenceDue() || members.areAllAccountedFor(term, roster);
-  }
-
-  private void remember(LiveTerm term, TermResult termResult) {
-    if (queries.isBeat() && termResult.isSettled()) {
-      term.statistics().remember(termResult);
-      if (term.reduction() == Reduction.SUM) {
-        term.statistics().onOthersDemand(merger.demandOfOthers(context.self(), term));
-      }
-    }
-  }
-
-  private void narrow(LiveTerm term, TermResult termResult, AnswerBuilder builder, Pacing pacing) {
-    if (!isConfirmed() || !termResult.isSettled() || termResult.summary().reporting() == 0) {
-      return;
-    }
-    Interval value = termResult.summary().value();
-    if (termResult.summary().partial() instanceof PartialAggregate.Spread) {
-      term.statistics().expectNear(value, allowedTicks(term, termResult));
-    }
-    if (queries.isBeat()) {
-      double planned = allowedTicks(term, termResult) * term.shareBesideMissing();
-      boolean asPlanned =
-          termResult.missing() == 0 ? !builder.isTooWide(term) : value.width() <= planned;
-      term.statistics().onWidth(instantUs, asPlanned, value.width() / planned);
-    }
-    ProbeTarget target = builder.targetOf(term);
-    if (target != null) {
-      narrowAgainAtUs =
-          Math.min(
-              narrowAgainAtUs,
-              probePlanner.narrow(term, target.interval(), target.ticks(), pacing));
-      context.progress().onStep();
-    }
-    if (queries.isBeat()
-        && termResult.missing() == 0
-        && builder.isTooWide(term)
-        && probePlanner.isBeyondProbes(term, value, allowedTicks(term, termResult))) {
-      context.retries().propose(queue.tooWideAmong(term.groups()), instantUs, roster);
-    }
-  }
-
-  private static double allowedTicks(LiveTerm term, TermResult termResult) {
-    return term.allowance(termResult.summary().value(), termResult.metric(), termResult.members())
-        .ticks();
   }
 }

@@ -38,7 +38,7 @@ final class QueryQueue {
     waiting.andNot(finished);
   }
 
-  /** Every coordinator has every answer, but its own clients wait for only a few. */
+  /** Its own clients wait for only some of the answers that a coordinator makes. */
   void markWatched(int query) {
     watched.set(query);
   }

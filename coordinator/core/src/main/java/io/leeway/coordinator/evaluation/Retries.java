@@ -73,11 +73,16 @@ public final class Retries {
     return chosen;
   }
 
+  /** Those of some queries that are too wide which may be proposed at this beat. */
+  List<LiveQuery> worthTrying(List<LiveQuery> queries) {
+    boolean triesEveryQuery = beats % BEATS_BETWEEN_ATTEMPTS == 0;
+    return queries.stream().filter(query -> triesEveryQuery || !fellShort(query)).toList();
+  }
+
   /** These queries share a term, which the readings at that beat keep too wide. */
   void propose(List<LiveQuery> queries, long tooWideAtUs, Roster roster) {
-    boolean triesEveryQuery = beats % BEATS_BETWEEN_ATTEMPTS == 0;
-    for (LiveQuery query : queries) {
-      if (tooWideAtUs == beatUs && (triesEveryQuery || !fellShort(query))) {
+    if (tooWideAtUs == beatUs) {
+      for (LiveQuery query : queries) {
         candidates.add(new Candidate(query, query.membersIn(roster), queries.size()));
       }
     }

@@ -8,6 +8,7 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.TermResult;
+import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.model.query.Alert;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
@@ -149,6 +150,11 @@ public final class Certifier {
 
     public TermResult resultOf(ResolvedTerm term) {
       return results.of(term);
+    }
+
+    /** The result that a term's home has merged. No answer is made from it. */
+    public TermResult resultOf(ResolvedTerm term, TermSummary merged) {
+      return results.of(term, merged);
     }
 
     /** The round may have begun while the replica was still reading the log, as after a restart. */

@@ -7,6 +7,7 @@ import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /**
  * One coordinator's part of the answers for an instant.
@@ -45,6 +46,16 @@ public record Partial(
     static Entry read(WireReader in) {
       return new Entry(in.fixed64(), TermSummary.read(in), in.float32());
     }
+  }
+
+  /** With only some terms' entries. Whoever merges it counts none of the other terms' members. */
+  public Partial only(LongPredicate terms) {
+    List<Entry> kept = entries.stream().filter(entry -> terms.test(entry.term())).toList();
+    return new Partial(instantUs, rosterVersion, first, zones, kept);
+  }
+
+  public Partial asAmendment() {
+    return new Partial(instantUs, rosterVersion, /* first= */ false, zones, entries);
   }
 
   @Override

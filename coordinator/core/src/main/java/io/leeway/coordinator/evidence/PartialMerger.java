@@ -9,6 +9,7 @@ import io.leeway.model.roster.Roster;
 import io.leeway.protocol.wire.WireReader;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -136,6 +137,18 @@ public final class PartialMerger {
   /** The members in zones for which nobody has spoken. */
   List<Slice> uncovered(MemberSet scope) {
     return scope.slicesOutside(countedZones);
+  }
+
+  /** The coordinators that have summarised some of a term's members. */
+  public List<String> contributorsTo(ResolvedTerm term) {
+    List<String> contributors = new ArrayList<>();
+    counted.forEach(
+        (sender, peerPartial) -> {
+          if (peerPartial.entries.containsKey(term.key())) {
+            contributors.add(sender);
+          }
+        });
+    return contributors;
   }
 
   /** NaN if another coordinator has members but has made no claim yet. */

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * Completes the merged partials of one instant with the members that they lack. It must not be kept
@@ -60,11 +61,21 @@ final class TermResults {
     return results.computeIfAbsent(term, this::complete);
   }
 
+  /** From a summary that another coordinator has merged, in which no zone is left out. */
+  TermResult of(ResolvedTerm term, TermSummary merged) {
+    return complete(term, merged, merged::absences);
+  }
+
   private TermResult complete(ResolvedTerm term) {
+    TermSummary summary = merger.merge(term);
+    return complete(term, summary, () -> absences(summary, term.resolveMembers(roster)));
+  }
+
+  private TermResult complete(
+      ResolvedTerm term, TermSummary summary, Supplier<List<Absence>> absences) {
     MemberSet scope = term.resolveMembers(roster);
     int index = term.metricIn(roster);
     Metric metric = roster.metrics().get(index);
-    TermSummary summary = merger.merge(term);
     int missing = scope.members() - summary.reporting();
     if (missing == 0) {
       return TermResult.complete(instantUs, expiresUs, metric, summary);
@@ -73,7 +84,7 @@ final class TermResults {
     List<Readings> assumed = new ArrayList<>();
     int unlisted = missing;
     int givenUp = 0;
-    for (Absence absence : absences(summary, scope)) {
+    for (Absence absence : absences.get()) {
       Zone zone = roster.zones().get(absence.zone());
       AssumedValues values = assume(zone, absence.sources(), index);
       parts.add(new Part(zone, absence.sources(), metric, absence.reason(), values));

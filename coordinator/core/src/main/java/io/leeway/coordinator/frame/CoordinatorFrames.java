@@ -14,7 +14,10 @@ public final class CoordinatorFrames {
           .with(24, PeerMoves.class, PeerMoves::read)
           .with(25, StatisticsRequest.class, StatisticsRequest::read)
           .with(26, StatisticsReply.class, StatisticsReply::read)
-          .with(31, DarkZones.class, DarkZones::read);
+          .with(31, DarkZones.class, DarkZones::read)
+          .with(60, Subscription.class, Subscription::read)
+          .with(61, Feedback.class, Feedback::read)
+          .with(62, AnswerCounts.class, AnswerCounts::read);
 
   private CoordinatorFrames() {}
 }

@@ -4,6 +4,7 @@ import io.leeway.coordinator.aggregation.LocalAggregator;
 import io.leeway.coordinator.evidence.GroupEvidence;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.evidence.ZoneEvidence;
+import io.leeway.coordinator.frame.Feedback.Pass;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.link.Frame;
 import io.leeway.link.Probe;
@@ -32,8 +33,8 @@ import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
 /**
- * Chooses what to probe when a term comes out too wide. Every coordinator sees the same result and
- * narrows its own part, so none has to ask another. A probe costs at most one report for each
+ * Chooses what to probe when a term comes out too wide. Each coordinator narrows its own part, when
+ * it sees the result or when the term's home tells it to. A probe costs at most one report for each
  * source and instant, and one for each of a limited number of sums: at worst, this is sampling.
  */
 public final class ProbePlanner {
@@ -52,6 +53,11 @@ public final class ProbePlanner {
     }
   }
 
+  /** Told of each pass that this coordinator begins of its own accord. */
+  public interface PassListener {
+    void onPass(LiveTerm term, Pass pass, long nowUs);
+  }
+
   private record Attempt(int passes, long nextAtUs) {}
 
   /** A source, or a group, that accounts for some of a sum's width. */
@@ -65,6 +71,7 @@ public final class ProbePlanner {
   private final Roster roster;
   private final LocalAggregator own;
   private final boolean bySums;
+  private final PassListener listener;
   private final Map<LiveTerm, Attempt> attempts = new LinkedHashMap<>();
   private final Map<RelaySession, Request> requests = new LinkedHashMap<>();
   private final Map<Integer, Integer> sumsAsked = new HashMap<>();
@@ -74,7 +81,8 @@ public final class ProbePlanner {
    *
    * @param bySums whether a relay may be asked for the sum of a group, or only for single sources
    */
-  public ProbePlanner(LocalAggregator own, boolean bySums) {
+  public ProbePlanner(LocalAggregator own, boolean bySums, PassListener listener) {
+    this.listener = listener;
     this.roster = own.roster();
     this.own = own;
     this.bySums = bySums;
@@ -95,12 +103,31 @@ public final class ProbePlanner {
     } else if (last.passes() == AnswerTimes.PROBE_PASSES) {
       return Long.MAX_VALUE;
     }
-    own.onProbed(term, nowUs);
+
     // Each pass aims lower, and the last asks for everything that could help. The first usually
     // succeeds, so it is never skipped.
     boolean skipToLast = last.passes() > 0 && !pacing.hasTimeForTwoPasses();
-    int pass = skipToLast ? AnswerTimes.PROBE_PASSES : last.passes() + 1;
-    double aim = allowed * AIM * (AnswerTimes.PROBE_PASSES - pass) / (AnswerTimes.PROBE_PASSES - 1);
+    int number = skipToLast ? AnswerTimes.PROBE_PASSES : last.passes() + 1;
+    Pass pass = new Pass(term.key(), number, merged, allowed);
+    probe(term, pass, pacing);
+    listener.onPass(term, pass, nowUs);
+    return nowUs + pacing.passUs();
+  }
+
+  /** Takes part in a pass that the term's home has begun, unless it has got as far by itself. */
+  public void join(LiveTerm term, Pass pass, Pacing pacing) {
+    Attempt last = attempts.get(term);
+    if (last == null || last.passes() < pass.number()) {
+      probe(term, pass, pacing);
+    }
+  }
+
+  private void probe(LiveTerm term, Pass pass, Pacing pacing) {
+    long nowUs = pacing.nowUs();
+    Interval merged = pass.merged();
+    int passesLeft = AnswerTimes.PROBE_PASSES - pass.number();
+    double aim = pass.allowed() * AIM * passesLeft / (AnswerTimes.PROBE_PASSES - 1);
+    own.onProbed(term, nowUs);
     if (term.reduction() instanceof Extreme extreme) {
       Metric metric = roster.metrics().get(term.metricIn(roster));
       probeExtremes(term, extreme, extreme.worthProbing(merged, aim / AIM, metric));
@@ -111,8 +138,7 @@ public final class ProbePlanner {
     } else {
       narrowSum(term, own.summaryOf(term).value().width() * (1 - aim / merged.width()));
     }
-    attempts.put(term, new Attempt(pass, nowUs + pacing.passUs()));
-    return nowUs + pacing.passUs();
+    attempts.put(term, new Attempt(pass.number(), nowUs + pacing.passUs()));
   }
 
   /**

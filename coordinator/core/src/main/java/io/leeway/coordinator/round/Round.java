@@ -9,6 +9,7 @@ import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.PartialMerger;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.frame.DarkZones;
+import io.leeway.coordinator.frame.Feedback;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
@@ -24,6 +25,7 @@ import io.leeway.protocol.time.Timetable;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,7 @@ final class Round {
   private final ZoneTimeouts zoneTimeouts = new ZoneTimeouts();
   private LocalAggregator own;
   private final AnswerTimes times;
+  private List<Partial.Covered> publishedZones = List.of();
   private boolean begun;
 
   Round(
@@ -135,6 +138,16 @@ final class Round {
     partial.entries().forEach(entry -> evaluator.onSummary(entry.term()));
   }
 
+  void onFeedback(Feedback feedback) {
+    evaluator.onFeedback(feedback);
+  }
+
+  void onSubscribed(BitSet queries) {
+    if (begun) {
+      evaluator.onSubscribed(queries);
+    }
+  }
+
   void onDark(BitSet zones) {
     evaluator.onDark(zones);
   }
@@ -184,7 +197,12 @@ final class Round {
     if (partial == null) {
       return;
     }
-    context.sendToPeers(partial);
+    if (partial.first() || !partial.zones().equals(publishedZones)) {
+      context.subscribers().sendToAll(partial);
+    } else {
+      context.subscribers().sendToSubscribers(partial);
+    }
+    publishedZones = partial.zones();
     onPartial(context.self(), partial);
     if (isBeat() && times.isShortOfTime() && !zoneTimeouts.isWaiting()) {
       evaluator.onOwnPartial(partial);

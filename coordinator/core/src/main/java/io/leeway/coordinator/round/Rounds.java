@@ -7,6 +7,7 @@ import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.frame.DarkZones;
+import io.leeway.coordinator.frame.Feedback;
 import io.leeway.coordinator.frame.Refresh;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.TermRegistry;
@@ -16,6 +17,7 @@ import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.WireReader;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -77,6 +79,18 @@ public final class Rounds {
     }
   }
 
+  public void onFeedback(Feedback feedback) {
+    Round round = rounds.get(feedback.instantUs());
+    if (round != null) {
+      round.onFeedback(feedback);
+    }
+  }
+
+  /** This coordinator has begun to answer the queries with these numbers. */
+  public void onSubscribed(BitSet queries) {
+    rounds.values().forEach(round -> round.onSubscribed(queries));
+  }
+
   public void onDarkZones(DarkZones dark) {
     Round round = rounds.get(dark.beatUs());
     if (round != null) {
@@ -97,9 +111,15 @@ public final class Rounds {
     rounds.values().forEach(round -> round.onQueryChanged(query, nowUs));
   }
 
-  /** For a coordinator on a new link, to which amendments alone would mean nothing. */
+  /**
+   * All that has been published for each instant, for a peer that has missed some. The newest come
+   * first, so that its first answers are the latest.
+   */
   public List<Partial> ownPartials() {
-    return rounds.values().stream().map(Round::ownPartial).filter(Objects::nonNull).toList();
+    return rounds.descendingMap().values().stream()
+        .map(Round::ownPartial)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   /** The roster that relays should have: the present beat's until its deadline, then the next's. */

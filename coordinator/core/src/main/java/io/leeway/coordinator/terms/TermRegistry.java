@@ -74,6 +74,10 @@ public final class TermRegistry {
     return queries.get(id);
   }
 
+  public Collection<LiveQuery> queries() {
+    return queries.values();
+  }
+
   public Set<String> queryIds() {
     return queries.keySet();
   }

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What recent beats showed of a term. It guides allocation and notices, and never an answer. */
 public final class TermStatistics {
+  /** How sharp a beat's evidence was, as given to {@link #onWidth}. */
+  public record Width(boolean fitted, double shareOfAllowed) {}
+
   private static final int BEATS_KEPT = 6;
 
   private static final double LEAST_TRUST = 0.3;
@@ -27,6 +30,7 @@ public final class TermStatistics {
   private long beats;
   private @Nullable TermResult latest;
   private long measuredUs = Long.MIN_VALUE;
+  private Width latestWidth = new Width(true, Double.NaN);
   private double trust = MOST_TRUST;
   private final Overbooking overbooking = new Overbooking();
   private double booked = MOST_TRUST;
@@ -92,6 +96,7 @@ public final class TermStatistics {
   public void onWidth(long beatUs, boolean fitted, double shareOfAllowed) {
     if (beatUs > measuredUs) {
       measuredUs = beatUs;
+      latestWidth = new Width(fitted, shareOfAllowed);
       if (!Double.isNaN(shareOfAllowed)) {
         overbooking.observe(shareOfAllowed / booked);
       }
@@ -99,6 +104,10 @@ public final class TermStatistics {
           Math.max(
               LEAST_TRUST, Math.min(MOST_TRUST, trust * (fitted ? TRUST_REGAINED : TRUST_LOST)));
     }
+  }
+
+  public Width latestWidth() {
+    return latestWidth;
   }
 
   /** Whether the last plan had relays report this quantile's ranks, in place of filters. */

@@ -88,7 +88,9 @@ class RetriesTest implements AnswerListener {
     for (int beat = 0; beat < count; beat++) {
       beatUs += 1_800_000;
       retries.onBeat(beatUs);
-      tooWide.forEach(query -> retries.propose(List.of(query), beatUs, roster));
+      retries
+          .worthTrying(tooWide)
+          .forEach(query -> retries.propose(List.of(query), beatUs, roster));
       retried.addAll(retries.choose(roster));
     }
     return retried;

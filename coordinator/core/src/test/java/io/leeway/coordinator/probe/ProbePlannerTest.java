@@ -61,7 +61,7 @@ class ProbePlannerTest {
 
   @Test
   void aSumIsNarrowedByTheSumsOfItsWidestZones() {
-    narrow(new ProbePlanner(own, true), "sum(load) within 1", 150, 0);
+    narrow(new ProbePlanner(own, true, (term, pass, nowUs) -> {}), "sum(load) within 1", 150, 0);
 
     assertThat(probes).containsOnlyKeys(1);
     assertThat(requireNonNull(probes.get(1)).groups()).hasSize(1);
@@ -69,14 +69,14 @@ class ProbePlannerTest {
 
   @Test
   void aMaxIsNarrowedOnlyWhereAMemberMayBeTooHigh() {
-    narrow(new ProbePlanner(own, true), "max(load) within 1", 20, 0);
+    narrow(new ProbePlanner(own, true, (term, pass, nowUs) -> {}), "max(load) within 1", 20, 0);
 
     assertThat(probes).containsOnlyKeys(1, 2);
   }
 
   @Test
   void eachPassWaitsForTheLastAndAsksForMore() {
-    ProbePlanner planner = new ProbePlanner(own, true);
+    ProbePlanner planner = new ProbePlanner(own, true, (term, pass, nowUs) -> {});
     long againAtUs = narrow(planner, "sum(load) within 1", 150, 0);
 
     narrow(planner, "sum(load) within 1", 150, againAtUs - 1);
@@ -88,7 +88,7 @@ class ProbePlannerTest {
 
   @Test
   void withLittleTimeLeftTheSecondPassAsksForEverything() {
-    ProbePlanner planner = new ProbePlanner(own, true);
+    ProbePlanner planner = new ProbePlanner(own, true, (term, pass, nowUs) -> {});
     long againAtUs = narrow(planner, "sum(load) within 1", 150, DEADLINE_US - 2 * PASS_US + 1);
     assertThat(probes).containsOnlyKeys(1);
 

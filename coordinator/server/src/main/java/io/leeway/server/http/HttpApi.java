@@ -180,7 +180,7 @@ public final class HttpApi implements AutoCloseable {
     new ConsoleEndpoints(gateway, traffic).addTo(table);
     ConsoleFiles.addTo(table);
     new ScrapeEndpoints(gateway, meters, streams, clock).addTo(table);
-    new PrometheusEndpoints(history, clock).addTo(table);
+    new PrometheusEndpoints(gateway, history, clock).addTo(table);
     Reply description = description();
     table.add(HttpMethod.GET, "/v1/openapi.yaml", request -> Future.succeededFuture(description));
     routes = table;

@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,11 @@ final class Clients {
       }
 
       @Override
+      public boolean isWatched(String query) {
+        return isWatchedAt(host, query);
+      }
+
+      @Override
       public void onNotice(Notice notice) {
         if (isWatchedAt(host, notice.query())) {
           receive(notice);
@@ -104,7 +110,7 @@ final class Clients {
       turns[client]++;
       heardAtUs[client] = nowUs();
       if (coordinatorOf(client).isHealthy()) {
-        resume(client, coordinatorOf(client).coordinatorApi());
+        coordinatorOf(client).request(coordinatorApi -> resume(client, coordinatorApi));
       }
     }
   }
@@ -112,6 +118,7 @@ final class Clients {
   private void resume(int client, CoordinatorApi coordinatorApi) {
     for (StandingQuery query : coordinatorApi.catalog().queries().values()) {
       if (clientOf(query.id()) == client) {
+        coordinatorApi.watch(Set.of(query.id()));
         Answer latest = coordinatorApi.latest(query);
         if (!repeatsBounded(latest)) {
           receive(latest);

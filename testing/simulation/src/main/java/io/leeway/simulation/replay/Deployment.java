@@ -23,11 +23,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * A workload's fleet, with two relays for each zone. Without a network.json there are four
- * coordinators. With one, only coordinators declare a clock error.
+ * A workload's fleet, with two relays for each zone. With a network.json, only coordinators declare
+ * a clock error.
  */
 final class Deployment {
-  private static final int COORDINATORS = 4;
+
   private static final int RELAYS_PER_ZONE = 2;
 
   /** Enough for an agent to keep each step's value apart for as long as it keeps any. */
@@ -50,7 +50,8 @@ final class Deployment {
             .mapToInt(Integer::intValue)
             .toArray();
     long clockErrorUs = setup.clockErrorUs();
-    int coordinators = workload.network().map(n -> n.coordinators().size()).orElse(COORDINATORS);
+    int coordinators =
+        workload.network().map(n -> n.coordinators().size()).orElse(setup.coordinators());
     for (int i = 0; i < coordinators; i++) {
       world.addCoordinator(clockErrorUs, setup.allocator(), clients::answerListenerOf);
     }

@@ -37,9 +37,14 @@ public final class Replay {
    *
    * @param clockErrorUs what every host declares; their clocks are in fact right
    * @param roundTripUs between a relay and a coordinator, on top of a local network's
+   * @param coordinators how many there are, unless a network.json says
    */
   public record Setup(
-      Allocator allocator, long clockErrorUs, Settings settings, long roundTripUs) {}
+      Allocator allocator,
+      long clockErrorUs,
+      Settings settings,
+      long roundTripUs,
+      int coordinators) {}
 
   /**
    * What a run showed. The breakdowns cover the measured window, in percent of streaming.

@@ -13,12 +13,19 @@ import java.util.function.LongConsumer;
 public final class Campaign {
   private Campaign() {}
 
+  /** Runs consecutive seeds on small clusters. */
+  public static TrialResults run(long firstSeed, long seeds, int threads, LongConsumer progress)
+      throws InterruptedException {
+    return run(firstSeed, seeds, ClusterSize.SMALL, threads, progress);
+  }
+
   /**
    * Runs consecutive seeds.
    *
    * @param progress told how many have finished, after each and on any thread
    */
-  public static TrialResults run(long firstSeed, long seeds, int threads, LongConsumer progress)
+  public static TrialResults run(
+      long firstSeed, long seeds, ClusterSize size, int threads, LongConsumer progress)
       throws InterruptedException {
     AtomicLong begun = new AtomicLong();
     AtomicLong finished = new AtomicLong();
@@ -26,7 +33,7 @@ public final class Campaign {
         () -> {
           TrialResults own = TrialResults.NONE;
           for (long n = begun.getAndIncrement(); n < seeds; n = begun.getAndIncrement()) {
-            own = own.plus(Trial.run(firstSeed + n, null));
+            own = own.plus(Trial.run(firstSeed + n, size, null));
             progress.accept(finished.incrementAndGet());
           }
           return own;

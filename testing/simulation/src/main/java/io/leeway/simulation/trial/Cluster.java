@@ -19,20 +19,20 @@ final class Cluster {
   private static final List<Allocator> ALLOCATORS =
       Stream.concat(Stream.of(Allocator.POOLED), PerSourceAllocator.ALL.stream()).toList();
 
-  private static final int MAX_COORDINATORS = 5;
-
   private final TrialContext context;
   private final SeededRandom random;
+  private final Watchers watchers;
   private final Allocator allocator;
   private final long clockErrorUs;
   private final Map<Host, AnswerListener> checkers = new HashMap<>();
 
-  Cluster(TrialContext context, SeededRandom random) {
+  Cluster(TrialContext context, SeededRandom random, Watchers watchers) {
+    this.watchers = watchers;
     this.context = context;
     this.random = random;
     this.allocator = random.of(0.5) ? Allocator.POOLED : random.pick(ALLOCATORS);
     this.clockErrorUs = Clocks.declaredErrorUs(random);
-    IntStream.range(0, random.pick(List.of(1, 2, 3, 3, 3, 4, 4, 5))).forEach(unused -> grow());
+    IntStream.range(0, context.size().drawFirst(random)).forEach(unused -> grow());
     if (random.of(0.25) && !context.scale().isFar()) {
       context.trace().note("the relays are 80 ms from the coordinators");
       context.world().network().lengthenUplinks(80_000);
@@ -52,7 +52,7 @@ final class Cluster {
   }
 
   void grow() {
-    if (context.world().coordinators().size() < MAX_COORDINATORS) {
+    if (context.world().coordinators().size() < context.size().most()) {
       CoordinatorHost host =
           context.world().addCoordinator(clockErrorUs, spreadUs(), allocator, this::newWitness);
       Clocks.detune(host, random);
@@ -65,6 +65,6 @@ final class Cluster {
     AnswerListener checker =
         context.trace().overhear(host, new InvariantChecker(context.truth(), host));
     checkers.put(host, checker);
-    return checker;
+    return watchers.at(host, checker);
   }
 }

@@ -8,6 +8,7 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
+import io.leeway.coordinator.share.AnsweredQueries;
 import io.leeway.model.query.Alert;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
@@ -21,16 +22,19 @@ import io.leeway.simulation.invariant.Violation;
 import io.leeway.simulation.truth.TrueValue;
 import io.leeway.simulation.world.CoordinatorHost;
 import java.math.BigDecimal;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
  * Once faults have stopped, every coordinator comes to be healthy, the roster to be the fleet, and
- * every query to be bounded, beat after beat.
+ * every query to be bounded, beat after beat. In a large cluster that is at its home, and wherever
+ * it is watched or read.
  */
 final class Recovery {
   /** For messages still in flight, timeouts, and two changes of the roster one after the other. */
@@ -41,11 +45,16 @@ final class Recovery {
   /** Past the time at which evidence is due, even by the slowest clock. */
   private static final long LOOK_AFTER_US = AnswerTimes.LOCAL_DUE_US + 150_000;
 
+  /** For a read, besides a round trip between coordinators. */
+  private static final long READ_US = 500_000;
+
   private final TrialContext context;
   private final Fleet fleet;
+  private final Watchers watchers;
   private final BooleanSupplier writesFinished;
 
-  Recovery(TrialContext context, Fleet fleet, BooleanSupplier writesFinished) {
+  Recovery(TrialContext context, Fleet fleet, Watchers watchers, BooleanSupplier writesFinished) {
+    this.watchers = watchers;
     this.context = context;
     this.fleet = fleet;
     this.writesFinished = writesFinished;
@@ -75,6 +84,31 @@ final class Recovery {
     }
   }
 
+  /**
+   * Reads every query of a recovered cluster, at a coordinator that may have answered only some.
+   */
+  void checkReads(CoordinatorHost host) {
+    long beatUs = context.timetable().beatAfter(context.nowUs());
+    context.timeline().runUntil(beatUs + lookAfterUs());
+    Set<StandingQuery> unread = new HashSet<>(context.catalog().queries().values());
+    for (StandingQuery query : context.catalog().queries().values()) {
+      Runnable check =
+          () -> {
+            Answer answer = host.coordinatorApi().latest(query);
+            if (!isGood(answer, query, beatUs)) {
+              throw new Violation(
+                  this, "a read of " + query.query() + " at " + host + " gives " + answer);
+            }
+            unread.remove(query);
+          };
+      host.request(coordinatorApi -> coordinatorApi.whenAnswered(Set.of(query.id()), check));
+    }
+    context.timeline().runUntil(context.nowUs() + context.scale().longestRoundTripUs() + READ_US);
+    if (!unread.isEmpty()) {
+      throw new Violation(this, host + " has not answered the reads of " + unread);
+    }
+  }
+
   /** Long links get longer, but never past the expiry of the previous beat's answers. */
   private long lookAfterUs() {
     long pathUs = 2 * context.scale().longestRoundTripUs();
@@ -89,9 +123,25 @@ final class Recovery {
         .anyMatch(zone -> !zone.maintenance().isEmpty())) {
       return Stream.of("some maintenance has not ended");
     }
-    return Stream.concat(
-        fleet.servers().stream().flatMap(this::complaints),
-        context.world().coordinators().stream().flatMap(host -> complaints(host, beatUs)));
+    return Stream.of(
+            fleet.servers().stream().flatMap(this::complaints),
+            context.world().coordinators().stream().flatMap(host -> complaints(host, beatUs)),
+            context.catalog().queries().values().stream()
+                .flatMap(query -> complaints(query, beatUs)))
+        .flatMap(some -> some);
+  }
+
+  private Stream<String> complaints(StandingQuery query, long beatUs) {
+    return context.world().coordinators().stream()
+            .anyMatch(host -> isGood(host.coordinatorApi().latest(query), query, beatUs))
+        ? Stream.empty()
+        : Stream.of("no coordinator answers " + query.query() + " well");
+  }
+
+  private boolean mustAnswer(CoordinatorHost host, StandingQuery query) {
+    return context.world().coordinators().size() <= AnsweredQueries.LARGEST_SMALL_CLUSTER
+        || query.query().alert() != null
+        || watchers.isWatched(host, query.id());
   }
 
   private Stream<String> complaints(Server server) {
@@ -114,6 +164,7 @@ final class Recovery {
       return Stream.of(host + " is not healthy: " + coordinatorApi.problem());
     }
     return context.catalog().queries().values().stream()
+        .filter(query -> mustAnswer(host, query))
         .filter(query -> !isGood(coordinatorApi.latest(query), query, beatUs))
         .map(query -> host + " answers " + query.query() + " with " + coordinatorApi.latest(query));
   }

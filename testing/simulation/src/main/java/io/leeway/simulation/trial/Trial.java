@@ -29,7 +29,7 @@ public final class Trial {
   private final TrialContext context;
   private final SeededRandom random;
 
-  private Trial(long signedSeed, @Nullable Consumer<String> reader) {
+  private Trial(long signedSeed, ClusterSize size, @Nullable Consumer<String> reader) {
     long seed = Math.abs(signedSeed);
     double estimateBudget = estimateBudgetOf(signedSeed);
     SplittableRandom generator = new SplittableRandom(seed);
@@ -45,7 +45,7 @@ public final class Trial {
     }
     this.context =
         new TrialContext(
-            world, Truth.of(world), trace, scale, estimateBudget, World.START_US + stormUs);
+            world, Truth.of(world), trace, scale, size, estimateBudget, World.START_US + stormUs);
     if (scale.isFar()) {
       trace.note("round trips are up to", scale.longestRoundTripUs(), "us");
       Geography.layOut(world, scaleChance, scale.longestRoundTripUs());
@@ -54,9 +54,14 @@ public final class Trial {
     context.truth().catalogHistory().follow(command -> trace.note("the catalog commits", command));
   }
 
-  /** Runs a seed, telling each of its events to the reader if there is one. */
+  /** Runs a seed on a small cluster. */
   public static TrialResults run(long seed, @Nullable Consumer<String> reader) {
-    Trial trial = new Trial(seed, reader);
+    return run(seed, ClusterSize.SMALL, reader);
+  }
+
+  /** Runs a seed, telling each of its events to the reader if there is one. */
+  public static TrialResults run(long seed, ClusterSize size, @Nullable Consumer<String> reader) {
+    Trial trial = new Trial(seed, size, reader);
     try {
       trial.play();
       return new TrialResults(trial.context.trace().counts(), List.of());
@@ -77,10 +82,11 @@ public final class Trial {
   }
 
   private void play() {
-    Cluster cluster = new Cluster(context, random.split());
+    Watchers watchers = new Watchers(context);
+    Cluster cluster = new Cluster(context, random.split(), watchers);
     Fleet fleet = new Fleet(context, random.split());
     Writes writes = new Writes(context.world());
-    Users users = new Users(context, random.split(), writes, fleet, cluster.checkers());
+    Users users = new Users(context, random.split(), writes, fleet, cluster.checkers(), watchers);
     Operator operator = new Operator(context, random.split(), writes, fleet, cluster);
     FaultSchedule faultSchedule = new FaultSchedule(context, random.split(), fleet);
     OwnershipSettles ownership = new OwnershipSettles(context);
@@ -92,9 +98,17 @@ public final class Trial {
     context.timeline().runUntil(context.calmFromUs());
 
     context.trace().note("all is calm");
-    new Recovery(context, fleet, () -> users.isIdle() && operator.isIdle() && deploys.isIdle())
-        .await(() -> recoveryGraceUs(faultSchedule));
+    Recovery recovery =
+        new Recovery(
+            context,
+            fleet,
+            watchers,
+            () -> users.isIdle() && operator.isIdle() && deploys.isIdle());
+    recovery.await(() -> recoveryGraceUs(faultSchedule));
     ownership.await();
+    if (context.size() == ClusterSize.LARGE) {
+      recovery.checkReads(users.anyCoordinator());
+    }
     new LivingWithMissing(context).check(fleet, deaths);
     context.world().coordinators().forEach(users::list);
     context.timeline().runUntil(context.nowUs() + LAST_LISTING_US);

@@ -9,7 +9,13 @@ import io.leeway.simulation.world.World;
 
 /** What all the parts of a trial share. */
 record TrialContext(
-    World world, Truth truth, Trace trace, Scale scale, double estimateBudget, long calmFromUs) {
+    World world,
+    Truth truth,
+    Trace trace,
+    Scale scale,
+    ClusterSize size,
+    double estimateBudget,
+    long calmFromUs) {
   Timeline timeline() {
     return world.timeline();
   }

@@ -31,6 +31,7 @@ final class Users {
   private final Writes writes;
   private final RandomQuery randomQuery;
   private final Map<Host, AnswerListener> checkers;
+  private final Watchers watchers;
   private final Durability durability = new Durability();
   private final Map<String, RandomQuery.Question> questions = new HashMap<>();
   private final Set<String> beingWritten = new HashSet<>();
@@ -40,7 +41,9 @@ final class Users {
       SeededRandom random,
       Writes writes,
       Fleet fleet,
-      Map<Host, AnswerListener> checkers) {
+      Map<Host, AnswerListener> checkers,
+      Watchers watchers) {
+    this.watchers = watchers;
     this.context = context;
     this.random = random;
     this.writes = writes;
@@ -51,14 +54,18 @@ final class Users {
   /** Call once the metrics are declared. */
   void start() {
     IntStream.rangeClosed(1, random.count(2, MAX_QUERIES - 3)).forEach(n -> change("q" + n));
-    context.nowAndThen(
-        random,
-        random.spreadUs(300_000, 10_000_000),
-        () -> change("q" + random.count(1, MAX_QUERIES)));
+    context.nowAndThen(random, random.spreadUs(300_000, 10_000_000), () -> change(anyId()));
     context.nowAndThen(random, random.spreadUs(300_000, 20_000_000), this::readFresh);
     context.nowAndThen(random, 500_000, this::readLatest);
     context.nowAndThen(random, 1_000_000, () -> list(anyCoordinator()));
     context.nowAndThen(random, 10_000_000, this::explain);
+    if (context.size() == ClusterSize.LARGE) {
+      context.nowAndThen(
+          random,
+          random.spreadUs(50_000, 3_000_000),
+          () -> watchers.toggle(anyCoordinator(), anyId()));
+      context.nowAndThen(random, 5_000_000, this::readOne);
+    }
   }
 
   boolean isIdle() {
@@ -112,7 +119,7 @@ final class Users {
   }
 
   private void readFresh() {
-    String id = "q" + random.count(1, MAX_QUERIES);
+    String id = anyId();
     CoordinatorHost host = anyCoordinator();
     context.trace().note("asks", host, "to refresh", id);
     host.request(coordinatorApi -> coordinatorApi.refresh(id));
@@ -147,7 +154,28 @@ final class Users {
         });
   }
 
-  private CoordinatorHost anyCoordinator() {
+  /** It may be one that the coordinator was not answering. */
+  private void readOne() {
+    Set<String> ids = Set.of(anyId());
+    CoordinatorHost host = anyCoordinator();
+    context.trace().note("reads", ids, "at", host);
+    host.request(
+        coordinatorApi ->
+            coordinatorApi.whenAnswered(
+                ids,
+                () ->
+                    requireNonNull(checkers.get(host))
+                        .onAnswers(
+                            coordinatorApi.queries(ids).stream()
+                                .map(coordinatorApi::latest)
+                                .toList())));
+  }
+
+  private String anyId() {
+    return "q" + random.count(1, MAX_QUERIES);
+  }
+
+  CoordinatorHost anyCoordinator() {
     return random.pick(context.world().coordinators());
   }
 }

@@ -75,14 +75,19 @@ public record MemberValues(
 
   /**
    * What an answer may go by if these members could be among its missing, of whom it assumes the
-   * declared range: the facts, and the facts with those members brought back to either end of it.
+   * declared range: the facts, and the facts with those members brought back to either end of it,
+   * or to both. The last adds something only for a denominator, whose sign a value beyond one end
+   * can turn.
    */
   public Stream<MemberValues> assumingRangeOf(Predicate<String> mayBeMissing) {
     Stream<MemberValues> own =
         Stream.of(
                 this,
                 changing(mayBeMissing, (source, value) -> Math.min(value, maxOf(source))),
-                changing(mayBeMissing, (source, value) -> Math.max(value, metric.min())))
+                changing(mayBeMissing, (source, value) -> Math.max(value, metric.min())),
+                changing(
+                    mayBeMissing,
+                    (source, value) -> Math.max(Math.min(value, maxOf(source)), metric.min())))
             .distinct();
     MemberValues divisor = denominator;
     return divisor == null

@@ -14,6 +14,7 @@ class TrialTest {
   private static final int SEEDS = 580;
 
   private static final int SEEDS_WITH_ESTIMATES = 150;
+  private static final int LARGE_SEEDS = 60;
 
   @Test
   void everyPromiseHoldsAndTheClusterRecovers() throws InterruptedException {
@@ -39,6 +40,17 @@ class TrialTest {
 
     assertThat(findings.failures()).isEmpty();
     assertThat(findings.checked().estimates()).isGreaterThan(SEEDS_WITH_ESTIMATES);
+  }
+
+  @Test
+  void theyHoldWhenCoordinatorsShareTheQueries() throws InterruptedException {
+    int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
+    TrialResults findings =
+        Campaign.run(1, LARGE_SEEDS, ClusterSize.LARGE, threads, finished -> {});
+
+    assertThat(findings.failures())
+        .as("replay one with ./leeway simulate --seed S --large --trace")
+        .isEmpty();
   }
 
   @ParameterizedTest

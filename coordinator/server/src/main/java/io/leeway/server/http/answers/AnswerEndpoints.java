@@ -60,7 +60,9 @@ public final class AnswerEndpoints {
     Callable<Reply> lookUp =
         () -> Reply.json(new HistoryJson(id, history.between(track, fromUs, untilUs, limit)));
     Future<?> exists = request.flag("stale") ? lastKnown(id) : gateway.requireQuery(id);
-    return exists.compose(found -> routes.offLoop(request, lookUp));
+    return exists
+        .compose(found -> gateway.snapshot(Set.of(id)))
+        .compose(answered -> routes.offLoop(request, lookUp));
   }
 
   /** It asks nothing of the catalog, since it is wanted most when things have gone wrong. */

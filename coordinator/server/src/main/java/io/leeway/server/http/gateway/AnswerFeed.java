@@ -44,6 +44,16 @@ public final class AnswerFeed implements AnswerListener {
   }
 
   @Override
+  public boolean isWatched(String query) {
+    for (AnswerListener follower : followers) {
+      if (follower.isWatched(query)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
   public void onNotice(Notice notice) {
     pass(1, follower -> follower.onNotice(notice));
   }

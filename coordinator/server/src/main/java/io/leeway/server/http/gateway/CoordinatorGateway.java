@@ -55,8 +55,18 @@ public final class CoordinatorGateway {
   private final ApiClock clock;
   private final SingleFlight<ClusterOverview> overview =
       new SingleFlight<>(() -> ask(CoordinatorApi::overview));
-  private final SingleFlight<Snapshot> allAnswers =
-      new SingleFlight<>(() -> ask(coordinatorApi -> Snapshot.take(coordinatorApi, Set.of())));
+  private final SingleFlight<Snapshot> allAnswers = new SingleFlight<>(() -> readAnswers(Set.of()));
+  private final SingleFlight<Snapshot> allWatched =
+      new SingleFlight<>(
+          () -> ask(coordinatorApi -> Snapshot.startWatch(coordinatorApi, Set.of())));
+  private final SingleFlight<Boolean> allKept =
+      new SingleFlight<>(
+          () ->
+              ask(
+                  coordinatorApi -> {
+                    coordinatorApi.keepAnswering(Set.of());
+                    return true;
+                  }));
   private int waiting;
 
   public CoordinatorGateway(
@@ -113,9 +123,19 @@ public final class CoordinatorGateway {
 
   /** No ids means all. */
   public Future<Snapshot> snapshot(Set<String> ids) {
+    return ids.isEmpty() ? allAnswers.ask() : readAnswers(ids);
+  }
+
+  /** Has every query answered here for the next few minutes. */
+  public void keepAnsweringAll() {
+    allKept.ask();
+  }
+
+  /** Unlike {@link #snapshot} it does not wait for first answers, which the stream will bring. */
+  public Future<Snapshot> startWatch(Set<String> ids) {
     return ids.isEmpty()
-        ? allAnswers.ask()
-        : ask(coordinatorApi -> Snapshot.take(coordinatorApi, ids));
+        ? allWatched.ask()
+        : ask(coordinatorApi -> Snapshot.startWatch(coordinatorApi, ids));
   }
 
   /**
@@ -206,6 +226,13 @@ public final class CoordinatorGateway {
               frontCoordinatorApi, value -> apiLoop.execute(() -> result.complete(value)));
         });
     return result.future().andThen(done -> waiting--);
+  }
+
+  private Future<Snapshot> readAnswers(Set<String> ids) {
+    return visit(
+        (coordinatorApi, reply) ->
+            coordinatorApi.whenAnswered(
+                ids, () -> reply.accept(Snapshot.take(coordinatorApi, ids))));
   }
 
   private static <T> Timed<T> timed(

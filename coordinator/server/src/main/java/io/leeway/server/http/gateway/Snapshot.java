@@ -1,13 +1,9 @@
 package io.leeway.server.http.gateway;
 
-import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
-import java.util.Collection;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -20,11 +16,15 @@ import org.jspecify.annotations.Nullable;
 public record Snapshot(List<Answer> answers, @Nullable String problem) {
   /** No ids means all. */
   public static Snapshot take(CoordinatorApi coordinatorApi, Set<String> ids) {
-    Map<String, StandingQuery> all = coordinatorApi.catalog().queries();
-    Collection<StandingQuery> queries =
-        ids.isEmpty() ? all.values() : ids.stream().map(all::get).filter(Objects::nonNull).toList();
     return new Snapshot(
-        queries.stream().map(coordinatorApi::latest).toList(), coordinatorApi.problem());
+        coordinatorApi.queries(ids).stream().map(coordinatorApi::latest).toList(),
+        coordinatorApi.problem());
+  }
+
+  /** Has the queries answered from now on, and takes the answers that there are already. */
+  public static Snapshot startWatch(CoordinatorApi coordinatorApi, Set<String> ids) {
+    coordinatorApi.watch(ids);
+    return take(coordinatorApi, ids);
   }
 
   /** Whether it was made from evidence, and does not merely stand in for the lack of an answer. */

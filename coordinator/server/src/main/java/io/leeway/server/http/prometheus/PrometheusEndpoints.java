@@ -3,6 +3,7 @@ package io.leeway.server.http.prometheus;
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.POST;
 
+import io.leeway.server.http.gateway.CoordinatorGateway;
 import io.leeway.server.http.request.ApiClock;
 import io.leeway.server.http.request.ApiRequest;
 import io.leeway.server.http.request.Routes;
@@ -37,10 +38,12 @@ public final class PrometheusEndpoints {
   /** What Grafana asks when it tests a data source. */
   private static final String HEALTH_CHECK = "1+1";
 
+  private final CoordinatorGateway gateway;
   private final History history;
   private final ApiClock clock;
 
-  public PrometheusEndpoints(History history, ApiClock clock) {
+  public PrometheusEndpoints(CoordinatorGateway gateway, History history, ApiClock clock) {
+    this.gateway = gateway;
     this.history = history;
     this.clock = clock;
   }
@@ -61,6 +64,8 @@ public final class PrometheusEndpoints {
 
   private Future<Reply> serve(
       ApiRequest request, Routes routes, Function<PrometheusForm, Object> endpoint) {
+    // The history has only the queries that are answered here.
+    gateway.keepAnsweringAll();
     String inUrl = request.encodedParameters();
     return request
         .text(MAX_BODY_BYTES)

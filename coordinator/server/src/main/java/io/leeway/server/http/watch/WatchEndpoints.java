@@ -67,7 +67,7 @@ public final class WatchEndpoints {
     return watch(
         request,
         Request.of(request.parameters("query"), request.whole("after_us", 0)),
-        gateway::snapshot);
+        gateway::startWatch);
   }
 
   private Future<?> watchByBody(ApiRequest request, Routes routes) {
@@ -77,7 +77,7 @@ public final class WatchEndpoints {
         .compose(
             text ->
                 request.bodyBytes() <= SMALL_BODY_BYTES
-                    ? watch(request, Request.parse(text), gateway::snapshot)
+                    ? watch(request, Request.parse(text), gateway::startWatch)
                     : largeWatches.submit(request, () -> watchMany(request, routes, text)));
   }
 
@@ -91,7 +91,7 @@ public final class WatchEndpoints {
                     wanted,
                     ids ->
                         gateway.askCostly(
-                            request, coordinatorApi -> Snapshot.take(coordinatorApi, ids))));
+                            request, coordinatorApi -> Snapshot.startWatch(coordinatorApi, ids))));
   }
 
   private Future<Void> watch(

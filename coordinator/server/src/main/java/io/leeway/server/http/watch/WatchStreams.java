@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
@@ -30,7 +31,10 @@ public final class WatchStreams implements AnswerListener {
   /** Oldest first. */
   private final Map<WatchStream, Subscription> subscriptions = new LinkedHashMap<>();
 
-  private final Map<String, List<WatchStream>> byQuery = new HashMap<>();
+  /** The coordinator's thread reads its keys, and whether the next is empty. */
+  private final Map<String, List<WatchStream>> byQuery = new ConcurrentHashMap<>();
+
+  private final List<WatchStream> watchingAll = new CopyOnWriteArrayList<>();
 
   /**
    * The named queries that exist. The coordinator's thread reads it, so ids of queries that do not
@@ -38,7 +42,6 @@ public final class WatchStreams implements AnswerListener {
    */
   private final Set<String> answered = ConcurrentHashMap.newKeySet();
 
-  private final List<WatchStream> watchingAll = new ArrayList<>();
   private final Set<WatchStream> unflushed = new HashSet<>();
   private int namedQueries;
   private int queryCount;
@@ -101,6 +104,12 @@ public final class WatchStreams implements AnswerListener {
   @Override
   public Stream<String> watchedQueries() {
     return answered.stream();
+  }
+
+  /** Any thread may ask. */
+  @Override
+  public boolean isWatched(String query) {
+    return !watchingAll.isEmpty() || byQuery.containsKey(query);
   }
 
   @Override

@@ -1,0 +1,121 @@
+package io.leeway.coordinator.evaluation;
+
+import io.leeway.coordinator.answer.TermResult;
+import io.leeway.coordinator.evidence.PartialMerger;
+import io.leeway.coordinator.frame.Feedback;
+import io.leeway.coordinator.frame.Feedback.Merged;
+import io.leeway.coordinator.frame.Feedback.Pass;
+import io.leeway.coordinator.terms.LiveGroup;
+import io.leeway.coordinator.terms.LiveQuery;
+import io.leeway.coordinator.terms.LiveTerm;
+import io.leeway.coordinator.terms.TermStatistics;
+import io.leeway.model.roster.Roster;
+import io.leeway.protocol.time.SharingTimes;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Sends one instant's feedback on the terms of which this coordinator is the home. It goes to the
+ * peers that have members of a term, unless they answer every query and so know it all.
+ */
+final class FeedbackSender {
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private static final class Batch {
+    final Map<LiveTerm, Merged> terms = new LinkedHashMap<>();
+    final List<Pass> passes = new ArrayList<>();
+    long dueAtUs = NEVER;
+  }
+
+  private final long instantUs;
+  private final PartialMerger merger;
+  private final EvaluationContext context;
+  private final Map<String, Batch> byPeer = new TreeMap<>();
+
+  FeedbackSender(long instantUs, PartialMerger merger, EvaluationContext context) {
+    this.instantUs = instantUs;
+    this.merger = merger;
+    this.context = context;
+  }
+
+  /** The term's statistics must have taken in this result. */
+  void addResult(LiveTerm term, TermResult result, List<LiveQuery> tooWide, long nowUs) {
+    if (!isSenderFor(term)) {
+      return;
+    }
+    TermStatistics.Width width = term.statistics().latestWidth();
+    List<String> ids = tooWide.stream().map(query -> query.standing().id()).toList();
+    long dueAtUs = ids.isEmpty() ? nowUs + SharingTimes.FEEDBACK_BATCH_US : nowUs;
+    for (String peer : planners(term)) {
+      Merged merged =
+          new Merged(
+              term.key(),
+              result.summaryListingAllMissing(),
+              (float) merger.demandOfOthers(peer, term),
+              width.fitted(),
+              (float) width.shareOfAllowed(),
+              ids);
+      batchFor(peer, dueAtUs).terms.put(term, merged);
+    }
+  }
+
+  void addPass(LiveTerm term, Pass pass, long nowUs) {
+    if (isSenderFor(term)) {
+      merger.contributorsTo(term).stream()
+          .filter(context.subscribers()::shares)
+          .forEach(peer -> batchFor(peer, nowUs).passes.add(pass));
+    }
+  }
+
+  /** Sends the batches that are due, and returns when the next is. */
+  long poll(Roster roster, long nowUs) {
+    long nextUs = NEVER;
+    for (Map.Entry<String, Batch> peer : byPeer.entrySet()) {
+      Batch batch = peer.getValue();
+      if (batch.dueAtUs <= nowUs) {
+        List<Merged> terms = List.copyOf(batch.terms.values());
+        context
+            .subscribers()
+            .send(peer.getKey(), new Feedback(instantUs, roster.version(), terms, batch.passes));
+      } else {
+        nextUs = Math.min(nextUs, batch.dueAtUs);
+      }
+    }
+    byPeer.values().removeIf(batch -> batch.dueAtUs <= nowUs);
+    return nextUs;
+  }
+
+  /** For when the instant turns out to have another roster. */
+  void discardAll() {
+    byPeer.clear();
+  }
+
+  private boolean isSenderFor(LiveTerm term) {
+    return context.subscribers().doesAnyShare() && context.answered().isHomeOf(term);
+  }
+
+  /** The peers that plan by its result. What a ratio allows one sum depends on the other. */
+  private Set<String> planners(LiveTerm term) {
+    Set<String> peers = new TreeSet<>(merger.contributorsTo(term));
+    for (LiveGroup group : term.groups()) {
+      for (LiveTerm other : group.terms()) {
+        if (!other.equals(term)) {
+          peers.addAll(merger.contributorsTo(other));
+        }
+      }
+    }
+    peers.removeIf(peer -> !context.subscribers().shares(peer));
+    return peers;
+  }
+
+  private Batch batchFor(String peer, long dueAtUs) {
+    Batch batch = byPeer.computeIfAbsent(peer, absent -> new Batch());
+    batch.dueAtUs = Math.min(batch.dueAtUs, dueAtUs);
+    return batch;
+  }
+}

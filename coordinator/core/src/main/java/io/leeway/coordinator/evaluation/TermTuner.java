@@ -1,0 +1,176 @@
+package io.leeway.coordinator.evaluation;
+
+import io.leeway.coordinator.aggregation.LocalAggregator;
+import io.leeway.coordinator.answer.TermResult;
+import io.leeway.coordinator.evidence.Certifier;
+import io.leeway.coordinator.evidence.PartialMerger;
+import io.leeway.coordinator.frame.Feedback;
+import io.leeway.coordinator.probe.ProbePlanner;
+import io.leeway.coordinator.probe.ProbePlanner.Pacing;
+import io.leeway.coordinator.terms.LiveQuery;
+import io.leeway.coordinator.terms.LiveTerm;
+import io.leeway.coordinator.terms.TermRegistry;
+import io.leeway.model.metric.Interval;
+import io.leeway.model.reduction.PartialAggregate;
+import io.leeway.model.reduction.Reduction;
+import io.leeway.model.roster.Roster;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Acts on the terms' results at one instant: it adds them to the statistics that plans are made
+ * from, probes the terms that are too wide, and proposes retries. A result comes from this
+ * coordinator's own answers, or as feedback from the term's home.
+ */
+final class TermTuner {
+  private final RoundQueries queries;
+  private final PartialMerger merger;
+  private final EvaluationContext context;
+  private final TermRegistry registry;
+  private final FeedbackSender feedback;
+  private Roster roster;
+  private ProbePlanner probePlanner;
+
+  TermTuner(
+      RoundQueries queries,
+      LocalAggregator own,
+      PartialMerger merger,
+      EvaluationContext context,
+      TermRegistry registry) {
+    this.queries = queries;
+    this.merger = merger;
+    this.context = context;
+    this.registry = registry;
+    this.feedback = new FeedbackSender(queries.instantUs(), merger, context);
+    this.roster = own.roster();
+    this.probePlanner = new ProbePlanner(own, context.poolsSums(), feedback::addPass);
+  }
+
+  ProbePlanner probePlanner() {
+    return probePlanner;
+  }
+
+  /** The evidence has been moved to another roster. */
+  void onMoved(LocalAggregator own) {
+    roster = own.roster();
+    probePlanner = new ProbePlanner(own, context.poolsSums(), feedback::addPass);
+    feedback.discardAll();
+  }
+
+  void remember(LiveTerm term, TermResult result) {
+    if (queries.isBeat() && result.isSettled()) {
+      term.statistics().remember(result);
+      if (term.reduction() == Reduction.SUM) {
+        term.statistics().onOthersDemand(merger.demandOfOthers(context.self(), term));
+      }
+    }
+  }
+
+  /**
+   * Takes a result that the builder has used, once the catalog is confirmed.
+   *
+   * @return when it is worth looking at the term again, if it is still too wide by then
+   */
+  long narrow(
+      LiveTerm term, TermResult result, AnswerBuilder builder, QueryQueue queue, Pacing pacing) {
+    if (!result.isSettled() || result.summary().reporting() == 0) {
+      return Long.MAX_VALUE;
+    }
+    refocus(term, result);
+    if (queries.isBeat()) {
+      measureWidth(term, result, builder);
+    }
+    long againAtUs = Long.MAX_VALUE;
+    ProbeTarget target = builder.targetOf(term);
+    if (target != null) {
+      againAtUs = probePlanner.narrow(term, target.interval(), target.ticks(), pacing);
+      context.progress().onStep();
+    }
+    if (queries.isBeat()) {
+      List<LiveQuery> tooWide =
+          result.missing() == 0 && builder.isTooWide(term)
+              ? context.retries().worthTrying(queue.tooWideAmong(term.groups()))
+              : List.of();
+      maybeRetry(term, result, tooWide);
+      feedback.addResult(term, result, tooWide, pacing.nowUs());
+    }
+    return againAtUs;
+  }
+
+  /** The batch must be of the feedback's roster. */
+  void onFeedback(Feedback received, Certifier.Batch batch, Pacing pacing) {
+    for (Feedback.Merged merged : received.terms()) {
+      LiveTerm term = termWithKey(merged.term());
+      if (term != null) {
+        isolate(term, () -> learn(term, merged, batch.resultOf(term, merged.summary())));
+      }
+    }
+    for (Feedback.Pass pass : received.passes()) {
+      LiveTerm term = termWithKey(pass.term());
+      if (term != null) {
+        isolate(term, () -> probePlanner.join(term, pass, pacing));
+      }
+    }
+  }
+
+  /** Sends the probes and the feedback that are due, and returns when to be called again. */
+  long flush(long nowUs) {
+    probePlanner.flush(queries.instantUs(), context::sendToRelay);
+    return feedback.poll(roster, nowUs);
+  }
+
+  /** A failure costs only this term's probes and statistics. */
+  void isolate(LiveTerm term, Runnable work) {
+    try {
+      work.run();
+    } catch (RuntimeException e) {
+      context.onFailure("narrowing " + term.term(), e);
+    }
+  }
+
+  private void learn(LiveTerm term, Feedback.Merged merged, TermResult result) {
+    term.statistics().remember(result);
+    term.statistics().onOthersDemand(merged.othersDemand());
+    term.statistics().onWidth(queries.instantUs(), merged.fitted(), merged.shareOfAllowed());
+    refocus(term, result);
+    maybeRetry(
+        term,
+        result,
+        merged.tooWide().stream().map(registry::query).filter(Objects::nonNull).toList());
+    context.progress().onStep();
+  }
+
+  /** One that answers only a share may lack the term's strictest query, so it asks the home. */
+  private void measureWidth(LiveTerm term, TermResult result, AnswerBuilder builder) {
+    if (context.answered().areAll() || context.answered().isHomeOf(term)) {
+      long width = result.summary().value().width();
+      double planned = allowedTicks(term, result) * term.shareBesideMissing();
+      boolean asPlanned = result.missing() == 0 ? !builder.isTooWide(term) : width <= planned;
+      term.statistics().onWidth(queries.instantUs(), asPlanned, width / planned);
+    }
+  }
+
+  private void maybeRetry(LiveTerm term, TermResult result, List<LiveQuery> tooWide) {
+    Interval value = result.summary().value();
+    if (!tooWide.isEmpty()
+        && probePlanner.isBeyondProbes(term, value, allowedTicks(term, result))) {
+      context.retries().propose(tooWide, queries.instantUs(), roster);
+    }
+  }
+
+  private @Nullable LiveTerm termWithKey(long key) {
+    LiveTerm term = registry.withKey(key);
+    return term != null && term.metricIn(roster) >= 0 ? term : null;
+  }
+
+  private static void refocus(LiveTerm term, TermResult result) {
+    if (result.summary().partial() instanceof PartialAggregate.Spread) {
+      term.statistics().expectNear(result.summary().value(), allowedTicks(term, result));
+    }
+  }
+
+  private static double allowedTicks(LiveTerm term, TermResult result) {
+    return term.allowance(result.summary().value(), result.metric(), result.members()).ticks();
+  }
+}

@@ -1,0 +1,44 @@
+package io.leeway.coordinator.frame;
+
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.link.Frame;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.stream.Stream;
+
+/**
+ * How many of some queries have a current answer of each kind. As a frame, they are the queries of
+ * which the sender is the home.
+ *
+ * @param usable those that may be acted on, bounded or not
+ */
+public record AnswerCounts(int bounded, int widened, int usable) implements Frame {
+
+  public static final AnswerCounts NONE = new AnswerCounts(0, 0, 0);
+
+  public static AnswerCounts of(Stream<Answer> answers) {
+    return answers.map(AnswerCounts::ofOne).reduce(NONE, AnswerCounts::plus);
+  }
+
+  public AnswerCounts plus(AnswerCounts other) {
+    return new AnswerCounts(
+        bounded + other.bounded, widened + other.widened, usable + other.usable);
+  }
+
+  @Override
+  public void write(WireWriter out) {
+    out.unsigned(bounded).unsigned(widened).unsigned(usable);
+  }
+
+  static AnswerCounts read(WireReader in) {
+    return new AnswerCounts(in.index(), in.index(), in.index());
+  }
+
+  private static AnswerCounts ofOne(Answer answer) {
+    return new AnswerCounts(
+        answer.status() == Status.BOUNDED ? 1 : 0,
+        answer.status() == Status.WIDENED ? 1 : 0,
+        answer.result().actOn() == null ? 0 : 1);
+  }
+}

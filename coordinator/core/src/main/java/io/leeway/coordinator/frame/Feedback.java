@@ -1,0 +1,74 @@
+package io.leeway.coordinator.frame;
+
+import io.leeway.coordinator.answer.TermSummary;
+import io.leeway.link.Frame;
+import io.leeway.model.metric.Interval;
+import io.leeway.protocol.time.AnswerTimes;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.List;
+
+/**
+ * What a query's home tells a coordinator that has some of its members. It guides that one's probes
+ * and plans, and is not evidence.
+ */
+public record Feedback(long instantUs, long rosterVersion, List<Merged> terms, List<Pass> passes)
+    implements Frame {
+
+  /**
+   * A term's result at a beat.
+   *
+   * @param summary of all its members, with every missing one listed
+   * @param othersDemand the claims on its width of all coordinators but the receiver
+   * @param fitted whether it was as narrow as was planned, before any probe
+   * @param shareOfAllowed its width then, as a share of what was planned
+   * @param tooWide the ids of its queries that missed their bounds, and are worth a retry
+   */
+  public record Merged(
+      long term,
+      TermSummary summary,
+      float othersDemand,
+      boolean fitted,
+      float shareOfAllowed,
+      List<String> tooWide) {
+    void write(WireWriter out) {
+      summary.write(out.fixed64(term));
+      out.float32(othersDemand).flag(fitted).float32(shareOfAllowed).texts(tooWide);
+    }
+
+    static Merged read(WireReader in) {
+      return new Merged(
+          in.fixed64(), TermSummary.read(in), in.float32(), in.flag(), in.float32(), in.texts());
+    }
+  }
+
+  /**
+   * A pass of probes for one term, in which each coordinator narrows its own part.
+   *
+   * @param number from 1; each aims lower than the last
+   * @param merged the interval that is too wide
+   * @param allowed the width that it may have, in ticks
+   */
+  public record Pass(long term, int number, Interval merged, double allowed) {
+    void write(WireWriter out) {
+      merged.write(out.fixed64(term).unsigned(number));
+      out.float64(allowed);
+    }
+
+    static Pass read(WireReader in) {
+      Pass pass = new Pass(in.fixed64(), in.index(), Interval.read(in), in.float64());
+      WireReader.require(pass.number <= AnswerTimes.PROBE_PASSES, "too many passes of probes");
+      return pass;
+    }
+  }
+
+  @Override
+  public void write(WireWriter out) {
+    out.signed(instantUs).unsigned(rosterVersion);
+    out.list(terms, Merged::write).list(passes, Pass::write);
+  }
+
+  static Feedback read(WireReader in) {
+    return new Feedback(in.signed(), in.unsigned(), in.list(Merged::read), in.list(Pass::read));
+  }
+}

@@ -1,0 +1,174 @@
+package io.leeway.coordinator.share;
+
+import io.leeway.catalog.state.Placement;
+import io.leeway.coordinator.answer.AnswerListener;
+import io.leeway.coordinator.frame.Subscription;
+import io.leeway.coordinator.terms.LiveQuery;
+import io.leeway.coordinator.terms.LiveTerm;
+import io.leeway.coordinator.terms.TermRegistry;
+import io.leeway.model.roster.Roster;
+import io.leeway.protocol.time.SharingTimes;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * The queries that this coordinator answers. In a small cluster that is all of them. In a large one
+ * it is those of which it is the {@link Homes home}, those that its clients want, and the alerts,
+ * whose history a client must find at whichever coordinator it turns to.
+ */
+public final class AnsweredQueries {
+
+  /** Up to this many coordinators, sharing saves little, and each keeps every query's history. */
+  public static final int LARGEST_SMALL_CLUSTER = 5;
+
+  private final TermRegistry registry;
+  private final Homes homes;
+  private final ClientInterest interest;
+  private final OwnSubscription subscription;
+
+  /** By the queries' numbers, like the next. It is not used while all are answered. */
+  private BitSet share = new BitSet();
+
+  /** Clients have asked for these since the last poll, and they are not answered yet. */
+  private final BitSet requested = new BitSet();
+
+  private boolean reviewDue = true;
+  private boolean placementChanged;
+  private long homesRegistryVersion = -1;
+  private long homesRosterVersion = -1;
+  private long mayReviewAtUs = Long.MIN_VALUE;
+
+  AnsweredQueries(
+      String self, TermRegistry registry, AnswerListener clients, Consumer<Subscription> peers) {
+    this.registry = registry;
+    this.homes = new Homes(self, registry);
+    this.interest = new ClientInterest(clients);
+    this.subscription = new OwnSubscription(peers);
+  }
+
+  public boolean areAll() {
+    return subscription.isOfAll();
+  }
+
+  public boolean includes(LiveQuery query) {
+    return areAll() || share.get(query.number());
+  }
+
+  /** Not to be changed. */
+  public BitSet numbers() {
+    return areAll() ? registry.numbers() : share;
+  }
+
+  /** Whether any of them has the term with this key. */
+  public boolean needs(long term) {
+    return subscription.includes(term);
+  }
+
+  /** Whether this coordinator is the home of a query that has the term. */
+  public boolean isHomeOf(LiveTerm term) {
+    return homes.includes(term);
+  }
+
+  Subscription subscription() {
+    return subscription.whole();
+  }
+
+  /**
+   * Has some queries answered until a time on the monotonic clock. No ids means all.
+   *
+   * @return whether any is not being answered yet
+   */
+  boolean keepAnswering(Set<String> ids, long untilUs) {
+    if (ids.isEmpty()) {
+      interest.keepAll(untilUs);
+      return !areAll();
+    }
+    for (String id : ids) {
+      LiveQuery query = registry.query(id);
+      if (query != null) {
+        interest.keep(id, untilUs);
+        requested.set(query.number(), !includes(query));
+      }
+    }
+    return !requested.isEmpty();
+  }
+
+  public void onPlacementChanged() {
+    placementChanged = true;
+  }
+
+  /** Queries that are no longer wanted are dropped once a beat. */
+  void onBeatClosed() {
+    reviewDue = true;
+  }
+
+  /** Brings the subscription up to date, and returns the queries that are newly answered. */
+  BitSet update(Roster roster, Placement placement, long nowUs) {
+    boolean isSmall = placement.coordinators().size() <= LARGEST_SMALL_CLUSTER;
+    if (!isSmall && nowUs >= mayReviewAtUs && areHomesStale(roster)) {
+      mayReviewAtUs = nowUs + SharingTimes.REVIEW_GAP_US;
+      placementChanged = false;
+      homesRegistryVersion = registry.version();
+      homesRosterVersion = roster.version();
+      homes.update(roster, placement);
+      reviewDue = true;
+    }
+    boolean wantsAll = isSmall || interest.includesAll(nowUs);
+    if (!reviewDue && requested.isEmpty() && wantsAll == areAll()) {
+      return new BitSet();
+    }
+    BitSet before = (BitSet) numbers().clone();
+    if (reviewDue) {
+      interest.forgetExpired(nowUs);
+    }
+    if (wantsAll) {
+      subscription.changeToAll();
+    } else if (reviewDue || areAll()) {
+      share = findShare();
+      subscription.changeTo(termsOf(share));
+    } else {
+      share.or(requested);
+      subscription.add(termsOf(requested));
+    }
+    reviewDue = false;
+    requested.clear();
+    BitSet added = (BitSet) numbers().clone();
+    added.andNot(before);
+    return added;
+  }
+
+  List<LiveQuery> atHome() {
+    return homes.queries();
+  }
+
+  private boolean areHomesStale(Roster roster) {
+    return placementChanged
+        || registry.version() != homesRegistryVersion
+        || roster.version() != homesRosterVersion;
+  }
+
+  private BitSet findShare() {
+    BitSet found = new BitSet();
+    homes.queries().forEach(query -> found.set(query.number()));
+    for (LiveQuery query : registry.queries()) {
+      if (query.standing().query().alert() != null || interest.includes(query.standing().id())) {
+        found.set(query.number());
+      }
+    }
+    return found;
+  }
+
+  private LongSet termsOf(BitSet queries) {
+    LongSet terms = new LongOpenHashSet();
+    queries.stream()
+        .mapToObj(registry::withNumber)
+        .filter(Objects::nonNull)
+        .forEach(query -> query.terms().forEach(term -> terms.add(term.key())));
+    return terms;
+  }
+}

@@ -1,0 +1,71 @@
+package io.leeway.coordinator.share;
+
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.cluster.Peers;
+import io.leeway.coordinator.delivery.LatestAnswers;
+import io.leeway.coordinator.frame.AnswerCounts;
+import io.leeway.coordinator.terms.LiveQuery;
+import io.leeway.protocol.time.TimeFix;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Counts the answers to all the cluster's queries. A coordinator that answers only a share adds up
+ * what each home counted when the last beat closed.
+ */
+public final class ClusterCounts {
+  private final AnsweredQueries answered;
+  private final LatestAnswers latestAnswers;
+  private final Peers peers;
+  private final Subscribers subscribers;
+  private final Map<String, AnswerCounts> byPeer = new HashMap<>();
+  private AnswerCounts own = AnswerCounts.NONE;
+
+  ClusterCounts(
+      AnsweredQueries answered, LatestAnswers latestAnswers, Peers peers, Subscribers subscribers) {
+    this.answered = answered;
+    this.latestAnswers = latestAnswers;
+    this.peers = peers;
+    this.subscribers = subscribers;
+  }
+
+  /** As last sent. */
+  AnswerCounts own() {
+    return own;
+  }
+
+  public void onCounts(String peer, AnswerCounts counts) {
+    byPeer.put(peer, counts);
+    byPeer.keySet().retainAll(peers.ids());
+  }
+
+  /** Tells the peers if the counts have changed. */
+  void onBeatClosed(TimeFix now) {
+    if (subscribers.doesAnyShare() || !answered.areAll()) {
+      AnswerCounts counts = count(answered.atHome().stream().map(LiveQuery::standing), now);
+      if (!counts.equals(own)) {
+        own = counts;
+        peers.broadcast(counts);
+      }
+    }
+  }
+
+  /** The queries of a home that is out of touch are in none of the counts. */
+  public AnswerCounts total(Collection<StandingQuery> queries, TimeFix now) {
+    if (answered.areAll()) {
+      return count(queries.stream(), now);
+    }
+    return byPeer.entrySet().stream()
+        .filter(peer -> peers.isInTouch(peer.getKey(), now.monotonicUs()))
+        .map(Map.Entry::getValue)
+        .reduce(own, AnswerCounts::plus);
+  }
+
+  private AnswerCounts count(Stream<StandingQuery> queries, TimeFix now) {
+    long nowUs = now.time().latestUs();
+    return AnswerCounts.of(
+        queries.map(query -> latestAnswers.current(query, nowUs)).flatMap(Stream::ofNullable));
+  }
+}

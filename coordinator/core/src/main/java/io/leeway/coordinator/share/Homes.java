@@ -1,0 +1,70 @@
+package io.leeway.coordinator.share;
+
+import io.leeway.catalog.state.Placement;
+import io.leeway.coordinator.terms.LiveQuery;
+import io.leeway.coordinator.terms.LiveTerm;
+import io.leeway.coordinator.terms.TermRegistry;
+import io.leeway.model.roster.MemberSet.Slice;
+import io.leeway.model.roster.Roster;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The queries of which this coordinator is the home. It answers them even if no client asks, and
+ * sends the others the feedback that they need to probe and to plan.
+ *
+ * <p>A query's home is the owner of one of the zones that it has members in. So a query over one
+ * zone needs nothing from any peer, a regional query has a home in its region, and homes fail over
+ * with their zones. Coordinators may disagree about a home for a while. That costs only messages,
+ * or a probe that is not made.
+ */
+final class Homes {
+  private final String self;
+  private final TermRegistry registry;
+  private final List<LiveQuery> queries = new ArrayList<>();
+  private final LongSet terms = new LongOpenHashSet();
+
+  Homes(String self, TermRegistry registry) {
+    this.self = self;
+    this.registry = registry;
+  }
+
+  List<LiveQuery> queries() {
+    return queries;
+  }
+
+  boolean includes(LiveTerm term) {
+    return terms.contains(term.key());
+  }
+
+  void update(Roster roster, Placement placement) {
+    queries.clear();
+    terms.clear();
+    for (LiveQuery query : registry.queries()) {
+      if (placement.owns(self, zoneOf(query, roster))) {
+        queries.add(query);
+        query.terms().forEach(term -> terms.add(term.key()));
+      }
+    }
+  }
+
+  /** It depends only on the terms, so queries that differ only in their bounds share a home. */
+  private static int zoneOf(LiveQuery query, Roster roster) {
+    long key = query.standing().id().hashCode();
+    List<Slice> slices = List.of();
+    for (LiveTerm term : query.terms()) {
+      if (slices.isEmpty() || term.key() < key) {
+        List<Slice> ofTerm = term.resolveMembers(roster).slices();
+        if (!ofTerm.isEmpty()) {
+          key = term.key();
+          slices = ofTerm;
+        }
+      }
+    }
+    return slices.isEmpty()
+        ? Math.floorMod(key, Math.max(1, roster.zones().size()))
+        : slices.get(Math.floorMod(key, slices.size())).zone().number();
+  }
+}

@@ -1,0 +1,65 @@
+package io.leeway.coordinator.share;
+
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.delivery.LatestAnswers;
+import io.leeway.protocol.time.TimeFix;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Queue;
+
+/**
+ * The reads that wait for the first answers to queries which this coordinator has just taken on.
+ */
+final class PendingReads {
+  private record Read(Queue<StandingQuery> unanswered, long giveUpAtUs, Runnable done) {}
+
+  private final LatestAnswers latestAnswers;
+  private final List<Read> reads = new ArrayList<>();
+
+  /** The first answers to all the queries taken on so far are due by then. */
+  private long dueAtUs = Long.MIN_VALUE;
+
+  PendingReads(LatestAnswers latestAnswers) {
+    this.latestAnswers = latestAnswers;
+  }
+
+  void expectAnswersBy(long atUs) {
+    dueAtUs = Math.max(dueAtUs, atUs);
+  }
+
+  /** Calls back once each query has a current answer, or none is expected any longer. */
+  void await(Collection<StandingQuery> queries, TimeFix now, Runnable done) {
+    if (now.monotonicUs() >= dueAtUs) {
+      done.run();
+    } else {
+      reads.add(new Read(new ArrayDeque<>(queries), dueAtUs, done));
+    }
+  }
+
+  /** Returns when to be called again, unless there are new answers before. */
+  long poll(TimeFix now) {
+    List<Read> waiting = List.copyOf(reads);
+    reads.clear();
+    long nextUs = Long.MAX_VALUE;
+    for (Read read : waiting) {
+      if (now.monotonicUs() >= read.giveUpAtUs() || isAnswered(read, now)) {
+        read.done().run();
+      } else {
+        reads.add(read);
+        nextUs = Math.min(nextUs, read.giveUpAtUs());
+      }
+    }
+    return nextUs;
+  }
+
+  private boolean isAnswered(Read read, TimeFix now) {
+    Queue<StandingQuery> unanswered = read.unanswered();
+    while (!unanswered.isEmpty()
+        && latestAnswers.current(unanswered.element(), now.time().latestUs()) != null) {
+      unanswered.remove();
+    }
+    return unanswered.isEmpty();
+  }
+}

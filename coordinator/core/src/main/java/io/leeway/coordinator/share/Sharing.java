@@ -1,0 +1,109 @@
+package io.leeway.coordinator.share;
+
+import io.leeway.catalog.state.Placement;
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.answer.AnswerListener;
+import io.leeway.coordinator.cluster.Peers;
+import io.leeway.coordinator.delivery.LatestAnswers;
+import io.leeway.coordinator.evidence.Partial;
+import io.leeway.coordinator.terms.TermRegistry;
+import io.leeway.link.Frame;
+import io.leeway.model.roster.Roster;
+import io.leeway.protocol.time.SharingTimes;
+import io.leeway.protocol.time.TimeFix;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * How this coordinator shares the work of answering with its peers.
+ *
+ * <p>It answers {@link AnsweredQueries some of the queries} from every coordinator's partial, so no
+ * answer takes an extra hop. It subscribes to those queries' terms, and {@link Subscribers peers
+ * send it} summaries of no others. When a client asks for another query it subscribes to that one
+ * too, and the peers at once send their summaries for the beats that are still current.
+ *
+ * <p>No answer's truth rests on any of this. A summary that was not sent leaves members uncounted,
+ * and then the answer is not bounded.
+ */
+public final class Sharing {
+  private final Peers peers;
+  private final AnsweredQueries answered;
+  private final Subscribers subscribers;
+  private final ClusterCounts counts;
+  private final PendingReads reads;
+
+  public Sharing(
+      String self,
+      Peers peers,
+      TermRegistry registry,
+      LatestAnswers latestAnswers,
+      AnswerListener clients) {
+    this.peers = peers;
+    this.answered = new AnsweredQueries(self, registry, clients, peers::broadcast);
+    this.subscribers = new Subscribers(peers);
+    this.counts = new ClusterCounts(answered, latestAnswers, peers, subscribers);
+    this.reads = new PendingReads(latestAnswers);
+  }
+
+  public AnsweredQueries answered() {
+    return answered;
+  }
+
+  public Subscribers subscribers() {
+    return subscribers;
+  }
+
+  public ClusterCounts counts() {
+    return counts;
+  }
+
+  /** What a peer on a new link needs first. Amendments alone would mean nothing to it. */
+  public List<Frame> greeting(String peer, List<Partial> published) {
+    List<Frame> frames = new ArrayList<>(List.of(answered.subscription(), counts.own()));
+    published.forEach(partial -> frames.add(subscribers.select(peer, partial)));
+    return frames;
+  }
+
+  /** A client is opening a watch. No ids means all. */
+  public void onWatch(Set<String> ids, long nowUs) {
+    answered.keepAnswering(ids, nowUs + SharingTimes.KEEP_WATCHED_US);
+  }
+
+  /** A client has asked for answers once, and may well again. No ids means all. */
+  public void onRead(Set<String> ids, long nowUs) {
+    if (answered.keepAnswering(ids, nowUs + SharingTimes.KEEP_READ_US)) {
+      expectFirstAnswers(nowUs);
+    }
+  }
+
+  /** Calls back at once, unless first answers to some of the queries are on their way. */
+  public void awaitFirstAnswers(Collection<StandingQuery> queries, TimeFix now, Runnable done) {
+    reads.await(queries, now, done);
+  }
+
+  public void onBeatClosed(TimeFix now) {
+    answered.onBeatClosed();
+    counts.onBeatClosed(now);
+  }
+
+  /** Brings the subscription up to date, and returns the queries that are newly answered. */
+  public BitSet update(Roster roster, Placement placement, long nowUs) {
+    BitSet added = answered.update(roster, placement, nowUs);
+    if (!added.isEmpty()) {
+      expectFirstAnswers(nowUs);
+    }
+    return added;
+  }
+
+  /** Ends the reads that have waited enough, and returns when to be called again. */
+  public long poll(TimeFix now) {
+    return reads.poll(now);
+  }
+
+  private void expectFirstAnswers(long nowUs) {
+    reads.expectAnswersBy(nowUs + SharingTimes.firstAnswerUs(peers.longestRoundTripUs(nowUs)));
+  }
+}
