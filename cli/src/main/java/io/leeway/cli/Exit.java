@@ -10,9 +10,11 @@ public enum Exit {
   BAD_INPUT(2, "An option, a query or a file is wrong. Nothing was changed."),
   NOT_FOUND(3, "There is no such query, source or coordinator."),
   CONFLICT(4, "The change conflicts with what is registered. Nothing was changed."),
-  UNAVAILABLE(5, "No coordinator could serve the request. A change may or may not have been made."),
+  UNAVAILABLE(
+      5,
+      "No coordinator or relay could serve the request. A change may or may not have been made."),
   NOT_BOUNDED(6, "The answer is widened or unavailable."),
-  DENIED(7, "The token is missing or unknown, or its role does not allow this."),
+  DENIED(7, "The token or key is missing or unknown, or does not allow this."),
   BUG(70, "A bug in Leeway. Please report it, with the stack trace.");
 
   private final int code;

@@ -96,12 +96,17 @@ public final class Leeway {
   private Leeway() {}
 
   public static void main(String[] args) {
-    System.exit(commandLine(commandsFor(args)).execute(args));
+    System.exit(commandLineFor(args).execute(args));
   }
 
   /** The whole command line, ready to execute. */
   public static CommandLine commandLine() {
     return commandLine(COMMANDS);
+  }
+
+  /** As much of the command line as these arguments need. */
+  public static CommandLine commandLineFor(String[] args) {
+    return commandLine(commandsFor(args));
   }
 
   /** Describing every command to picocli would add a third of a second to each start. */

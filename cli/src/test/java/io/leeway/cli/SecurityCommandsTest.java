@@ -64,6 +64,18 @@ class SecurityCommandsTest {
         .isEqualTo(Exit.BAD_INPUT.code());
   }
 
+  @Test
+  void aJoinTokenIsForItsZoneAndCannotOutlastTheZonesKey() {
+    assertThat(run("init", dir.toString(), "--zones", "ams")).isZero();
+    assertThat(run("keys", "--dir", dir.toString(), "join", "ams")).isZero();
+    assertThat(run("keys", "--dir", dir.toString(), "expiry")).isZero();
+    assertThat(output.toString()).contains("leeway_join_").containsPattern("ams +zone key +20");
+
+    assertThat(run("keys", "--dir", dir.toString(), "join", "ams", "--valid-for", "366d"))
+        .isEqualTo(Exit.BAD_INPUT.code());
+    assertThat(run("keys", "--dir", dir.toString(), "join", "lon")).isNotZero();
+  }
+
   private static void assertOpens(Role role, Path options) throws IOException {
     ParseResult parsed =
         Leeway.commandLine().parseArgs(role.toString(), "--config", options.toString());

@@ -26,6 +26,7 @@ import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.ReportRequest;
 import io.leeway.protocol.datagram.StandbyReply;
+import io.leeway.protocol.join.Standing;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.ClockSync;
 import io.leeway.protocol.time.Echo;
@@ -136,6 +137,18 @@ public final class Relay implements StateMachine, Link.Listener {
       nextUs = Math.min(nextUs, moves.poll(nowUs, uplink::send));
     }
     return Math.min(nextUs, pollRosterBatch(nowUs));
+  }
+
+  /** Null unless a coordinator serves this relay, since the roster may otherwise have changed. */
+  public @Nullable Standing standingOf(String id) {
+    TimeFix now = time.read();
+    if (now == null || !assignedOnThisLink) {
+      return null;
+    }
+    SourceState source = sourceTable.find(id);
+    boolean enrolled = source != null && source.position() >= 0;
+    boolean reporting = source != null && source.isAwaited(now.monotonicUs());
+    return new Standing(now.time().latestUs(), isActive(), enrolled, reporting);
   }
 
   /** Hangs up on every coordinator. The relay must not be used afterwards. */

@@ -50,6 +50,15 @@ final class Collector {
     thread.interrupt();
   }
 
+  /** Gives up after as long as a value stands, since the input may be hung. */
+  void awaitStop() {
+    try {
+      thread.join(sampling.maxAge().toMillis());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
   private void run() {
     SamplingScheduler scheduler = agent.samplingScheduler(sampling.interval());
     try (input) {

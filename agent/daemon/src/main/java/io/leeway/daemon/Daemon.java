@@ -50,6 +50,13 @@ public final class Daemon implements AutoCloseable {
     agent.close();
   }
 
+  /** Stops without retiring, and waits for the inputs to free their ports for the next daemon. */
+  public void closeForReload() {
+    collectors.forEach(Collector::stop);
+    agent.close();
+    collectors.forEach(Collector::awaitStop);
+  }
+
   private Daemon collect() {
     for (Input input : config.inputs()) {
       collectors.add(Collector.start(input, agent, config.sampling()));
@@ -58,7 +65,9 @@ public final class Daemon implements AutoCloseable {
         "{} reports {} to {}",
         config.source().id(),
         config.source().gauges(),
-        config.source().relays());
+        config.source().relays().stream()
+            .map(relay -> relay.getHostString() + ":" + relay.getPort())
+            .toList());
     return this;
   }
 

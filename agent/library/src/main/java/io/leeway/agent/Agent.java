@@ -6,7 +6,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 
 /**
- * Reports one server's gauges to Leeway, from a daemon thread of its own.
+ * Reports one server's gauges to Leeway, from daemon threads of its own.
  *
  * <pre>{@code
  * Agent agent = Agent.start(SourceConfig.builder("cache-17")
@@ -23,19 +23,21 @@ public final class Agent implements AutoCloseable {
 
   private final AgentLoop loop;
   private final Source source;
+  private final Thread monitor;
 
   private Agent(AgentLoop loop, SourceConfig config) {
     this.loop = loop;
-    this.source = loop.add(config, Clock.SYSTEM, datagram -> true);
+    this.source = loop.add(config, Clock.SYSTEM, datagram -> !awaitsKey(config));
+    this.monitor = new Thread(new ConnectionMonitor(config, source, loop), "leeway-agent-monitor");
+    source.useRelays(config.lookUpRelays());
+    monitor.setDaemon(true);
+    monitor.start();
   }
 
-  /** Returns at once; the server is enrolled as soon as a relay can be reached. */
+  /**
+   * Does not wait: the server is enrolled once a relay accepts it. Until then the log says why not.
+   */
   public static Agent start(SourceConfig config) throws IOException {
-    for (InetSocketAddress relay : config.relays()) {
-      if (relay.isUnresolved()) {
-        throw new IOException("cannot resolve the relay " + relay.getHostString());
-      }
-    }
     return new Agent(new AgentLoop(bindAddress(config), "leeway-agent"), config);
   }
 
@@ -44,7 +46,11 @@ public final class Agent implements AutoCloseable {
       return new InetSocketAddress(0);
     }
     config.checkSecurity();
-    return new InetSocketAddress(config.relays().get(0).getAddress(), 0);
+    return new InetSocketAddress(config.lookUpRelays().get(0).getAddress(), 0);
+  }
+
+  private static boolean awaitsKey(SourceConfig config) {
+    return config.keys() instanceof KeyFile file && file.isEmpty();
   }
 
   public Gauge gauge(String name) {
@@ -79,6 +85,7 @@ public final class Agent implements AutoCloseable {
   /** Stops reporting. Unless it was retired, the server will be reported as missing. */
   @Override
   public void close() {
+    monitor.interrupt();
     loop.close();
   }
 }

@@ -254,6 +254,9 @@ public final class AgentLoop implements AutoCloseable {
     }
 
     private void transmit(InetSocketAddress to, byte[] packet) {
+      if (to.isUnresolved()) {
+        return;
+      }
       sent.incrementAndGet();
       try {
         channel.send(ByteBuffer.wrap(packet), to);

@@ -67,6 +67,8 @@ public final class Source implements StateMachine {
   private int unansweredBeats;
   private volatile boolean leaving;
   private volatile boolean enrolled;
+  private volatile boolean answered;
+  private volatile List<InetSocketAddress> relays;
   private volatile BeatPhase beatPhase = BeatPhase.UNKNOWN;
 
   /**
@@ -91,7 +93,8 @@ public final class Source implements StateMachine {
     this.offsetUs = random.nextLong(ReportTimes.SPREAD_US);
     this.lookAheadUs =
         ClockTimes.LOOK_AHEAD_US + Math.floorMod(incarnation, 2 * ClockTimes.LOOK_AHEAD_US);
-    this.relay = config.relays().get(0);
+    this.relays = config.relays();
+    this.relay = relays.get(0);
     this.nextHelloAtUs = clock.monotonicUs();
     for (int i = 0; i < config.gauges().size(); i++) {
       Gauge gauge = new Gauge(new History(clock, config.historySlots()), wakeUp);
@@ -122,6 +125,16 @@ public final class Source implements StateMachine {
     return enrolled;
   }
 
+  /** Whether it is enrolled, and its latest requests for the time were answered. Any thread. */
+  boolean isConnected() {
+    return enrolled && answered;
+  }
+
+  /** Gives the relays' present addresses, to which later hellos go. Any thread. */
+  void useRelays(List<InetSocketAddress> addresses) {
+    relays = List.copyOf(addresses);
+  }
+
   /** Where the beats fall, as of the last one. Any thread may ask. */
   BeatPhase beatPhase() {
     return beatPhase;
@@ -142,7 +155,7 @@ public final class Source implements StateMachine {
     } else if (datagram instanceof MoveOrder order) {
       moves.obey(order, clock.monotonicUs());
     } else if (datagram instanceof StandbyReply && from.equals(relay)) {
-      sendHello(config.relays());
+      sendHello(relays);
     }
   }
 
@@ -192,6 +205,7 @@ public final class Source implements StateMachine {
     }
     timetable = order.timetable();
     enrolled = order.enrolled();
+    answered = true;
     offsetUs = order.offsetUs();
     if (order.id() != orderId && order.rules().size() == trackers.size()) {
       for (int i = 0; i < trackers.size(); i++) {
@@ -207,7 +221,7 @@ public final class Source implements StateMachine {
       // After a step of the clock the relay in use is known, so only that one is asked.
       boolean relayKnown =
           lastBeatUs != Long.MIN_VALUE && helloRetryUs == ClockTimes.SHORTEST_HELLO_RETRY_US;
-      sendHello(relayKnown ? List.of(relay) : config.relays());
+      sendHello(relayKnown ? List.of(relay) : relays);
       nextHelloAtUs = nowUs + random.nextLong(helloRetryUs, helloRetryUs * 3 / 2);
       helloRetryUs = Math.min(2 * helloRetryUs, ClockTimes.LONGEST_HELLO_RETRY_US);
     }
@@ -228,7 +242,8 @@ public final class Source implements StateMachine {
       boolean wantsTime = wantsTime(now);
       moves.onReport(report(now, lastBeatUs, wantsTime), now.monotonicUs());
       if (wantsTime && ++unansweredBeats > UNANSWERED_BEATS_LIMIT) {
-        sendHello(config.relays());
+        answered = false;
+        sendHello(relays);
       }
     }
     long lookAtUs = now.monotonicBefore(nextBeatUs) - lookAheadUs;
@@ -303,8 +318,8 @@ public final class Source implements StateMachine {
     }
   }
 
-  private void sendHello(List<InetSocketAddress> relays) {
-    relays.forEach(address -> port.send(address, hello()));
+  private void sendHello(List<InetSocketAddress> addresses) {
+    addresses.forEach(address -> port.send(address, hello()));
   }
 
   private Hello hello() {

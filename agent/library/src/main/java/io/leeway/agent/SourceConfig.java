@@ -6,7 +6,6 @@ import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.seal.KeyRing;
-import io.leeway.protocol.seal.SecretFile;
 import io.leeway.protocol.time.ClockError;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -76,13 +75,20 @@ public record SourceConfig(
     if (keys != null || insecureNetwork) {
       return;
     }
-    for (InetSocketAddress relay : relays) {
+    for (InetSocketAddress relay : lookUpRelays()) {
       if (relay.isUnresolved() || !relay.getAddress().isLoopbackAddress()) {
         throw new IllegalArgumentException(
-            "the relay %s is not on loopback, and this source has no key: give it the file that 'leeway keys source' made, or allow an insecure network"
+            "the relay %s is not on loopback, and this source has no key: give it a key file or a join token, or allow an insecure network"
                 .formatted(relay.getHostString()));
       }
     }
+  }
+
+  /** Looks the relays' names up afresh. One that is not found is left unresolved. */
+  List<InetSocketAddress> lookUpRelays() {
+    return relays.stream()
+        .map(relay -> new InetSocketAddress(relay.getHostString(), relay.getPort()))
+        .toList();
   }
 
   public static Builder builder(String id) {
@@ -159,9 +165,18 @@ public record SourceConfig(
 
     /**
      * Seals datagrams with the file that {@code leeway keys source} made, and follows its changes.
+     * An {@link Agent} renews the file in a rotation, if it may write to the file's folder.
      */
     public Builder keyFile(Path file) throws IOException {
-      return keys(SecretFile.watch(file, KeyRing::parse));
+      return keys(new KeyFile(file, null));
+    }
+
+    /**
+     * The same, for a key file that need not exist yet. While the relays accept no key in it, an
+     * {@link Agent} asks them for one with the token from {@code leeway keys join}.
+     */
+    public Builder keyFile(Path file, Path joinTokenFile) throws IOException {
+      return keys(new KeyFile(file, joinTokenFile));
     }
 
     /** For keys that are not in a file. They are asked for with each datagram, so never block. */

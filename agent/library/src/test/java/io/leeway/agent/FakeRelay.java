@@ -5,6 +5,7 @@ import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.ReportRequest;
+import io.leeway.protocol.join.JoinServer;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.TimeInterval;
@@ -37,6 +38,9 @@ public final class FakeRelay implements AutoCloseable {
     long deadlineUs = Clock.SYSTEM.monotonicUs() + PATIENCE_MS * 1_000L;
     while (Clock.SYSTEM.monotonicUs() < deadlineUs) {
       socket.receive(packet);
+      if (JoinServer.isRequest(ByteBuffer.wrap(packet.getData()))) {
+        continue;
+      }
       Datagram datagram =
           Datagram.WIRE.decode(ByteBuffer.wrap(packet.getData(), 0, packet.getLength()));
       if (datagram instanceof Hello hello) {

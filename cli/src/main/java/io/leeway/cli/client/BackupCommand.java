@@ -1,7 +1,7 @@
 package io.leeway.cli.client;
 
 import io.leeway.cli.Exit;
-import io.leeway.security.WholeFiles;
+import io.leeway.protocol.seal.WholeFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;

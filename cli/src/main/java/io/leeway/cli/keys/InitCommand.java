@@ -58,8 +58,8 @@ public final class InitCommand implements Callable<Integer> {
       out.printf("%nOn two machines of zone %s, with %s/:%n", zone, part);
       out.printf("  leeway relay --config %s --id $(hostname)%n", config.writeRelay(zone));
     }
-    out.printf("%nTo make the key_file of a server's agent:%n");
-    out.printf("  leeway keys --dir %s source ZONE ID%n", folder.root());
+    out.printf("%nTo make a token with which a zone's servers join:%n");
+    out.printf("  leeway keys --dir %s join ZONE%n", folder.root());
     out.printf("%nTo administer the cluster:%n");
     out.printf("  export LEEWAY_SERVER=%s%n", config.all(StarterConfig.HTTP_PORT));
     out.printf("  export LEEWAY_CA=%s%n", folder.authorityCertificate());

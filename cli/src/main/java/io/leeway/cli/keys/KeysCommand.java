@@ -1,5 +1,6 @@
 package io.leeway.cli.keys;
 
+import io.leeway.cli.Table;
 import io.leeway.security.Access;
 import io.leeway.security.Identity.Pin;
 import io.leeway.security.Tokens;
@@ -8,6 +9,8 @@ import io.leeway.security.authority.KeyFolder;
 import io.leeway.security.authority.Rotation;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -47,6 +50,51 @@ public final class KeysCommand {
       throws IOException {
     List<Pin> pins = labels == null ? List.of() : labels.stream().map(Pin::parse).toList();
     print(authority().issueRelay(zone, pins));
+  }
+
+  @Command(
+      description =
+          "Make a join token, and print it. With it a server gets its own key from the zone's"
+              + " relays, which need not be told of the token.")
+  void join(
+      @Parameters(paramLabel = "ZONE") String zone,
+      @Option(
+              names = "--valid-for",
+              paramLabel = "DURATION",
+              defaultValue = "1h",
+              description = "How long servers can join with it. Default: ${DEFAULT-VALUE}.")
+          Duration lifetime,
+      @Option(
+              names = "--id",
+              paramLabel = "ID",
+              description =
+                  "Only for this server, which may be enrolled already and have lost its key."
+                      + " Default: for any server whose id is not in use.")
+          @Nullable String id)
+      throws IOException {
+    print(authority().issueJoinToken(zone, Instant.now().plus(lifetime), id).text());
+  }
+
+  @Command(name = "revoke-source", description = "Revoke one server's key, and no other.")
+  void revokeSource(
+      @Parameters(paramLabel = "ZONE") String zone, @Parameters(paramLabel = "ID") String id)
+      throws IOException {
+    print("Copy " + authority().revokeSource(zone, id) + " to the zone's relays.");
+    print("The real server then needs a token from 'leeway keys join --id', or a new key file.");
+  }
+
+  @Command(description = "List when each certificate and zone key expires.")
+  void expiry() throws IOException {
+    Table table = new Table("FOLDER", "KEY", "EXPIRES");
+    authority()
+        .expiries()
+        .forEach(
+            (part, expiries) ->
+                expiries.forEach(
+                    one ->
+                        table.row(
+                            root.relativize(part).toString(), one.key(), one.at().toString())));
+    print(table);
   }
 
   @Command(description = "Make a key file for each of these servers, and print where they are.")
@@ -105,11 +153,12 @@ public final class KeysCommand {
     } else {
       authority().rotateZone(zone, step);
     }
-    String holders = zone == null ? "every machine and client" : "the zone's relays and servers";
+    String holders =
+        zone == null ? "every machine and client, except the servers" : "the zone's relays";
     String next =
         switch (step) {
-          case ADD -> "Then take the step 'switch'.";
-          case SWITCH -> "Then take the step 'drop'.";
+          case ADD -> "Servers renew their own keys. Wait 10 minutes, and take the step 'switch'.";
+          case SWITCH -> "Wait 10 minutes, and take the step 'drop'.";
           case DROP -> "The old keys are then refused.";
         };
     print("Copy the files to " + holders + ". " + next);

@@ -1,5 +1,7 @@
 package io.leeway.cli.node;
 
+import io.leeway.agent.JoinClient;
+import io.leeway.agent.JoinClient.Finding;
 import io.leeway.cli.Exit;
 import io.leeway.cli.Table;
 import io.leeway.daemon.Daemon;
@@ -8,6 +10,8 @@ import io.leeway.daemon.config.DaemonConfig;
 import io.leeway.daemon.input.Input;
 import io.leeway.network.EventLoops;
 import io.leeway.network.TrafficMeter;
+import io.leeway.protocol.join.JoinExchange.Purpose;
+import io.leeway.protocol.join.Verdict;
 import io.leeway.relay.RelayConfig;
 import io.leeway.relay.host.RelayHost;
 import io.leeway.security.Credentials;
@@ -16,6 +20,8 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -37,10 +43,18 @@ import picocli.CommandLine.Spec;
 public final class AgentCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 
-  @Option(names = "--config", required = true, paramLabel = "FILE", description = "A TOML file.")
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      defaultValue = "/etc/leeway/agent.toml",
+      description = "A TOML file, which is read again when it changes. Default: ${DEFAULT-VALUE}.")
   Path file;
 
-  @Option(names = "--check", description = "Check the file and list its metrics; start nothing.")
+  @Option(
+      names = "--check",
+      description =
+          "Check the file, ask each relay whether it accepts this server, and exit. This does not"
+              + " disturb a running agent.")
   boolean check;
 
   @Override
@@ -50,15 +64,40 @@ public final class AgentCommand implements Callable<Integer> {
     Optional<RelayConfig> relay = config.relay().map(own -> relayConfig(own, config));
     if (check) {
       describe(config);
-      return Exit.OK.code();
+      return askRelays(config).code();
     }
     if (relay.isPresent()) {
       startRelay(relay.get(), config);
     }
-    Daemon daemon = Daemon.start(config);
-    Runtime.getRuntime().addShutdownHook(new Thread(daemon::close, "stop"));
-    Thread.sleep(Long.MAX_VALUE);
+    ConfigReloader<Daemon> reloader =
+        new ConfigReloader<>(file, text -> starter(text, config), Daemon::closeForReload);
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> reloader.finish().close(), "stop"));
+    reloader.run();
     return Exit.OK.code();
+  }
+
+  private ConfigReloader.Starter<Daemon> starter(String text, DaemonConfig first) {
+    DaemonConfig next = ConfigFile.read(file, text);
+    next.source().checkSecurity();
+    if (!next.source().id().equals(first.source().id()) || !next.relay().equals(first.relay())) {
+      throw new IllegalArgumentException(file + ": a change to id or [relay] needs a restart");
+    }
+    // Read afresh, because a config's inputs serve only one daemon.
+    return () -> Daemon.start(ConfigFile.read(file, text));
+  }
+
+  private Exit askRelays(DaemonConfig config) throws IOException {
+    List<Finding> findings = JoinClient.ask(config.source(), Purpose.CHECK);
+    PrintWriter out = spec.commandLine().getOut();
+    out.println();
+    findings.forEach(finding -> out.println("- " + finding));
+    Verdict.Kind verdict = findings.get(0).outcome().verdict().kind();
+    out.printf("%nVerdict: %s%n", verdict.name().toLowerCase(Locale.ROOT));
+    return switch (verdict) {
+      case ACCEPTED -> Exit.OK;
+      case REFUSED -> Exit.DENIED;
+      case UNAVAILABLE -> Exit.UNAVAILABLE;
+    };
   }
 
   /** It has nothing to save, and must outlast the agent's retirement, so it is never closed. */

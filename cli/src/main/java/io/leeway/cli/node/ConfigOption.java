@@ -33,12 +33,16 @@ final class ConfigOption {
   @Spec(Spec.Target.MIXEE)
   CommandSpec command;
 
+  /** Null if the option was not given. */
+  @Nullable Path file;
+
   @Option(
       names = NAME,
       paramLabel = "FILE",
       description =
           "A TOML file that gives any of these options, such as id = \"a\". The command line wins.")
   void read(Path file) {
+    this.file = file;
     try {
       Map<ArgSpec, String> values = values(TomlText.parse(Files.readString(file)), file);
       command.defaultValueProvider(values::get);

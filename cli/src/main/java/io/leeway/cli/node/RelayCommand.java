@@ -1,8 +1,10 @@
 package io.leeway.cli.node;
 
 import io.leeway.cli.Exit;
+import io.leeway.cli.Leeway;
 import io.leeway.network.Addresses;
 import io.leeway.network.EventLoops;
+import io.leeway.network.TrafficMeter;
 import io.leeway.protocol.time.ClockError;
 import io.leeway.relay.RelayConfig;
 import io.leeway.relay.host.RelayHost;
@@ -10,6 +12,7 @@ import io.leeway.security.Credentials;
 import io.leeway.security.Role;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -17,7 +20,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 
 @Command(
     name = "relay",
@@ -63,9 +69,46 @@ public final class RelayCommand implements Callable<Integer> {
   @Mixin ConfigOption configFile;
   @Mixin SecurityOptions security;
   @Mixin TrafficOption traffic;
+  @Spec CommandSpec spec;
 
+  /** Its loops are its own, because a port is free only once its loop has let go of it. */
+  private record Running(RelayHost host, EventLoops loops) {
+    void close() {
+      host.close();
+      loops.close();
+    }
+  }
+
+  /** A relay has nothing to save, so it simply runs until the process is ended. */
   @Override
   public Integer call() throws IOException, InterruptedException {
+    TrafficMeter meter = traffic.open();
+    Path file = configFile.file;
+    if (file == null) {
+      starter(meter).start();
+      Thread.sleep(Long.MAX_VALUE);
+    } else {
+      String[] args = spec.commandLine().getParseResult().originalArgs().toArray(String[]::new);
+      new ConfigReloader<>(file, text -> parseAgain(args).starter(meter), Running::close).run();
+    }
+    return Exit.OK.code();
+  }
+
+  /** This reads the config file again, and the command line still wins over it. */
+  private static RelayCommand parseAgain(String[] args) {
+    try {
+      return Leeway.commandLineFor(args)
+          .parseArgs(args)
+          .subcommand()
+          .commandSpec()
+          .commandLine()
+          .getCommand();
+    } catch (ParameterException e) {
+      throw new IllegalArgumentException(e.getMessage(), e);
+    }
+  }
+
+  private ConfigReloader.Starter<Running> starter(TrafficMeter meter) throws IOException {
     RelayConfig config =
         new RelayConfig(
             zone,
@@ -73,13 +116,18 @@ public final class RelayCommand implements Callable<Integer> {
             coordinators,
             clockError);
     Credentials credentials = security.credentials(Role.RELAY, List.of(listen));
-    try (EventLoops loops = new EventLoops("relay", 1);
-        RelayHost relay = RelayHost.start(config, listen, credentials, loops, traffic.open())) {
-      LoggerFactory.getLogger(RelayCommand.class)
-          .info("Zone {}: agents on udp://{}", zone, Addresses.format(relay.address()));
-      // A relay has nothing to save, so it simply runs until the process is ended.
-      Thread.sleep(Long.MAX_VALUE);
-    }
-    return Exit.OK.code();
+    RelayHost.check(config, credentials);
+    return () -> {
+      EventLoops loops = new EventLoops("relay", 1);
+      try {
+        RelayHost host = RelayHost.start(config, listen, credentials, loops, meter);
+        LoggerFactory.getLogger(RelayCommand.class)
+            .info("Zone {}: agents on udp://{}", zone, Addresses.format(host.address()));
+        return new Running(host, loops);
+      } catch (IOException | RuntimeException e) {
+        loops.close();
+        throw e;
+      }
+    };
   }
 }

@@ -6,6 +6,7 @@ import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.join.JoinServer;
 import io.leeway.protocol.seal.KeyRing;
 import io.leeway.protocol.seal.PacketCodec;
 import io.leeway.protocol.time.Clock;
@@ -23,11 +24,13 @@ public final class UdpPort implements DatagramPort {
   /** Enough for a full zone and as many again that are asking to join. */
   private static final int MAX_SOURCES = 2 * Zone.MAX_SOURCES;
 
+  private final @Nullable Supplier<KeyRing> zoneKeys;
   private final PacketCodec codec;
   private final UdpSocket socket;
   private final InetSocketAddress address;
   private final TrafficCounter traffic;
   private final MalformedInput malformedInput;
+  private @Nullable JoinServer joins;
   private BiConsumer<InetSocketAddress, Datagram> receiver = (from, datagram) -> {};
 
   /**
@@ -42,6 +45,7 @@ public final class UdpPort implements DatagramPort {
       MachineRunner runner,
       TrafficCounter traffic)
       throws IOException {
+    this.zoneKeys = zoneKeys;
     this.traffic = traffic;
     codec =
         zoneKeys == null
@@ -58,6 +62,11 @@ public final class UdpPort implements DatagramPort {
 
   public InetSocketAddress address() {
     return address;
+  }
+
+  /** Has the port also reply to agents that join, renew their keys or check their setup. */
+  public void serveJoins(JoinServer.Zone zone) {
+    joins = new JoinServer(zoneKeys, zone, Clock.SYSTEM, this::transmit);
   }
 
   /** Begins to deliver datagrams. Call it on the loop. */
@@ -90,6 +99,11 @@ public final class UdpPort implements DatagramPort {
 
   private void receive(InetSocketAddress from, ByteBuffer bytes) {
     try {
+      if (joins != null && JoinServer.isRequest(bytes)) {
+        traffic.received(bytes.limit(), 0);
+        joins.receive(from, bytes);
+        return;
+      }
       Datagram datagram = codec.receive(from, bytes);
       boolean carriesValue =
           datagram instanceof Report || datagram instanceof Alarm || datagram instanceof Move;

@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * What a certificate says of its holder, in its alternative names: a URI such as {@code
@@ -90,9 +91,15 @@ public record Identity(Role role, String zone, List<Pin> pins, List<String> host
 
   /** Whether each pinned label has one of its values. As in a query, an absent label is empty. */
   public boolean mayVouchFor(Map<String, String> labels) {
+    return refusedLabel(labels).isEmpty();
+  }
+
+  /** The first pinned label that has none of its values. */
+  public Optional<String> refusedLabel(Map<String, String> labels) {
     return pins.stream()
         .map(Pin::label)
-        .allMatch(label -> pins.contains(new Pin(label, labels.getOrDefault(label, ""))));
+        .filter(label -> !pins.contains(new Pin(label, labels.getOrDefault(label, ""))))
+        .findFirst();
   }
 
   @Override

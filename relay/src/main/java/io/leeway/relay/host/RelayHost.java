@@ -7,6 +7,8 @@ import io.leeway.network.TcpLinks;
 import io.leeway.network.TrafficCounter;
 import io.leeway.network.TrafficMeter;
 import io.leeway.network.UdpPort;
+import io.leeway.protocol.join.JoinServer;
+import io.leeway.protocol.join.Standing;
 import io.leeway.protocol.seal.KeyRing;
 import io.leeway.protocol.text.Notation;
 import io.leeway.protocol.time.Clock;
@@ -16,6 +18,8 @@ import io.leeway.security.Credentials;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -67,12 +71,7 @@ public final class RelayHost implements AutoCloseable {
       TrafficCounter datagrams,
       TrafficCounter frames)
       throws IOException {
-    config.coordinators().forEach(Notation::address);
-    if (credentials != null && !credentials.identity().zone().equals(config.zone())) {
-      throw new IllegalArgumentException(
-          "%s is for %s, not of zone %s"
-              .formatted(credentials.folder(), credentials.identity(), config.zone()));
-    }
+    check(config, credentials);
     Supplier<KeyRing> zoneKeys = credentials == null ? null : credentials.watchZoneKeys();
     MachineRunner runner = loops.newRunner();
     RelayHost host =
@@ -80,7 +79,17 @@ public final class RelayHost implements AutoCloseable {
             runner,
             new UdpPort(listen, zoneKeys, loops, runner, datagrams),
             new TcpLinks(Frame.relayCodec(), loops, runner, frames, credentials));
-    return runner.call(() -> host.run(config));
+    return runner.call(() -> host.run(config, credentials));
+  }
+
+  /** Throws {@link IllegalArgumentException} for any mistake that can be found without starting. */
+  public static void check(RelayConfig config, @Nullable Credentials credentials) {
+    config.coordinators().forEach(Notation::address);
+    if (credentials != null && !credentials.identity().zone().equals(config.zone())) {
+      throw new IllegalArgumentException(
+          "%s is for %s, not of zone %s"
+              .formatted(credentials.folder(), credentials.identity(), config.zone()));
+    }
   }
 
   public InetSocketAddress address() {
@@ -97,12 +106,13 @@ public final class RelayHost implements AutoCloseable {
         });
   }
 
-  private RelayHost run(RelayConfig config) {
+  private RelayHost run(RelayConfig config, @Nullable Credentials credentials) {
     SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
     RelaySupervisor relay =
         new RelaySupervisor(
             config.zone(), () -> new Relay(config, Clock.SYSTEM, random, port, links));
     links.start(relay);
+    port.serveJoins(new ServedZone(relay, credentials));
     port.start(relay::onDatagram);
     runner.start(
         () -> {
@@ -110,5 +120,18 @@ public final class RelayHost implements AutoCloseable {
           return relay.poll();
         });
     return this;
+  }
+
+  private record ServedZone(RelaySupervisor relay, @Nullable Credentials credentials)
+      implements JoinServer.Zone {
+    @Override
+    public @Nullable Standing standingOf(String source) {
+      return relay.standingOf(source);
+    }
+
+    @Override
+    public Optional<String> refusedLabel(Map<String, String> labels) {
+      return credentials == null ? Optional.empty() : credentials.identity().refusedLabel(labels);
+    }
   }
 }

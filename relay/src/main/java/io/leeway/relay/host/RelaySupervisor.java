@@ -3,6 +3,7 @@ package io.leeway.relay.host;
 import io.leeway.link.Frame;
 import io.leeway.link.Link;
 import io.leeway.protocol.datagram.Datagram;
+import io.leeway.protocol.join.Standing;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.StateMachine;
@@ -37,6 +38,10 @@ final class RelaySupervisor implements StateMachine, Link.Listener {
 
   void onDatagram(InetSocketAddress from, Datagram datagram) {
     deliver(running -> running.onDatagram(from, datagram));
+  }
+
+  @Nullable Standing standingOf(String source) {
+    return relay == null ? null : relay.standingOf(source);
   }
 
   @Override

@@ -10,8 +10,6 @@ import io.leeway.daemon.input.PrometheusInput;
 import io.leeway.daemon.input.Sampling;
 import io.leeway.daemon.input.Series;
 import io.leeway.daemon.input.StatsdInput;
-import io.leeway.protocol.seal.KeyRing;
-import io.leeway.protocol.seal.SecretFile;
 import io.leeway.protocol.text.Notation;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -21,7 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /** Reads the daemon's config. Every mistake in it is an {@link IllegalArgumentException}. */
@@ -46,7 +44,11 @@ public final class ConfigFile {
   }
 
   public static DaemonConfig read(Path file) throws IOException {
-    String text = Files.readString(file);
+    return read(file, Files.readString(file));
+  }
+
+  /** For text that has been read from this file already. */
+  public static DaemonConfig read(Path file, String text) {
     try {
       return new ConfigFile(file.toAbsolutePath().resolveSibling(""), Notation::resolve)
           .parse(text);
@@ -61,6 +63,7 @@ public final class ConfigFile {
         "id",
         "relays",
         "key_file",
+        "join_token_file",
         "allow_insecure_network",
         "labels",
         "limits",
@@ -89,8 +92,9 @@ public final class ConfigFile {
   private SourceConfig source(Section root, List<Input> inputs, Sampling sampling) {
     SourceConfig.Builder source =
         SourceConfig.builder(root.optional("id", identity()).orElseGet(ConfigFile::hostName));
-    root.list("relays", this::address).forEach(source::relay);
-    root.optional("key_file", this::keys).ifPresent(source::keys);
+    // The agent looks these up, at the start and again whenever it needs to.
+    root.list("relays", Notation::address).forEach(source::relay);
+    keys(root, source);
     if (root.flag("allow_insecure_network")) {
       source.allowInsecureNetwork();
     }
@@ -166,11 +170,17 @@ public final class ConfigFile {
         section.optional("credentials", folder::resolve));
   }
 
-  private Supplier<KeyRing> keys(String file) {
+  private void keys(Section root, SourceConfig.Builder source) {
+    Optional<Path> token = root.optional("join_token_file", folder::resolve);
+    Optional<Path> key = root.optional("key_file", folder::resolve);
     try {
-      return SecretFile.watch(folder.resolve(file), KeyRing::parse);
+      if (token.isPresent()) {
+        source.keyFile(key.orElseThrow(() -> root.missing("key_file")), token.get());
+      } else if (key.isPresent()) {
+        source.keyFile(key.get());
+      }
     } catch (IOException e) {
-      throw new IllegalArgumentException(e.getMessage(), e);
+      throw root.mistake("key_file", String.valueOf(e.getMessage()));
     }
   }
 

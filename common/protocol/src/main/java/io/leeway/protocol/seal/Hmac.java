@@ -6,15 +6,15 @@ import javax.crypto.Mac;
 import javax.crypto.SecretKey;
 
 /** HMAC-SHA-256. Finding a {@link Mac} is slow and keying it is not, so each thread keeps one. */
-final class Hmac {
-  static final String ALGORITHM = "HmacSHA256";
+public final class Hmac {
+  public static final String ALGORITHM = "HmacSHA256";
 
   private static final ThreadLocal<Mac> MAC = ThreadLocal.withInitial(Hmac::newMac);
 
   private Hmac() {}
 
   /** Consumes the bytes. */
-  static byte[] of(SecretKey key, ByteBuffer bytes) {
+  public static byte[] of(SecretKey key, ByteBuffer bytes) {
     Mac mac = MAC.get();
     try {
       mac.init(key);

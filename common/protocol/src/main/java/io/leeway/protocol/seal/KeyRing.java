@@ -3,10 +3,19 @@ package io.leeway.protocol.seal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import io.leeway.protocol.datagram.Names;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.crypto.SecretKey;
@@ -16,41 +25,65 @@ import javax.crypto.spec.SecretKeySpec;
  * The keys of a zone or of a source. The first seals, and any of them opens, so that a new key can
  * be accepted everywhere before it is used anywhere.
  *
- * <p>As text, each key is a line with its generation and its 32 bytes in base64.
+ * <p>As text, each key is a line with its generation, its 32 bytes in base64 and its expiry. Each
+ * revocation is a line {@code revoked COUNT ID}.
+ *
+ * @param revocations in a zone's ring, how often the key of each source has been revoked
  */
-public record KeyRing(List<Key> keys) {
+public record KeyRing(List<Key> keys, Map<String, Integer> revocations) {
   private static final int KEY_BYTES = 32;
-  private static final Pattern LINE = Pattern.compile("(\\d{1,9}) ([A-Za-z0-9+/]{43}=)");
+  private static final Pattern KEY_LINE =
+      Pattern.compile("(\\d{1,8}) ([A-Za-z0-9+/]{43}=)(?: (\\S+))?");
+  private static final Pattern REVOCATION_LINE = Pattern.compile("revoked (\\d{1,9}) (.+)");
+  private static final String NOT_A_KEY = "this is not a key that 'leeway keys' made";
 
   /** A forged packet is tried against each. */
   private static final int MAX_KEYS = 2;
 
-  /** One generation. Later ones have greater numbers. */
-  public record Key(int generation, SecretKey secret) {
+  /**
+   * One generation. Later ones have greater numbers.
+   *
+   * @param expiresAt from then on no server can join under it. It still seals and opens
+   */
+  public record Key(int generation, SecretKey secret, Instant expiresAt) {
+    private static final Duration LIFETIME = Duration.ofDays(365);
+
+    /** The expiry of a key whose file gives none, as in 0.1.0. */
+    private static final String FAR_FUTURE = "9999-12-31T00:00:00Z";
+
     public static Key random(int generation) {
       byte[] secret = new byte[KEY_BYTES];
       new SecureRandom().nextBytes(secret);
-      return of(generation, secret);
+      return of(generation, secret, Instant.now().plus(LIFETIME).truncatedTo(ChronoUnit.SECONDS));
     }
 
-    private static Key of(int generation, byte[] secret) {
-      return new Key(generation, new SecretKeySpec(secret, Hmac.ALGORITHM));
+    private static Key of(int generation, byte[] secret, Instant expiresAt) {
+      return new Key(generation, new SecretKeySpec(secret, Hmac.ALGORITHM), expiresAt);
     }
 
     private static Key parse(String line) {
-      Matcher parts = LINE.matcher(line.strip());
+      Matcher parts = KEY_LINE.matcher(line);
       if (!parts.matches()) {
-        throw new IllegalArgumentException("this is not a key that 'leeway keys' made");
+        throw new IllegalArgumentException(NOT_A_KEY);
       }
-      return of(Integer.parseInt(parts.group(1)), Base64.getDecoder().decode(parts.group(2)));
+      try {
+        return of(
+            Integer.parseInt(parts.group(1)),
+            Base64.getDecoder().decode(parts.group(2)),
+            Instant.parse(parts.group(3) == null ? FAR_FUTURE : parts.group(3)));
+      } catch (DateTimeParseException e) {
+        throw new IllegalArgumentException(NOT_A_KEY, e);
+      }
     }
 
-    private Key forSource(String id) {
-      return of(generation, Hmac.of(secret, ByteBuffer.wrap(("source " + id).getBytes(UTF_8))));
+    /** A key that reveals nothing about this one, or about those derived for other purposes. */
+    public Key derive(String purpose) {
+      return of(generation, Hmac.of(secret, ByteBuffer.wrap(purpose.getBytes(UTF_8))), expiresAt);
     }
 
     private String line() {
-      return generation + " " + Base64.getEncoder().encodeToString(secret.getEncoded()) + "\n";
+      String encoded = Base64.getEncoder().encodeToString(secret.getEncoded());
+      return generation + " " + encoded + " " + expiresAt + "\n";
     }
 
     @Override
@@ -59,8 +92,13 @@ public record KeyRing(List<Key> keys) {
     }
   }
 
+  public KeyRing(List<Key> keys) {
+    this(keys, Map.of());
+  }
+
   public KeyRing {
     keys = List.copyOf(keys);
+    revocations = Map.copyOf(revocations);
     if (keys.isEmpty() || keys.size() > MAX_KEYS) {
       throw new IllegalArgumentException("expected one key, or two during a rotation");
     }
@@ -71,18 +109,59 @@ public record KeyRing(List<Key> keys) {
   }
 
   public static KeyRing parse(String text) {
-    return new KeyRing(text.lines().filter(line -> !line.isBlank()).map(Key::parse).toList());
+    List<Key> keys = new ArrayList<>();
+    Map<String, Integer> revocations = new HashMap<>();
+    for (String line : text.lines().filter(line -> !line.isBlank()).toList()) {
+      Matcher revocation = REVOCATION_LINE.matcher(line);
+      if (revocation.matches()) {
+        revocations.put(revocation.group(2), Integer.valueOf(revocation.group(1)));
+      } else {
+        keys.add(Key.parse(line.strip()));
+      }
+    }
+    return new KeyRing(keys, revocations);
+  }
+
+  /** The key that seals. */
+  public Key inUse() {
+    return keys.get(0);
+  }
+
+  /** A positive number that grows with each step of each rotation. */
+  public int rotationStep() {
+    int settled = 3 * inUse().generation();
+    if (keys.size() == 1) {
+      return settled;
+    }
+    boolean switched = inUse().generation() > keys.get(1).generation();
+    return switched ? settled - 1 : settled + 1;
   }
 
   /**
    * From a zone's keys, those of one of its sources. They reveal nothing about other sources' keys.
    */
   public KeyRing forSource(String id) {
-    return new KeyRing(keys.stream().map(key -> key.forSource(id)).toList());
+    Integer revoked = revocations.get(id);
+    String purpose = revoked == null ? "source " + id : "reissue " + revoked + " " + id;
+    return new KeyRing(keys.stream().map(key -> key.derive(purpose)).toList());
   }
 
-  /** The secret text that {@link #parse} reads. */
+  /** A zone's ring in which this source has new keys, and every other has the same as before. */
+  public KeyRing revoking(String source) {
+    Names.checkText("source id", source);
+    Map<String, Integer> more = new HashMap<>(revocations);
+    more.merge(source, 1, Integer::sum);
+    return new KeyRing(keys, more);
+  }
+
+  /**
+   * The secret text that {@link #parse} reads. The keys are last, so no part of it is a ring that
+   * lacks a revocation.
+   */
   public String text() {
-    return keys.stream().map(Key::line).collect(joining());
+    StringBuilder text = new StringBuilder();
+    new TreeMap<>(revocations)
+        .forEach((source, count) -> text.append("revoked " + count + " " + source + "\n"));
+    return text + keys.stream().map(Key::line).collect(joining());
   }
 }

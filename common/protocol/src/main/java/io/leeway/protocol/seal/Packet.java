@@ -46,7 +46,7 @@ record Packet(long senderNonce, long receiverNonce, long number, ByteBuffer body
     ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + body.remaining() + TAG_BYTES);
     out.put(mark(sender)).putLong(senderNonce).putLong(receiverNonce).putLong(number);
     out.put(body.duplicate());
-    return out.put(tag(keys.keys().get(0), out.slice(0, out.position()))).array();
+    return out.put(tag(keys.inUse(), out.slice(0, out.position()))).array();
   }
 
   /**

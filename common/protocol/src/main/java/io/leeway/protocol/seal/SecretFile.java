@@ -54,6 +54,11 @@ public final class SecretFile<T> implements Supplier<T> {
     return file;
   }
 
+  /** Reads the file now, with the same messages for its mistakes, and does not watch it. */
+  public static <T> T readOnce(Path path, Function<String, T> parse) throws IOException {
+    return parseOrThrow(path, read(path), parse);
+  }
+
   @Override
   public T get() {
     return value;
@@ -71,7 +76,8 @@ public final class SecretFile<T> implements Supplier<T> {
     READER.schedule(task, REREAD_MS, TimeUnit.MILLISECONDS);
   }
 
-  synchronized void reread() {
+  /** Takes up a change now, without waiting for the next look at the file. */
+  public synchronized void reread() {
     try {
       String latest = read(path);
       if (!latest.equals(text)) {

@@ -2,19 +2,25 @@ package io.leeway.security.authority;
 
 import static java.util.stream.Collectors.joining;
 
+import io.leeway.protocol.join.JoinToken;
 import io.leeway.protocol.seal.KeyRing;
+import io.leeway.protocol.seal.WholeFiles;
 import io.leeway.security.Access;
 import io.leeway.security.CertifiedKey;
 import io.leeway.security.Credentials;
+import io.leeway.security.Expiry;
 import io.leeway.security.Identity;
 import io.leeway.security.Pem;
 import io.leeway.security.Tokens;
-import io.leeway.security.WholeFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Fills a {@link KeyFolder} and keeps it consistent. Use one at a time on a folder. */
 public final class Authority {
@@ -74,6 +80,34 @@ public final class Authority {
     return file;
   }
 
+  /**
+   * Makes a token with which servers get their keys from the zone's relays. It is kept nowhere.
+   *
+   * @param source the one id that it is for, or null for any that is not in use
+   */
+  public JoinToken issueJoinToken(String zone, Instant expiresAt, @Nullable String source)
+      throws IOException {
+    return JoinToken.issue(zoneKeys(zone), expiresAt, source);
+  }
+
+  /** Gives one source a new key, and returns the file that the zone's relays must be given. */
+  public Path revokeSource(String zone, String source) throws IOException {
+    writeDurably(folder.zoneKey(zone), zoneKeys(zone).revoking(source).text());
+    if (Files.exists(folder.sourceKey(zone, source))) {
+      issueSource(zone, source);
+    }
+    return folder.zoneKey(zone);
+  }
+
+  /** Of every certificate and zone key, by the part of the folder that has it. */
+  public Map<Path, List<Expiry>> expiries() throws IOException {
+    Map<Path, List<Expiry>> expiries = new LinkedHashMap<>();
+    for (Path holder : holders()) {
+      expiries.put(holder, Expiry.ofFolder(holder));
+    }
+    return expiries;
+  }
+
   /** Returns the token, which is kept nowhere. */
   public String issueToken(Tokens.Holder holder) throws IOException {
     String secret = Tokens.newSecret();
@@ -102,9 +136,10 @@ public final class Authority {
 
   /** Applies one step of a rotation to a zone's key, and so to the key of each of its sources. */
   public void rotateZone(String zone, Rotation step) throws IOException {
+    KeyRing before = zoneKeys(zone);
     List<KeyRing.Key> keys =
-        step.apply(zoneKeys(zone).keys(), KeyRing.Key::generation, KeyRing.Key::random);
-    writeDurably(folder.zoneKey(zone), new KeyRing(keys).text());
+        step.apply(before.keys(), KeyRing.Key::generation, KeyRing.Key::random);
+    writeDurably(folder.zoneKey(zone), new KeyRing(keys, before.revocations()).text());
     for (String source : folder.sources(zone)) {
       issueSource(zone, source);
     }
@@ -114,9 +149,7 @@ public final class Authority {
   public void rotateCertificates(Rotation step) throws IOException {
     generations = step.apply(generations, Certificates::generationOf, Certificates::newAuthority);
     save();
-    List<Path> holders = new ArrayList<>(List.of(folder.catalog(), folder.coordinator()));
-    folder.zones().forEach(zone -> holders.add(folder.relay(zone)));
-    for (Path holder : holders) {
+    for (Path holder : holders()) {
       if (step == Rotation.SWITCH) {
         String old = Files.readString(holder.resolve(Credentials.IDENTITY_FILE));
         issue(holder, Identity.of(CertifiedKey.parse(old).certificate()));
@@ -124,6 +157,12 @@ public final class Authority {
         write(holder.resolve(Credentials.AUTHORITY_FILE), trusted());
       }
     }
+  }
+
+  private List<Path> holders() throws IOException {
+    List<Path> holders = new ArrayList<>(List.of(folder.catalog(), folder.coordinator()));
+    folder.zones().forEach(zone -> holders.add(folder.relay(zone)));
+    return holders;
   }
 
   private KeyRing zoneKeys(String zone) throws IOException {

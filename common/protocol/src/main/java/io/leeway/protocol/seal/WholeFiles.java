@@ -1,4 +1,4 @@
-package io.leeway.security;
+package io.leeway.protocol.seal;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.READ;

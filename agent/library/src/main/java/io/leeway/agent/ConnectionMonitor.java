@@ -1,0 +1,121 @@
+package io.leeway.agent;
+
+import static java.util.stream.Collectors.joining;
+
+import io.leeway.agent.JoinClient.Finding;
+import io.leeway.protocol.join.JoinExchange.Purpose;
+import io.leeway.protocol.join.Verdict;
+import io.leeway.protocol.seal.KeyRing;
+import io.leeway.protocol.time.Clock;
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Does for a source all that may block: it looks the relays' names up again, gets and renews the
+ * key, and logs why the source is not connected. It asks the relays at the start, every five
+ * minutes at most, and more often while something is wrong. It runs until its thread is
+ * interrupted.
+ */
+final class ConnectionMonitor implements Runnable {
+  private static final System.Logger LOG = System.getLogger(ConnectionMonitor.class.getName());
+  private static final long TICK_MS = 1_000;
+
+  /** Each step of a rotation takes this long to reach every agent. */
+  private static final int LONGEST_QUIET_TICKS = 300;
+
+  private static final int LONGEST_RETRY_TICKS = 16;
+
+  /** Enrolment and failover take a few seconds, so only a refusal is logged any sooner. */
+  private static final long PATIENCE_US = 5_000_000;
+
+  private final SourceConfig config;
+  private final Source source;
+  private final AgentLoop loop;
+  private int retryTicks = 1;
+  private long healthyAtUs = Clock.SYSTEM.monotonicUs();
+  private String loggedProblem = "";
+
+  ConnectionMonitor(SourceConfig config, Source source, AgentLoop loop) {
+    this.config = config;
+    this.source = source;
+    this.loop = loop;
+  }
+
+  @Override
+  public void run() {
+    try {
+      while (true) {
+        long refused = loop.refused();
+        boolean healthy = askRelays();
+        Thread.sleep(retryTicks * TICK_MS);
+        retryTicks = Math.min(2 * retryTicks, LONGEST_RETRY_TICKS);
+        if (healthy) {
+          awaitTrouble(refused);
+          healthyAtUs = Clock.SYSTEM.monotonicUs();
+        }
+      }
+    } catch (InterruptedException e) {
+      LOG.log(Level.DEBUG, "the monitor of {0} is stopped", config.id());
+    }
+  }
+
+  /** A refused datagram may mean that the relay has switched to a key that this source lacks. */
+  private void awaitTrouble(long refused) throws InterruptedException {
+    int ticks =
+        ThreadLocalRandom.current()
+            .nextInt(LONGEST_QUIET_TICKS / 2, LONGEST_QUIET_TICKS - LONGEST_RETRY_TICKS);
+    for (; ticks > 0 && source.isConnected() && loop.refused() == refused; ticks--) {
+      retryTicks = 1;
+      Thread.sleep(TICK_MS);
+    }
+  }
+
+  /** Returns whether the source is enrolled, connected and has its current keys. */
+  private boolean askRelays() {
+    try {
+      List<Finding> findings = JoinClient.ask(config, Purpose.GET_KEYS);
+      source.useRelays(config.lookUpRelays());
+      saveKeys(findings);
+      return judge(findings);
+    } catch (IOException e) {
+      warn(String.valueOf(e.getMessage()));
+      return false;
+    }
+  }
+
+  private void saveKeys(List<Finding> findings) throws IOException {
+    for (Finding finding : findings) {
+      KeyRing granted = finding.outcome().keys();
+      if (granted != null && config.keys() instanceof KeyFile file) {
+        file.replace(granted);
+        LOG.log(Level.INFO, "Saved the current keys of {0} in {1}", config.id(), file);
+        return;
+      }
+    }
+  }
+
+  private boolean judge(List<Finding> findings) {
+    Verdict verdict = findings.get(0).outcome().verdict();
+    if (verdict == Verdict.ENROLLED && source.isConnected()) {
+      if (!loggedProblem.isEmpty()) {
+        LOG.log(Level.INFO, "{0} is connected and enrolled", config.id());
+        loggedProblem = "";
+      }
+      return true;
+    }
+    boolean lasting = Clock.SYSTEM.monotonicUs() - healthyAtUs >= PATIENCE_US;
+    if (lasting || verdict.kind() == Verdict.Kind.REFUSED) {
+      warn(findings.stream().map(Finding::toString).collect(joining("; ")));
+    }
+    return false;
+  }
+
+  private void warn(String problem) {
+    if (!problem.equals(loggedProblem) && !Thread.currentThread().isInterrupted()) {
+      LOG.log(Level.WARNING, "{0} is not reporting as configured: {1}", config.id(), problem);
+      loggedProblem = problem;
+    }
+  }
+}

@@ -1,0 +1,154 @@
+package io.leeway.protocol.join;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import io.leeway.protocol.seal.KeyRing;
+import io.leeway.protocol.seal.PacketCodec;
+import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.time.TokenBucket;
+import io.leeway.protocol.wire.MalformedMessageException;
+import java.lang.System.Logger.Level;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import javax.crypto.SecretKey;
+import org.jspecify.annotations.Nullable;
+
+/** The relay's end of the exchange. It keeps nothing of a request, and belongs to one thread. */
+public final class JoinServer {
+  private static final System.Logger LOG = System.getLogger(JoinServer.class.getName());
+
+  /** A stranger can aim these at any address, by forging the sender's. */
+  static final int REFUSALS_PER_SECOND = 100;
+
+  /** What the relay knows of its zone. */
+  public interface Zone {
+    /** Null while no coordinator serves the relay. */
+    @Nullable Standing standingOf(String source);
+
+    /** The name of a label whose value the zone does not allow. */
+    Optional<String> refusedLabel(Map<String, String> labels);
+  }
+
+  private final @Nullable Supplier<KeyRing> zoneKeys;
+  private final Zone zone;
+  private final Clock clock;
+  private final PacketCodec.Socket socket;
+  private final TokenBucket refusals;
+
+  // Two limits, so that a flood with a stolen token cannot hold up a rotation.
+  private final GrantLimit joins = new GrantLimit();
+  private final GrantLimit renewals = new GrantLimit();
+
+  /**
+   * Creates a server.
+   *
+   * @param zoneKeys null if the relay runs without security
+   */
+  public JoinServer(
+      @Nullable Supplier<KeyRing> zoneKeys, Zone zone, Clock clock, PacketCodec.Socket socket) {
+    this.zoneKeys = zoneKeys;
+    this.zone = zone;
+    this.clock = clock;
+    this.socket = socket;
+    this.refusals = new TokenBucket(REFUSALS_PER_SECOND, REFUSALS_PER_SECOND, clock.monotonicUs());
+  }
+
+  /** Whether a packet is for this class, and is not a datagram. */
+  public static boolean isRequest(ByteBuffer packet) {
+    return packet.limit() > 0 && Byte.toUnsignedInt(packet.get(0)) == Envelope.REQUEST;
+  }
+
+  /**
+   * Replies to the request that lies between 0 and the buffer's limit.
+   *
+   * @throws MalformedMessageException if it is garbage or is not authentic
+   */
+  public void receive(InetSocketAddress from, ByteBuffer packet) {
+    Envelope envelope = Envelope.copyOf(packet);
+    JoinRequest request = envelope.read(Envelope.REQUEST, JoinRequest::read);
+    KeyRing keys = zoneKeys == null ? null : zoneKeys.get();
+    for (SecretKey secret : secretsFor(request, keys)) {
+      if (envelope.isSealedWith(secret)) {
+        send(from, reply(from, request, envelope.tag(), keys), secret);
+        return;
+      }
+    }
+    if (refusals.tryTake(clock.monotonicUs())) {
+      Verdict verdict = keys == null ? Verdict.NO_SECURITY : Verdict.WRONG_KEY;
+      send(from, new JoinReply(envelope.tag(), verdict, "", null), Credential.NONE.secret());
+    }
+    throw new MalformedMessageException(request.source() + " has the wrong key or join token");
+  }
+
+  private static List<SecretKey> secretsFor(JoinRequest request, @Nullable KeyRing keys) {
+    JoinToken.Claims token = request.token();
+    if (keys == null) {
+      return token == null ? List.of(Credential.NONE.secret()) : List.of();
+    }
+    if (token == null) {
+      return keys.forSource(request.source()).keys().stream().map(KeyRing.Key::secret).toList();
+    }
+    boolean forAnother = token.source() != null && !token.source().equals(request.source());
+    return forAnother ? List.of() : token.secrets(keys);
+  }
+
+  private JoinReply reply(
+      InetSocketAddress from, JoinRequest request, byte[] tag, @Nullable KeyRing keys) {
+    Standing standing = zone.standingOf(request.source());
+    if (standing == null) {
+      return new JoinReply(tag, Verdict.NO_COORDINATOR, "", null);
+    }
+    String refusedLabel = zone.refusedLabel(request.labels()).orElse("");
+    Verdict verdict = judge(request.token(), standing, refusedLabel);
+    String label = verdict == Verdict.LABELS_REFUSED ? refusedLabel : "";
+    byte[] publicKey = request.publicKey();
+    boolean joining = verdict == Verdict.TOKEN_ACCEPTED;
+    if (keys == null || publicKey == null || !(joining || isRenewalDue(request, standing, keys))) {
+      return new JoinReply(tag, verdict, label, null);
+    }
+    if (!(joining ? joins : renewals).tryTake(request.source(), clock.monotonicUs())) {
+      return new JoinReply(tag, Verdict.BUSY, "", null);
+    }
+    EncryptedKeys granted = EncryptedKeys.encrypt(keys.forSource(request.source()), publicKey, tag);
+    if (joining) {
+      LOG.log(Level.INFO, "Gave {0} at {1} its key, for a join token", request.source(), from);
+    }
+    return new JoinReply(tag, verdict, label, granted);
+  }
+
+  private static Verdict judge(
+      JoinToken.@Nullable Claims token, Standing standing, String refusedLabel) {
+    if (token != null && MICROSECONDS.toSeconds(standing.nowUs()) >= token.expiresAtSeconds()) {
+      return Verdict.TOKEN_EXPIRED;
+    }
+    if (!refusedLabel.isEmpty()) {
+      return Verdict.LABELS_REFUSED;
+    }
+    if (!standing.active()) {
+      return Verdict.STANDBY;
+    }
+    if (token == null) {
+      return standing.enrolled() ? Verdict.ENROLLED : Verdict.NOT_ENROLLED;
+    }
+    boolean inUse = standing.enrolled() || standing.reporting();
+    return inUse && token.source() == null ? Verdict.ID_IN_USE : Verdict.TOKEN_ACCEPTED;
+  }
+
+  /**
+   * Only an enrolled source is renewed, so a rotation ends every key that operators cannot see in
+   * the roster. A relay that has not had the latest step never takes an agent back.
+   */
+  private static boolean isRenewalDue(JoinRequest request, Standing standing, KeyRing keys) {
+    return request.token() == null
+        && standing.enrolled()
+        && request.rotationStep() < keys.rotationStep();
+  }
+
+  private void send(InetSocketAddress to, JoinReply reply, SecretKey secret) {
+    socket.send(to, Envelope.seal(Envelope.REPLY, reply::write, secret).bytes());
+  }
+}

@@ -1,0 +1,99 @@
+package io.leeway.server;
+
+import static io.leeway.server.Cluster.LOAD;
+import static io.leeway.server.Cluster.await;
+import static io.leeway.server.SecureCluster.ZONE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.agent.Agent;
+import io.leeway.agent.JoinClient;
+import io.leeway.agent.SourceConfig;
+import io.leeway.protocol.join.JoinExchange.Purpose;
+import io.leeway.protocol.join.Verdict;
+import io.leeway.protocol.seal.KeyRing;
+import io.leeway.security.authority.Rotation;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.ResourceLock;
+
+/** The life of one server's key, with a real agent, relay and coordinator. */
+@ResourceLock(SecureCluster.LOCK)
+class JoinTest {
+  private static final String ID = "cache-17";
+
+  @TempDir Path dir;
+
+  @Test
+  void aServerJoinsKeepsItsIdRenewsItsKeyAndRecoversFromARevocation() throws Exception {
+    try (SecureCluster cluster = new SecureCluster(dir)) {
+      cluster.admin.putQuery("all", "sum(load) within 1");
+      writeToken(cluster, null);
+      try (Agent ignored = startAndAwaitAnswer(cluster, 10)) {
+        assertThat(check(config(cluster, "own.key"))).isEqualTo(Verdict.ENROLLED);
+        assertThat(check(config(cluster, "thief.key"))).isEqualTo(Verdict.ID_IN_USE);
+        assertThat(check(config(cluster, "own.key").label("site", "lon")))
+            .isEqualTo(Verdict.LABELS_REFUSED);
+      }
+
+      // An agent asks at its start, so each new one stands in for a wait of five minutes.
+      Files.delete(dir.resolve("join.token"));
+      cluster.authority.rotateZone(ZONE, Rotation.ADD);
+      cluster.authority.rotateZone(ZONE, Rotation.SWITCH);
+      KeyRing switched = KeyRing.parse(Files.readString(cluster.keys.zoneKey(ZONE))).forSource(ID);
+      SourceConfig renewing = config(cluster, "own.key").build();
+      await(
+          () -> JoinClient.ask(renewing, Purpose.GET_KEYS).get(0).outcome(),
+          offer -> switched.equals(offer.keys()));
+      try (Agent ignored = startAndAwaitAnswer(cluster, 20)) {
+        await(this::ownKeys, switched::equals);
+      }
+
+      Files.copy(dir.resolve("own.key"), dir.resolve("thief.key"));
+      cluster.authority.revokeSource(ZONE, ID);
+      cluster.authority.rotateZone(ZONE, Rotation.DROP);
+      await(() -> check(config(cluster, "thief.key")), Verdict.WRONG_KEY::equals);
+      writeToken(cluster, ID);
+      startAndAwaitAnswer(cluster, 30).close();
+    }
+  }
+
+  private Agent startAndAwaitAnswer(SecureCluster cluster, double load) throws Exception {
+    Agent agent = cluster.own(Agent.start(config(cluster, "own.key").build()));
+    agent.gauge(LOAD.name()).set(load);
+    await(
+        () -> cluster.admin.answer("all").bounded(),
+        sum -> sum.isPresent() && sum.get().lo() <= load && load <= sum.get().hi());
+    return agent;
+  }
+
+  private SourceConfig.Builder config(SecureCluster cluster, String keyFile) throws IOException {
+    return SourceConfig.builder(ID)
+        .keyFile(dir.resolve(keyFile), dir.resolve("join.token"))
+        .label("site", ZONE)
+        .relay(cluster.relay.address())
+        .gauges(LOAD.name());
+  }
+
+  private void writeToken(SecureCluster cluster, @Nullable String id) throws IOException {
+    Instant expiresAt = Instant.now().plus(Duration.ofHours(1));
+    Files.writeString(
+        dir.resolve("join.token"), cluster.authority.issueJoinToken(ZONE, expiresAt, id).text());
+  }
+
+  private KeyRing ownKeys() throws IOException {
+    return KeyRing.parse(Files.readString(dir.resolve("own.key")));
+  }
+
+  /** Asks again if the relay was too slow to reply. */
+  private static Verdict check(SourceConfig.Builder config) throws Exception {
+    return await(
+        () -> JoinClient.ask(config.build(), Purpose.CHECK).get(0).outcome().verdict(),
+        verdict -> verdict.kind() != Verdict.Kind.UNAVAILABLE);
+  }
+}
