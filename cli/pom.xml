@@ -94,7 +94,7 @@
   </build>
 
   <profiles>
-    <!-- target/leeway-VERSION.tar.gz, which a quick build does without. -->
+    <!-- The archive and the Debian packages, which a quick build does without. -->
     <profile>
       <id>release</id>
       <activation>
@@ -102,6 +102,15 @@
           <name>!quick</name>
         </property>
       </activation>
+      <properties>
+        <!-- These go in the servers' package. All others go in the agent's, on which it depends. -->
+        <server.jars>
+          leeway-server-*, leeway-coordinator-*, leeway-catalog-*, zookeeper-*, audience-*, snappy-*,
+          metrics-core-*, commons-io-*, vertx-*, micrometer-*, prometheus-*, HdrHistogram-*, bc*-jdk18on-*,
+          netty-tcnative-*, netty-*-http*, netty-*-dns-*, netty-*-quic-*, netty-*-socks-*,
+          netty-*-compression-*, netty-*-proxy-*, netty-*-epoll-*
+        </server.jars>
+      </properties>
       <build>
         <plugins>
           <plugin>
@@ -122,6 +131,117 @@
                 <goals>
                   <goal>single</goal>
                 </goals>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <groupId>org.vafer</groupId>
+            <artifactId>jdeb</artifactId>
+            <version>1.14</version>
+            <configuration>
+              <attach>false</attach>
+              <compression>gzip</compression>
+            </configuration>
+            <executions>
+              <execution>
+                <id>agent</id>
+                <phase>package</phase>
+                <goals>
+                  <goal>jdeb</goal>
+                </goals>
+                <configuration>
+                  <deb>${project.build.directory}/leeway-agent_${project.version}_all.deb</deb>
+                  <controlDir>${project.basedir}/../packaging/deb/agent/control</controlDir>
+                  <dataSet>
+                    <data>
+                      <src>${project.basedir}/../leeway</src>
+                      <type>file</type>
+                      <mapper><type>perm</type><prefix>/usr/share/leeway/bin</prefix><filemode>755</filemode></mapper>
+                    </data>
+                    <data>
+                      <type>link</type>
+                      <linkName>/usr/bin/leeway</linkName>
+                      <linkTarget>../share/leeway/bin/leeway</linkTarget>
+                    </data>
+                    <data>
+                      <src>${project.build.directory}/leeway-cli.jar</src>
+                      <type>file</type>
+                      <mapper><type>perm</type><prefix>/usr/share/leeway/lib</prefix></mapper>
+                    </data>
+                    <data>
+                      <src>${project.build.directory}/lib</src>
+                      <type>directory</type>
+                      <excludes>${server.jars}</excludes>
+                      <mapper><type>perm</type><prefix>/usr/share/leeway/lib</prefix></mapper>
+                    </data>
+                    <data>
+                      <src>${project.basedir}/../packaging/systemd</src>
+                      <type>directory</type>
+                      <includes>*-agent.service, *-relay.service</includes>
+                      <mapper><type>perm</type><prefix>/lib/systemd/system</prefix></mapper>
+                    </data>
+                    <data>
+                      <src>${project.basedir}/../packaging/deb/agent/config</src>
+                      <type>directory</type>
+                      <conffile>true</conffile>
+                      <mapper><type>perm</type><prefix>/etc/leeway</prefix></mapper>
+                    </data>
+                    <data>
+                      <src>${project.basedir}/../examples/agent.toml</src>
+                      <type>file</type>
+                      <mapper><type>perm</type><prefix>/usr/share/doc/leeway-agent/examples</prefix></mapper>
+                    </data>
+                    <data>
+                      <src>${project.basedir}/../packaging/config/relay.toml</src>
+                      <type>file</type>
+                      <mapper><type>perm</type><prefix>/usr/share/doc/leeway-agent/examples</prefix></mapper>
+                    </data>
+                    <data>
+                      <src>${project.basedir}/..</src>
+                      <type>directory</type>
+                      <includes>README.md, SECURITY.md, docs/*.md</includes>
+                      <mapper><type>perm</type><prefix>/usr/share/doc/leeway-agent</prefix></mapper>
+                    </data>
+                  </dataSet>
+                </configuration>
+              </execution>
+              <execution>
+                <id>server</id>
+                <phase>package</phase>
+                <goals>
+                  <goal>jdeb</goal>
+                </goals>
+                <configuration>
+                  <deb>${project.build.directory}/leeway-server_${project.version}_all.deb</deb>
+                  <controlDir>${project.basedir}/../packaging/deb/server/control</controlDir>
+                  <dataSet>
+                    <data>
+                      <src>${project.build.directory}/lib</src>
+                      <type>directory</type>
+                      <includes>${server.jars}</includes>
+                      <excludes>*-osx-*, *-windows-*</excludes>
+                      <mapper><type>perm</type><prefix>/usr/share/leeway/lib</prefix></mapper>
+                    </data>
+                    <data>
+                      <src>${project.basedir}/../packaging/systemd</src>
+                      <type>directory</type>
+                      <includes>*-catalog.service, *-coordinator.service</includes>
+                      <mapper><type>perm</type><prefix>/lib/systemd/system</prefix></mapper>
+                    </data>
+                    <data>
+                      <src>${project.basedir}/../packaging/deb/server/config</src>
+                      <type>directory</type>
+                      <conffile>true</conffile>
+                      <mapper><type>perm</type><prefix>/etc/leeway</prefix></mapper>
+                    </data>
+                    <data>
+                      <src>${project.basedir}/../packaging/config</src>
+                      <type>directory</type>
+                      <excludes>relay.toml</excludes>
+                      <mapper><type>perm</type><prefix>/usr/share/doc/leeway-server/examples</prefix></mapper>
+                    </data>
+                  </dataSet>
+                </configuration>
               </execution>
             </executions>
           </plugin>

@@ -98,6 +98,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | --- | --- |
 | [datagram-seal](datagram-seal.md) | Nonces and challenges stop replays, with no clock or disk. |
 | [tls-and-rotation](tls-and-rotation.md) | Certificates name roles, and keys are rotated in three steps. |
+| [joining](joining.md) | Relays give servers their keys for a token, and the same exchange says why an agent is not connected. |
 | [hostile-input](hostile-input.md) | Decoders are fuzzed, and so is a running cluster in which one zone lies. |
 | [damage-stays-local](damage-stays-local.md) | A bad relay or agent costs only the queries that include it. |
 | [hostile-clients](hostile-clients.md) | Costly requests take turns by token. |
@@ -118,4 +119,5 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [far-machines](far-machines.md) | Long, lossy links, power failures and cut regions, on two dozen separate machines. |
 | [protocol-versions](protocol-versions.md) | Each message names its version, so processes can be upgraded one at a time. |
 | [what-a-release-contains](what-a-release-contains.md) | Testing commands are an extension, which a release leaves out. |
+| [packages-and-reloading](packages-and-reloading.md) | Two Debian packages share one command, and a changed config replaces the service inside its process. |
 | [newcomer-read](newcomer-read.md) | A newcomer followed three questions from the README into the code, and what misled was mended. |

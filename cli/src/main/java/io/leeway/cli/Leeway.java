@@ -51,13 +51,19 @@ public final class Leeway {
   private static final List<Extension> EXTENSIONS =
       ServiceLoader.load(Extension.class).stream().map(ServiceLoader.Provider::get).toList();
 
+  /** False where only the agent's package is installed, which lacks the servers' libraries. */
+  private static final boolean HAS_SERVERS =
+      Leeway.class.getResource("/io/leeway/server/CoordinatorHost.class") != null;
+
+  private static final List<Class<?>> SERVER_COMMANDS =
+      HAS_SERVERS
+          ? List.of(
+              InitCommand.class, KeysCommand.class, CatalogCommand.class, CoordinatorCommand.class)
+          : List.of();
+
   private static final List<Class<?>> BUILT_IN_COMMANDS =
       List.of(
           AgentCommand.class,
-          InitCommand.class,
-          KeysCommand.class,
-          CatalogCommand.class,
-          CoordinatorCommand.class,
           RelayCommand.class,
           QueryCommand.class,
           WatchCommand.class,
@@ -76,7 +82,7 @@ public final class Leeway {
 
   private static final List<Class<?>> COMMANDS =
       Stream.concat(
-              BUILT_IN_COMMANDS.stream(),
+              Stream.concat(SERVER_COMMANDS.stream(), BUILT_IN_COMMANDS.stream()),
               EXTENSIONS.stream().flatMap(extension -> extension.commands().stream()))
           .toList();
 
@@ -122,10 +128,12 @@ public final class Leeway {
   private static CommandLine commandLine(List<Class<?>> commands) {
     CommandLine line = new CommandLine(new Leeway());
     commands.forEach(line::addSubcommand);
+    if (HAS_SERVERS) {
+      line.registerConverter(Allocator.class, new AllocatorConverter(EXTENSIONS));
+    }
     line.registerConverter(Duration.class, new DurationConverter())
         .registerConverter(ClockError.class, new ClockErrorConverter())
         .registerConverter(InetSocketAddress.class, new AddressConverter())
-        .registerConverter(Allocator.class, new AllocatorConverter(EXTENSIONS))
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setUsageHelpWidth(HELP_COLUMNS)
         .setParameterExceptionHandler((mistake, args) -> Failures.explainUsage(mistake))

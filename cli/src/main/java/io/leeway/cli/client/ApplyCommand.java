@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -50,6 +51,11 @@ public final class ApplyCommand implements Callable<Integer> {
       description = "Also delete every query that is not in the file, whoever registered it.")
   boolean prune;
 
+  @Option(
+      names = "--watch",
+      description = "Then print the answers of the file's queries, until Ctrl-C.")
+  boolean watch;
+
   @Mixin ClientOptions options;
 
   /** Each change and what makes it, in the order in which they must be made. */
@@ -59,7 +65,7 @@ public final class ApplyCommand implements Callable<Integer> {
   private final Map<String, Query> applied = new TreeMap<>();
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     Manifest manifest = read();
     LeewayClient client = options.client();
     Set<String> metrics = planMetrics(manifest, client);
@@ -70,7 +76,14 @@ public final class ApplyCommand implements Callable<Integer> {
     }
     options.print(Map.of("applied", !dryRun, "changes", steps.keySet()), this::describe);
     applied.values().forEach(options::warnOf);
-    return Exit.OK.code();
+    return watch && !dryRun ? watchApplied() : Exit.OK.code();
+  }
+
+  private int watchApplied() throws InterruptedException {
+    WatchCommand watcher = new WatchCommand();
+    watcher.ids = List.copyOf(applied.keySet());
+    watcher.options = options;
+    return watcher.call();
   }
 
   private Manifest read() throws IOException {

@@ -8,24 +8,35 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leeway.agent.Agent;
 import io.leeway.agent.JoinClient;
 import io.leeway.agent.SourceConfig;
+import io.leeway.client.Answer;
+import io.leeway.protocol.join.Credential;
+import io.leeway.protocol.join.JoinExchange;
 import io.leeway.protocol.join.JoinExchange.Purpose;
 import io.leeway.protocol.join.Verdict;
 import io.leeway.protocol.seal.KeyRing;
 import io.leeway.security.authority.Rotation;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.DatagramChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.ResourceLock;
 
-/** The life of one server's key, with a real agent, relay and coordinator. */
+/** Join tokens and renewal, with real agents, a relay and a coordinator. */
 @ResourceLock(SecureCluster.LOCK)
 class JoinTest {
   private static final String ID = "cache-17";
+  private static final int SOURCES = 100;
 
   @TempDir Path dir;
 
@@ -61,6 +72,49 @@ class JoinTest {
       writeToken(cluster, ID);
       startAndAwaitAnswer(cluster, 30).close();
     }
+  }
+
+  @Test
+  void answersStayRightAndKeepComingDuringAFloodWithAStolenToken() throws Exception {
+    try (SecureCluster cluster = new SecureCluster(dir);
+        DatagramChannel thief = DatagramChannel.open().connect(cluster.relay.address())) {
+      for (int i = 0; i < SOURCES; i++) {
+        cluster.start(cluster.config("s" + i, cluster.relay.address()), 1);
+      }
+      cluster.admin.putQuery("all", "sum(load) within 1");
+      await(() -> cluster.admin.answer("all"), JoinTest::isBoundedOverAll);
+      List<Answer> answers = new CopyOnWriteArrayList<>();
+      cluster.admin.watch(List.of("all"), answers::add);
+      Instant expiresAt = Instant.now().plus(Duration.ofHours(1));
+      Credential stolen = Credential.of(cluster.authority.issueJoinToken(ZONE, expiresAt, null));
+      List<byte[]> requests = new ArrayList<>();
+      for (int i = 0; i < SOURCES; i++) {
+        requests.add(exchange("made-up-" + i, stolen).request());
+        requests.add(exchange("s" + i, stolen).request());
+        requests.add(exchange("s" + i, Credential.NONE).request());
+      }
+
+      await(
+          () -> {
+            for (byte[] request : requests) {
+              thief.write(ByteBuffer.wrap(request));
+            }
+            return answers.stream().filter(JoinTest::isBoundedOverAll).count();
+          },
+          bounded -> bounded >= 4);
+
+      for (Answer answer : answers) {
+        answer.bounded().ifPresent(sum -> assertThat(1.0 * SOURCES).isBetween(sum.lo(), sum.hi()));
+      }
+    }
+  }
+
+  private static JoinExchange exchange(String id, Credential credential) {
+    return new JoinExchange(id, new TreeMap<>(Map.of("site", ZONE)), credential, Purpose.GET_KEYS);
+  }
+
+  private static boolean isBoundedOverAll(Answer answer) {
+    return answer.bounded().isPresent() && answer.members() == SOURCES;
   }
 
   private Agent startAndAwaitAnswer(SecureCluster cluster, double load) throws Exception {
