@@ -52,6 +52,11 @@ public final class ApplyCommand implements Callable<Integer> {
   boolean prune;
 
   @Option(
+      names = "--prune-metrics",
+      description = "Also delete every metric that is not in the file. No query may still use one.")
+  boolean pruneMetrics;
+
+  @Option(
       names = "--watch",
       description = "Then print the answers of the file's queries, until Ctrl-C.")
   boolean watch;
@@ -71,6 +76,9 @@ public final class ApplyCommand implements Callable<Integer> {
     Set<String> metrics = planMetrics(manifest, client);
     requireDeclared(manifest, metrics);
     planQueries(manifest, client);
+    if (pruneMetrics) {
+      planMetricDeletions(manifest, client);
+    }
     if (!dryRun) {
       make();
     }
@@ -147,6 +155,18 @@ public final class ApplyCommand implements Callable<Integer> {
       registered.forEach(
           (id, old) ->
               steps.put(new Change("query", id, old.query(), null), () -> client.deleteQuery(id)));
+    }
+  }
+
+  /** These come last, after the queries that used them have been changed or deleted. */
+  private void planMetricDeletions(Manifest manifest, LeewayClient client) {
+    List<String> wanted = manifest.metrics().stream().map(Metric::name).toList();
+    for (Metric old : client.listMetrics()) {
+      if (!wanted.contains(old.name())) {
+        steps.put(
+            new Change("metric", old.name(), spell(old), null),
+            () -> client.deleteMetric(old.name()));
+      }
     }
   }
 

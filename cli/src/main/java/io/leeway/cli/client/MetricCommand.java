@@ -11,7 +11,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "metric",
-    description = "Declare and list metrics.",
+    description = "Declare, list and delete metrics.",
     synopsisSubcommandLabel = "COMMAND")
 public final class MetricCommand {
   @Command(
@@ -51,6 +51,12 @@ public final class MetricCommand {
     Metric metric = new Metric(name, unit, min, max, resolution);
     options.client().putMetric(metric);
     options.print(metric, () -> "Declared " + name + ".");
+  }
+
+  @Command(description = "Delete a metric's declaration, unless a query uses it.")
+  void rm(@Parameters(paramLabel = "NAME") String name, @Mixin ClientOptions options) {
+    options.client().deleteMetric(name);
+    options.print(Map.of("deleted", name), () -> "Deleted " + name + ".");
   }
 
   @Command(description = "List the declared metrics.")

@@ -59,6 +59,15 @@ class ApplyCommandTest {
   }
 
   @Test
+  void metricsArePrunedOnlyOnRequestAndAfterTheirQueries(@TempDir Path dir) throws IOException {
+    String file = manifest(dir, "[queries]\n");
+
+    assertThat(coordinator.leeway("apply", file, "-n", "--prune").out()).doesNotContain("metric");
+    assertThat(coordinator.leeway("apply", file, "-n", "--prune", "--prune-metrics").out())
+        .containsSubsequence("- query tighter", "- metric x", "Would make 4 changes.");
+  }
+
+  @Test
   void aQuerysWarningsAreShown(@TempDir Path dir) throws IOException {
     String file = manifest(dir, "[queries]\nnew = 'sum(x) within 1'\n");
     coordinator.reply("PUT /v1/queries/new", 200, "{\"id\":\"new\",\"warnings\":[\"a typo\"]}");

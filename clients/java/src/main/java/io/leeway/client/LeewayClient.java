@@ -138,6 +138,11 @@ public final class LeewayClient implements AutoCloseable {
     requests.put(path("metrics", metric.name()), declaration, Object.class);
   }
 
+  /** Deletes a metric's declaration if there is one. It is refused while a query uses it. */
+  public void deleteMetric(String name) {
+    requests.delete(path("metrics", name), Deletion.class);
+  }
+
   public List<Metric> listMetrics() {
     return requests.get("/v1/metrics", Metrics.class).body().metrics();
   }

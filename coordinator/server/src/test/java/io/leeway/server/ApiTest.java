@@ -272,6 +272,9 @@ class ApiTest {
           DELETE | /v1/queries/never            |                                     | 200 | revision
           GET    | /v1/metrics                  |                                     | 200 | load
           PUT    | /v1/metrics/load             | {"min":0,"max":1000,"resolution":0.5} | 200 | load
+          DELETE | /v1/metrics/never            |                                     | 200 | revision
+          DELETE | /v1/metrics/load             |                                     | 409 | total
+          PUT    | /v1/metrics/__deleted        | {"min":0,"max":1,"resolution":1}    | 400 | reserved
           PUT    | /v1/settings                 | {"lease_ms":2000,"retire_after_ms":0} | 200 | 2000
           GET    | /v1/sources                  |                                     | 200 | ams
           DELETE | /v1/coordinators/c1/drain    |                                     | 200 | false

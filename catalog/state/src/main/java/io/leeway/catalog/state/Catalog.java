@@ -1,8 +1,11 @@
 package io.leeway.catalog.state;
 
+import static java.util.stream.Collectors.joining;
+
 import io.leeway.catalog.state.Command.CompleteLeaseChange;
 import io.leeway.catalog.state.Command.Configure;
 import io.leeway.catalog.state.Command.DeclareMetric;
+import io.leeway.catalog.state.Command.DeleteMetric;
 import io.leeway.catalog.state.Command.DeleteQuery;
 import io.leeway.catalog.state.Command.Enrol;
 import io.leeway.catalog.state.Command.PutQuery;
@@ -24,6 +27,7 @@ import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +40,9 @@ public final class Catalog {
 
   /** A paused coordinator can wake with a write that its client has long since made elsewhere. */
   private static final int OUTCOMES_KEPT = 100_000;
+
+  /** In a refusal, of those that stand in the way. */
+  private static final int QUERIES_NAMED = 5;
 
   /** Every coordinator stops to match a new selector. This is 40 instructions for 60,000 ids. */
   static final long MAX_MATCHING_COST = 2_400_000;
@@ -124,7 +131,7 @@ public final class Catalog {
     for (Term term : expression.terms()) {
       if (roster.metricIndex(term.metric()) < 0) {
         return "no metric is named %s; declare it with `leeway metric add`, or use one of %s"
-            .formatted(term.metric(), roster.metrics().stream().map(Metric::name).toList());
+            .formatted(term.metric(), roster.declaredMetrics().stream().map(Metric::name).toList());
       }
       if (scanner.matchingCost(term.selector(), roster) > MAX_MATCHING_COST) {
         return "the regular expressions cost too much for a label with so many values; shorten them, list the values as a|b|c, or give those sources a label";
@@ -177,6 +184,8 @@ public final class Catalog {
       return complete(complete);
     } else if (command instanceof DeclareMetric declare) {
       return rosters.declare(declare.metric(), effect);
+    } else if (command instanceof DeleteMetric delete) {
+      return deleteMetric(delete.name(), effect);
     } else if (command instanceof Retire retire) {
       return fleet.retire(retire.sources(), effect);
     } else if (command instanceof Enrol enrol) {
@@ -185,6 +194,27 @@ public final class Catalog {
       return fleetChanges.apply(change, settings.timetable(), effect);
     }
     return placement.apply(command, rosters.latest().zones(), revision, stampUs);
+  }
+
+  private Outcome deleteMetric(String name, Effect effect) {
+    List<String> users =
+        queries().values().stream()
+            .filter(
+                standing ->
+                    standing.query().expression().terms().stream()
+                        .anyMatch(term -> term.metric().equals(name)))
+            .map(StandingQuery::id)
+            .sorted()
+            .toList();
+    return users.isEmpty()
+        ? rosters.deleteMetric(name, effect)
+        : Outcome.failed(
+            Kind.CONFLICT,
+            "delete or change the queries that use %s first: %s (%d in all)"
+                .formatted(
+                    name,
+                    users.stream().limit(QUERIES_NAMED).collect(joining(", ")),
+                    users.size()));
   }
 
   private Outcome configure(Settings next) {

@@ -25,6 +25,7 @@ public interface Command extends MessageCodec.Message {
           .with(1, PutQuery.class, in -> new PutQuery(in.text(), Query.parse(in.text()), in.text()))
           .with(2, DeleteQuery.class, in -> new DeleteQuery(in.text()))
           .with(3, DeclareMetric.class, in -> new DeclareMetric(Metric.read(in)))
+          .with(50, DeleteMetric.class, in -> new DeleteMetric(in.text()))
           .with(4, Enrol.class, in -> new Enrol(in.text(), in.list(Member::read)))
           .with(5, Retire.class, in -> new Retire(in.texts()))
           .with(6, Configure.class, in -> new Configure(Settings.read(in)))
@@ -116,6 +117,14 @@ public interface Command extends MessageCodec.Message {
     @Override
     public void write(WireWriter out) {
       metric.write(out);
+    }
+  }
+
+  /** Refused while a query uses the metric. Succeeds if it is not declared. */
+  record DeleteMetric(String name) implements Command {
+    @Override
+    public void write(WireWriter out) {
+      out.text(name);
     }
   }
 

@@ -81,12 +81,22 @@ public final class RosterHistory {
   }
 
   Outcome declare(Metric metric, Effect effect) {
-    List<Metric> metrics = latest().metrics();
+    if (metric.name().equals(Roster.DELETED.name())) {
+      return Outcome.failed(Kind.INVALID, "the metric name " + metric.name() + " is reserved");
+    }
+    List<Metric> metrics = latest().declaredMetrics();
     if (latest().metricIndex(metric.name()) < 0 && metrics.size() >= Roster.MAX_METRICS) {
       return Outcome.failed(Kind.INVALID, "at most " + Roster.MAX_METRICS + " metrics are allowed");
     }
     if (!metrics.contains(metric)) {
       advance(latest().withMetric(effect.revision(), metric), effect);
+    }
+    return done(effect);
+  }
+
+  Outcome deleteMetric(String name, Effect effect) {
+    if (latest().metricIndex(name) >= 0) {
+      advance(latest().withoutMetric(effect.revision(), name), effect);
     }
     return done(effect);
   }

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The metrics and sources that count at some instant. Two coordinators with the same version agree
- * on every member of every query. Metrics and zones keep their index for good.
+ * on every member of every query. A zone keeps its index for good, and a metric until it is
+ * deleted.
  *
  * <p>It is immutable. Versions share the zones that they have in common. A {@link RosterScanner}
  * searches it.
@@ -25,6 +26,9 @@ public final class Roster {
   public static final int MAX_SOURCES = 4_000_000;
   public static final int MAX_ZONES = 50_000;
   public static final int MAX_METRICS = 256;
+
+  /** Holds a deleted metric's index until another takes it, so that no other metric's changes. */
+  public static final Metric DELETED = new Metric("__deleted", "", 0, 1, 1);
 
   private final long version;
   private final List<Metric> metrics;
@@ -45,8 +49,14 @@ public final class Roster {
     return version;
   }
 
+  /** By index, so it may have {@link #DELETED} in some places. */
   public List<Metric> metrics() {
     return metrics;
+  }
+
+  /** The metrics as users know them. */
+  public List<Metric> declaredMetrics() {
+    return metrics.stream().filter(metric -> !metric.equals(DELETED)).toList();
   }
 
   public List<Zone> zones() {
@@ -90,13 +100,20 @@ public final class Roster {
 
   public Roster withMetric(long newVersion, Metric metric) {
     List<Metric> changed = new ArrayList<>(metrics);
-    int index = metricIndex(metric.name());
+    int declaredAt = metricIndex(metric.name());
+    int index = declaredAt < 0 ? metrics.indexOf(DELETED) : declaredAt;
     if (index < 0) {
       changed.add(metric);
     } else {
       changed.set(index, metric);
     }
     return new Roster(newVersion, List.copyOf(changed), byNumber);
+  }
+
+  public Roster withoutMetric(long newVersion, String name) {
+    List<Metric> changed =
+        metrics.stream().map(metric -> metric.name().equals(name) ? DELETED : metric).toList();
+    return new Roster(newVersion, changed, byNumber);
   }
 
   /** Replaces a zone, or adds one whose number is the next. Nobody in it is in maintenance. */

@@ -268,6 +268,22 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Metric"}
         default: {$ref: "#/components/responses/Refusal"}
+    delete:
+      operationId: deleteMetric
+      summary: Delete a metric's declaration, if there is one. Refused with 409 while a query uses it.
+      parameters: [$ref: "#/components/parameters/IdempotencyKey"]
+      responses:
+        "200":
+          description: It is gone.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [id, revision]
+                properties:
+                  id: {type: string}
+                  revision: {type: integer, format: int64}
+        default: {$ref: "#/components/responses/Refusal"}
 
   /v1/sources:
     get:

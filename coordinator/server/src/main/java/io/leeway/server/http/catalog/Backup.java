@@ -156,7 +156,7 @@ final class Backup {
               FORMAT,
               revision,
               settings,
-              roster.metrics(),
+              roster.declaredMetrics(),
               roster.zones().stream()
                   .filter(zone -> !zone.isOfUnenrolled())
                   .map(SavedZone::of)

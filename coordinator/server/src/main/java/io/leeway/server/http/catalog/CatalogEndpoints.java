@@ -94,6 +94,7 @@ public final class CatalogEndpoints {
     routes.add(DELETE, "/v1/queries/:id", this::deleteQuery);
     routes.add(GET, "/v1/metrics", this::listMetrics);
     routes.add(PUT, "/v1/metrics/:id", this::putMetric);
+    routes.add(DELETE, "/v1/metrics/:id", this::deleteMetric);
     routes.add(GET, "/v1/settings", request -> getSettings());
     routes.add(PUT, "/v1/settings", this::putSettings);
   }
@@ -191,7 +192,7 @@ public final class CatalogEndpoints {
 
   private Future<Reply> listMetrics(ApiRequest request) {
     return confirmUnlessStale(request)
-        .compose(ready -> gateway.ask(api -> api.catalog().rosters().latest().metrics()))
+        .compose(ready -> gateway.ask(api -> api.catalog().rosters().latest().declaredMetrics()))
         .map(metrics -> Reply.json(Map.of("metrics", metrics)));
   }
 
@@ -210,6 +211,13 @@ public final class CatalogEndpoints {
         .compose(
             metric ->
                 gateway.write(request, new Command.DeclareMetric(metric)).map(Reply.json(metric)));
+  }
+
+  private Future<Reply> deleteMetric(ApiRequest request) {
+    String name = request.id("metric name");
+    return gateway
+        .write(request, new Command.DeleteMetric(name))
+        .map(done -> Reply.json(new Deletion(name, done.revision())));
   }
 
   private Future<Reply> getSettings() {
