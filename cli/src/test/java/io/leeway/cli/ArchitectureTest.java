@@ -34,6 +34,7 @@ class ArchitectureTest {
     "io.leeway.relay",
     "io.leeway.relay.evidence",
     "io.leeway.relay.estimate",
+    "io.leeway.relay.expression",
     "io.leeway.catalog.state..",
     "io.leeway.coordinator.."
   };

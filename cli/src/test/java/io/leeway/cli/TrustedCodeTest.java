@@ -17,6 +17,7 @@ import io.leeway.link.Frame;
 import io.leeway.link.Probe;
 import io.leeway.link.evidence.Claims;
 import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.ExpressionDigest;
 import io.leeway.link.evidence.SessionState;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -62,7 +63,8 @@ class TrustedCodeTest {
 
   @Test
   void onlyTrustedCodeMakesDigestsPartialsAndAnswers() {
-    for (Class<?> type : List.of(Digest.class, Partial.class, Answer.class)) {
+    for (Class<?> type :
+        List.of(Digest.class, ExpressionDigest.class, Partial.class, Answer.class)) {
       LEEWAY.get(type).getConstructors().forEach(TrustedCodeTest::assertOnlyTrustedCodeCalls);
     }
     assertOnlyTrustedCodeCalls(Answer.class, "of");

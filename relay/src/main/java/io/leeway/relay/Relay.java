@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.AgentAddresses.Listing;
 import io.leeway.link.Assignment;
+import io.leeway.link.ExpressionPlan;
 import io.leeway.link.FilterRules;
 import io.leeway.link.FilterRules.ForSource;
 import io.leeway.link.Frame;
@@ -15,11 +16,13 @@ import io.leeway.link.Probe;
 import io.leeway.link.RosterRequests;
 import io.leeway.link.Spike;
 import io.leeway.link.Spikes;
+import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.PoolPlan;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.Alarm;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.DatagramPort;
+import io.leeway.protocol.datagram.Fragment;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.datagram.Order;
@@ -39,6 +42,8 @@ import io.leeway.relay.SourceState.Incarnation;
 import io.leeway.relay.estimate.AgentRun;
 import io.leeway.relay.estimate.MoveForwarder;
 import io.leeway.relay.evidence.SourceReport;
+import io.leeway.relay.expression.ExpressionSession;
+import io.leeway.relay.expression.KeyPool;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,12 +64,14 @@ public final class Relay implements StateMachine, Link.Listener {
   private final SourceTable sourceTable = new SourceTable();
   private final ReportCollectors collectors;
   private final MoveForwarder moves;
+  private final KeyPool keys = new KeyPool();
   private final List<Spike> spikes = new ArrayList<>();
 
   /** The latest one. Agents are still served by it while the link is down. */
   private @Nullable Assignment assignment;
 
   private @Nullable Session session;
+  private @Nullable ExpressionSession expressions;
   private boolean assignedOnThisLink;
   private long rosterBatchAtUs = Long.MAX_VALUE;
   private long rosterBatchSentAtUs;
@@ -89,7 +96,7 @@ public final class Relay implements StateMachine, Link.Listener {
 
   public void onDatagram(InetSocketAddress from, Datagram datagram) {
     TimeFix now = time.read();
-    if (assignment != null && !assignment.active() && datagram instanceof Report) {
+    if (assignment != null && !assignment.active() && isReport(datagram)) {
       // The active relay contacts only enrolled sources, so any other must be told to look for it.
       port.send(from, new StandbyReply(datagram.source()));
     }
@@ -105,6 +112,8 @@ public final class Relay implements StateMachine, Link.Listener {
     }
     if (datagram instanceof Report report) {
       onReport(from, report, assignment, now);
+    } else if (datagram instanceof Fragment fragment) {
+      onFragment(from, fragment, assignment, now);
     } else if (datagram instanceof Hello hello) {
       onHello(from, hello, assignment, now);
     } else if (datagram instanceof Alarm alarm) {
@@ -130,7 +139,7 @@ public final class Relay implements StateMachine, Link.Listener {
     long nowUs = clock.monotonicUs();
     long nextUs = Math.min(uplink.poll(now, nowUs), pollSpikes(nowUs));
     if (now != null && isActive()) {
-      nextUs = Math.min(nextUs, collectors.poll(now, uplink::send));
+      nextUs = Math.min(nextUs, collectors.poll(now, this::sendDigest));
     }
     // A move must not overtake the spike that it ends.
     if (spikes.isEmpty()) {
@@ -187,7 +196,12 @@ public final class Relay implements StateMachine, Link.Listener {
       return;
     }
     Incarnation incarnation = requireNonNull(source.incarnation());
-    if (incarnation.gauges().size() != report.readings().size()) {
+    if (incarnation.gauges().size() != report.readings().size()
+        || incarnation.expressions().isOutdated(report)) {
+      return;
+    }
+    if (!incarnation.expressions().accept(report, assigned.timetable().leaseUs(), keys)) {
+      port.send(from, new ReportRequest(report.source(), report.instantUs(), true));
       return;
     }
     sourceTable.locate(source, from);
@@ -206,11 +220,35 @@ public final class Relay implements StateMachine, Link.Listener {
     if (!collected || report.wantsTime() || report.orderId() != source.orderId(assigned)) {
       order(source, assigned, now);
     }
+    if (expressions != null && source.position() >= 0) {
+      expressions.onReport(source.position(), nowUs);
+    }
     AgentRun agent = source.trustedRun(nowUs);
     if (collected && agent != null) {
       moves.onReport(agent, report, now);
     }
     scheduleRosterBatch(nowUs);
+  }
+
+  private static boolean isReport(Datagram datagram) {
+    return datagram instanceof Report
+        || (datagram instanceof Fragment fragment && fragment.index() == 0);
+  }
+
+  private void onFragment(
+      InetSocketAddress from, Fragment fragment, Assignment assigned, TimeFix now) {
+    SourceState source = sourceTable.admit(fragment.source(), now.monotonicUs());
+    Report report = source == null ? null : source.reassembler().add(fragment);
+    if (report != null) {
+      onReport(from, report, assigned, now);
+    }
+  }
+
+  private void sendDigest(Digest digest) {
+    if (expressions != null) {
+      expressions.beforeDigest(digest);
+    }
+    uplink.send(digest);
   }
 
   private void onMove(Move move, TimeFix now) {
@@ -259,6 +297,11 @@ public final class Relay implements StateMachine, Link.Listener {
         next.active()
             ? new Session(next, sourceTable.roster(), slots(next), new DigestBuilder(next))
             : null;
+    List<SourceState> roster = sourceTable.roster();
+    expressions =
+        next.active()
+            ? new ExpressionSession(next, source -> roster.get(source).agent(), port, uplink::send)
+            : null;
     collectors.attach(session);
     moves.endSession();
     if (!assignedOnThisLink) {
@@ -279,10 +322,12 @@ public final class Relay implements StateMachine, Link.Listener {
     TimeFix now = time.read();
     if (frame instanceof PoolPlan plan) {
       current.digestBuilder().follow(plan);
+    } else if (frame instanceof ExpressionPlan plan && expressions != null) {
+      expressions.onPlan(plan, clock.monotonicUs());
     } else if (frame instanceof MovePlan plan) {
       moves.onPlan(current.assignment(), plan, clock.monotonicUs());
     } else if (frame instanceof Probe probe) {
-      collectors.onProbe(probe, uplink::send);
+      collectors.onProbe(probe, this::sendDigest);
     } else if (frame instanceof Poll poll && now != null) {
       collectors.onPoll(poll, now);
     } else if (frame instanceof FilterRules rules) {
@@ -313,6 +358,7 @@ public final class Relay implements StateMachine, Link.Listener {
 
   private void endSession() {
     session = null;
+    expressions = null;
     assignedOnThisLink = false;
     collectors.attach(null);
     moves.endSession();

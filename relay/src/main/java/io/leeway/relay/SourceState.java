@@ -14,6 +14,9 @@ import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.relay.estimate.AgentRun;
 import io.leeway.relay.evidence.Lease;
+import io.leeway.relay.expression.Agent;
+import io.leeway.relay.expression.AgentExpressions;
+import io.leeway.relay.expression.Reassembler;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,14 +30,25 @@ final class SourceState {
 
   /** One run of an agent. */
   record Incarnation(
-      long id, Member member, long fingerprint, List<String> gauges, List<Trend> trends) {
+      long id,
+      Member member,
+      long fingerprint,
+      List<String> gauges,
+      List<Trend> trends,
+      AgentExpressions expressions) {
     static Incarnation of(Hello hello) {
       Member member =
           new Member(
               hello.source(), hello.labels(), hello.limits(), MemberMetrics.of(hello.gauges()));
       List<Trend> trends = Stream.generate(Trend::new).limit(hello.gauges().size()).toList();
       List<String> gauges = hello.gauges().stream().map(String::intern).toList();
-      return new Incarnation(hello.incarnation(), member, member.fingerprint(), gauges, trends);
+      return new Incarnation(
+          hello.incarnation(),
+          member,
+          member.fingerprint(),
+          gauges,
+          trends,
+          new AgentExpressions());
     }
 
     /** Takes in the readings of a beat. */
@@ -50,6 +64,7 @@ final class SourceState {
 
   private final String id;
   private final Lease lease = new Lease();
+  private final Reassembler reassembler = new Reassembler();
   private final SourceLimits limits;
   private @Nullable InetSocketAddress address;
   private @Nullable Incarnation current;
@@ -137,6 +152,18 @@ final class SourceState {
       return null;
     }
     return new AgentRun(position, address, current.id(), current.gauges());
+  }
+
+  /** Null unless the source is enrolled, and its agent has said hello. */
+  @Nullable Agent agent() {
+    if (current == null || address == null || position < 0) {
+      return null;
+    }
+    return new Agent(id, position, address, current.id(), current.expressions());
+  }
+
+  Reassembler reassembler() {
+    return reassembler;
   }
 
   void onHeard(long sentAtUs, long nowUs) {

@@ -1,6 +1,7 @@
 package io.leeway.link;
 
 import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.ExpressionDigest;
 import io.leeway.link.evidence.PoolPlan;
 import io.leeway.link.transport.TransportFrame;
 import io.leeway.protocol.wire.MessageCodec;
@@ -28,6 +29,8 @@ public interface Frame extends MessageCodec.Message {
         .with(17, ShortAssignment.class, ShortAssignment::read)
         .with(18, MovePlan.class, MovePlan::read)
         .with(19, Moves.class, Moves::read)
+        .with(40, ExpressionPlan.class, ExpressionPlan::read)
+        .with(41, ExpressionDigest.class, ExpressionDigest::read)
         .with(20, PeerHello.class, PeerHello::read);
   }
 

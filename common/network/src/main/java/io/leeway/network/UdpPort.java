@@ -4,6 +4,7 @@ import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.Alarm;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.DatagramPort;
+import io.leeway.protocol.datagram.Fragment;
 import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.join.JoinServer;
@@ -106,7 +107,10 @@ public final class UdpPort implements DatagramPort {
       }
       Datagram datagram = codec.receive(from, bytes);
       boolean carriesValue =
-          datagram instanceof Report || datagram instanceof Alarm || datagram instanceof Move;
+          datagram instanceof Report
+              || datagram instanceof Fragment
+              || datagram instanceof Alarm
+              || datagram instanceof Move;
       traffic.received(bytes.limit(), carriesValue ? 1 : 0);
       if (datagram != null) {
         receiver.accept(from, datagram);

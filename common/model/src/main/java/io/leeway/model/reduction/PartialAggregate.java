@@ -1,7 +1,11 @@
 package io.leeway.model.reduction;
 
+import io.leeway.model.keyed.Combination;
+import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Sides;
+import io.leeway.protocol.keyed.Dictionary;
+import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
@@ -14,7 +18,8 @@ public sealed interface PartialAggregate extends MessageCodec.Message {
           .with(1, Total.class, in -> new Total(Interval.read(in), in.choice(Sides.values())))
           .with(2, Peaked.class, in -> new Peaked(Interval.read(in), in.signed()))
           .with(3, Spread.class, Spread::read)
-          .with(4, Leaders.class, Leaders::read);
+          .with(4, Leaders.class, Leaders::read)
+          .with(5, Keyed.class, Keyed::read);
 
   /** The result over these members alone. */
   Interval value();
@@ -62,6 +67,31 @@ public sealed interface PartialAggregate extends MessageCodec.Message {
       Spread spread = new Spread(Interval.read(in), SortedCounts.read(in), SortedCounts.read(in));
       WireReader.require(spread.lows.size() == spread.highs.size(), "an interval has one end");
       return spread;
+    }
+  }
+
+  /** Of a server expression. Its values are not in ticks, so it merges without a reduction. */
+  record Keyed(Combination combination, KeyedSummary summary) implements PartialAggregate {
+    /** The other must cover different members. */
+    public Keyed with(Keyed other) {
+      return new Keyed(combination, summary.with(other.summary, combination));
+    }
+
+    @Override
+    public Interval value() {
+      throw new UnsupportedOperationException("a server expression has no ticks");
+    }
+
+    @Override
+    public void write(WireWriter out) {
+      Dictionary<Key> keys = new Dictionary<>();
+      WireWriter values = new WireWriter(out.version());
+      summary.write(keys, values);
+      out.choice(combination).list(keys.from(0), Key::write).append(values);
+    }
+
+    private static Keyed read(WireReader in) {
+      return new Keyed(in.choice(Combination.values()), KeyedSummary.read(in, in.list(Key::read)));
     }
   }
 

@@ -4,7 +4,16 @@ import io.leeway.protocol.wire.MessageCodec;
 
 /** A message between an agent and a relay. Any of them may be lost, repeated or reordered. */
 public sealed interface Datagram extends MessageCodec.Message
-    permits Hello, Report, Alarm, ReportRequest, Order, StandbyReply, Move, MoveOrder {
+    permits Hello,
+        Report,
+        Alarm,
+        ReportRequest,
+        Order,
+        StandbyReply,
+        Move,
+        MoveOrder,
+        ExpressionOrder,
+        Fragment {
   /** Leaves room in a 1,500-byte packet for IPv6 and UDP (48 bytes) and the seal (41). */
   int MAX_BYTES = 1_400;
 
@@ -20,7 +29,9 @@ public sealed interface Datagram extends MessageCodec.Message
           .with(5, Order.class, Order::read)
           .with(6, StandbyReply.class, StandbyReply::read)
           .with(10, Move.class, Move::read)
-          .with(11, MoveOrder.class, MoveOrder::read);
+          .with(11, MoveOrder.class, MoveOrder::read)
+          .with(20, ExpressionOrder.class, ExpressionOrder::read)
+          .with(21, Fragment.class, Fragment::read);
 
   /** The id of the source that sends this, or to which it is sent. */
   String source();

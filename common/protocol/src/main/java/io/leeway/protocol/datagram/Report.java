@@ -1,8 +1,10 @@
 package io.leeway.protocol.datagram;
 
+import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * "At this instant my values were these." It renews the lease, and restates every filter, so that a
@@ -12,6 +14,7 @@ import java.util.List;
  * @param wantsTime asks for an {@link Order} in reply, for the sake of its echo
  * @param leaving asks to be retired
  * @param readings one for each gauge
+ * @param expressions the readings of the server expressions; null if the agent has none
  */
 public record Report(
     String source,
@@ -21,13 +24,27 @@ public record Report(
     long orderId,
     boolean wantsTime,
     boolean leaving,
-    List<Reading> readings)
+    List<Reading> readings,
+    @Nullable EncodedReadings expressions)
     implements Datagram {
+  /** Of gauges alone. */
+  public Report(
+      String source,
+      long incarnation,
+      long sentAtUs,
+      long instantUs,
+      long orderId,
+      boolean wantsTime,
+      boolean leaving,
+      List<Reading> readings) {
+    this(source, incarnation, sentAtUs, instantUs, orderId, wantsTime, leaving, readings, null);
+  }
 
   @Override
   public void write(WireWriter out) {
     out.text(source).fixed64(incarnation).signed(sentAtUs).signed(instantUs).unsigned(orderId);
     out.flag(wantsTime).flag(leaving).list(readings, Reading::write);
+    out.optional(expressions, EncodedReadings::write);
   }
 
   static Report read(WireReader in) {
@@ -39,6 +56,7 @@ public record Report(
         in.unsigned(),
         in.flag(),
         in.flag(),
-        in.list(Reading::read));
+        in.list(Reading::read),
+        in.optional(EncodedReadings::read));
   }
 }

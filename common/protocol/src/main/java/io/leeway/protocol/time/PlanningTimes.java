@@ -18,6 +18,9 @@ public final class PlanningTimes {
   /** No move is proposed later than this after a beat, as by a coordinator that has stalled. */
   public static final long LAST_MOVE_US = Timetable.PREVIOUS_EXPIRY_US;
 
+  /** While queries keep changing, relays are told of their server expressions this often. */
+  public static final long EXPRESSION_PLAN_US = 400_000;
+
   private PlanningTimes() {}
 
   static void check(long beatUs) {

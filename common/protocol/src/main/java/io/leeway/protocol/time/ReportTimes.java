@@ -47,6 +47,9 @@ public final class ReportTimes {
   /** A relay sends a new owner its agents' addresses this long after the assignment. */
   public static final long HANDOVER_STATE_US = 10_000;
 
+  /** An agent whose reports show the wrong expressions is ordered again at most this often. */
+  public static final long EXPRESSION_ORDER_US = 500_000;
+
   private ReportTimes() {}
 
   static void check() {

@@ -90,6 +90,13 @@ public final class WireReader {
     return choices[ordinal];
   }
 
+  /** Reads an index into a table that came earlier in the message. */
+  public <T> T oneOf(List<T> table) {
+    int index = index();
+    require(index < table.size(), "an index is beyond its table");
+    return table.get(index);
+  }
+
   public long unsigned() {
     long value = raw();
     require(value >= 0, "a number is too large");
@@ -132,6 +139,10 @@ public final class WireReader {
     byte[] value = new byte[lengthInBytes()];
     bytes.get(value);
     return value;
+  }
+
+  public void skipRest() {
+    bytes.position(bytes.limit());
   }
 
   public String text() {

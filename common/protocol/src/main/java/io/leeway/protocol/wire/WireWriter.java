@@ -119,6 +119,14 @@ public final class WireWriter {
     return this;
   }
 
+  /** Adds all that another has written, with no length before it. */
+  public WireWriter append(WireWriter other) {
+    bytes = Arrays.copyOf(bytes, Math.max(bytes.length, size + other.size));
+    System.arraycopy(other.bytes, 0, bytes, size, other.size);
+    size += other.size;
+    return this;
+  }
+
   public byte[] toBytes() {
     return Arrays.copyOf(bytes, size);
   }

@@ -90,9 +90,10 @@ class DatagramTest {
     Report report = new Report("s1", 7, -1, 64, 3, true, false, List.of(filtered, Reading.UNKNOWN));
     String header = "05 05 02 027331 0000000000000007 01 8001 03 01 00";
     String readings = "02 05 4000000000000000 3f800000 40400000 00";
+    String expressions = "00";
 
     assertThat(HexFormat.of().formatHex(Datagram.WIRE.encode(report)))
-        .isEqualTo((header + readings).replace(" ", ""));
+        .isEqualTo((header + readings + expressions).replace(" ", ""));
   }
 
   @Example

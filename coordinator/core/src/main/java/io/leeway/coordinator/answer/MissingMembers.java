@@ -1,7 +1,5 @@
 package io.leeway.coordinator.answer;
 
-import io.leeway.model.metric.Metric;
-import io.leeway.model.reduction.AssumedValues;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Zone;
 import java.util.BitSet;
@@ -23,9 +21,8 @@ public record MissingMembers(int count, List<Part> parts) {
   /** An answer names this many. */
   public static final int MAX_NAMES = 100;
 
-  /** Members of one zone that lack a value of one metric, for one reason. */
-  public record Part(
-      Zone zone, Positions sources, Metric metric, Reason reason, AssumedValues assumed) {
+  /** Members of one zone that lack a value of one metric or expression, for one reason. */
+  public record Part(Zone zone, Positions sources, Reason reason, Assumption assumed) {
     public String id(int member) {
       return zone.members().get(sources.get(member)).id();
     }

@@ -2,6 +2,7 @@ package io.leeway.coordinator.answer;
 
 import io.leeway.model.metric.Interval;
 import io.leeway.model.reduction.PartialAggregate;
+import io.leeway.model.reduction.PartialAggregate.Keyed;
 import io.leeway.model.reduction.PartialAggregate.Total;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.protocol.wire.WireReader;
@@ -48,8 +49,11 @@ public record TermSummary(int reporting, PartialAggregate partial, List<Absence>
       TermSummary only = reporting == 0 ? other : this;
       return new TermSummary(only.reporting, only.partial, absent);
     }
-    return new TermSummary(
-        reporting + other.reporting, reduction.merge(partial, other.partial), absent);
+    PartialAggregate both =
+        partial instanceof Keyed keyed
+            ? keyed.with((Keyed) other.partial)
+            : reduction.merge(partial, other.partial);
+    return new TermSummary(reporting + other.reporting, both, absent);
   }
 
   public void write(WireWriter out) {

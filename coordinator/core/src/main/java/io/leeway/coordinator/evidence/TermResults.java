@@ -1,6 +1,7 @@
 package io.leeway.coordinator.evidence;
 
 import io.leeway.coordinator.answer.Absence;
+import io.leeway.coordinator.answer.Assumption.OfGauge;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.coordinator.answer.Reason;
@@ -87,7 +88,7 @@ final class TermResults {
     for (Absence absence : absences.get()) {
       Zone zone = roster.zones().get(absence.zone());
       AssumedValues values = assume(zone, absence.sources(), index);
-      parts.add(new Part(zone, absence.sources(), metric, absence.reason(), values));
+      parts.add(new Part(zone, absence.sources(), absence.reason(), new OfGauge(metric, values)));
       assumed.add(values);
       unlisted -= values.size();
       givenUp += absence.awaited() ? 0 : values.size();

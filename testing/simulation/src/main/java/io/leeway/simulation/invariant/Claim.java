@@ -57,7 +57,7 @@ record Claim(
   /** The members that are listed as lacking a metric. */
   Set<String> missingOf(String metric) {
     return answer.result().coverage().missing().parts().stream()
-        .filter(part -> part.metric().name().equals(metric))
+        .filter(part -> part.assumed().name().equals(metric))
         .flatMap(part -> IntStream.range(0, part.sources().size()).mapToObj(part::id))
         .collect(Collectors.toSet());
   }

@@ -1,6 +1,7 @@
 package io.leeway.simulation.invariant;
 
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Assumption.OfGauge;
 import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.model.metric.Metric;
@@ -38,10 +39,13 @@ final class KnownOutliers implements Invariant {
       return;
     }
     for (Part part : answer.result().coverage().missing().parts()) {
+      OfGauge assumed = (OfGauge) part.assumed();
       for (int member = 0; member < part.sources().size(); member++) {
-        boolean open = part.assumed().value(member).hi() >= Ticks.LIMIT;
+        boolean open = assumed.values().value(member).hi() >= Ticks.LIMIT;
         require(
-            open || !isKnownAbove(new Series(part.id(member), part.metric()), answer.timestampUs()),
+            open
+                || !isKnownAbove(
+                    new Series(part.id(member), assumed.metric()), answer.timestampUs()),
             part.id(member) + " was last heard above its limit",
             claim);
       }

@@ -1,5 +1,6 @@
 package io.leeway.simulation.invariant;
 
+import io.leeway.coordinator.answer.Assumption.OfGauge;
 import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.metric.Range;
@@ -45,15 +46,15 @@ final class OwnRanges implements Invariant {
   }
 
   private boolean assumesNoMore(Part part, MemberValues sum) {
-    return sum.metric().equals(part.metric())
+    return sum.metric().equals(((OfGauge) part.assumed()).metric())
         && IntStream.range(0, part.sources().size())
             .allMatch(member -> assumesNoMore(part, member, sum.maxOf(part.id(member))));
   }
 
   /** An end may be open only if the member has really been beyond it. */
   private boolean assumesNoMore(Part part, int member, double limit) {
-    Metric metric = part.metric();
-    Range assumed = metric.rangeOfOne(part.assumed().value(member));
+    Metric metric = ((OfGauge) part.assumed()).metric();
+    Range assumed = part.assumed().rangeOf(member);
     String id = part.id(member);
     TimeInterval soFar = new TimeInterval(0, truth.nowUs());
     if (assumed.lo() == Double.NEGATIVE_INFINITY

@@ -2,6 +2,7 @@ package io.leeway.simulation.trial;
 
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Assumption.OfGauge;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.model.metric.Sides;
 import io.leeway.model.query.Query;
@@ -77,7 +78,7 @@ final class LivingWithMissing {
   /** A dead member that was last heard outside its range may be anywhere, and so leaves no room. */
   private static boolean isAnyOutlier(Result value) {
     return value.coverage().missing().parts().stream()
-        .anyMatch(part -> part.assumed().openSides() != Sides.NONE);
+        .anyMatch(part -> ((OfGauge) part.assumed()).values().openSides() != Sides.NONE);
   }
 
   /** Of a ranking nothing is asked here, since a dead member may be anywhere in it. */

@@ -13,11 +13,11 @@ record MissingJson(String query, long timestampUs, Iterable<SourceJson> sources)
   /** From lo to hi is where the answer takes its value to be. */
   record SourceJson(String id, String zone, String metric, Reason reason, double lo, double hi) {
     static SourceJson of(Part part, int member) {
-      Range assumed = part.metric().rangeOfOne(part.assumed().value(member));
+      Range assumed = part.assumed().rangeOf(member);
       return new SourceJson(
           part.id(member),
           part.zone().name(),
-          part.metric().name(),
+          part.assumed().name(),
           part.reason(),
           assumed.lo(),
           assumed.hi());

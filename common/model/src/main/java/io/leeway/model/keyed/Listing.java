@@ -1,0 +1,29 @@
+package io.leeway.model.keyed;
+
+import io.leeway.protocol.keyed.Key;
+import java.util.Collections;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/**
+ * Which keys a summary is to list. The others are bounded together, so any choice is sound.
+ *
+ * @param leaders how many of the highest to list, or of the lowest for a min
+ * @param wanted these are listed besides, even if no server has them
+ */
+public record Listing(int leaders, Set<Key> wanted) {
+  /** As many as a summary can hold. */
+  public static final Listing ALL = of(Integer.MAX_VALUE);
+
+  public static Listing of(int leaders) {
+    return new Listing(leaders, Set.of());
+  }
+
+  /** One that serves both. */
+  public Listing and(Listing other) {
+    SortedSet<Key> both = new TreeSet<>(wanted);
+    both.addAll(other.wanted);
+    return new Listing(Math.max(leaders, other.leaders), Collections.unmodifiableSet(both));
+  }
+}

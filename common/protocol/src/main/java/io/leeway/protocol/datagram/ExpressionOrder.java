@@ -1,0 +1,27 @@
+package io.leeway.protocol.datagram;
+
+import io.leeway.protocol.keyed.EncodedExpression;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.List;
+
+/**
+ * "Stop evaluating these expressions, and start on those." Every report names all that the agent
+ * has, so the relay sees an order that was lost or overtaken, and sends another.
+ *
+ * @param dropped by their ids
+ */
+public record ExpressionOrder(
+    String source, long incarnation, List<Long> dropped, List<EncodedExpression> added)
+    implements Datagram {
+  @Override
+  public void write(WireWriter out) {
+    out.text(source).fixed64(incarnation);
+    out.list(dropped, (id, to) -> to.fixed64(id)).list(added, EncodedExpression::write);
+  }
+
+  static ExpressionOrder read(WireReader in) {
+    return new ExpressionOrder(
+        in.text(), in.fixed64(), in.list(WireReader::fixed64), in.list(EncodedExpression::read));
+  }
+}

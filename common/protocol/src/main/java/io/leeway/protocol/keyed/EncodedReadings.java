@@ -1,0 +1,53 @@
+package io.leeway.protocol.keyed;
+
+import io.leeway.protocol.wire.Bytes;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.List;
+
+/**
+ * The readings of all of an agent's expressions, as a report carries them. They name expressions
+ * and keys by their numbers in the agent's two {@link Dictionary dictionaries}.
+ *
+ * @param edition of the dictionaries. It rises whenever the agent empties them
+ * @param body the expressions' numbers, and then for each why it is unknown, or 0 and its values
+ */
+public record EncodedReadings(
+    int edition, NewNames<Long> expressions, NewNames<Key> keys, Bytes body) {
+  /** The most expressions that an agent evaluates. */
+  public static final int MAX_EXPRESSIONS = 256;
+
+  /** An agent that would need more gives its largest expressions as over the limit. */
+  public static final int MAX_BYTES = 20_000;
+
+  /** The most bytes that an agent spends on names before it empties its dictionaries. */
+  public static final int MAX_BYTES_OF_NAMES = 3 * MAX_BYTES;
+
+  /** The names that this report adds to a dictionary, and the number of the first of them. */
+  public record NewNames<T>(int first, List<T> names) {
+    int end() {
+      return first + names.size();
+    }
+  }
+
+  /** Of the names alone. */
+  int bytesOfNames() {
+    WireWriter out = new WireWriter().list(keys.names(), Key::write);
+    return out.toBytes().length - 1 + Long.BYTES * expressions.names().size();
+  }
+
+  public void write(WireWriter out) {
+    out.unsigned(edition);
+    out.unsigned(expressions.first()).list(expressions.names(), (id, to) -> to.fixed64(id));
+    out.unsigned(keys.first()).list(keys.names(), Key::write);
+    body.write(out);
+  }
+
+  public static EncodedReadings read(WireReader in) {
+    return new EncodedReadings(
+        in.index(),
+        new NewNames<>(in.index(), in.list(WireReader::fixed64)),
+        new NewNames<>(in.index(), in.list(Key::read)),
+        Bytes.read(in));
+  }
+}

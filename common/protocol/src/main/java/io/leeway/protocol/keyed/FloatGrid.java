@@ -1,0 +1,26 @@
+package io.leeway.protocol.keyed;
+
+import io.leeway.protocol.wire.WireReader;
+
+/** The doubles that have at most so many bits after the binary point, numbered in rising order. */
+public record FloatGrid(int bits) {
+  private static final int BITS_OF_A_DOUBLE = 52;
+  private static final long INFINITY = Double.doubleToLongBits(Double.POSITIVE_INFINITY);
+
+  /** The number of the greatest point that is not above the value. */
+  public long floor(double value) {
+    long magnitude = Double.doubleToLongBits(Math.abs(value));
+    return (value < 0 ? -magnitude : magnitude) >> (BITS_OF_A_DOUBLE - bits);
+  }
+
+  public long ceiling(double value) {
+    return -floor(-value);
+  }
+
+  public double valueAt(long point) {
+    long last = INFINITY >> (BITS_OF_A_DOUBLE - bits);
+    WireReader.require(-last <= point && point <= last, "a value is beyond infinity");
+    double magnitude = Double.longBitsToDouble(Math.abs(point) << (BITS_OF_A_DOUBLE - bits));
+    return point < 0 ? -magnitude : magnitude;
+  }
+}

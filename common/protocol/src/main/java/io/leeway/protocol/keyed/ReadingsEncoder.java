@@ -1,0 +1,97 @@
+package io.leeway.protocol.keyed;
+
+import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.keyed.EncodedReadings.NewNames;
+import io.leeway.protocol.wire.Bytes;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Encodes one agent's readings, report after report. It spells out each name once, and assumes that
+ * the relay has got it. A relay that has not asks the agent to {@link #startAgain}.
+ */
+public final class ReadingsEncoder {
+  /** Up to this many values fit one datagram at the finest precision. */
+  private static final int FEW_VALUES = 100;
+
+  /** For an expression with one value, among many values. It takes one more byte. */
+  private static final int SINGLE_VALUE_BITS = KeyedValueCodec.COARSEST_BITS + 7;
+
+  /** The dictionaries are emptied when this many keys, and most of them, are out of use. */
+  private static final int SPARE_KEYS = 100;
+
+  private Dictionary<Long> expressions = new Dictionary<>();
+  private Dictionary<Key> keys = new Dictionary<>();
+  private int edition;
+  private int bytesOfNames;
+
+  /** Empties the dictionaries, so that the next report depends on no earlier one. */
+  public void startAgain() {
+    expressions = new Dictionary<>();
+    keys = new Dictionary<>();
+    edition++;
+    bytesOfNames = 0;
+  }
+
+  /** Takes the readings by their expressions' ids. */
+  public EncodedReadings encode(Map<Long, ExpressionReading> readings) {
+    if (keys.size() > 2 * countValues(readings) + SPARE_KEYS
+        || bytesOfNames > EncodedReadings.MAX_BYTES_OF_NAMES - EncodedReadings.MAX_BYTES) {
+      startAgain();
+    }
+    Map<Long, ExpressionReading> fitting = new LinkedHashMap<>(readings);
+    EncodedReadings encoded = write(fitting);
+    while (encoded.bytesOfNames() + encoded.body().length() > EncodedReadings.MAX_BYTES) {
+      Long largest =
+          Collections.max(fitting.keySet(), Comparator.comparingInt(id -> sizeOf(fitting, id)));
+      fitting.put(largest, ExpressionReading.unknown(Unknown.TOO_MANY_KEYS));
+      startAgain();
+      encoded = write(fitting);
+    }
+    bytesOfNames += encoded.bytesOfNames();
+    return encoded;
+  }
+
+  private EncodedReadings write(Map<Long, ExpressionReading> readings) {
+    int firstExpression = expressions.size();
+    int firstKey = keys.size();
+    int values = countValues(readings);
+    WireWriter body = new WireWriter();
+    expressions.write(new ArrayList<>(readings.keySet()), body);
+    for (ExpressionReading reading : readings.values()) {
+      Unknown unknown = reading.reason();
+      body.octet(unknown == null ? 0 : 1 + unknown.ordinal());
+      if (unknown == null) {
+        KeyedValueCodec.write(reading.values(), bitsFor(reading.values(), values), keys, body);
+      }
+    }
+    return new EncodedReadings(
+        edition,
+        new NewNames<>(firstExpression, expressions.from(firstExpression)),
+        new NewNames<>(firstKey, keys.from(firstKey)),
+        Bytes.of(body.toBytes()));
+  }
+
+  private static int countValues(Map<Long, ExpressionReading> readings) {
+    return readings.values().stream().mapToInt(reading -> reading.values().size()).sum();
+  }
+
+  private static int bitsFor(List<KeyedValue> values, int inAll) {
+    if (inAll <= FEW_VALUES) {
+      return KeyedValueCodec.FINEST_BITS;
+    }
+    return values.size() == 1 ? SINGLE_VALUE_BITS : KeyedValueCodec.COARSEST_BITS;
+  }
+
+  /** Roughly, with its keys spelt out. */
+  private static int sizeOf(Map<Long, ExpressionReading> readings, Long id) {
+    return readings.getOrDefault(id, ExpressionReading.of(List.of())).values().stream()
+        .mapToInt(value -> Integer.BYTES + value.key().length())
+        .sum();
+  }
+}

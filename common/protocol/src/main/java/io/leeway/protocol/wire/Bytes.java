@@ -1,0 +1,58 @@
+package io.leeway.protocol.wire;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A part of a message that is decoded later, or by another process. Immutable. */
+public final class Bytes {
+  public static final Bytes EMPTY = new Bytes(new byte[0]);
+
+  private final byte[] bytes;
+
+  private Bytes(byte[] bytes) {
+    this.bytes = bytes;
+  }
+
+  /** Takes over the array. */
+  public static Bytes of(byte[] bytes) {
+    return bytes.length == 0 ? EMPTY : new Bytes(bytes);
+  }
+
+  public int length() {
+    return bytes.length;
+  }
+
+  public byte[] toArray() {
+    return bytes.clone();
+  }
+
+  /** As {@link WireReader#decode}. */
+  public <T> T decode(Function<WireReader, T> read) {
+    return WireReader.decode(ByteBuffer.wrap(bytes), read);
+  }
+
+  public void write(WireWriter out) {
+    out.bytes(bytes);
+  }
+
+  public static Bytes read(WireReader in) {
+    return of(in.bytes());
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Bytes that && Arrays.equals(bytes, that.bytes);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(bytes);
+  }
+
+  @Override
+  public String toString() {
+    return bytes.length + " bytes";
+  }
+}

@@ -1,0 +1,163 @@
+package io.leeway.protocol.keyed;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.function.UnaryOperator.identity;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.protocol.datagram.Datagram;
+import io.leeway.protocol.datagram.Fragment;
+import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.keyed.ReadingsDecoder.Readings;
+import io.leeway.protocol.wire.Bytes;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class ReadingsCodecTest {
+  private static final double[] EDGES = {
+    0, 1, -3, 0.5, 1e-6, 1e15, 0x1p53, 1e300, Double.MIN_VALUE, Double.POSITIVE_INFINITY
+  };
+
+  @Property(tries = 300)
+  void whateverIsLostOrLateAReportIsReadRightlyOrNotAtAll(@ForAll long seed) {
+    Random random = new Random(seed);
+    ReadingsEncoder encoder = new ReadingsEncoder();
+    ReadingsDecoder decoder = new ReadingsDecoder();
+    List<Map<Long, ExpressionReading>> truths = new ArrayList<>();
+    List<EncodedReadings> sent = new ArrayList<>();
+    for (int report = 0; report < 20; report++) {
+      truths.add(randomReadings(random));
+      sent.add(encoder.encode(truths.get(report)));
+      int arriving = random.nextInt(4) > 0 ? report : random.nextInt(report + 1);
+      Readings read = decoder.accept(sent.get(arriving), identity());
+      if (read == null) {
+        encoder.startAgain();
+      } else {
+        assertHolds(read.decode(), truths.get(arriving));
+      }
+    }
+  }
+
+  @Example
+  void aBusyServersReportFitsOneDatagramOnceItsNamesAreKnown() {
+    Random random = new Random(1);
+    Map<Long, ExpressionReading> readings = new LinkedHashMap<>();
+    for (int copy = 0; copy < 6; copy++) {
+      readings.put(random.nextLong(), series("le-", 16, random));
+      readings.put(random.nextLong(), series("customer-", 30, random));
+    }
+    for (int single = 0; single < 36; single++) {
+      double value = 1e9 * random.nextDouble();
+      readings.put(
+          random.nextLong(), ExpressionReading.of(List.of(KeyedValue.of(Key.NONE, value, value))));
+    }
+    ReadingsEncoder encoder = new ReadingsEncoder();
+
+    assertThat(Fragment.split(reportOf(encoder.encode(readings)), 0)).hasSizeGreaterThan(1);
+    assertThat(Fragment.split(reportOf(encoder.encode(readings)), 1)).hasSize(1);
+  }
+
+  @Example
+  void anExplosionOfLabelsCostsOnlyItsOwnExpression() {
+    Random random = new Random(1);
+    Map<Long, ExpressionReading> readings = new LinkedHashMap<>();
+    readings.put(1L, series("x".repeat(90), 400, random));
+    readings.put(2L, series("le-", 16, random));
+    EncodedReadings encoded = new ReadingsEncoder().encode(readings);
+
+    readings.put(1L, ExpressionReading.unknown(Unknown.TOO_MANY_KEYS));
+    assertHolds(
+        requireNonNull(new ReadingsDecoder().accept(encoded, identity())).decode(), readings);
+  }
+
+  @Example
+  void theLargestReportsPiecesEachFitADatagram() {
+    Random random = new Random(1);
+    Map<Long, ExpressionReading> readings = new LinkedHashMap<>();
+    for (long id = 0; id < EncodedReadings.MAX_EXPRESSIONS; id++) {
+      readings.put(id, series(id + "-", 12, random));
+    }
+
+    assertThat(Fragment.split(reportOf(new ReadingsEncoder().encode(readings)), Long.MAX_VALUE))
+        .hasSizeGreaterThan(10)
+        .allMatch(piece -> Datagram.WIRE.encode(piece).length <= Datagram.MAX_BYTES);
+  }
+
+  @Property
+  void aMalformedBodyHasNoReadingsOrValidOnes(@ForAll byte[] body) {
+    EncodedReadings good = new ReadingsEncoder().encode(randomReadings(new Random(2)));
+    EncodedReadings bad = new EncodedReadings(0, good.expressions(), good.keys(), Bytes.of(body));
+    Readings read = requireNonNull(new ReadingsDecoder().accept(bad, identity()));
+
+    assertThat(read.expressions()).containsAll(read.decode().keySet());
+  }
+
+  private static Report reportOf(EncodedReadings encoded) {
+    long far = 1L << 50;
+    return new Report("cache-12345.ams", 1, far, far, 1L << 31, false, false, List.of(), encoded);
+  }
+
+  private static ExpressionReading series(String prefix, int keys, Random random) {
+    List<KeyedValue> values = new ArrayList<>();
+    for (int key = 0; key < keys; key++) {
+      double value = Math.exp(10 + random.nextGaussian());
+      values.add(KeyedValue.of(Key.of(prefix + key), value, value));
+    }
+    return ExpressionReading.of(values);
+  }
+
+  private static Map<Long, ExpressionReading> randomReadings(Random random) {
+    Map<Long, ExpressionReading> readings = new LinkedHashMap<>();
+    for (long id : random.longs(random.nextInt(6), 0, 12).toArray()) {
+      List<KeyedValue> values = new ArrayList<>();
+      for (int key : random.ints(random.nextInt(3) * 30 + 1, 0, 200).distinct().toArray()) {
+        double lo = randomValue(random);
+        double hi = random.nextInt(4) > 0 ? lo : Math.max(lo, randomValue(random));
+        values.add(new KeyedValue(Key.of("k" + key), lo, hi, random.nextInt(2), 1));
+      }
+      readings.put(
+          id,
+          switch (random.nextInt(8)) {
+            case 0 -> ExpressionReading.unknown(Unknown.WINDOW_FILLING);
+            case 1 -> ExpressionReading.of(List.of());
+            default -> ExpressionReading.of(values);
+          });
+    }
+    return readings;
+  }
+
+  private static double randomValue(Random random) {
+    double magnitude =
+        random.nextBoolean() ? EDGES[random.nextInt(EDGES.length)] : 100 * random.nextDouble();
+    return random.nextBoolean() ? magnitude : -magnitude;
+  }
+
+  private static void assertHolds(
+      Map<Long, ExpressionReading> read, Map<Long, ExpressionReading> truth) {
+    assertThat(read.keySet()).isEqualTo(truth.keySet());
+    truth.forEach(
+        (id, reading) -> {
+          ExpressionReading got = requireNonNull(read.get(id));
+          assertThat(got.reason()).isEqualTo(reading.reason());
+          assertThat(got.values()).zipSatisfy(reading.values(), ReadingsCodecTest::assertHolds);
+        });
+  }
+
+  private static void assertHolds(KeyedValue read, KeyedValue truth) {
+    assertThat(read.key()).isEqualTo(truth.key());
+    assertThat(read.surely()).isEqualTo(truth.surely());
+    assertThat(read.lo()).isLessThanOrEqualTo(truth.lo());
+    assertThat(read.hi()).isGreaterThanOrEqualTo(truth.hi());
+    double size = Math.abs(truth.lo());
+    if (truth.lo() == truth.hi() && size >= Double.MIN_NORMAL) {
+      boolean whole = size == Math.rint(size) && size <= 0x1p53;
+      assertThat(read.hi() - read.lo()).isLessThanOrEqualTo(whole ? 0 : size / 16_384);
+    }
+  }
+}

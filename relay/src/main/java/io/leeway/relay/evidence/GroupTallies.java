@@ -1,0 +1,133 @@
+package io.leeway.relay.evidence;
+
+import io.leeway.link.evidence.ExpressionDigest;
+import io.leeway.link.evidence.ExpressionDigest.Group;
+import io.leeway.link.evidence.ExpressionDigest.Question;
+import io.leeway.link.evidence.ExpressionDigest.Tally;
+import io.leeway.link.evidence.ExpressionDigest.Without;
+import io.leeway.model.keyed.Combiner;
+import io.leeway.model.keyed.Listing;
+import io.leeway.model.roster.Positions;
+import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.keyed.ExpressionReading;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
+
+/**
+ * Makes one {@link ExpressionDigest}. Each member of a group is either absent, or listed as having
+ * no value, or combined exactly once. So any choice of groups and questions gives a true digest.
+ */
+public final class GroupTallies {
+  /** Keeps a digest well inside what a coordinator takes from a zone. */
+  private static final int MAX_WEIGHT = 4 << 20;
+
+  /** What a zone's sources reported for the instant, by their positions. */
+  public interface Reports {
+    boolean isPresent(int source);
+
+    String idOf(int source);
+
+    /** By the expressions' ids. */
+    LongFunction<ExpressionReading> readingsOf(int source);
+  }
+
+  private static final class Running {
+    final Question question;
+    final Listing listing;
+    final Combiner combiner;
+    final Map<Unknown, BitSet> unknown = new EnumMap<>(Unknown.class);
+
+    Running(Question question, Listing listing) {
+      this.question = question;
+      this.listing = listing;
+      this.combiner = new Combiner(question.combination());
+    }
+
+    void add(int source, String id, ExpressionReading reading) {
+      Unknown reason = reading.reason();
+      if (reason == null) {
+        combiner.add(id, reading.values());
+      } else {
+        unknown.computeIfAbsent(reason, first -> new BitSet()).set(source);
+      }
+    }
+
+    int weight() {
+      return combiner.weight(listing);
+    }
+
+    Tally tally(int mostWeight) {
+      List<Without> without = new ArrayList<>();
+      unknown.forEach((reason, some) -> without.add(new Without(reason, Positions.of(some))));
+      return new Tally(question, combiner.summary(listing, mostWeight), without);
+    }
+  }
+
+  private record Draft(Positions sources, Positions absent, List<Running> tallies) {}
+
+  private final Reports reports;
+  private final List<Draft> drafts = new ArrayList<>();
+  private final Map<Integer, List<Running>> bySource = new TreeMap<>();
+
+  public GroupTallies(Reports reports) {
+    this.reports = reports;
+  }
+
+  public void addGroup(Positions sources, Map<Question, Listing> questions) {
+    List<Running> tallies = new ArrayList<>();
+    questions.forEach((question, listing) -> tallies.add(new Running(question, listing)));
+    BitSet absent = new BitSet();
+    for (int source : sources.stream().toArray()) {
+      if (reports.isPresent(source)) {
+        bySource.computeIfAbsent(source, first -> new ArrayList<>()).addAll(tallies);
+      } else {
+        absent.set(source);
+      }
+    }
+    drafts.add(new Draft(sources, Positions.of(absent), tallies));
+  }
+
+  /** Call it once. It goes source by source, so that only one report is decoded at a time. */
+  public ExpressionDigest digest(long session, long instantUs) {
+    bySource.forEach(this::addSource);
+    int share = shareOfWeight();
+    List<Group> groups = new ArrayList<>();
+    for (Draft draft : drafts) {
+      List<Tally> tallies = draft.tallies().stream().map(one -> one.tally(share)).toList();
+      groups.add(new Group(draft.sources(), draft.absent(), tallies));
+    }
+    return new ExpressionDigest(session, instantUs, groups);
+  }
+
+  /** The most weight that any tally may have. Only the heaviest are cut, and all of them alike. */
+  private int shareOfWeight() {
+    int[] weights =
+        drafts.stream()
+            .flatMap(draft -> draft.tallies().stream())
+            .mapToInt(Running::weight)
+            .sorted()
+            .toArray();
+    int left = MAX_WEIGHT;
+    for (int i = 0; i < weights.length; i++) {
+      int share = left / (weights.length - i);
+      if (weights[i] > share) {
+        return share;
+      }
+      left -= weights[i];
+    }
+    return MAX_WEIGHT;
+  }
+
+  private void addSource(int source, List<Running> tallies) {
+    String id = reports.idOf(source);
+    LongFunction<ExpressionReading> readings = reports.readingsOf(source);
+    for (Running tally : tallies) {
+      tally.add(source, id, readings.apply(tally.question.expression()));
+    }
+  }
+}

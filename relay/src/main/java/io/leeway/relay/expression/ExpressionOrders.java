@@ -1,0 +1,57 @@
+package io.leeway.relay.expression;
+
+import io.leeway.protocol.datagram.ExpressionOrder;
+import io.leeway.protocol.expression.ServerExpressionCodec;
+import io.leeway.protocol.keyed.EncodedExpression;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Works out the orders that take an agent from the expressions it has to those of the plan. */
+final class ExpressionOrders {
+  /** Holds the longest expression, and leaves room in a datagram for the order's other fields. */
+  private static final int BYTES_PER_ORDER = ServerExpressionCodec.MAX_BYTES + 200;
+
+  private static final int LENGTH_BYTES = 2;
+
+  private final String source;
+  private final long incarnation;
+  private final List<ExpressionOrder> orders = new ArrayList<>();
+  private int bytesInLast = BYTES_PER_ORDER;
+
+  private ExpressionOrders(String source, long incarnation) {
+    this.source = source;
+    this.incarnation = incarnation;
+  }
+
+  /** Each fits a datagram and stands alone. Drops come first, since they make room. */
+  static List<ExpressionOrder> of(Agent agent, PlanIndex plan) {
+    List<Long> held = agent.expressions().held();
+    ExpressionOrders batch = new ExpressionOrders(agent.id(), agent.incarnation());
+    for (Long id : held) {
+      if (!plan.has(agent.position(), id)) {
+        batch.withRoomFor(Long.BYTES).dropped().add(id);
+      }
+    }
+    if (batch.orders.isEmpty() && held.size() == plan.countOf(agent.position())) {
+      return List.of();
+    }
+    Set<Long> ids = new HashSet<>(held);
+    for (EncodedExpression expression : plan.expressionsOf(agent.position())) {
+      if (!ids.contains(expression.id())) {
+        batch.withRoomFor(LENGTH_BYTES + expression.length()).added().add(expression);
+      }
+    }
+    return batch.orders;
+  }
+
+  private ExpressionOrder withRoomFor(int bytes) {
+    if (bytesInLast + bytes > BYTES_PER_ORDER) {
+      orders.add(new ExpressionOrder(source, incarnation, new ArrayList<>(), new ArrayList<>()));
+      bytesInLast = 0;
+    }
+    bytesInLast += bytes;
+    return orders.get(orders.size() - 1);
+  }
+}

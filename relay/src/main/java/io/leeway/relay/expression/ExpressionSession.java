@@ -1,0 +1,171 @@
+package io.leeway.relay.expression;
+
+import io.leeway.link.Assignment;
+import io.leeway.link.ExpressionPlan;
+import io.leeway.link.Frame;
+import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.ExpressionDigest;
+import io.leeway.model.roster.Positions;
+import io.leeway.protocol.datagram.DatagramPort;
+import io.leeway.protocol.datagram.ExpressionOrder;
+import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.keyed.ExpressionReading;
+import io.leeway.relay.evidence.GroupTallies;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows one session's {@link ExpressionPlan}. Until there is one, agents keep the expressions
+ * that they have, so a failover empties no window.
+ *
+ * <p>A group is passed on once each of its members has reported or is no longer waited for, and
+ * again if another reports late. The {@link ExpressionDigest} goes just ahead of the {@link Digest}
+ * that says who reported, so the coordinator summarises both at once.
+ */
+public final class ExpressionSession {
+  /** How far the collection of one instant has got. */
+  private static final class Progress {
+    BitSet present = new BitSet();
+    BitSet settled = new BitSet();
+
+    /** For each group that has been passed on, how many of its members were present. */
+    final Map<Positions, Integer> passedOn = new HashMap<>();
+  }
+
+  private final Assignment assignment;
+  private final IntFunction<@Nullable Agent> agents;
+  private final DatagramPort port;
+  private final Consumer<Frame> uplink;
+  private final NavigableMap<Long, Progress> byInstant = new TreeMap<>();
+  private @Nullable PlanIndex plan;
+
+  /**
+   * Starts with no plan.
+   *
+   * @param agents by position; null for a source whose agent is not known
+   */
+  public ExpressionSession(
+      Assignment assignment,
+      IntFunction<@Nullable Agent> agents,
+      DatagramPort port,
+      Consumer<Frame> uplink) {
+    this.assignment = assignment;
+    this.agents = agents;
+    this.port = port;
+    this.uplink = uplink;
+  }
+
+  public void onPlan(ExpressionPlan next, long nowUs) {
+    PlanIndex previous = plan;
+    PlanIndex index = new PlanIndex(next, assignment.sources().size());
+    plan = index;
+    if (previous == null) {
+      // The session's first digest may have gone before its plan came.
+      byInstant.forEach((instantUs, progress) -> passOn(index, instantUs, progress));
+    }
+    for (int source = 0; source < assignment.sources().size(); source++) {
+      if (previous != null && !previous.expressionsOf(source).equals(index.expressionsOf(source))) {
+        order(index, source, nowUs);
+      } else {
+        onReport(source, nowUs);
+      }
+    }
+  }
+
+  /** Orders the source's agent anew if its last report shows other expressions than the plan. */
+  public void onReport(int source, long nowUs) {
+    Agent agent = plan == null ? null : agents.apply(source);
+    if (plan != null && agent != null && agent.expressions().mayBeOrdered(nowUs)) {
+      order(plan, source, nowUs);
+    }
+  }
+
+  /** Call it just before the digest is sent. */
+  public void beforeDigest(Digest digest) {
+    long instantUs = digest.instantUs();
+    byInstant.headMap(instantUs - assignment.timetable().leaseUs()).clear();
+    Progress progress = byInstant.computeIfAbsent(instantUs, first -> new Progress());
+    progress.present = digest.present();
+    progress.settled = (BitSet) digest.present().clone();
+    if (digest.complete()) {
+      progress.settled.set(0, assignment.sources().size());
+      progress.settled.andNot(digest.unasked());
+    }
+    if (plan != null) {
+      passOn(plan, instantUs, progress);
+    }
+  }
+
+  private void order(PlanIndex index, int source, long nowUs) {
+    Agent agent = agents.apply(source);
+    List<ExpressionOrder> orders = agent == null ? List.of() : ExpressionOrders.of(agent, index);
+    if (agent != null && !orders.isEmpty()) {
+      orders.forEach(order -> port.send(agent.address(), order));
+      agent.expressions().onOrdered(nowUs);
+    }
+  }
+
+  private void passOn(PlanIndex index, long instantUs, Progress progress) {
+    GroupTallies tallies = new GroupTallies(new Reports(index, instantUs, progress.present));
+    index
+        .groups()
+        .forEach(
+            (sources, questions) -> {
+              if (sources.allIn(progress.settled)) {
+                Integer present = sources.within(progress.present).size();
+                if (!present.equals(progress.passedOn.put(sources, present))) {
+                  tallies.addGroup(sources, questions);
+                }
+              }
+            });
+    ExpressionDigest digest = tallies.digest(assignment.session(), instantUs);
+    if (!digest.groups().isEmpty()) {
+      uplink.accept(digest);
+    }
+  }
+
+  private final class Reports implements GroupTallies.Reports {
+    private final PlanIndex index;
+    private final long instantUs;
+    private final BitSet present;
+
+    Reports(PlanIndex index, long instantUs, BitSet present) {
+      this.index = index;
+      this.instantUs = instantUs;
+      this.present = present;
+    }
+
+    @Override
+    public boolean isPresent(int source) {
+      return present.get(source);
+    }
+
+    @Override
+    public String idOf(int source) {
+      return assignment.sources().get(source).id();
+    }
+
+    @Override
+    public LongFunction<ExpressionReading> readingsOf(int source) {
+      Agent agent = agents.apply(source);
+      Map<Long, ExpressionReading> readings =
+          agent == null ? Map.of() : agent.expressions().at(instantUs).decode();
+      return expression -> {
+        ExpressionReading reading = readings.get(expression);
+        return reading == null ? ExpressionReading.unknown(whyNot(source, expression)) : reading;
+      };
+    }
+
+    private Unknown whyNot(int source, long expression) {
+      return index.has(source, expression) ? Unknown.NOT_EVALUATED : Unknown.TOO_MANY_EXPRESSIONS;
+    }
+  }
+}

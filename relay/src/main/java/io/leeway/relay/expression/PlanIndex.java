@@ -1,0 +1,65 @@
+package io.leeway.relay.expression;
+
+import io.leeway.link.ExpressionPlan;
+import io.leeway.link.ExpressionPlan.Request;
+import io.leeway.link.evidence.ExpressionDigest.Question;
+import io.leeway.model.keyed.Listing;
+import io.leeway.model.roster.Positions;
+import io.leeway.protocol.keyed.EncodedExpression;
+import io.leeway.protocol.keyed.EncodedReadings;
+import io.leeway.protocol.wire.WireReader;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A plan's requests by group, and its expressions by source. */
+final class PlanIndex {
+  private final Map<Positions, Map<Question, Listing>> groups = new LinkedHashMap<>();
+  private final List<EncodedExpression> expressions = new ArrayList<>();
+  private final Map<Long, Integer> indexById = new LinkedHashMap<>();
+
+  /** By source, the indexes of its expressions. */
+  private final BitSet[] bySource;
+
+  PlanIndex(ExpressionPlan plan, int sources) {
+    this.bySource = new BitSet[sources];
+    for (int source = 0; source < sources; source++) {
+      bySource[source] = new BitSet();
+    }
+    plan.requests().forEach(this::add);
+  }
+
+  Map<Positions, Map<Question, Listing>> groups() {
+    return groups;
+  }
+
+  List<EncodedExpression> expressionsOf(int source) {
+    return bySource[source].stream().mapToObj(expressions::get).toList();
+  }
+
+  int countOf(int source) {
+    return bySource[source].cardinality();
+  }
+
+  boolean has(int source, Long expression) {
+    Integer index = indexById.get(expression);
+    return index != null && bySource[source].get(index);
+  }
+
+  private void add(Request request) {
+    WireReader.require(request.sources().allBelow(bySource.length), "an unknown source");
+    long id = request.expression().id();
+    groups
+        .computeIfAbsent(request.sources(), first -> new LinkedHashMap<>())
+        .merge(new Question(id, request.combination()), request.listing(), Listing::and);
+    int index = indexById.computeIfAbsent(id, first -> expressions.size());
+    if (index == expressions.size()) {
+      expressions.add(request.expression());
+    }
+    request.sources().stream()
+        .filter(source -> countOf(source) < EncodedReadings.MAX_EXPRESSIONS)
+        .forEach(source -> bySource[source].set(index));
+  }
+}
