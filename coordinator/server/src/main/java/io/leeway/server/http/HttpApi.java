@@ -18,6 +18,7 @@ import io.leeway.server.http.cluster.ClusterEndpoints;
 import io.leeway.server.http.console.ConsoleEndpoints;
 import io.leeway.server.http.console.ConsoleFiles;
 import io.leeway.server.http.gateway.AnswerFeed;
+import io.leeway.server.http.gateway.AnswersOnly;
 import io.leeway.server.http.gateway.CoordinatorGateway;
 import io.leeway.server.http.prometheus.Meters;
 import io.leeway.server.http.prometheus.PrometheusEndpoints;
@@ -112,7 +113,8 @@ public final class HttpApi implements AutoCloseable {
   public HttpApi(MeterBinder moreMetrics) {
     meters = new Meters(clock, moreMetrics);
     // On the loop, writing one batch into the history would hold up sending the next.
-    AnswerFeed toHistory = new AnswerFeed(historian, List.of(history), () -> {});
+    AnswerListener toHistory =
+        new AnswersOnly(new AnswerFeed(historian, List.of(history), () -> {}));
     feed = new AnswerFeed(loop, List.of(streams, freshReads, toHistory, meters), streams::closeAll);
   }
 
