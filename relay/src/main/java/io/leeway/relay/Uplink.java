@@ -46,6 +46,11 @@ final class Uplink {
   private String rosterHash = "";
   private long beatAtUs = Long.MAX_VALUE;
 
+  /** A relay is polled after every few datagrams, and those change nothing here. */
+  private long reviewAtUs = Long.MIN_VALUE;
+
+  private boolean knewTheTime;
+
   /** Since when the owner has been answering and the successor has not. */
   private long successorSilentSinceUs;
 
@@ -75,6 +80,9 @@ final class Uplink {
     if (link == null) {
       return;
     }
+    if (!isRoutine(link, frame)) {
+      reviewAtUs = Long.MIN_VALUE;
+    }
     if (frame instanceof Route route) {
       onRoute(link, route, nowUs);
     }
@@ -98,6 +106,7 @@ final class Uplink {
     if (link != null) {
       onFailure(link, nowUs);
       close(link);
+      reviewAtUs = Long.MIN_VALUE;
     }
   }
 
@@ -107,6 +116,31 @@ final class Uplink {
    * @param now null while the relay does not know the time
    */
   long poll(@Nullable TimeFix now, long nowUs) {
+    if (nowUs >= reviewAtUs || knewTheTime != (now != null)) {
+      knewTheTime = now != null;
+      reviewAtUs = review(now, nowUs);
+    }
+    return reviewAtUs;
+  }
+
+  /** The listener is not told. */
+  void closeLinks() {
+    links.all().forEach(links::close);
+  }
+
+  /** Whether a frame can only put off the next review. Most are the owner's heartbeats. */
+  private boolean isRoutine(CoordinatorLink link, Frame frame) {
+    return link == assignedBy
+        && link.state() == State.ALIVE
+        && links.isAlive(links.successor())
+        && frame instanceof Heartbeat heartbeat
+        && heartbeat.echo() == null;
+  }
+
+  private long review(@Nullable TimeFix now, long nowUs) {
+    if (links.isAlive(links.successor())) {
+      successorSilentSinceUs = nowUs;
+    }
     for (CoordinatorLink link : links.all()) {
       if (link.maybeTimeOut(nowUs)) {
         onFailure(link, nowUs);
@@ -132,11 +166,6 @@ final class Uplink {
       nextUs = Math.min(nextUs, link.timeoutAtUs());
     }
     return nextUs;
-  }
-
-  /** The listener is not told. */
-  void closeLinks() {
-    links.all().forEach(links::close);
   }
 
   private void onRoute(CoordinatorLink link, Route route, long nowUs) {
