@@ -197,21 +197,26 @@ final class DigestDraft {
 
   /** Adds a source to the totals of its pools, or with a sign of -1 takes it out. */
   private void count(int source, int sign) {
+    boolean passedOn = isPassedOn(source);
     for (int pool : index.containing(source)) {
       int metric = group(pool).metric();
-      Sample sample = samples.sample(source, metric);
-      if (sample != null && isEstimated(source, metric)) {
+      Interval reading = samples.reading(source, metric);
+      if (reading != null && passedOn) {
+        totals[pool] += sign * reading.lo();
+      } else if (reading != null) {
         long centre = centres.of(source, metric);
         totals[pool] += sign * centre;
-        leastDrifts[pool] += sign * (sample.reading().lo() - centre);
-        mostDrifts[pool] += sign * (sample.reading().hi() - centre);
-      } else if (sample != null) {
-        totals[pool] += sign * sample.reading().lo();
+        leastDrifts[pool] += sign * (reading.lo() - centre);
+        mostDrifts[pool] += sign * (reading.hi() - centre);
       }
     }
   }
 
   private @Nullable Sample estimated(int source, int metric) {
-    return updates.get(source) || samples.isUpdated(source) ? null : samples.sample(source, metric);
+    return isPassedOn(source) ? null : samples.sample(source, metric);
+  }
+
+  private boolean isPassedOn(int source) {
+    return updates.get(source) || samples.isUpdated(source);
   }
 }

@@ -1,7 +1,5 @@
 package io.leeway.relay;
 
-import static java.util.Objects.requireNonNull;
-
 import io.leeway.link.evidence.Digest.ScaleFactor;
 import io.leeway.link.evidence.SessionState;
 import io.leeway.model.metric.Interval;
@@ -26,30 +24,35 @@ final class ScaleFactors {
 
   /** The median factor by which readings have left their centres, if it is clearly not 1. */
   static @Nullable ScaleFactor find(int metric, InstantSamples samples, SessionState sent) {
-    double[] ratios =
-        samples.present().stream()
-            .filter(
-                source -> samples.sample(source, metric) != null && sent.centre(source, metric) > 0)
-            .mapToDouble(source -> ratio(source, metric, samples, sent))
-            .toArray();
+    double[] ratios = ratios(metric, samples, sent);
     if (ratios.length < FEWEST_SOURCES) {
       return null;
     }
     double median = median(ratios);
-    double spread = median(Arrays.stream(ratios).map(ratio -> Math.abs(ratio - median)).toArray());
+    double[] deviations = new double[ratios.length];
+    Arrays.setAll(deviations, i -> Math.abs(ratios[i] - median));
+    double spread = median(deviations);
     float factor = (float) median;
     boolean clear = Math.abs(factor - 1) > SIGNIFICANT * spread / Math.sqrt(ratios.length);
     return clear && factor > 0 ? new ScaleFactor(metric, factor) : null;
   }
 
-  private static double ratio(int source, int metric, InstantSamples samples, SessionState sent) {
-    Interval reading = requireNonNull(samples.sample(source, metric)).reading();
-    return reading.middle() / (double) sent.centre(source, metric);
+  private static double[] ratios(int metric, InstantSamples samples, SessionState sent) {
+    double[] ratios = new double[sent.sources()];
+    int count = 0;
+    for (int source = 0; source < ratios.length; source++) {
+      Interval reading = samples.reading(source, metric);
+      long centre = sent.centre(source, metric);
+      if (reading != null && centre > 0) {
+        ratios[count++] = reading.middle() / (double) centre;
+      }
+    }
+    return Arrays.copyOf(ratios, count);
   }
 
+  /** Sorts the values. */
   private static double median(double[] values) {
-    double[] sorted = values.clone();
-    Arrays.sort(sorted);
-    return sorted[sorted.length / 2];
+    Arrays.sort(values);
+    return values[values.length / 2];
   }
 }

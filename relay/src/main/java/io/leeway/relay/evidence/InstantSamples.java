@@ -6,6 +6,7 @@ import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.GroupExtreme;
 import io.leeway.link.evidence.Sample;
 import io.leeway.link.evidence.SourceSet;
+import io.leeway.link.evidence.ZoneValues;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.reduction.Extreme;
@@ -22,6 +23,10 @@ public final class InstantSamples {
   private final List<Enrolled> sources;
   private final List<Metric> metrics;
   private final @Nullable Sample[][] samples;
+
+  /** The samples' readings, by metric. */
+  private final ZoneValues[] readings;
+
   private final BitSet expected = new BitSet();
   private final BitSet present = new BitSet();
   private boolean scaled;
@@ -34,6 +39,8 @@ public final class InstantSamples {
     this.sources = sources;
     this.metrics = metrics;
     this.samples = new Sample[sources.size()][];
+    this.readings = new ZoneValues[metrics.size()];
+    Arrays.setAll(readings, metric -> new ZoneValues(sources.size()));
   }
 
   /**
@@ -49,6 +56,12 @@ public final class InstantSamples {
     }
     samples[source] = said.samples(sources.get(source), metrics, filtered);
     present.set(source);
+    for (int metric = 0; metric < readings.length; metric++) {
+      Sample sample = samples[source][metric];
+      if (sample != null) {
+        readings[metric].set(source, sample.reading());
+      }
+    }
   }
 
   /** The sources that the coordinator wants to hear of: all of them, at a beat. */
@@ -109,7 +122,7 @@ public final class InstantSamples {
 
   /** The max or min of those members whose values are known; null if there are none. */
   public @Nullable Interval extreme(GroupExtreme of) {
-    return of.given(source -> reading(source, of.group().metric()));
+    return readings[of.group().metric()].extremeOf(of.group().sources(), of.extreme());
   }
 
   /** The furthest that any of them certainly went since the last beat. There must be some. */
@@ -137,16 +150,16 @@ public final class InstantSamples {
 
   /** Of those members whose values are known. */
   public List<Interval> readings(SourceSet group) {
-    return group.valuesGiven(source -> reading(source, group.metric()));
+    return readings[group.metric()].listOf(group.sources());
   }
 
   /** Of those members whose values are known. */
   Interval sum(SourceSet group) {
-    return group.sumGiven(source -> reading(source, group.metric()));
+    return readings[group.metric()].sumOf(group.sources());
   }
 
-  private @Nullable Interval reading(int source, int metric) {
-    Sample sample = sample(source, metric);
-    return sample == null ? null : sample.reading();
+  /** Null if the source is absent or its value unknown. */
+  public @Nullable Interval reading(int source, int metric) {
+    return readings[metric].get(source);
   }
 }

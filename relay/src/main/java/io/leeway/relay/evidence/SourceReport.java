@@ -90,7 +90,9 @@ public record SourceReport(
     float noise = (float) (trend.noise() / metric.tick());
     long forecast = Math.round(trend.forecast(reading.lo() / 2 + reading.hi() / 2) / metric.tick());
 
-    return new Sample(value, filter, Ticks.clamp(forecast), noise, new Interval(trough, peak));
+    Interval extremes =
+        trough == value.lo() && peak == value.hi() ? value : new Interval(trough, peak);
+    return new Sample(value, filter, Ticks.clamp(forecast), noise, extremes);
   }
 
   /**

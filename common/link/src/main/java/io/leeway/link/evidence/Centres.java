@@ -3,6 +3,7 @@ package io.leeway.link.evidence;
 import io.leeway.link.evidence.Digest.ScaleFactor;
 import io.leeway.link.evidence.Digest.Update;
 import io.leeway.model.metric.Ticks;
+import io.leeway.model.roster.Positions;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 
@@ -61,12 +62,13 @@ public final class Centres {
    */
   public void shift(SourceSet group, long ticks, IntPredicate movable) {
     int metric = group.metric();
-    int[] members = group.sources().stream().filter(movable).toArray();
+    Positions members = group.sources().where(movable);
     double total = 0;
-    for (int source : members) {
-      total += variances[metric][source];
+    for (int i = 0; i < members.size(); i++) {
+      total += variances[metric][members.get(i)];
     }
-    for (int source : members) {
+    for (int i = 0; i < members.size(); i++) {
+      int source = members.get(i);
       double share = variances[metric][source] / Math.max(1, total);
       centres[metric][source] = rounded(centres[metric][source] + ticks * share);
     }

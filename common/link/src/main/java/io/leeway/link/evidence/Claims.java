@@ -7,7 +7,10 @@ import io.leeway.link.evidence.GroupReport.Extremum;
 import io.leeway.link.evidence.GroupReport.Subtotal;
 import io.leeway.link.evidence.PoolPlan.Pool;
 import io.leeway.model.metric.Interval;
+import io.leeway.model.metric.Sides;
+import io.leeway.model.roster.Positions;
 import io.leeway.protocol.wire.WireReader;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -25,7 +28,8 @@ public final class Claims {
    * What was reported of a group, which holds until more of its members have values.
    *
    * @param members how many of them had values
-   * @param knownValues how many values the zone had: until it has more, no group has more
+   * @param knownValues how many values of the metric the zone had: until it has more, no group has
+   *     more
    */
   private record Reported<T>(int members, int knownValues, T value) {}
 
@@ -33,19 +37,18 @@ public final class Claims {
   private final BitSet present = new BitSet();
   private final BitSet updated = new BitSet();
 
-  /** By metric and source. Null for a source that is absent or whose value is unknown. */
-  private final @Nullable Interval[][] values;
+  /** By metric. A source that is absent has no known value. */
+  private final ZoneValues[] values;
 
   private final Map<SourceSet, Reported<Subtotal>> subtotals = new HashMap<>();
   private final Map<GroupExtreme, Reported<Extremum>> extrema = new HashMap<>();
 
   private final Map<SourceSet, Reported<List<Interval>>> ranked = new HashMap<>();
 
-  private int knownValues;
-
   public Claims(SessionState state) {
     this.state = state;
-    this.values = new Interval[state.metrics()][state.sources()];
+    this.values = new ZoneValues[state.metrics()];
+    Arrays.setAll(values, metric -> new ZoneValues(state.sources()));
   }
 
   /** Two true claims about one value overlap, so a relay whose claims do not has a fault. */
@@ -87,7 +90,17 @@ public final class Claims {
 
   /** Where a source's value was, or null if nothing is claimed. */
   public @Nullable Interval value(int source, int metric) {
-    return values[metric][source];
+    return values[metric].get(source);
+  }
+
+  /** The members of a group whose values are known. */
+  public Positions known(SourceSet group) {
+    return values[group.metric()].knownAmong(group.sources());
+  }
+
+  /** The sides on which some member's value has saturated. */
+  public Sides openSides(SourceSet group) {
+    return Sides.openIn(values[group.metric()].hullWithZero(group.sources()));
   }
 
   /** Null unless one has been reported that counts all of the group's known values. */
@@ -107,14 +120,14 @@ public final class Claims {
 
   /** Where the sum of a group's known values is, going by its members and by its subtotal. */
   public Interval sum(SourceSet group) {
-    Interval ofMembers = group.sumGiven(source -> value(source, group.metric()));
+    Interval ofMembers = values[group.metric()].sumOf(group.sources());
     Subtotal reported = subtotal(group);
     return reported == null ? ofMembers : intersect(ofMembers, reported.sum());
   }
 
   /** Likewise, for their max or min. Null if none is known. */
   public @Nullable Interval extreme(GroupExtreme of) {
-    Interval ofMembers = of.given(source -> value(source, of.group().metric()));
+    Interval ofMembers = values[of.group().metric()].extremeOf(of.group().sources(), of.extreme());
     Extremum reported = extremum(of);
     return reported == null ? ofMembers : intersect(ofMembers, reported.value());
   }
@@ -136,16 +149,17 @@ public final class Claims {
    */
   public Interval sumIfKept(Pool pool) {
     SourceSet group = pool.group();
+    Positions members = known(group);
     long total = 0;
     long readingWidths = 0;
     boolean anyCentre = false;
-    for (int i = 0; i < group.sources().size(); i++) {
-      int source = group.sources().get(i);
-      Interval value = value(source, group.metric());
-      if (value != null && isUpdated(source)) {
-        total += value.lo();
-        readingWidths += value.width();
-      } else if (value != null) {
+    for (int i = 0; i < members.size(); i++) {
+      int source = members.get(i);
+      if (isUpdated(source)) {
+        Interval reading = requireNonNull(value(source, group.metric()));
+        total += reading.lo();
+        readingWidths += reading.width();
+      } else {
         total += state.centre(source, group.metric());
         anyCentre = true;
       }
@@ -158,10 +172,10 @@ public final class Claims {
     for (int metric = 0; metric < values.length; metric++) {
       Sample sample = state.last(source, metric);
       Interval value = sample == null ? null : part.apply(sample);
-      Interval earlier = values[metric][source];
-      values[metric][source] = earlier == null ? value : intersect(earlier, value);
-      if (earlier == null && value != null) {
-        knownValues++;
+      if (values[metric].isKnown(source)) {
+        values[metric].set(source, intersect(values[metric].get(source), value));
+      } else if (value != null) {
+        values[metric].set(source, value);
       }
     }
     present.set(source);
@@ -171,39 +185,35 @@ public final class Claims {
     for (Subtotal subtotal : report.subtotals()) {
       SourceSet group = report.groupOf(subtotal);
       intersect(sum(group), subtotal.sum());
-      subtotals.put(group, new Reported<>(known(group), knownValues, subtotal));
+      subtotals.put(group, reported(group, subtotal));
     }
     for (Extremum extremum : report.extrema()) {
       GroupExtreme of = report.groupOf(extremum);
       intersect(extreme(of), extremum.value());
-      extrema.put(of, new Reported<>(known(of.group()), knownValues, extremum));
+      extrema.put(of, reported(of.group(), extremum));
     }
     for (Ranks ranks : report.ranks()) {
       SourceSet group = new SourceSet(ranks.metric(), report.sources());
       List<Interval> members = Objects.requireNonNullElseGet(ranked(group), () -> valuesOf(group));
-      ranked.put(group, new Reported<>(members.size(), knownValues, ranks.sharpen(members)));
+      ranked.put(group, reported(group, ranks.sharpen(members)));
     }
   }
 
   private List<Interval> valuesOf(SourceSet group) {
-    return group.valuesGiven(source -> value(source, group.metric()));
+    return values[group.metric()].listOf(group.sources());
+  }
+
+  private <T> Reported<T> reported(SourceSet group, T value) {
+    return new Reported<>(known(group).size(), values[group.metric()].knownCount(), value);
   }
 
   private <T> @Nullable T current(@Nullable Reported<T> reported, SourceSet group) {
     if (reported == null) {
       return null;
     }
-    boolean holds = reported.knownValues() == knownValues || reported.members() == known(group);
+    boolean holds =
+        reported.knownValues() == values[group.metric()].knownCount()
+            || reported.members() == known(group).size();
     return holds ? reported.value() : null;
-  }
-
-  private int known(SourceSet group) {
-    int known = 0;
-    for (int i = 0; i < group.sources().size(); i++) {
-      if (value(group.sources().get(i), group.metric()) != null) {
-        known++;
-      }
-    }
-    return known;
   }
 }

@@ -4,6 +4,7 @@ import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +66,19 @@ public final class Positions {
 
   /** Those that are in a set. */
   public Positions within(BitSet set) {
-    return allIn(set) ? this : new Positions(Arrays.stream(positions).filter(set::get).toArray());
+    return allIn(set) ? this : where(set::get);
+  }
+
+  /** Those that pass a test. It is this same object if all do. */
+  public Positions where(IntPredicate test) {
+    int[] passed = new int[positions.length];
+    int count = 0;
+    for (int position : positions) {
+      if (test.test(position)) {
+        passed[count++] = position;
+      }
+    }
+    return count == positions.length ? this : new Positions(Arrays.copyOf(passed, count));
   }
 
   public void addTo(BitSet set) {

@@ -33,9 +33,7 @@ public final class WireWriter {
   }
 
   public WireWriter octet(int value) {
-    if (size == bytes.length) {
-      bytes = Arrays.copyOf(bytes, 2 * size);
-    }
+    makeRoom(1);
     bytes[size++] = (byte) value;
     return this;
   }
@@ -75,9 +73,9 @@ public final class WireWriter {
 
   public WireWriter bytes(byte[] value) {
     unsigned(value.length);
-    for (byte b : value) {
-      octet(b);
-    }
+    makeRoom(value.length);
+    System.arraycopy(value, 0, bytes, size, value.length);
+    size += value.length;
     return this;
   }
 
@@ -129,6 +127,12 @@ public final class WireWriter {
 
   public byte[] toBytes() {
     return Arrays.copyOf(bytes, size);
+  }
+
+  private void makeRoom(int more) {
+    if (more > bytes.length - size) {
+      bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, size + more));
+    }
   }
 
   private WireWriter fixed(long value, int length) {

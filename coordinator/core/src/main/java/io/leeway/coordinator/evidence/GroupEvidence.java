@@ -10,7 +10,7 @@ import io.leeway.model.metric.Sides;
 import io.leeway.model.reduction.Extreme;
 import io.leeway.model.reduction.PartialAggregate.Peaked;
 import io.leeway.model.reduction.Readings;
-import java.util.BitSet;
+import io.leeway.model.roster.Positions;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,12 +21,11 @@ public final class GroupEvidence implements Readings {
   private final ZoneEvidence zone;
   private final SourceSet group;
 
-  /** The positions of the members that have values, in the first {@code size} places. */
-  private final int[] known;
+  /** The members that have values. */
+  private final Positions known;
 
-  private int size;
   private final List<Absence> absences;
-  private Sides openSides = Sides.NONE;
+  private final Sides openSides;
 
   // Many terms read one group, so these are worked out once.
   private @Nullable Interval sum;
@@ -35,19 +34,19 @@ public final class GroupEvidence implements Readings {
   GroupEvidence(ZoneEvidence zone, SourceSet group) {
     this.zone = zone;
     this.group = group;
-    this.known = new int[group.sources().size()];
-    BitSet absent = new BitSet();
-    for (int i = 0; i < known.length; i++) {
-      int source = group.sources().get(i);
-      Interval value = zone.value(source, group.metric());
-      if (value == null) {
-        absent.set(source);
-      } else {
-        known[size++] = source;
-        openSides = openSides.or(Sides.openIn(value));
-      }
-    }
-    this.absences = absent.isEmpty() ? List.of() : zone.explain(absent);
+    this.known = zone.known(group);
+    this.absences = known.size() == group.sources().size() ? List.of() : zone.explainAbsent(group);
+    this.openSides = zone.openSides(group);
+  }
+
+  /** The relay has vouched for the sum more sharply than the values add up. */
+  void keepSum(Interval kept) {
+    sum = kept;
+  }
+
+  /** Likewise, for the max or the min. */
+  void keepFurthest(Extreme extreme, Peaked kept) {
+    furthest[sideOf(extreme)] = kept;
   }
 
   /** The members that have no value, by their positions in the session. */
@@ -57,17 +56,17 @@ public final class GroupEvidence implements Readings {
 
   @Override
   public int size() {
-    return size;
+    return known.size();
   }
 
   @Override
   public String id(int member) {
-    return zone.relaySession().zone().members().get(known[member]).id();
+    return zone.relaySession().zone().members().get(known.get(member)).id();
   }
 
   @Override
   public Interval value(int member) {
-    return requireNonNull(zone.value(known[member], group.metric()));
+    return requireNonNull(zone.value(known.get(member), group.metric()));
   }
 
   @Override
@@ -78,7 +77,7 @@ public final class GroupEvidence implements Readings {
 
   @Override
   public Interval extremes(int member) {
-    return zone.extremes(known[member], group.metric());
+    return zone.extremes(known.get(member), group.metric());
   }
 
   @Override
@@ -96,10 +95,14 @@ public final class GroupEvidence implements Readings {
 
   @Override
   public Peaked furthest(Extreme extreme) {
-    int side = extreme.direction() > 0 ? 1 : 0;
+    int side = sideOf(extreme);
     if (furthest[side] == null) {
-      furthest[side] = zone.sharpen(new GroupExtreme(group, extreme), extreme.of(this));
+      furthest[side] = zone.furthest(new GroupExtreme(group, extreme));
     }
     return requireNonNull(furthest[side]);
+  }
+
+  private static int sideOf(Extreme extreme) {
+    return extreme.direction() > 0 ? 1 : 0;
   }
 }

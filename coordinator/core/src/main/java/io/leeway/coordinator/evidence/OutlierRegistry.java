@@ -106,10 +106,10 @@ public final class OutlierRegistry {
     Outliers found = new Outliers(metric, new BitSet(), new BitSet());
     for (int source = 0; source < ranges.size(); source++) {
       Interval value = evidence.value(source, metric);
-      if (value != null) {
+      if (value != null && !ranges.get(source).contains(value)) {
         found.above().set(source, value.hi() > ranges.get(source).hi());
         found.below().set(source, value.lo() < ranges.get(source).lo());
-      } else if (earlier != null) {
+      } else if (value == null && earlier != null) {
         found.above().set(source, earlier.above().get(source));
         found.below().set(source, earlier.below().get(source));
       }

@@ -15,6 +15,7 @@ import io.leeway.link.evidence.PoolPlan.Pool;
 import io.leeway.link.evidence.Sample;
 import io.leeway.link.evidence.SourceSet;
 import io.leeway.model.metric.Interval;
+import io.leeway.model.metric.Sides;
 import io.leeway.model.reduction.Extreme;
 import io.leeway.model.reduction.PartialAggregate.Peaked;
 import io.leeway.model.roster.Positions;
@@ -34,13 +35,12 @@ public final class ZoneEvidence {
   /** The updates for this instant, by source. */
   private final @Nullable Update[] updates;
 
-  /** For each of the latest digest's kept pools, the sharpest that is known of its sum. */
-  private final Map<SourceSet, Interval> sums = new HashMap<>();
+  /**
+   * The groups that the latest digest says are kept, and any others that have been asked for. The
+   * former are worked out as the digest arrives, so that less is left to do after the last zone's.
+   */
+  private final Map<SourceSet, GroupEvidence> groups;
 
-  /** Likewise, for its kept bands. */
-  private final Map<GroupExtreme, Interval> extremes = new HashMap<>();
-
-  private final Map<SourceSet, GroupEvidence> groups = new HashMap<>();
   private Digest latest;
 
   /** Starts with an instant's first digest, which the session has just applied. */
@@ -48,6 +48,7 @@ public final class ZoneEvidence {
     this.relaySession = relaySession;
     this.claims = new Claims(relaySession.stateAfter(first));
     this.updates = new Update[relaySession.zone().size()];
+    this.groups = new HashMap<>(2 * first.kept().cardinality());
     this.latest = first;
     add(first);
   }
@@ -71,20 +72,19 @@ public final class ZoneEvidence {
     claims.add(digest.present(), digest.updates(), digest.groups());
     digest.updates().forEach(update -> updates[update.position()] = update);
     groups.clear();
-    sums.clear();
-    extremes.clear();
     PoolPlan plan = relaySession.plan(digest.plan());
     int index = 0;
     for (Pool pool : plan.pools()) {
       if (digest.kept().get(index++)) {
-        sums.put(pool.group(), Claims.intersect(claims.sum(pool.group()), claims.sumIfKept(pool)));
+        of(pool.group())
+            .keepSum(Claims.intersect(claims.sum(pool.group()), claims.sumIfKept(pool)));
       }
     }
     for (Band band : plan.bands()) {
       if (digest.kept().get(index++)) {
-        extremes.put(
-            band.of(),
-            Claims.intersect(claims.extreme(band.of()), claims.extremeIfKept(band.of())));
+        Interval value =
+            Claims.intersect(claims.extreme(band.of()), claims.extremeIfKept(band.of()));
+        of(band.of().group()).keepFurthest(band.of().extreme(), withPeak(band.of(), value));
       }
     }
   }
@@ -126,19 +126,40 @@ public final class ZoneEvidence {
     return groups.computeIfAbsent(group, absent -> new GroupEvidence(this, group));
   }
 
-  /** The sharpest that is known of the sum of a group's members that have values. */
+  /** The sum of a group's members that have values, if the group is not kept. */
   Interval sum(SourceSet group) {
-    Interval pooled = sums.get(group);
-    return pooled != null ? pooled : claims.sum(group);
+    return claims.sum(group);
   }
 
-  /** Sharpens the max or min that a group's members give by what was claimed of the group. */
-  Peaked sharpen(GroupExtreme of, Peaked ofMembers) {
+  /** The members of a group that have values. */
+  Positions known(SourceSet group) {
+    return claims.known(group);
+  }
+
+  Sides openSides(SourceSet group) {
+    return claims.openSides(group);
+  }
+
+  /** A group's max or min, if it is not kept. Some member must have a value. */
+  Peaked furthest(GroupExtreme of) {
+    return withPeak(of, requireNonNull(claims.extreme(of)));
+  }
+
+  /** Adds to a group's max or min the furthest that any member has been since the last beat. */
+  private Peaked withPeak(GroupExtreme of, Interval value) {
     Extreme extreme = of.extreme();
+    long peak = extreme.reached(value, value);
+    int metric = of.group().metric();
+    Positions members = known(of.group());
+    for (int i = 0; i < members.size(); i++) {
+      int source = members.get(i);
+      // Only an update tells of a member's spikes.
+      if (updates[source] != null) {
+        Interval reading = requireNonNull(value(source, metric));
+        peak = extreme.further(peak, extreme.reached(reading, extremes(source, metric)));
+      }
+    }
     Extremum reported = claims.extremum(of);
-    Interval kept = extremes.get(of);
-    Interval value = kept != null ? kept : requireNonNull(claims.extreme(of));
-    long peak = extreme.further(ofMembers.peak(), extreme.reached(value, value));
     return new Peaked(value, reported == null ? peak : extreme.further(peak, reported.peak()));
   }
 
@@ -153,8 +174,9 @@ public final class ZoneEvidence {
     return sample == null ? requireNonNull(value(source, metric)) : sample.extremes();
   }
 
-  /** Sorts some sources that have no value by the reason. */
-  List<Absence> explain(BitSet sources) {
+  /** Sorts the members of a group that have no value by the reason. */
+  List<Absence> explainAbsent(SourceSet group) {
+    Positions sources = group.sources().where(source -> value(source, group.metric()) == null);
     Map<Reason, BitSet> byReason = new EnumMap<>(Reason.class);
     sources.stream()
         .forEach(

@@ -111,10 +111,10 @@ class PlantedBugsTest {
         "Containment",
         new Patch(
             "relay.evidence.InstantSamples",
-            "return group.sumGiven(source -> reading(source, group.metric()));",
+            "return readings[group.metric()].sumOf(group.sources());",
             """
             int left = group.sources().size() > 2 ? group.sources().get(0) : -1;
-            return group.sumGiven(source -> source == left ? null : reading(source, group.metric()));
+            return readings[group.metric()].sumOf(group.sources().where(source -> source != left));
             """)),
 
     A_GROUPS_MAX_IS_TAKEN_TO_BE_AT_ITS_CEILING(
