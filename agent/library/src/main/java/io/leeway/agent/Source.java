@@ -1,9 +1,12 @@
 package io.leeway.agent;
 
 import io.leeway.agent.GaugeTracker.Spike;
+import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.datagram.Alarm;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.DatagramPort;
+import io.leeway.protocol.datagram.ExpressionOrder;
+import io.leeway.protocol.datagram.Fragment;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.MoveOrder;
 import io.leeway.protocol.datagram.Order;
@@ -45,6 +48,8 @@ public final class Source implements StateMachine {
   private final ClockSync time;
   private final AlarmBudget alarms;
   private final List<GaugeTracker> trackers = new ArrayList<>();
+  private final SeriesStore series;
+  private final ExpressionReporter expressions;
   private final MoveSender moves;
   private final long incarnation;
   private final long lookAheadUs;
@@ -60,6 +65,7 @@ public final class Source implements StateMachine {
   private long askedForUs = NEVER;
   private long reportedForUs = NEVER;
   private long reportedAtUs;
+  private long reportsSent;
   private long nextHelloAtUs;
   private long helloRetryUs = ClockTimes.SHORTEST_HELLO_RETRY_US;
   private long timeCheckAtUs;
@@ -89,6 +95,8 @@ public final class Source implements StateMachine {
     this.wakeUp = wakeUp;
     this.time = new ClockSync(clock, config.clockError());
     this.alarms = new AlarmBudget(config.gauges().size(), clock.monotonicUs());
+    this.series = new SeriesStore(clock, config.id(), config.labels());
+    this.expressions = new ExpressionReporter(series);
     this.incarnation = random.nextLong();
     this.offsetUs = random.nextLong(ReportTimes.SPREAD_US);
     this.lookAheadUs =
@@ -118,6 +126,11 @@ public final class Source implements StateMachine {
           "no gauge is named " + name + ": this source has " + config.gauges());
     }
     return trackers.get(index).gauge();
+  }
+
+  /** Where inputs publish labelled series, on any thread. */
+  public SeriesStore series() {
+    return series;
   }
 
   /** Whether the relay last said that this source is on the roster. Any thread may ask. */
@@ -152,6 +165,8 @@ public final class Source implements StateMachine {
     } else if (datagram instanceof Order order && order.incarnation() == incarnation) {
       relay = from;
       obey(order);
+    } else if (datagram instanceof ExpressionOrder order && order.incarnation() == incarnation) {
+      expressions.obey(order);
     } else if (datagram instanceof MoveOrder order) {
       moves.obey(order, clock.monotonicUs());
     } else if (datagram instanceof StandbyReply && from.equals(relay)) {
@@ -179,6 +194,7 @@ public final class Source implements StateMachine {
       askedForUs = request.instantUs();
     }
     if (request.introduce()) {
+      expressions.onNewReader();
       port.send(relay, hello());
     }
   }
@@ -297,8 +313,16 @@ public final class Source implements StateMachine {
     reportedAtUs = clock.monotonicUs();
     Report report =
         new Report(
-            id(), incarnation, reportedAtUs, instantUs, orderId, wantsTime, leaving, readings);
-    port.send(relay, report);
+            id(),
+            incarnation,
+            reportedAtUs,
+            instantUs,
+            orderId,
+            wantsTime,
+            leaving,
+            readings,
+            expressions.read(fromUs, untilUs));
+    Fragment.split(report, reportsSent++).forEach(piece -> port.send(relay, piece));
     return report;
   }
 

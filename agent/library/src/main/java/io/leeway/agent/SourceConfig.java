@@ -95,7 +95,7 @@ public record SourceConfig(
     return new Builder(id);
   }
 
-  /** Needs a relay and some gauges; the rest is optional. */
+  /** Needs a relay; the rest is optional. */
   public static final class Builder {
     private final String id;
     private final SortedMap<String, String> labels = new TreeMap<>();

@@ -1,0 +1,67 @@
+package io.leeway.agent;
+
+import io.leeway.agent.series.SeriesStore;
+import io.leeway.protocol.datagram.ExpressionOrder;
+import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.keyed.EncodedExpression;
+import io.leeway.protocol.keyed.EncodedReadings;
+import io.leeway.protocol.keyed.ExpressionReading;
+import io.leeway.protocol.keyed.ReadingsEncoder;
+import io.leeway.protocol.wire.MalformedMessageException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the server expressions that relays have ordered, and reads them for reports. */
+final class ExpressionReporter {
+  private final SeriesStore store;
+  private final ReadingsEncoder encoder = new ReadingsEncoder();
+
+  /** By id. Empty for one that this build cannot read, which is then reported as unknown. */
+  private final Map<Long, Optional<ServerExpression>> expressions = new LinkedHashMap<>();
+
+  ExpressionReporter(SeriesStore store) {
+    this.store = store;
+  }
+
+  void obey(ExpressionOrder order) {
+    order.dropped().forEach(expressions::remove);
+    for (EncodedExpression added : order.added()) {
+      if (expressions.size() < EncodedReadings.MAX_EXPRESSIONS) {
+        expressions.computeIfAbsent(added.id(), id -> decode(added));
+      }
+    }
+    store.setExpressions(expressions.values().stream().flatMap(Optional::stream).toList());
+  }
+
+  /** The relay lacks names that earlier reports spelt out. */
+  void onNewReader() {
+    encoder.startAgain();
+  }
+
+  /** For an instant between two readings of the monotonic clock. Null if there are none. */
+  @Nullable EncodedReadings read(long fromUs, long untilUs) {
+    if (expressions.isEmpty()) {
+      return null;
+    }
+    Map<Long, ExpressionReading> readings = new LinkedHashMap<>();
+    expressions.forEach(
+        (id, expression) ->
+            readings.put(
+                id,
+                expression.isPresent()
+                    ? store.read(expression.get(), fromUs, untilUs)
+                    : ExpressionReading.unknown(Unknown.NOT_EVALUATED)));
+    return encoder.encode(readings);
+  }
+
+  private static Optional<ServerExpression> decode(EncodedExpression encoded) {
+    try {
+      return Optional.of(encoded.decode());
+    } catch (MalformedMessageException e) {
+      return Optional.empty();
+    }
+  }
+}
