@@ -106,7 +106,7 @@ class AdmissionTest {
     long before = rig.loggedBytes;
     Query query = Query.parse("sum(unknown{site='" + "x".repeat(16_000) + "'}) within 1");
 
-    assertThat(write("key", new PutQuery("q", query)).problem()).contains("no metric");
+    assertThat(write("key", new PutQuery("q", query)).problem()).contains("may have at most");
     assertThat(rig.loggedBytes - before).isLessThan(200);
   }
 

@@ -5,14 +5,9 @@ import io.leeway.protocol.expression.Regex;
 import io.leeway.protocol.expression.Unknown;
 import java.util.Arrays;
 import java.util.List;
-import java.util.regex.MatchResult;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** {@code label_replace}. Series that end up with equal labels stay apart. */
 final class LabelReplaceNode extends Node {
-  /** As in Go: {@code $1}, <code>${1}</code> or {@code $$}. A group that is not there is empty. */
-  private static final Pattern REFERENCE = Pattern.compile("\\$(?:\\$|(\\w+)|\\{(\\w+)})");
 
   private final LabelReplace replace;
   private final Node operand;
@@ -48,21 +43,9 @@ final class LabelReplaceNode extends Node {
     if (groups == null) {
       return labels;
     }
-    String value =
-        REFERENCE
-            .matcher(replace.replacement())
-            .replaceAll(reference -> Matcher.quoteReplacement(expand(reference, groups)));
+    String value = LabelReplace.expand(replace.replacement(), groups);
     Labels relabelled = labels.with(replace.target(), value);
     tooLong = relabelled.length() > 2 * SeriesLimits.LABEL_CHARACTERS;
     return relabelled;
-  }
-
-  private static String expand(MatchResult reference, List<String> groups) {
-    String name = reference.group(1) != null ? reference.group(1) : reference.group(2);
-    if (name == null) {
-      return "$";
-    }
-    boolean exists = name.matches("\\d\\d?") && Integer.parseInt(name) < groups.size();
-    return exists ? groups.get(Integer.parseInt(name)) : "";
   }
 }

@@ -22,6 +22,7 @@ import io.leeway.model.query.Term;
 import io.leeway.model.roster.Grouping;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
+import io.leeway.model.roster.Schemas;
 import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
@@ -118,6 +119,19 @@ public final class Catalog {
     return leaseChange;
   }
 
+  /**
+   * The query, with its names read as the latest roster has them. Throws {@link
+   * io.leeway.model.query.QuerySyntaxException} if it then cannot be answered.
+   */
+  public Query resolve(Query query) {
+    return query.withSchema(Schemas.of(query.expression(), rosters.latest()));
+  }
+
+  /** Whether all its metrics are declared gauges in the latest roster. */
+  public boolean areGauges(Expression expression) {
+    return Schemas.of(expression, rosters.latest()).ofGauges();
+  }
+
   /** In the latest roster. A source counts once for each term that selects it. */
   public int countMembers(Expression expression) {
     return expression.terms().stream()
@@ -131,7 +145,9 @@ public final class Catalog {
     for (Term term : expression.terms()) {
       if (roster.metricIndex(term.metric()) < 0) {
         return "no metric is named %s; declare it with `leeway metric add`, or use one of %s"
-            .formatted(term.metric(), roster.declaredMetrics().stream().map(Metric::name).toList());
+            .formatted(
+                expression.metrics().get(0),
+                roster.declaredMetrics().stream().map(Metric::name).toList());
       }
       if (scanner.matchingCost(term.selector(), roster) > MAX_MATCHING_COST) {
         return "the regular expressions cost too much for a label with so many values; shorten them, list the values as a|b|c, or give those sources a label";

@@ -73,7 +73,7 @@ public interface Command extends MessageCodec.Message {
 
     @Override
     public void write(WireWriter out) {
-      out.text(id).text(query.toString()).text(owner);
+      out.text(id).text(query.storedText()).text(owner);
     }
   }
 

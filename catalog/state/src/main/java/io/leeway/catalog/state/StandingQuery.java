@@ -17,7 +17,7 @@ public record StandingQuery(String id, Query query, long revision, long sinceUs,
   }
 
   void write(WireWriter out) {
-    out.text(id).text(query.toString()).unsigned(revision).signed(sinceUs).text(owner);
+    out.text(id).text(query.storedText()).unsigned(revision).signed(sinceUs).text(owner);
   }
 
   static StandingQuery read(WireReader in) {

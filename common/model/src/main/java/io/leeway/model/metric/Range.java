@@ -8,6 +8,13 @@ import org.jspecify.annotations.Nullable;
 public record Range(double lo, double hi) {
   public static final Range ALL = new Range(Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY);
 
+  /** Below this, the error of a product or a quotient may itself be too small for a double. */
+  private static final double TINY = 0x1p-900;
+
+  public static Range exactly(double value) {
+    return new Range(value, value);
+  }
+
   public double width() {
     return lo == hi ? 0 : Math.nextUp(hi - lo);
   }
@@ -25,6 +32,23 @@ public record Range(double lo, double hi) {
     return Math.max(0, Math.max(lo, -hi));
   }
 
+  public Range hull(Range other) {
+    return new Range(Math.min(lo, other.lo), Math.max(hi, other.hi));
+  }
+
+  public Range negated() {
+    return new Range(0 - hi, 0 - lo);
+  }
+
+  public Range plus(Range other) {
+    return new Range(sumAtMost(lo, other.lo), 0 - sumAtMost(-hi, -other.hi));
+  }
+
+  /** An open end stands for finite values, so zero times it is zero. */
+  public Range times(Range other) {
+    return new Range(leastProduct(other), 0 - negated().leastProduct(other));
+  }
+
   public Range dividedBy(int count) {
     return new Range(quotientAtMost(lo, count), 0 - quotientAtMost(-hi, count));
   }
@@ -32,7 +56,7 @@ public record Range(double lo, double hi) {
   /** Null if the divisor may be zero. */
   public @Nullable Range dividedBy(Range divisor) {
     if (divisor.hi < 0) {
-      return new Range(0 - hi, 0 - lo).dividedBy(new Range(-divisor.hi, -divisor.lo));
+      return negated().dividedBy(divisor.negated());
     } else if (divisor.lo <= 0) {
       return null;
     }
@@ -41,9 +65,48 @@ public record Range(double lo, double hi) {
         0 - quotientAtMost(-hi, hi < 0 ? divisor.hi : divisor.lo));
   }
 
+  private double leastProduct(Range other) {
+    return Math.min(
+        Math.min(productAtMost(lo, other.lo), productAtMost(lo, other.hi)),
+        Math.min(productAtMost(hi, other.lo), productAtMost(hi, other.hi)));
+  }
+
+  /** Knuth's two-sum gives the rounding error exactly. */
+  private static double sumAtMost(double a, double b) {
+    double sum = a + b;
+    double part = sum - a;
+    return atMost(sum, (a - (sum - part)) + (b - part));
+  }
+
+  private static double productAtMost(double a, double b) {
+    if (a == 0 || b == 0) {
+      return 0;
+    }
+    double product = a * b;
+    return Math.abs(product) < TINY
+        ? Math.nextDown(product)
+        : atMost(product, Math.fma(a, b, -product));
+  }
+
   /** The divisor must be positive. */
   private static double quotientAtMost(double dividend, double divisor) {
     double quotient = dividend / divisor;
-    return Math.fma(quotient, divisor, -dividend) > 0 ? Math.nextDown(quotient) : quotient;
+    if (dividend == 0 || (Double.isInfinite(divisor) && dividend > 0)) {
+      return 0;
+    }
+    return Math.abs(dividend) < TINY || Math.abs(quotient) < TINY
+        ? Math.nextDown(quotient)
+        : atMost(quotient, -Math.fma(quotient, divisor, -dividend));
+  }
+
+  /**
+   * A lower end, from a rounded result and the sign of what rounding took from it. The error is NaN
+   * after an overflow.
+   */
+  private static double atMost(double rounded, double error) {
+    if (Double.isNaN(rounded)) {
+      return Double.NEGATIVE_INFINITY;
+    }
+    return error >= 0 ? rounded : Math.nextDown(rounded);
   }
 }

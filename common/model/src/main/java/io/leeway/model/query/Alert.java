@@ -1,22 +1,42 @@
 package io.leeway.model.query;
 
+import io.leeway.model.formula.Sample;
+import io.leeway.model.formula.Truth;
+import io.leeway.model.metric.Range;
 import io.leeway.model.metric.Threshold;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A condition on a query's value.
+ * What makes a query an alert.
  *
- * @param forUs how long it must have held before the alert fires; zero for at once
+ * @param threshold the test of the query's value. Null if the expression itself is the condition,
+ *     as in {@code a > 1 and b > 2}
+ * @param forUs how long the condition must have held before the alert fires; zero for at once
  */
-public record Alert(Threshold threshold, long forUs) {
+public record Alert(@Nullable Threshold threshold, long forUs) {
   /** Whether one value of one member proves that an alert on this aggregate is firing. */
   public boolean isProvedBy(double value, Aggregate aggregate) {
-    Aggregate needed = threshold.isUpward() ? Aggregate.MAX : Aggregate.MIN;
-    return forUs == 0 && aggregate == needed && threshold.passes(value);
+    return threshold != null
+        && forUs == 0
+        && aggregate == (threshold.isUpward() ? Aggregate.MAX : Aggregate.MIN)
+        && threshold.passes(value);
   }
 
-  @Override
-  public String toString() {
+  /** Whether the condition holds of a group. Null is a group that does not exist. */
+  public Truth holdsOf(@Nullable Sample sample) {
+    if (sample == null || threshold == null) {
+      return Sample.presenceOf(sample);
+    }
+    Range range = sample.range();
+    if (range == null || threshold.passes(range.lo()) != threshold.passes(range.hi())) {
+      return sample.presence().and(Truth.UNKNOWN);
+    }
+    return threshold.passes(range.lo()) ? sample.presence() : Truth.FALSE;
+  }
+
+  /** Each part has a space before it. */
+  String clauses() {
     String time = forUs % 1_000_000 == 0 ? forUs / 1_000_000 + "s" : forUs / 1_000 + "ms";
-    return threshold + (forUs == 0 ? "" : " for " + time);
+    return (threshold == null ? "" : " " + threshold) + (forUs == 0 ? "" : " for " + time);
   }
 }

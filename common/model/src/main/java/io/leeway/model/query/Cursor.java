@@ -2,10 +2,27 @@ package io.leeway.model.query;
 
 import io.leeway.protocol.datagram.Names;
 import java.math.BigDecimal;
+import java.time.Duration;
+import java.util.Map;
 
-/** A position in a query's text, and the tokens that can be read there. Skips white space. */
+/**
+ * A position in a query's text, and the tokens that can be read there. Skips white space and
+ * comments.
+ */
 final class Cursor {
   private static final int LONGEST_NUMBER = 64;
+
+  private static final BigDecimal LONGEST_DURATION_MS =
+      BigDecimal.valueOf(Long.MAX_VALUE / 1_000_000);
+  private static final Map<String, Duration> UNITS =
+      Map.of(
+          "ms", Duration.ofMillis(1),
+          "s", Duration.ofSeconds(1),
+          "m", Duration.ofMinutes(1),
+          "h", Duration.ofHours(1),
+          "d", Duration.ofDays(1),
+          "w", Duration.ofDays(7),
+          "y", Duration.ofDays(365));
 
   private final String text;
   private int position;
@@ -16,7 +33,13 @@ final class Cursor {
 
   /** Where the next token starts, counting from 1. */
   int column() {
-    while (position < text.length() && Character.isWhitespace(text.charAt(position))) {
+    boolean inComment = false;
+    while (position < text.length()) {
+      char next = text.charAt(position);
+      inComment = next == '#' || (inComment && next != '\n');
+      if (!inComment && !Character.isWhitespace(next)) {
+        break;
+      }
       position++;
     }
     return position + 1;
@@ -26,8 +49,31 @@ final class Cursor {
     return column() > text.length();
   }
 
+  boolean seesSymbol(String symbol) {
+    return text.startsWith(symbol, column() - 1);
+  }
+
+  /** PromQL's keywords may be in any case. */
+  boolean seesKeyword(String word) {
+    return nextWord().equalsIgnoreCase(word);
+  }
+
+  boolean seesNumber() {
+    int start = column() - 1;
+    return isDigit(start) || (charAt(start) == '.' && isDigit(start + 1));
+  }
+
+  boolean seesString() {
+    return "\"'`".indexOf(charAt(column() - 1)) >= 0;
+  }
+
+  /** Moves past a symbol or a keyword that has been seen. */
+  void skip(String seen) {
+    position = column() - 1 + seen.length();
+  }
+
   boolean takeSymbol(String symbol) {
-    boolean present = text.startsWith(symbol, column() - 1);
+    boolean present = seesSymbol(symbol);
     position += present ? symbol.length() : 0;
     return present;
   }
@@ -38,8 +84,18 @@ final class Cursor {
     }
   }
 
-  boolean takeWord(String word) {
-    return nextWord().equals(word) && takeSymbol(word);
+  boolean takeKeyword(String word) {
+    boolean present = seesKeyword(word);
+    position += present ? word.length() : 0;
+    return present;
+  }
+
+  /** Takes nothing unless an opening bracket follows the word. */
+  boolean takeKeywordBeforeBracket(String word) {
+    int start = position;
+    boolean present = takeKeyword(word) && seesSymbol("(");
+    position = present ? position : start;
+    return present;
   }
 
   String identifier(String what) {
@@ -72,11 +128,42 @@ final class Cursor {
     }
   }
 
-  /** A backslash before anything but a quote or a backslash is kept, so "\d" works as written. */
+  /** Such as 450ms, 1.5s or 1h30m. It is rounded down to milliseconds. */
+  Duration duration() {
+    int column = column();
+    BigDecimal millis = BigDecimal.ZERO;
+    do {
+      millis = millis.add(number("a time, such as 450ms or 10s").multiply(millisInUnit()));
+    } while (isDigit(position));
+    if (millis.compareTo(BigDecimal.ONE) < 0 || millis.compareTo(LONGEST_DURATION_MS) > 0) {
+      throw new QuerySyntaxException(
+          column, "expected a time that is positive, and of a sensible size");
+    }
+    return Duration.ofMillis(millis.longValue());
+  }
+
+  private BigDecimal millisInUnit() {
+    int start = column() - 1;
+    int end = start;
+    while (Character.isLetter(charAt(end))) {
+      end++;
+    }
+    Duration unit = UNITS.get(text.substring(start, end));
+    if (unit == null) {
+      throw expected("a unit: ms, s, m, h or d");
+    }
+    position = end;
+    return BigDecimal.valueOf(unit.toMillis());
+  }
+
+  /**
+   * A backslash before anything but a quote or a backslash is kept, so "\d" works as written.
+   * Between backquotes, all are kept.
+   */
   String string(String what) {
     int opening = column();
     char quote = charAt(position);
-    if (quote != '"' && quote != '\'') {
+    if (!seesString()) {
       throw expected(what);
     }
     StringBuilder value = new StringBuilder();
@@ -86,7 +173,7 @@ final class Cursor {
         position++;
         return value.toString();
       }
-      boolean escapes = next == '\\' && "\\\"'".indexOf(charAt(position + 1)) >= 0;
+      boolean escapes = quote != '`' && next == '\\' && "\\\"'".indexOf(charAt(position + 1)) >= 0;
       value.append(escapes ? text.charAt(++position) : next);
     }
     throw new QuerySyntaxException(opening, "this string has no closing " + quote);
@@ -98,7 +185,8 @@ final class Cursor {
         atEnd()
             ? "the end"
             : '"' + (word.isEmpty() ? String.valueOf(charAt(position)) : word) + '"';
-    return new QuerySyntaxException(column(), "expected " + what + ", but found " + found);
+    String advice = seesSymbol("$") ? "; replace the dashboard's variable with a value" : "";
+    return new QuerySyntaxException(column(), "expected " + what + ", but found " + found + advice);
   }
 
   private String nextWord() {

@@ -1,38 +1,91 @@
 package io.leeway.model.query;
 
+import io.leeway.model.formula.Formula;
+import io.leeway.model.formula.Ranking;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The value that a query asks for, apart from how well and how often.
  *
- * @param terms one, or the numerator and the denominator of a ratio of sums
- * @param by the labels whose values divide the members into groups; none for one value over all
+ * @param syntax as it was written
+ * @param formula over the terms' results, for one group of members
+ * @param terms either all of gauges, or all of series
+ * @param uses one for each term
+ * @param by the server labels whose values divide the members into groups; none for one group
  */
-public record Expression(Aggregate aggregate, List<Term> terms, List<String> by) {
-  public boolean isRatio() {
-    return terms.size() == 2;
+public record Expression(
+    Syntax syntax,
+    Schema schema,
+    Formula formula,
+    List<Term> terms,
+    List<Use> uses,
+    List<String> by) {
+
+  /** What the query makes of a term. An average of a gauge shares its term with the sum. */
+  public record Use(Aggregate aggregate, Need need) {}
+
+  public boolean isOfGauges() {
+    return terms.get(0).isOfGauge();
   }
 
+  /** Null unless it is just one aggregate of a gauge. */
+  public @Nullable Aggregate aggregate() {
+    return isOfGauges() && formula instanceof Formula.Leaf ? uses.get(0).aggregate() : null;
+  }
+
+  /** Whether its members are divided into groups. */
   public boolean isGrouped() {
     return !by.isEmpty();
   }
 
+  /** Whether its answers have groups, by the labels of servers or of series. */
+  public boolean hasLabels() {
+    return isGrouped() || !formula.labels().isEmpty();
+  }
+
+  public boolean isRanking() {
+    return formula instanceof Ranking || uses.get(0).aggregate().isRanking();
+  }
+
+  /** The metrics that it names. */
+  public List<String> metrics() {
+    return partsOfKind(Syntax.Series.class).map(Syntax.Series::metric).distinct().toList();
+  }
+
+  /** The labels that it tests or groups by. */
+  public List<String> labels() {
+    Stream<String> tested =
+        partsOfKind(Syntax.Series.class)
+            .flatMap(series -> series.selector().matchers().stream())
+            .map(Matcher::label);
+    Stream<String> grouped =
+        partsOfKind(Syntax.Reduce.class).flatMap(reduce -> reduce.by().labels().stream());
+    return Stream.concat(tested, grouped).distinct().toList();
+  }
+
+  /** The labels that it sets with {@code label_replace}. */
+  public List<String> replacedLabels() {
+    return partsOfKind(Syntax.Apply.class)
+        .filter(call -> Shapes.isCallOf(call, "label_replace"))
+        .map(call -> Functions.textsOf(call).get(0))
+        .toList();
+  }
+
   /** The same question, asked of the one group whose members have these labels. */
   public Expression ofGroup(Map<String, String> labels) {
-    return new Expression(
-        aggregate, terms.stream().map(term -> term.ofGroup(labels)).toList(), List.of());
+    List<Term> narrowed = terms.stream().map(term -> term.ofGroup(labels)).toList();
+    return new Expression(syntax, schema, formula, narrowed, uses, List.of());
   }
 
   @Override
   public String toString() {
-    String grouping = isGrouped() ? " by (" + String.join(", ", by) + ")" : "";
-    return terms.stream().map(term -> spell(term) + grouping).collect(Collectors.joining(" / "));
+    return syntax.toString();
   }
 
-  /** An average shares its term with the sum. */
-  private String spell(Term term) {
-    return aggregate == Aggregate.AVG ? "avg(" + term.series() + ")" : term.toString();
+  private <T> Stream<T> partsOfKind(Class<T> kind) {
+    return syntax.parts().filter(kind::isInstance).map(kind::cast);
   }
 }

@@ -1,175 +1,251 @@
 package io.leeway.model.query;
 
 import com.google.re2j.PatternSyntaxException;
-import io.leeway.model.metric.Threshold;
-import io.leeway.model.query.Matcher.Operator;
-import io.leeway.model.reduction.Count;
-import io.leeway.model.reduction.Quantile;
-import io.leeway.model.reduction.Reduction;
+import io.leeway.model.query.Syntax.Apply;
+import io.leeway.model.query.Syntax.Infix;
+import io.leeway.model.query.Syntax.Literal;
+import io.leeway.model.query.Syntax.Precedence;
+import io.leeway.model.query.Syntax.Reduce;
+import io.leeway.model.query.Syntax.Series;
 import io.leeway.model.reduction.TopK;
+import io.leeway.protocol.expression.LabelChoice;
+import io.leeway.protocol.expression.Matching;
+import io.leeway.protocol.expression.Matching.Cardinality;
+import io.leeway.protocol.expression.Operator;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the part of a query that is spelled as in PromQL.
+ * Reads PromQL by precedence climbing. {@link Splitter} decides whether it can be answered.
  *
  * <pre>
- * expression = call ["/" call]
- * call       = aggregate [by] "(" [number ","] metric [selector] [threshold] ")" [by]
- * by         = "by" "(" label {"," label} ")"
+ * expression = operand {operator ["bool"] [matching] operand}
+ * matching   = ("on" | "ignoring") labels [("group_left" | "group_right") [labels]]
+ * operand    = ["-" | "+"] (number | string | "(" expression ")" | aggregate | call | series)
+ * aggregate  = name [grouping] "(" [number ","] expression ")" [grouping]
+ * grouping   = ("by" | "without") labels
+ * call       = name "(" [expression {"," expression}] ")"
+ * series     = name [selector] ["[" time "]"] ["offset" time]
  * selector   = "{" [matcher {"," matcher} [","]] "}"
  * matcher    = label ("=" | "!=" | "=~" | "!~") string
- * threshold  = ("&gt;" | "&gt;=" | "&lt;" | "&lt;=") number
  * </pre>
  */
 final class ExpressionParser {
-  private static final int MAX_GROUP_LABELS = 8;
+  private static final int MAX_OPERANDS = 100;
+  private static final int MAX_LABELS = 8;
   private static final int MAX_MATCHERS = 16;
 
   /** Longer symbols come before their prefixes. */
-  private static final List<Operator> OPERATORS =
-      List.of(Operator.MATCHES, Operator.EQUALS, Operator.DIFFERS, Operator.MISMATCHES);
+  private static final List<String> SYMBOLS =
+      List.of("+", "-", "*", "/", "%", "^", "==", "!=", "<=", ">=", "<", ">");
+
+  private static final List<String> SET_OPERATORS = List.of("and", "or", "unless");
+
+  private static final List<Matcher.Operator> MATCHER_OPERATORS =
+      List.of(
+          Matcher.Operator.MATCHES,
+          Matcher.Operator.EQUALS,
+          Matcher.Operator.DIFFERS,
+          Matcher.Operator.MISMATCHES);
 
   private final Cursor cursor;
+  private int operands;
 
   ExpressionParser(Cursor cursor) {
     this.cursor = cursor;
   }
 
-  Expression expression() {
-    int firstColumn = cursor.column();
-    Expression first = call();
-    if (!cursor.takeSymbol("/")) {
-      return first;
-    }
-    int secondColumn = cursor.column();
-    Expression second = call();
-    if (first.aggregate() != Aggregate.SUM || second.aggregate() != Aggregate.SUM) {
-      throw new QuerySyntaxException(
-          first.aggregate() != Aggregate.SUM ? firstColumn : secondColumn,
-          "expected sum, since only a sum can be divided, and only by a sum");
-    }
-    if (!first.by().equals(second.by())) {
-      throw new QuerySyntaxException(secondColumn, "expected the same \"by\" on both sums");
-    }
-    List<Term> terms = List.of(first.terms().get(0), second.terms().get(0));
-    return new Expression(Aggregate.SUM, terms, first.by());
+  Syntax expression() {
+    return expression(Precedence.OR);
   }
 
-  /** Null if no comparison comes next. */
-  @Nullable Threshold threshold() {
-    for (Threshold.Operator operator : Threshold.Operator.values()) {
-      if (cursor.takeSymbol(operator.symbol())) {
-        return new Threshold(operator, cursor.number("a threshold").doubleValue());
+  /** Reads on for as long as the operators bind at least this tightly. */
+  private Syntax expression(Precedence least) {
+    Syntax left = operand();
+    for (Operator next = nextOperator();
+        next != null && Precedence.of(next).compareTo(least) >= 0;
+        next = nextOperator()) {
+      cursor.skip(next.symbol());
+      boolean bool = next.kind() == Operator.Kind.FILTER && cursor.takeKeyword("bool");
+      Matching matching = matching();
+      Precedence own = Precedence.of(next);
+      Syntax right = expression(next == Operator.POWER ? own : own.tighter());
+      Operator operator = bool ? Operator.of(next.symbol() + " bool") : next;
+      left = new Infix(left.column(), operator, left, right, matching);
+    }
+    return left;
+  }
+
+  private @Nullable Operator nextOperator() {
+    return Stream.concat(
+            SYMBOLS.stream().filter(cursor::seesSymbol),
+            SET_OPERATORS.stream().filter(cursor::seesKeyword))
+        .findFirst()
+        .map(Operator::of)
+        .orElse(null);
+  }
+
+  private Matching matching() {
+    LabelChoice on = labelChoice("on", "ignoring");
+    if (on == null) {
+      return Matching.DEFAULT;
+    }
+    for (Cardinality many : List.of(Cardinality.GROUP_LEFT, Cardinality.GROUP_RIGHT)) {
+      if (cursor.takeKeyword(many.name())) {
+        return new Matching(on, many, cursor.seesSymbol("(") ? labels() : List.of());
       }
     }
-    return null;
+    return Matching.oneToOne(on);
   }
 
-  private Expression call() {
-    Aggregate aggregate = aggregate();
-    List<String> by = by();
-    cursor.expectSymbol("(");
-    Term term =
-        switch (aggregate) {
-          case SUM, AVG -> term(Reduction.SUM);
-          case MIN -> term(Reduction.MIN);
-          case MAX -> term(Reduction.MAX);
-          case QUANTILE -> term(quantile());
-          case TOPK -> term(top(1));
-          case BOTTOMK -> term(top(-1));
-          case COUNT -> count();
-        };
-    cursor.expectSymbol(")");
-    return new Expression(aggregate, List.of(term), by.isEmpty() ? by() : by);
-  }
-
-  private Aggregate aggregate() {
-    for (Aggregate aggregate : Aggregate.values()) {
-      if (cursor.takeWord(aggregate.toString())) {
-        return aggregate;
-      }
-    }
-    throw cursor.expected("one of " + Arrays.toString(Aggregate.values()));
-  }
-
-  private List<String> by() {
-    if (!cursor.takeWord("by")) {
-      return List.of();
-    }
-    SortedSet<String> labels = new TreeSet<>();
-    cursor.expectSymbol("(");
-    do {
-      if (labels.size() == MAX_GROUP_LABELS) {
-        throw cursor.expected("at most " + MAX_GROUP_LABELS + " labels");
-      }
-      labels.add(cursor.identifier("a label's name"));
-    } while (cursor.takeSymbol(","));
-    cursor.expectSymbol(")");
-    return List.copyOf(labels);
-  }
-
-  private Quantile quantile() {
+  private Syntax operand() {
     int column = cursor.column();
-    BigDecimal q = cursor.number("a quantile from 0 to 1, such as 0.99");
-    if (q.signum() < 0 || q.compareTo(BigDecimal.ONE) > 0) {
-      throw new QuerySyntaxException(column, "a quantile is from 0 to 1: write 0.99 for the 99th");
+    if (++operands > MAX_OPERANDS) {
+      throw new QuerySyntaxException(column, "a query can have at most " + MAX_OPERANDS + " parts");
+    } else if (cursor.takeSymbol("+")) {
+      return expression(Precedence.POWER);
+    } else if (cursor.takeSymbol("-")) {
+      return negated(column, expression(Precedence.POWER));
+    } else if (cursor.takeSymbol("(")) {
+      Syntax inner = expression();
+      cursor.expectSymbol(")");
+      return refuseSubquery(inner);
+    } else if (cursor.seesNumber()) {
+      return new Literal(column, cursor.number("a number"));
+    } else if (cursor.seesString()) {
+      return new Syntax.Text(column, cursor.string("a string"));
+    } else if (cursor.seesSymbol("{")) {
+      throw new QuerySyntaxException(column, "write the metric's name before the braces");
+    }
+    String name = cursor.identifier("a metric, an aggregate or a number");
+    Aggregate aggregate = Aggregate.named(name);
+    LabelChoice by = aggregate == null ? null : labelChoice("by", "without");
+    if (aggregate != null && (by != null || cursor.seesSymbol("("))) {
+      return refuseSubquery(aggregate(column, aggregate, by));
+    }
+    return cursor.seesSymbol("(") ? refuseSubquery(call(column, name)) : series(column, name);
+  }
+
+  private static Syntax negated(int column, Syntax operand) {
+    if (operand instanceof Literal literal) {
+      return new Literal(column, literal.value().negate());
+    }
+    Literal minusOne = new Literal(column, BigDecimal.ONE.negate());
+    return new Infix(column, Operator.MULTIPLY, minusOne, operand, Matching.DEFAULT);
+  }
+
+  private Syntax refuseSubquery(Syntax operand) {
+    if (cursor.seesSymbol("[")) {
+      throw subqueryRefusal();
+    }
+    return operand;
+  }
+
+  private QuerySyntaxException subqueryRefusal() {
+    return new QuerySyntaxException(
+        cursor.column(),
+        "subqueries are not supported: put the window on the metric, as in"
+            + " max(max_over_time(m[5m])), or use \"for\" after a condition");
+  }
+
+  private Reduce aggregate(int column, Aggregate aggregate, @Nullable LabelChoice before) {
+    cursor.expectSymbol("(");
+    Literal parameter = parameter(aggregate);
+    Syntax operand = expression();
+    cursor.expectSymbol(")");
+    LabelChoice by = before == null ? labelChoice("by", "without") : before;
+    return new Reduce(column, aggregate, parameter, by == null ? LabelChoice.NONE : by, operand);
+  }
+
+  private @Nullable Literal parameter(Aggregate aggregate) {
+    int column = cursor.column();
+    BigDecimal value;
+    if (aggregate == Aggregate.QUANTILE) {
+      value = cursor.number("a quantile from 0 to 1, such as 0.99");
+      Constants.checkQuantile(new Literal(column, value));
+    } else if (aggregate.isRanking()) {
+      value = cursor.number("how many to list, such as 5");
+      double k = value.doubleValue();
+      if (k < 1 || k > TopK.MAX_K || k != Math.rint(k)) {
+        throw new QuerySyntaxException(column, "expected a whole number from 1 to " + TopK.MAX_K);
+      }
+    } else {
+      return null;
     }
     cursor.expectSymbol(",");
-    return new Quantile(q);
+    return new Literal(column, value);
   }
 
-  private TopK top(int direction) {
-    int column = cursor.column();
-    double k = cursor.number("how many to list, such as 5").doubleValue();
-    if (k < 1 || k > TopK.MAX_K || k != Math.rint(k)) {
-      throw new QuerySyntaxException(column, "expected a whole number from 1 to " + TopK.MAX_K);
-    }
-    cursor.expectSymbol(",");
-    return new TopK((int) k, direction);
+  private Apply call(int column, String function) {
+    List<Syntax> arguments = new ArrayList<>();
+    list("(", ")", () -> arguments.add(expression()));
+    return new Apply(column, function, List.copyOf(arguments));
   }
 
-  private Term count() {
-    String metric = cursor.identifier("a metric's name");
+  private Series series(int column, String metric) {
     Selector selector = selector();
-    Threshold threshold = threshold();
-    if (threshold == null) {
-      throw cursor.expected("what to count, such as \"> 5\"");
+    Duration window = Duration.ZERO;
+    if (cursor.takeSymbol("[")) {
+      window = cursor.duration();
+      if (cursor.seesSymbol(":")) {
+        throw subqueryRefusal();
+      }
+      cursor.expectSymbol("]");
     }
-    return new Term(new Count(threshold), metric, selector);
+    Duration offset = cursor.takeKeyword("offset") ? cursor.duration() : Duration.ZERO;
+    if (cursor.seesSymbol("@")) {
+      throw new QuerySyntaxException(cursor.column(), "a query is about now: use offset, not @");
+    }
+    return new Series(column, metric, selector, window, offset);
   }
 
-  private Term term(Reduction reduction) {
-    return new Term(reduction, cursor.identifier("a metric's name"), selector());
+  /** Null if neither word comes next, with a bracket after it. */
+  private @Nullable LabelChoice labelChoice(String only, String allBut) {
+    if (cursor.takeKeywordBeforeBracket(only)) {
+      return LabelChoice.only(labels());
+    }
+    return cursor.takeKeywordBeforeBracket(allBut) ? LabelChoice.allBut(labels()) : null;
+  }
+
+  private List<String> labels() {
+    SortedSet<String> labels = new TreeSet<>();
+    list(
+        "(",
+        ")",
+        () -> {
+          if (labels.size() == MAX_LABELS) {
+            throw cursor.expected("at most " + MAX_LABELS + " labels");
+          }
+          labels.add(cursor.identifier("a label's name"));
+        });
+    return List.copyOf(labels);
   }
 
   Selector selector() {
     List<Matcher> matchers = new ArrayList<>();
-    if (cursor.takeSymbol("{")) {
-      while (!cursor.takeSymbol("}")) {
-        if (matchers.size() == MAX_MATCHERS) {
-          throw cursor.expected("at most " + MAX_MATCHERS + " matchers");
-        }
-        matchers.add(matcher());
-        if (cursor.takeSymbol("}")) {
-          break;
-        }
-        if (!cursor.takeSymbol(",")) {
-          throw cursor.expected("\",\" or \"}\"");
-        }
-      }
+    if (cursor.seesSymbol("{")) {
+      list(
+          "{",
+          "}",
+          () -> {
+            if (matchers.size() == MAX_MATCHERS) {
+              throw cursor.expected("at most " + MAX_MATCHERS + " matchers");
+            }
+            matchers.add(matcher());
+          });
     }
     return new Selector(matchers);
   }
 
   private Matcher matcher() {
     String label = cursor.identifier("a label's name");
-    for (Operator operator : OPERATORS) {
+    for (Matcher.Operator operator : MATCHER_OPERATORS) {
       if (cursor.takeSymbol(operator.symbol())) {
         int column = cursor.column();
         try {
@@ -180,5 +256,16 @@ final class ExpressionParser {
       }
     }
     throw cursor.expected("=, !=, =~ or !~");
+  }
+
+  /** Items with commas between them, and perhaps one after the last. */
+  private void list(String opening, String closing, Runnable readItem) {
+    cursor.expectSymbol(opening);
+    while (!cursor.takeSymbol(closing)) {
+      readItem.run();
+      if (!cursor.seesSymbol(closing) && !cursor.takeSymbol(",")) {
+        throw cursor.expected("\",\" or \"" + closing + "\"");
+      }
+    }
   }
 }

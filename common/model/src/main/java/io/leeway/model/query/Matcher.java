@@ -1,5 +1,6 @@
 package io.leeway.model.query;
 
+import io.leeway.protocol.expression.LabelMatcher;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -87,6 +88,22 @@ public final class Matcher {
 
   @Override
   public String toString() {
-    return label + operator.symbol + '"' + value.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
+    return label + operator.symbol + quoted(value);
+  }
+
+  /** The same test for an agent, which may know the label by another name. */
+  LabelMatcher forAgents(String name) {
+    LabelMatcher.Kind kind =
+        switch (operator) {
+          case EQUALS -> LabelMatcher.Kind.EQUAL;
+          case DIFFERS -> LabelMatcher.Kind.NOT_EQUAL;
+          case MATCHES -> LabelMatcher.Kind.MATCHES;
+          case MISMATCHES -> LabelMatcher.Kind.NOT_MATCHES;
+        };
+    return new LabelMatcher(name, kind, value);
+  }
+
+  static String quoted(String text) {
+    return '"' + text.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
   }
 }

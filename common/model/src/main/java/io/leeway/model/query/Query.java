@@ -1,10 +1,12 @@
 package io.leeway.model.query;
 
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A parsed query. Its {@code toString} is its canonical text, which parses back to an equal query.
+ * A parsed query. Its {@code toString} is its canonical text, and its {@link #storedText} parses
+ * back to an equal query.
  *
  * @param everyUs the longest wanted between answers, or {@link #EVERY_BEAT}
  * @param withoutEstimates whether it has opted out of them
@@ -18,28 +20,40 @@ public record Query(
     boolean withoutEstimates) {
   public static final long EVERY_BEAT = Long.MAX_VALUE;
 
+  private static final Set<Aggregate> ESTIMATED =
+      Set.of(Aggregate.SUM, Aggregate.AVG, Aggregate.MIN, Aggregate.MAX);
+
   /** Throws {@link QuerySyntaxException}, which says where and what was expected. */
   public static Query parse(String text) {
     Query query = new QueryParser(text).query();
     try {
       // The catalog keeps the canonical text, and every coordinator must be able to read it.
-      return new QueryParser(query.toString()).query();
+      return new QueryParser(query.storedText()).query();
     } catch (QuerySyntaxException e) {
       throw new QuerySyntaxException(
           1, "written out in full, it or one of its numbers is too long");
     }
   }
 
-  public Aggregate aggregate() {
+  /** The same text, with its names read another way. Throws {@link QuerySyntaxException}. */
+  public Query withSchema(Schema schema) {
+    return schema.equals(expression.schema()) ? this : parse(this + schema.clause());
+  }
+
+  /** The canonical text, and the schema. */
+  public String storedText() {
+    return this + expression.schema().clause();
+  }
+
+  /** Null unless it is just one aggregate of a gauge. */
+  public @Nullable Aggregate aggregate() {
     return expression.aggregate();
   }
 
   /** Whether clients are to be told of its value between answers. Only some aggregates can be. */
   public boolean hasEstimates() {
-    return switch (aggregate()) {
-      case SUM, AVG, MIN, MAX -> !withoutEstimates && !expression.isRatio();
-      case QUANTILE, COUNT, TOPK, BOTTOMK -> false;
-    };
+    Aggregate aggregate = aggregate();
+    return !withoutEstimates && aggregate != null && ESTIMATED.contains(aggregate);
   }
 
   /**
@@ -57,8 +71,11 @@ public record Query(
     String every = everyUs == EVERY_BEAT ? "" : " every " + everyUs / 1_000 + "ms";
     String tolerate = tolerance.isNone() ? "" : " " + tolerance;
     String estimates = withoutEstimates ? " without estimates" : "";
+    boolean isCompared = alert != null && alert.threshold() != null;
     return expression
-        + (alert == null ? "" : " " + alert)
+            .syntax()
+            .asOperand(isCompared ? Syntax.Precedence.COMPARISON : Syntax.Precedence.OR)
+        + (alert == null ? "" : alert.clauses())
         + " "
         + bound
         + tolerate

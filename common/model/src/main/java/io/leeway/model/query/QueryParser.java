@@ -1,31 +1,31 @@
 package io.leeway.model.query;
 
 import io.leeway.model.metric.Threshold;
-import io.leeway.model.reduction.TopK;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * Reads a query by recursive descent. Only an alert may leave out its bound.
+ * Reads a query: PromQL, and then Leeway's clauses. Only an alert may leave out its bound.
  *
  * <pre>
- * query     = expression [threshold ["for" time]] [bound] [tolerance] ["every" time]
- *             ["without" "estimates"]
+ * query     = expression ["for" time] [bound] [tolerance] ["every" time] ["without" "estimates"]
+ *             [schema]
  * bound     = ("within" | "width") amount ["or" amount]
  * tolerance = "tolerate" amount ["or" amount] ["missing"]
  * amount    = number ["%"]
- * time      = number ("ms" | "s" | "m" | "h")
+ * schema    = "series" "(" {label} ")"
  * </pre>
+ *
+ * Leeway adds the {@link Schema} to the text that it stores. Without one, the metrics are gauges.
  */
 final class QueryParser {
   private static final int LONGEST_QUERY = 16_384;
-  private static final long SHORTEST_TIME_MS = 200;
-  private static final long LONGEST_TIME_MS = 3_600_000;
-
-  private static final Map<String, Long> MILLIS_IN =
-      Map.of("ms", 1L, "s", 1_000L, "m", 60_000L, "h", 3_600_000L);
+  private static final Duration SHORTEST_TIME = Duration.ofMillis(200);
+  private static final Duration LONGEST_TIME = Duration.ofHours(1);
+  private static final Duration LONGEST_FOR = Duration.ofDays(7);
 
   /**
    * An alert with no bound gets this share of its value or of its threshold. It can be loose, since
@@ -50,17 +50,26 @@ final class QueryParser {
   }
 
   Query query() {
-    Expression expression = expressions.expression();
-    Alert alert = alert(expression);
-    Bound bound = bound(expression, alert);
-    Tolerance tolerance = cursor.takeWord("tolerate") ? tolerance() : Tolerance.NONE;
-    long everyUs = cursor.takeWord("every") ? timeUs() : Query.EVERY_BEAT;
-    boolean withoutEstimates = cursor.takeWord("without");
-    if (withoutEstimates && !cursor.takeWord("estimates")) {
+    Syntax syntax = expressions.expression();
+    long forUs = forUs(syntax);
+    Bound bound = bound(syntax);
+    Tolerance tolerance = cursor.takeKeyword("tolerate") ? tolerance() : Tolerance.NONE;
+    long everyUs = cursor.takeKeyword("every") ? timeUs(LONGEST_TIME, "an hour") : Query.EVERY_BEAT;
+    boolean withoutEstimates = cursor.takeKeyword("without");
+    if (withoutEstimates && !cursor.takeKeyword("estimates")) {
       throw cursor.expected("\"estimates\"");
     }
+    Schema schema = schema();
     if (!cursor.atEnd()) {
       throw cursor.expected("the end of the query");
+    }
+    Threshold threshold =
+        Splitter.isAlertOnEachServer(syntax, schema) ? null : Constants.thresholdOf(syntax);
+    Syntax value = threshold == null ? syntax : syntax.operands().get(0);
+    Expression expression = Splitter.split(value, schema);
+    Alert alert = Shapes.isCondition(syntax) ? new Alert(threshold, forUs) : null;
+    if (alert != null && expression.isRanking()) {
+      throw syntax.refusal("a ranking cannot be an alert: use max, min or count instead");
     }
     return new Query(expression, alert, bound, tolerance, everyUs, withoutEstimates);
   }
@@ -73,30 +82,44 @@ final class QueryParser {
     return selector;
   }
 
-  private @Nullable Alert alert(Expression expression) {
+  private long forUs(Syntax syntax) {
     int column = cursor.column();
-    Threshold threshold = expressions.threshold();
-    if (threshold == null) {
-      return null;
+    if (!cursor.takeKeyword("for")) {
+      return 0;
+    } else if (!Shapes.isCondition(syntax)) {
+      throw new QuerySyntaxException(column, "\"for\" must follow a condition, such as \"> 5\"");
     }
-    if (expression.terms().get(0).reduction() instanceof TopK) {
-      throw new QuerySyntaxException(
-          column, "a ranking cannot be an alert: use max, min or count instead");
-    }
-    return new Alert(threshold, cursor.takeWord("for") ? timeUs() : 0);
+    return timeUs(LONGEST_FOR, "a week");
   }
 
-  private Bound bound(Expression expression, @Nullable Alert alert) {
-    boolean endToEnd = cursor.takeWord("width");
-    if (endToEnd || cursor.takeWord("within")) {
-      Bound bound = amounts(expression.aggregate() == Aggregate.COUNT);
+  private Schema schema() {
+    if (!cursor.takeKeywordBeforeBracket("series")) {
+      return Schema.GAUGES;
+    }
+    List<String> labels = new ArrayList<>();
+    cursor.expectSymbol("(");
+    while (!cursor.takeSymbol(")")) {
+      labels.add(cursor.identifier("a label's name"));
+    }
+    return Schema.ofSeries(labels);
+  }
+
+  private Bound bound(Syntax syntax) {
+    boolean endToEnd = cursor.takeKeyword("width");
+    if (endToEnd || cursor.takeKeyword("within")) {
+      Bound bound = amounts(syntax.parts().anyMatch(QueryParser::isCount));
       return endToEnd ? new Bound(bound.absolute() / 2, bound.relative() / 2) : bound;
     }
-    if (alert == null) {
+    if (!Shapes.isCondition(syntax)) {
       throw cursor.expected("a bound, such as \"within 1%\", \"within 0.5\" or \"width 1\"");
     }
-    BigDecimal level = BigDecimal.valueOf(alert.threshold().level()).abs();
+    Threshold threshold = Constants.thresholdOf(syntax);
+    BigDecimal level = BigDecimal.valueOf(threshold == null ? 0 : threshold.level()).abs();
     return new Bound(level.multiply(ALERT_SHARE).doubleValue(), ALERT_SHARE.doubleValue());
+  }
+
+  private static boolean isCount(Syntax syntax) {
+    return syntax instanceof Syntax.Reduce reduce && reduce.aggregate() == Aggregate.COUNT;
   }
 
   private Bound amounts(boolean canBeExact) {
@@ -114,7 +137,7 @@ final class QueryParser {
       } else {
         absolute = Math.max(absolute, amount.doubleValue());
       }
-    } while (cursor.takeWord("or"));
+    } while (cursor.takeKeyword("or"));
     return new Bound(absolute, relative);
   }
 
@@ -136,8 +159,8 @@ final class QueryParser {
         }
         count = Math.max(count, amount.intValueExact());
       }
-    } while (cursor.takeWord("or"));
-    cursor.takeWord("missing");
+    } while (cursor.takeKeyword("or"));
+    cursor.takeKeyword("missing");
     return new Tolerance(count, percent);
   }
 
@@ -146,18 +169,12 @@ final class QueryParser {
         && amount.compareTo(BigDecimal.valueOf(most)) <= 0;
   }
 
-  private long timeUs() {
+  private long timeUs(Duration longest, String inWords) {
     int column = cursor.column();
-    BigDecimal amount = cursor.number("a time, such as 450ms or 10s");
-    for (Map.Entry<String, Long> unit : MILLIS_IN.entrySet()) {
-      if (cursor.takeWord(unit.getKey())) {
-        double millis = amount.multiply(BigDecimal.valueOf(unit.getValue())).doubleValue();
-        if (millis < SHORTEST_TIME_MS || millis > LONGEST_TIME_MS) {
-          throw new QuerySyntaxException(column, "a time must be between 200ms and an hour");
-        }
-        return (long) millis * 1_000;
-      }
+    Duration time = cursor.duration();
+    if (time.compareTo(SHORTEST_TIME) < 0 || time.compareTo(longest) > 0) {
+      throw new QuerySyntaxException(column, "a time must be between 200ms and " + inWords);
     }
-    throw cursor.expected("a unit: ms, s, m or h");
+    return time.toMillis() * 1_000;
   }
 }

@@ -1,15 +1,62 @@
 package io.leeway.model.query;
 
+import io.leeway.model.formula.Labels;
 import io.leeway.model.reduction.Reduction;
+import io.leeway.protocol.expression.Aggregation;
+import io.leeway.protocol.expression.LabelChoice;
+import io.leeway.protocol.expression.SeriesSelector;
+import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.seal.Sha256;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
-/** A reduction of one metric over some sources: the work that queries with any bound can share. */
-public record Term(Reduction reduction, String metric, Selector selector) {
+/**
+ * A reduction of one expression over some sources: the work that queries with any bound can share.
+ *
+ * @param expression what each source reports: the bare name of a declared gauge, or an aggregation
+ *     of its series
+ */
+public record Term(Reduction reduction, ServerExpression expression, Selector selector) {
+  /** Of a declared gauge. */
+  public Term(Reduction reduction, String gauge, Selector selector) {
+    this(reduction, SeriesSelector.of(gauge), selector);
+  }
+
+  public boolean isOfGauge() {
+    return expression instanceof SeriesSelector;
+  }
+
+  /** The gauge's name, or else the expression's text. */
+  public String metric() {
+    return expression instanceof SeriesSelector gauge ? gauge.metric() : expression.text();
+  }
+
+  /** The labels in its expression's {@code by}, sorted. */
+  public List<String> keys() {
+    return expression instanceof Aggregation root ? root.by().labels() : List.of();
+  }
+
+  /** The labels of the group that has this key in the term's result. */
+  public Labels labelsOf(List<String> key) {
+    if (expression instanceof Aggregation root && root.by().mode() == LabelChoice.Mode.ONLY) {
+      return Labels.of(root.by().labels(), key);
+    }
+    // A ranking's key is a server's id, and then the name and the value of each label of a series.
+    SortedMap<String, String> labels = new TreeMap<>();
+    for (int index = 1; index + 1 < key.size(); index += 2) {
+      labels.put(key.get(index), key.get(index + 1));
+    }
+    if (!key.isEmpty()) {
+      labels.put(Schema.INSTANCE, key.get(0));
+    }
+    return new Labels(labels);
+  }
+
   /** The term's name between coordinators, which each can work out without asking another. */
   public long key() {
     byte[] text = toString().getBytes(StandardCharsets.UTF_8);
@@ -20,15 +67,11 @@ public record Term(Reduction reduction, String metric, Selector selector) {
     List<Matcher> matchers = new ArrayList<>(selector.matchers());
     labels.forEach(
         (name, value) -> matchers.add(new Matcher(name, Matcher.Operator.EQUALS, value)));
-    return new Term(reduction, metric, new Selector(matchers));
-  }
-
-  String series() {
-    return metric + selector;
+    return new Term(reduction, expression, new Selector(matchers));
   }
 
   @Override
   public String toString() {
-    return reduction.spell(series());
+    return reduction.spell(metric() + selector);
   }
 }

@@ -1,5 +1,6 @@
 package io.leeway.model.roster;
 
+import io.leeway.model.query.Schema;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
@@ -37,7 +38,10 @@ final class LabelCounts {
   private void add(@Nullable Zone zone, int change) {
     if (zone != null) {
       for (Member member : zone.members()) {
-        add(Member.ID_LABEL, member.id(), change);
+        add(Schema.ID, member.id(), change);
+        if (!member.labels().containsKey(Schema.INSTANCE)) {
+          add(Schema.INSTANCE, member.id(), change);
+        }
         member.labels().forEach((label, value) -> add(label, value, change));
       }
     }

@@ -2,6 +2,7 @@ package io.leeway.model.roster;
 
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
+import io.leeway.model.query.Schema;
 import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.datagram.Names;
 import io.leeway.protocol.wire.Versions;
@@ -15,9 +16,6 @@ import java.util.zip.CRC32C;
 /** A source on the roster. */
 public record Member(
     String id, SortedMap<String, String> labels, Limits limits, MemberMetrics metrics) {
-
-  /** Selectors can use this as a label whose value is the source's id. */
-  static final String ID_LABEL = "id";
 
   public Member {
     Names.checkSource(id, labels);
@@ -41,8 +39,10 @@ public record Member(
     return metric.ticks(Math.min(metric.min(), max), max);
   }
 
+  /** The labels {@code id} and {@code instance} are its id, unless it has its own instance. */
   public String label(String name) {
-    return name.equals(ID_LABEL) ? id : labels.getOrDefault(name, "");
+    String byDefault = name.equals(Schema.INSTANCE) ? id : "";
+    return name.equals(Schema.ID) ? id : labels.getOrDefault(name, byDefault);
   }
 
   /**

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
@@ -84,14 +85,19 @@ public final class MemberSet {
     return false;
   }
 
-  /** How many are members of this or of another set of the same roster. */
-  public int membersWith(MemberSet other) {
-    int inBoth = 0;
-    for (Slice slice : slices) {
-      Slice others = other.slice(slice.zone().number());
-      inBoth += others == null ? 0 : slice.positions().countAlsoIn(others.positions());
+  /** How many are members of any of these sets of one roster. */
+  public static int countInAny(List<MemberSet> sets) {
+    MemberSet first = sets.get(0);
+    if (sets.stream().allMatch(set -> set == first)) {
+      return first.members;
     }
-    return members + other.members - inBoth;
+    Map<Zone, BitSet> byZone = new IdentityHashMap<>();
+    for (MemberSet set : sets) {
+      for (Slice slice : set.slices) {
+        slice.positions().addTo(byZone.computeIfAbsent(slice.zone(), zone -> new BitSet()));
+      }
+    }
+    return byZone.values().stream().mapToInt(BitSet::cardinality).sum();
   }
 
   public List<Slice> slicesOutside(BitSet zones) {

@@ -47,10 +47,6 @@ public final class Positions {
     return Arrays.binarySearch(positions, position) >= 0;
   }
 
-  public int countAlsoIn(Positions other) {
-    return equals(other) ? size() : (int) Arrays.stream(positions).filter(other::contains).count();
-  }
-
   public boolean allBelow(int limit) {
     return positions.length == 0 || positions[positions.length - 1] < limit;
   }

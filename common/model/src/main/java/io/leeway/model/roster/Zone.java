@@ -3,6 +3,7 @@ package io.leeway.model.roster;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Matcher;
+import io.leeway.model.query.Schema;
 import io.leeway.model.query.Selector;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.protocol.wire.Versions;
@@ -159,7 +160,7 @@ public final class Zone {
 
   private boolean hasLabel(String label) {
     if (labelNames == null) {
-      labelNames = new HashSet<>(Set.of(Member.ID_LABEL));
+      labelNames = new HashSet<>(Set.of(Schema.ID, Schema.INSTANCE));
       for (Member member : members) {
         labelNames.addAll(member.labels().keySet());
       }

@@ -56,7 +56,7 @@ class QueryTest {
       quoteCharacter = '`',
       textBlock =
           """
-      median(m) within 1              | 1  | expected one of [sum, avg
+      median(m) within 1              | 1  | use one of [sum, avg
       sum(m within 1                  | 7  | expected ")", but found "within"
       sum(m)                          | 7  | expected a bound
       sum(m) within 0                 | 15 | must be more than zero
@@ -64,13 +64,11 @@ class QueryTest {
       quantile(m) within 1            | 10 | expected a quantile from 0 to 1
       quantile(99, m) within 1        | 10 | write 0.99
       topk(2.5, m) within 1           | 6  | a whole number from 1 to 100
-      count(m) within 1               | 8  | expected what to count
-      sum(m) by () within 1           | 12 | expected a label's name
-      sum(m) / max(n) within 1        | 10 | expected sum
       sum(m) / sum(n) by (a) within 1 | 10 | the same "by" on both
-      topk(3, m) > 5                  | 12 | cannot be an alert
+      topk(3, m) > 5                  | 1  | cannot be an alert
       max(m) > 5 for 10               | 18 | expected a unit
-      max(m) > 5 for 2h               | 16 | between 200ms and an hour
+      max(m) > 5 for 2w               | 16 | between 200ms and a week
+      max(m) within 1 every 2h        | 23 | between 200ms and an hour
       max(m) within 1 > 5             | 17 | expected the end of the query
       sum(m) within 1e64              | 1  | too long
           sum(m) within 1 tolerate 1.5    | 26 | a whole number of members

@@ -29,7 +29,7 @@ public record LabelChoice(Mode mode, List<String> labels) {
     return labels.contains(label) == (mode == Mode.ONLY);
   }
 
-  String text(String onlyWord, String allButWord) {
+  public String text(String onlyWord, String allButWord) {
     return (mode == Mode.ONLY ? onlyWord : allButWord) + " " + Texts.list(labels);
   }
 }

@@ -31,7 +31,7 @@ public record Matching(LabelChoice on, Cardinality cardinality, List<String> cop
     return new Matching(on, Cardinality.ONE_TO_ONE, List.of());
   }
 
-  String text() {
+  public String text() {
     String labels = on.text("on", "ignoring");
     return switch (cardinality) {
       case ONE_TO_ONE -> labels;

@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.regex.Pattern;
 
 /** How the parts of an expression are spelled. */
-final class Texts {
-  private static final Pattern NAME = Pattern.compile("[a-zA-Z_:][a-zA-Z0-9_:]{0,199}");
+public final class Texts {
+  private static final Pattern NAME = Pattern.compile("[a-zA-Z_:][a-zA-Z0-9_:]*");
 
   private Texts() {}
 
@@ -38,7 +38,7 @@ final class Texts {
     return text.endsWith(".0") ? text.substring(0, text.length() - 2) : text;
   }
 
-  static String duration(Duration duration) {
+  public static String duration(Duration duration) {
     if (duration.toMillisPart() != 0) {
       return duration.toMillis() + "ms";
     }

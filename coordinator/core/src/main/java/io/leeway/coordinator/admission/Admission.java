@@ -7,6 +7,7 @@ import io.leeway.catalog.state.Outcome;
 import io.leeway.catalog.state.Outcome.Kind;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.model.query.Query;
+import io.leeway.model.query.QuerySyntaxException;
 import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -64,8 +65,9 @@ public final class Admission {
           waitingCharacters -= characters;
           done.accept(outcome);
         };
-    if (trySubmit(key, put, finish) != null) {
-      // This copy of the catalog may not have heard of a metric or a deletion yet.
+    boolean isOfGauges = replica.catalog().areGauges(put.query().expression());
+    if (!isOfGauges || trySubmit(key, put, finish) != null) {
+      // This copy of the catalog may not have heard of a metric, a source or a deletion yet.
       replica.whenCurrent(
           current -> {
             if (current) {
@@ -89,7 +91,13 @@ public final class Admission {
   }
 
   /** Returns why it was not submitted, or null if it was. */
-  private @Nullable String trySubmit(String key, PutQuery put, Consumer<Outcome> done) {
+  private @Nullable String trySubmit(String key, PutQuery asTyped, Consumer<Outcome> done) {
+    PutQuery put;
+    try {
+      put = new PutQuery(asTyped.id(), replica.catalog().resolve(asTyped.query()), asTyped.owner());
+    } catch (QuerySyntaxException e) {
+      return e.getMessage();
+    }
     StandingQuery old = replica.catalog().queries().get(put.id());
     if (old != null && costsNoMore(put, old)) {
       replica.submit(key, put, done);

@@ -1,13 +1,13 @@
 package io.leeway.coordinator.admission;
 
-import io.leeway.model.query.Aggregate;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
+import io.leeway.model.reduction.Quantile;
+import io.leeway.model.reduction.TopK;
 import io.leeway.model.roster.Cardinalities.Selection;
 import io.leeway.model.roster.Cardinalities.Size;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 
@@ -42,8 +42,6 @@ record Cost(long ownBytes, Map<Input, Long> inputBytes) {
   private static final long PER_RANKED_MEMBER = 100;
 
   private static final long RANKED_MEMBERS_PER_GROUP = 300;
-  private static final List<Aggregate> RANKING =
-      List.of(Aggregate.QUANTILE, Aggregate.TOPK, Aggregate.BOTTOMK);
 
   /** One metric of some sources. */
   record Input(String metric, Selection selection) {}
@@ -74,7 +72,7 @@ record Cost(long ownBytes, Map<Input, Long> inputBytes) {
   private static long ofTerm(Query query, Term term, Size size) {
     int labels = query.expression().by().size();
     long groups = (PER_GROUP + PER_GROUP_LABEL * labels) * size.groups();
-    if (RANKING.contains(query.aggregate())) {
+    if (term.reduction() instanceof Quantile || term.reduction() instanceof TopK) {
       groups +=
           PER_RANKED_MEMBER * Math.min(size.members(), RANKED_MEMBERS_PER_GROUP * size.groups());
     }

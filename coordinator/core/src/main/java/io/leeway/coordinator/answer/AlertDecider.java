@@ -1,7 +1,5 @@
 package io.leeway.coordinator.answer;
 
-import io.leeway.model.metric.Range;
-import io.leeway.model.query.Alert;
 import io.leeway.protocol.time.Timetable;
 import org.jspecify.annotations.Nullable;
 
@@ -10,24 +8,34 @@ import org.jspecify.annotations.Nullable;
  * can, since that is certain. Otherwise the interval over those that reported does, at instants
  * when the query tolerates the rest.
  */
-public final class AlertDecider {
-  private final AlertHistory overAll = new AlertHistory();
-  private final AlertHistory overTolerated = new AlertHistory();
+final class AlertDecider {
+  private final AlertHistory overAll;
+  private final AlertHistory overTolerated;
 
-  public AlertDecision decide(Alert alert, Result value, long instantUs, Timetable timetable) {
-    AlertState certain = overAll.observe(alert, value.range(), instantUs, timetable);
+  AlertDecider() {
+    this.overAll = new AlertHistory();
+    this.overTolerated = new AlertHistory();
+  }
+
+  /** Begins with another's past. */
+  AlertDecider(AlertDecider other) {
+    this.overAll = other.overAll.copy();
+    this.overTolerated = other.overTolerated.copy();
+  }
+
+  /** A null condition is that of a value which is unavailable. */
+  AlertDecision decide(
+      long forUs, @Nullable Condition condition, long instantUs, Timetable timetable) {
+    if (condition == null) {
+      return AlertDecision.UNKNOWN;
+    }
+    AlertState certain =
+        overAll.observe(forUs, AlertState.of(condition.overAll()), instantUs, timetable);
     AlertState tolerant =
-        overTolerated.observe(alert, decidingRange(alert, value), instantUs, timetable);
+        overTolerated.observe(
+            forUs, AlertState.of(condition.overTolerated()), instantUs, timetable);
     return certain == AlertState.UNKNOWN
         ? AlertDecision.of(tolerant, Basis.REPORTED)
         : AlertDecision.of(certain, Basis.ALL);
-  }
-
-  /** The interval by which the condition is judged at the value's own instant. */
-  public static @Nullable Range decidingRange(Alert alert, Result value) {
-    boolean undecided = AlertState.of(alert.threshold(), value.range()) == AlertState.UNKNOWN;
-    return undecided && value.coverage().tolerated() && value.reported() != null
-        ? value.reported()
-        : value.range();
   }
 }

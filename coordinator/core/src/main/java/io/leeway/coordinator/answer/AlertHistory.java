@@ -1,9 +1,6 @@
 package io.leeway.coordinator.answer;
 
-import io.leeway.model.metric.Range;
-import io.leeway.model.query.Alert;
 import io.leeway.protocol.time.Timetable;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What one coordinator has seen of an alert's condition at past beats, which decides its "for".
@@ -13,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * clear if it certainly failed at one. A beat that this coordinator missed, or could not decide,
  * proves neither: so a restart or a gap makes an alert unknown for a while, and never wrong.
  */
-public final class AlertHistory {
+final class AlertHistory {
   private static final long NEVER = Long.MIN_VALUE;
 
   private Timetable timetable = Timetable.DEFAULT;
@@ -24,21 +21,25 @@ public final class AlertHistory {
 
   private long heldUntilUs = NEVER;
 
-  /**
-   * Takes in the value at an instant, and returns the alert's state then.
-   *
-   * @param range null if nothing is known of the value
-   */
-  public AlertState observe(Alert alert, @Nullable Range range, long instantUs, Timetable current) {
-    AlertState atInstant = AlertState.of(alert.threshold(), range);
-    if (alert.forUs() == 0 || range == null) {
+  AlertHistory copy() {
+    AlertHistory copy = new AlertHistory();
+    copy.timetable = timetable;
+    copy.failedAtUs = failedAtUs;
+    copy.heldFromUs = heldFromUs;
+    copy.heldUntilUs = heldUntilUs;
+    return copy;
+  }
+
+  /** Takes in the state by one instant alone, and returns the alert's state then. */
+  AlertState observe(long forUs, AlertState atInstant, long instantUs, Timetable current) {
+    if (forUs == 0) {
       return atInstant;
     }
     follow(current);
     if (timetable.isBeat(instantUs)) {
       remember(atInstant, instantUs);
     }
-    long firstUs = timetable.beatAtOrBefore(instantUs - alert.forUs());
+    long firstUs = timetable.beatAtOrBefore(instantUs - forUs);
     if (atInstant == AlertState.CLEAR || (firstUs <= failedAtUs && failedAtUs <= instantUs)) {
       return AlertState.CLEAR;
     }

@@ -1,8 +1,6 @@
 package io.leeway.coordinator.answer;
 
-import io.leeway.model.metric.Range;
-import io.leeway.model.metric.Threshold;
-import org.jspecify.annotations.Nullable;
+import io.leeway.model.formula.Truth;
 
 /** Whether an alert's condition holds. From the least alarming to the most. */
 public enum AlertState {
@@ -13,11 +11,12 @@ public enum AlertState {
   /** It certainly does. */
   FIRING;
 
-  /** By one instant alone, at which the value is in this range or, if that is null, anywhere. */
-  public static AlertState of(Threshold threshold, @Nullable Range range) {
-    if (range == null || threshold.passes(range.lo()) != threshold.passes(range.hi())) {
-      return UNKNOWN;
-    }
-    return threshold.passes(range.lo()) ? FIRING : CLEAR;
+  /** By one instant alone. */
+  static AlertState of(Truth condition) {
+    return switch (condition) {
+      case FALSE -> CLEAR;
+      case UNKNOWN -> UNKNOWN;
+      case TRUE -> FIRING;
+    };
   }
 }

@@ -1,10 +1,7 @@
 package io.leeway.coordinator.answer;
 
-import static java.util.Objects.requireNonNull;
-
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.model.metric.Range;
-import io.leeway.model.query.Query;
 import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param expiresUs from when it must not be shown as current
  * @param result its interval and label or, if it has groups, their combined status
- * @param groups every group that has members at the instant, in the order of their labels' values
+ * @param groups every group that has members at the instant, or whose series some member reported
  */
 public record Answer(
     String query,
@@ -24,7 +21,7 @@ public record Answer(
     Result result,
     List<Group> groups) {
 
-  /** The members that share these values of the labels in a query's {@code by}. */
+  /** The members or the series that share these labels. */
   public record Group(SortedMap<String, String> labels, Result result) {}
 
   public static Answer unavailable(
@@ -32,21 +29,6 @@ public record Answer(
     Result none = Result.unavailable(reason);
     Result result = query.query().alert() == null ? none : none.withAlert(AlertDecision.UNKNOWN);
     return new Answer(query.id(), query.revision(), timestampUs, expiresUs, result, List.of());
-  }
-
-  /** A query without {@code by} must have one group, which becomes its whole answer. */
-  public static Answer of(
-      StandingQuery query, long timestampUs, long expiresUs, List<Group> groups) {
-    boolean grouped = query.query().expression().isGrouped();
-    return new Answer(
-        query.id(),
-        query.revision(),
-        timestampUs,
-        expiresUs,
-        grouped
-            ? sumUp(query.query(), groups.stream().map(Group::result).toList())
-            : groups.get(0).result(),
-        grouped ? groups : List.of());
   }
 
   public Status status() {
@@ -84,15 +66,5 @@ public record Answer(
       doubts += group.result().doubts();
     }
     return doubts;
-  }
-
-  private static Result sumUp(Query query, List<Result> groups) {
-    Result all = Result.ofGroups(groups);
-    if (query.alert() == null) {
-      return all;
-    }
-    return all.withAlert(
-        AlertDecision.ofGroups(
-            groups.stream().map(group -> requireNonNull(group.alertDecision())).toList()));
   }
 }

@@ -8,7 +8,7 @@ import java.util.List;
  *
  * @param tolerated whether no more are missing than the query tolerates; so true if none are
  * @param excluded how many selected sources are not members, because they are in maintenance or do
- *     not have the metric. For a ratio it is the greater of its two sums'
+ *     not have the metric. For a formula it is the greatest of its terms'
  */
 public record Coverage(int members, MissingMembers missing, boolean tolerated, int excluded) {
   static final Coverage NONE = new Coverage(0, MissingMembers.NONE, true, 0);
@@ -27,13 +27,17 @@ public record Coverage(int members, MissingMembers missing, boolean tolerated, i
   }
 
   /**
-   * Of a ratio that has so many members in its two sums together. A share must hold for each sum
-   * too, or a large denominator could hide that most of the numerator is missing.
+   * Of a formula that has so many members in its terms together. A share must hold for each term
+   * too, or a large denominator could hide that most of a numerator is missing.
    */
-  Coverage over(Coverage denominator, int inEither, Tolerance tolerance) {
-    Coverage both = of(inEither, missing.union(denominator.missing, inEither), tolerance);
-    return new Coverage(
-        inEither, both.missing, both.tolerated && tolerated && denominator.tolerated, 0);
+  static Coverage ofTerms(List<Operand> terms, int inAny, Tolerance tolerance) {
+    MissingMembers missing =
+        MissingMembers.ofOverlapping(terms.stream().map(Operand::missingMembers).toList(), inAny);
+    boolean tolerated = tolerance.allows(missing.count(), inAny);
+    for (Operand term : terms) {
+      tolerated &= tolerance.allows(term.missingMembers().count(), term.members());
+    }
+    return new Coverage(inAny, missing, tolerated, 0);
   }
 
   boolean isComplete() {

@@ -3,6 +3,7 @@ package io.leeway.coordinator.answer;
 import io.leeway.model.metric.Range;
 import io.leeway.model.query.Bound;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,7 @@ record Measurement(
    * which is why no fault in allocation can make an answer wrong.
    */
   Result label(Bound bound) {
-    boolean withinBound = meets(range, bound);
+    boolean withinBound = meets(range, Ranked::range, bound);
     boolean bounded = withinBound && coverage.isComplete();
     return new Result(
         bounded ? Status.BOUNDED : Status.WIDENED,
@@ -41,17 +42,17 @@ record Measurement(
   private @Nullable Basis actOn(Bound bound) {
     if (!coverage.tolerated()) {
       return null;
-    } else if (meets(range, bound)) {
+    } else if (meets(range, Ranked::range, bound)) {
       return Basis.ALL;
     }
-    return reported != null && meets(reported, bound) ? Basis.REPORTED : null;
+    return reported != null && meets(reported, Ranked::overReported, bound) ? Basis.REPORTED : null;
   }
 
   /** A ranking meets its bound only if each of its members does too. */
-  private boolean meets(Range value, Bound bound) {
+  private boolean meets(Range value, Function<Ranked, Range> rangeOfLeader, Bound bound) {
     boolean meets = fits(value, bound);
     for (Ranked ranked : ranking) {
-      meets &= fits(ranked.range(), bound);
+      meets &= fits(rangeOfLeader.apply(ranked), bound);
     }
     return meets;
   }

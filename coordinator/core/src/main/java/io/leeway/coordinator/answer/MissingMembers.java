@@ -59,9 +59,9 @@ public record MissingMembers(int count, List<Part> parts) {
         .orElse(Reason.SOURCE_SILENT);
   }
 
-  /** Those that either lacks, of so many members in all. Any that is not listed may count twice. */
-  MissingMembers union(MissingMembers other, int members) {
-    MissingMembers both = ofDisjoint(List.of(this, other));
+  /** Those that any lacks, of so many members in all. Any that is not listed may count twice. */
+  static MissingMembers ofOverlapping(List<MissingMembers> all, int members) {
+    MissingMembers both = ofDisjoint(all);
     Map<Zone, BitSet> distinct = new IdentityHashMap<>();
     int listed = 0;
     for (Part part : both.parts) {

@@ -1,9 +1,41 @@
 package io.leeway.coordinator.answer;
 
 import io.leeway.model.metric.Range;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One of the leading members of a topk or a bottomk. A member's true rank is one more than the
- * number that are strictly ahead of it, and lies from {@code bestRank} to {@code worstRank}.
+ * One of the leaders of a topk or a bottomk. Its true rank is one more than the number that are
+ * strictly ahead of it, and lies from {@code bestRank} to {@code worstRank}.
+ *
+ * @param source a server's id, or the values of a group's labels
+ * @param labels empty in a ranking of a gauge
+ * @param reported its value over the members that reported, if {@code range} allows for others
  */
-public record Ranked(String source, Range range, int bestRank, int worstRank) {}
+public record Ranked(
+    String source,
+    Map<String, String> labels,
+    Range range,
+    @Nullable Range reported,
+    int bestRank,
+    int worstRank) {
+
+  /** Of one server's gauge. */
+  public Ranked(String source, Range range, int bestRank, int worstRank) {
+    this(source, Map.of(), range, null, bestRank, worstRank);
+  }
+
+  static Ranked ofGroup(
+      Map<String, String> labels,
+      Range range,
+      @Nullable Range reported,
+      int bestRank,
+      int worstRank) {
+    String name = String.join(" ", labels.values());
+    return new Ranked(name, labels, range, reported, bestRank, worstRank);
+  }
+
+  Range overReported() {
+    return reported == null ? range : reported;
+  }
+}

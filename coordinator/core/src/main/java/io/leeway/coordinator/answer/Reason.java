@@ -4,7 +4,10 @@ package io.leeway.coordinator.answer;
 public enum Reason {
   /** Every member reported, but not sharply enough: clocks are too uncertain, or a probe failed. */
   TOO_WIDE,
-  /** A ratio's denominator is zero, or too near it to tell. */
+  /** A histogram's buckets are wider than the bound allows, however exact their counts are. */
+  BUCKETS_TOO_WIDE,
+
+  /** A divisor is zero, or too near it to tell; or a function or a quantile has no value. */
   DIVISION_BY_ZERO,
 
   /** A member's value is infinite or too large for ticks, so the interval is open on that side. */
@@ -23,9 +26,12 @@ public enum Reason {
   /** Nothing was heard of a whole zone: its relays or its coordinator are out of reach. */
   ZONE_SILENT,
 
+  /** No member that reported has such series: they do not exist yet, or a name is misspelt. */
+  NO_SERIES,
+
   /** The selector matches no source. */
   NO_MEMBERS,
-  /** The roster has grown to make more groups than a query may have. */
+  /** There are more groups than a query may have, or than its answer lists. */
   TOO_MANY_GROUPS,
 
   /** The queries no longer all fit in memory, and this is among the costliest. */

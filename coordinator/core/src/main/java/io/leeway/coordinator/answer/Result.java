@@ -1,5 +1,6 @@
 package io.leeway.coordinator.answer;
 
+import io.leeway.model.formula.Truth;
 import io.leeway.model.metric.Range;
 import java.util.Comparator;
 import java.util.List;
@@ -48,6 +49,11 @@ public record Result(
 
   /** It has a status, or may be acted on, only if every group has or may. */
   static Result ofGroups(List<Result> groups) {
+    return ofGroups(groups, Coverage.ofGroups(groups.stream().map(Result::coverage).toList()));
+  }
+
+  /** The same, for groups that share members. */
+  static Result ofGroups(List<Result> groups, Coverage coverage) {
     if (groups.isEmpty()) {
       return unavailable(Reason.NO_MEMBERS);
     }
@@ -57,11 +63,36 @@ public record Result(
         statuses.size() == 1 ? groups.get(0).status() : Status.WIDENED,
         null,
         0,
-        Coverage.ofGroups(groups.stream().map(Result::coverage).toList()),
+        coverage,
         worst(groups.stream().map(Result::reason)),
         null,
         groups.stream().allMatch(Result::withinBound),
         allUsable ? worst(groups.stream().map(Result::actOn)) : null,
+        null,
+        List.of(),
+        null);
+  }
+
+  /**
+   * Of the groups that an answer does not list. It meets any bound if there are none.
+   *
+   * @param anyAtAll whether there is such a group
+   * @param anyReported whether a member that reported has one
+   */
+  static Result ofUnlisted(Truth anyAtAll, Truth anyReported, Coverage coverage) {
+    boolean none = anyAtAll == Truth.FALSE;
+    boolean bounded = none && coverage.isComplete();
+    Reason reason = coverage.isComplete() ? Reason.TOO_MANY_GROUPS : coverage.missing().reason();
+    Basis basis = none ? Basis.ALL : Basis.REPORTED;
+    return new Result(
+        bounded ? Status.BOUNDED : Status.WIDENED,
+        null,
+        0,
+        coverage,
+        bounded ? null : reason,
+        null,
+        none,
+        coverage.tolerated() && anyReported == Truth.FALSE ? basis : null,
         null,
         List.of(),
         null);
@@ -94,6 +125,22 @@ public record Result(
         allowedWidth,
         new Coverage(members(), coverage.missing(), coverage.tolerated(), excluded),
         reason,
+        reported,
+        withinBound,
+        actOn,
+        peak,
+        ranking,
+        alertDecision);
+  }
+
+  /** It must not be bounded. */
+  Result withReason(Reason other) {
+    return new Result(
+        status,
+        range,
+        allowedWidth,
+        coverage,
+        other,
         reported,
         withinBound,
         actOn,

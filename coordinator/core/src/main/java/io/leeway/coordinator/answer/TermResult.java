@@ -1,5 +1,9 @@
 package io.leeway.coordinator.answer;
 
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.model.formula.Sample;
+import io.leeway.model.formula.Vector;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.metric.Range;
@@ -86,11 +90,11 @@ public record TermResult(
 
   /** The interval and label of a query that has this one term. */
   public Result result(Query query) {
-    Aggregate aggregate = query.aggregate();
+    Aggregate aggregate = requireNonNull(query.aggregate());
     if (members == 0 && !aggregate.isZeroWhenEmpty()) {
       return Result.unavailable(Reason.NO_MEMBERS);
     }
-    Coverage coverage = coverage(query);
+    Coverage coverage = Coverage.of(members, missingMembers, query.tolerance());
     if (isBlank()) {
       return Result.unavailable(missingMembers.reason(), coverage);
     }
@@ -101,35 +105,18 @@ public record TermResult(
         .label(query.bound());
   }
 
-  /**
-   * The ratio of this sum to another. Over those that reported, each sum has its own members.
-   *
-   * @param inEither how many sources are members of one sum or both
-   */
-  public Result resultOver(TermResult denominator, int inEither, Query query) {
-    if (denominator.members == 0) {
-      return Result.unavailable(Reason.NO_MEMBERS);
+  /** As one of the terms of a formula. */
+  public Operand asOperand(Aggregate aggregate, Reduction reduction) {
+    if (members == 0 && !aggregate.isZeroWhenEmpty()) {
+      return new Operand(Vector.EMPTY, Vector.EMPTY, members, missingMembers);
+    } else if (isBlank()) {
+      return Operand.blank(members, missingMembers);
     }
-    Coverage coverage =
-        coverage(query).over(denominator.coverage(query), inEither, query.tolerance());
-    if (isBlank() || denominator.isBlank()) {
-      return Result.unavailable(coverage.missing().reason(), coverage);
-    }
-    Range range = total().dividedBy(denominator.total());
-    Range reported =
-        coverage.isComplete()
-            ? null
-            : overReported(Aggregate.SUM).dividedBy(denominator.overReported(Aggregate.SUM));
-    if (range == null && reported == null) {
-      return Result.unavailable(
-          coverage.isComplete() ? Reason.DIVISION_BY_ZERO : coverage.missing().reason(), coverage);
-    }
-    return new Measurement(coverage, range == null ? Range.ALL : range, reported, null, List.of())
-        .label(query.bound());
-  }
-
-  private Coverage coverage(Query query) {
-    return Coverage.of(members, missingMembers, query.tolerance());
+    return new Operand(
+        Vector.of(Sample.certain(overAll(aggregate, reduction))),
+        Vector.of(Sample.certain(overReported(aggregate))),
+        members,
+        missingMembers);
   }
 
   private Range overAll(Aggregate aggregate, Reduction reduction) {
@@ -140,16 +127,13 @@ public record TermResult(
     return aggregate.rangeOf(whole(reduction), open, metric, members);
   }
 
-  private Range overReported(Aggregate aggregate) {
+  /** Some member must have reported, unless the aggregate is zero without members. */
+  public Range overReported(Aggregate aggregate) {
     return aggregate.rangeOf(summary.value(), openInReported(), metric, summary.reporting());
   }
 
   private Sides openInReported() {
     return summary.partial() instanceof Total total ? total.open() : Sides.NONE;
-  }
-
-  private Range total() {
-    return overAll(Aggregate.SUM, Reduction.SUM);
   }
 
   private @Nullable Double peak(Aggregate aggregate) {

@@ -2,8 +2,7 @@ package io.leeway.coordinator.evaluation;
 
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.Answer;
-import io.leeway.coordinator.answer.Reason;
-import io.leeway.coordinator.answer.Result;
+import io.leeway.coordinator.answer.Evaluation;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.evidence.Certifier;
 import io.leeway.coordinator.terms.LiveGroup;
@@ -15,7 +14,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /** Builds answers from one state of an instant's evidence, and notes which terms are too wide. */
@@ -41,16 +39,16 @@ final class AnswerBuilder {
   Draft of(StandingQuery standing, List<LiveGroup> groups) {
     Query query = standing.query();
     Answer answer = batch.answer(standing, groups);
-    Map<SortedMap<String, String>, Result> values = new HashMap<>();
-    answer.groups().forEach(group -> values.put(group.labels(), group.result()));
+
     boolean settled = true;
     boolean narrowable = false;
     for (LiveGroup group : groups) {
       List<TermResult> terms = group.terms().stream().map(this::find).toList();
-      Result value = values.getOrDefault(group.labels(), answer.result());
+
       boolean groupSettled = terms.stream().allMatch(TermResult::isSettled);
       settled &= groupSettled;
-      if (groupSettled && value.reason() != Reason.CATALOG_UNCONFIRMED) {
+      if (groupSettled && batch.isConfirmed()) {
+        Evaluation value = batch.evaluationOf(query, group);
         Set<Shortfall> shortfalls = noteShortfalls(query, group, value, terms);
         narrowable |= !shortfalls.isEmpty();
         settled &= !Shortfall.areWorthWaitingFor(shortfalls, group, terms);
@@ -85,11 +83,11 @@ final class AnswerBuilder {
   }
 
   private Set<Shortfall> noteShortfalls(
-      Query query, LiveGroup group, Result value, List<TermResult> terms) {
+      Query query, LiveGroup group, Evaluation value, List<TermResult> terms) {
     Set<Shortfall> shortfalls = Shortfall.of(query, group, value, terms);
     for (Shortfall shortfall : shortfalls) {
       for (LiveTerm term : group.terms()) {
-        targets.merge(term, shortfall.target(group, term, find(term)), ProbeTarget::and);
+        targets.merge(term, shortfall.target(group, term, find(term), terms), ProbeTarget::and);
       }
     }
     if (shortfalls.stream().anyMatch(shortfall -> shortfall != Shortfall.UNDECIDED)) {

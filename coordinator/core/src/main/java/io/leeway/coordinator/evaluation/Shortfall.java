@@ -1,21 +1,25 @@
 package io.leeway.coordinator.evaluation;
 
-import io.leeway.coordinator.answer.AlertDecider;
-import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.Evaluation;
+import io.leeway.coordinator.answer.Operand;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.terms.LiveGroup;
 import io.leeway.coordinator.terms.LiveTerm;
+import io.leeway.model.formula.Formula;
+import io.leeway.model.formula.Labels;
+import io.leeway.model.formula.Sample;
+import io.leeway.model.formula.Vector;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Range;
-import io.leeway.model.query.Alert;
 import io.leeway.model.query.Query;
 import io.leeway.model.reduction.Quantile;
 import io.leeway.model.reduction.Reduction;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** A way in which a value is worse than probes could make it. */
 enum Shortfall {
@@ -32,7 +36,9 @@ enum Shortfall {
   UNDECIDED;
 
   /** Those of a group's value. Its terms' results must be settled. */
-  static Set<Shortfall> of(Query query, LiveGroup group, Result value, List<TermResult> terms) {
+  static Set<Shortfall> of(
+      Query query, LiveGroup group, Evaluation evaluation, List<TermResult> terms) {
+    Result value = evaluation.result();
     Set<Shortfall> found = EnumSet.noneOf(Shortfall.class);
     if (value.reason() == Reason.NO_MEMBERS || terms.stream().anyMatch(TermResult::isBlank)) {
       return found;
@@ -45,11 +51,7 @@ enum Shortfall {
     } else if (tolerated && value.actOn() == null) {
       found.add(TOO_WIDE_OVER_REPORTED);
     }
-    Alert alert = query.alert();
-    if (alert != null
-        && tolerated
-        && AlertState.of(alert.threshold(), AlertDecider.decidingRange(alert, value))
-            == AlertState.UNKNOWN) {
+    if (query.alert() != null && tolerated && evaluation.isUndecided()) {
       found.add(UNDECIDED);
     }
     return found;
@@ -70,13 +72,13 @@ enum Shortfall {
         .anyMatch(summary -> summary.value().width() > (areSums ? summary.reporting() : 1));
   }
 
-  ProbeTarget target(LiveGroup group, LiveTerm term, TermResult result) {
+  ProbeTarget target(LiveGroup group, LiveTerm term, TermResult result, List<TermResult> terms) {
     Interval reported = result.summary().value();
     return switch (this) {
       case UNDECIDED -> new ProbeTarget(reported, 0);
+      // The shares of a formula's bound are estimates. If all are met, they were too generous.
       case TOO_WIDE ->
-          new ProbeTarget(
-              reported, term.allowance(reported, result.metric(), result.members()).ticks());
+          new ProbeTarget(reported, meetTheirShares(group, terms) ? 0 : allowedTicks(term, result));
       case TOO_WIDE_OVER_REPORTED ->
           new ProbeTarget(reported, group.roomOverReported(term, result));
       case TOO_WIDE_BESIDE_MISSING -> {
@@ -88,19 +90,42 @@ enum Shortfall {
     };
   }
 
-  /** Whether the whole interval might meet the bound if every reported value were exact. */
-  private static boolean missingLeaveRoom(Query query, LiveGroup group, List<TermResult> terms) {
-    if (!query.expression().isRatio()) {
-      return group.roomBesideMissing(group.terms().get(0), terms.get(0)) >= 0;
-    }
-    Range best = ifExact(terms.get(0)).dividedBy(ifExact(terms.get(1)));
-    return best != null && best.width() <= query.bound().allowedWidth(best);
+  private static boolean meetTheirShares(LiveGroup group, List<TermResult> terms) {
+    return group.query().standing().query().aggregate() == null
+        && IntStream.range(0, terms.size())
+            .allMatch(
+                index ->
+                    terms.get(index).summary().value().width()
+                        <= allowedTicks(group.terms().get(index), terms.get(index)));
   }
 
-  /** A sum's whole interval, if the reported part turned out to be at its middle. */
-  private static Range ifExact(TermResult sum) {
-    Interval whole = sum.whole(Reduction.SUM);
-    long half = sum.summary().value().width() / 2;
-    return sum.metric().range(new Interval(whole.lo() + half, whole.hi() - half));
+  private static double allowedTicks(LiveTerm term, TermResult result) {
+    return term.allowance(result.summary().value(), result.metric(), result.members()).ticks();
+  }
+
+  /** Whether the whole interval might meet the bound if every reported value were exact. */
+  private static boolean missingLeaveRoom(Query query, LiveGroup group, List<TermResult> terms) {
+    if (query.aggregate() != null) {
+      return group.roomBesideMissing(group.terms().get(0), terms.get(0)) >= 0;
+    }
+    List<Vector> ifExact =
+        Evaluation.operandsOf(query.expression(), terms).stream().map(Shortfall::ifExact).toList();
+    Formula.Inputs inputs = new Formula.Inputs(ifExact, terms.get(0).instantUs());
+    Sample best = query.expression().formula().evaluate(inputs).get(Labels.NONE);
+    Range range = best == null ? null : best.range();
+    return range != null && !range.isOpen() && range.width() <= query.bound().allowedWidth(range);
+  }
+
+  /** A term's whole interval, if the reported part turned out to be at its middle. */
+  private static Vector ifExact(Operand term) {
+    Sample whole = term.overAll().get(Labels.NONE);
+    Sample reported = term.overReported().get(Labels.NONE);
+    if (whole == null || reported == null || whole.range() == null || reported.range() == null) {
+      return term.overAll();
+    }
+    double half = Math.min(reported.range().width(), whole.range().width()) / 2;
+    return Double.isFinite(half)
+        ? Vector.of(Sample.certain(new Range(whole.range().lo() + half, whole.range().hi() - half)))
+        : term.overAll();
   }
 }

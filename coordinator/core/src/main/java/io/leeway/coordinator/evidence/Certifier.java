@@ -2,14 +2,13 @@ package io.leeway.coordinator.evidence;
 
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.StandingQuery;
-import io.leeway.coordinator.answer.AlertDecider;
-import io.leeway.coordinator.answer.AlertDecision;
+import io.leeway.coordinator.answer.AlertDeciders;
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.AnswerAssembler;
+import io.leeway.coordinator.answer.Evaluation;
 import io.leeway.coordinator.answer.Reason;
-import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
-import io.leeway.model.query.Alert;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
@@ -18,7 +17,9 @@ import io.leeway.model.roster.Roster;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +45,7 @@ public final class Certifier {
 
     List<? extends ResolvedTerm> terms();
 
-    AlertDecider alertDecider();
+    AlertDeciders alertDeciders();
   }
 
   private final long instantUs;
@@ -108,14 +109,19 @@ public final class Certifier {
 
   /** Answers that share their terms' results. It must not be kept while partials arrive. */
   public final class Batch {
-    private final boolean confirmed = isConfirmed();
+    private final boolean confirmed = Certifier.this.isConfirmed();
     private final Roster answeredBy;
     private final TermResults results;
+    private final Map<Group, Evaluation> evaluations = new IdentityHashMap<>();
 
     private Batch(Roster answeredBy, AbsentZones absentZones) {
       this.answeredBy = answeredBy;
       this.results =
           new TermResults(instantUs, expiresUs(), answeredBy, merger, outliers, absentZones);
+    }
+
+    public boolean isConfirmed() {
+      return confirmed;
     }
 
     public Answer answer(StandingQuery standing, List<? extends Group> groups) {
@@ -125,27 +131,23 @@ public final class Certifier {
       if (!confirmed && (groups.isEmpty() || isRosterOutOfDate())) {
         return Answer.unavailable(standing, instantUs, expiresUs(), Reason.CATALOG_UNCONFIRMED);
       }
-      Alert alert = standing.query().alert();
-      // A sum of no members is 0, but that is more likely a mistake in the selector than good news.
-      boolean hasMembers =
-          alert != null
-              && groups.stream().anyMatch(group -> resultOf(group.terms().get(0)).members() > 0);
-      List<Answer.Group> values = new ArrayList<>(groups.size());
+      List<AnswerAssembler.Part> parts = new ArrayList<>(groups.size());
       for (Group group : groups) {
-        Result measured = valueOf(standing.query(), group).withExcluded(countExcluded(group));
-        Result value = confirmed ? measured : measured.unconfirmed();
-        if (alert != null) {
-          value =
-              value.withAlert(
-                  confirmed && hasMembers
-                      ? group
-                          .alertDecider()
-                          .decide(alert, value, instantUs, view.catalog().settings().timetable())
-                      : AlertDecision.UNKNOWN);
-        }
-        values.add(new Answer.Group(group.labels(), value));
+        int excluded = countExcluded(group);
+        Evaluation measured = evaluationOf(standing.query(), group);
+        Evaluation evaluation =
+            excluded == 0 ? measured : measured.map(result -> result.withExcluded(excluded));
+        parts.add(new AnswerAssembler.Part(group.labels(), evaluation, group::alertDeciders));
       }
-      return Answer.of(standing, instantUs, expiresUs(), values);
+      AnswerAssembler assembler = new AnswerAssembler(standing, instantUs, expiresUs());
+      return confirmed
+          ? assembler.confirmed(parts, view.catalog().settings().timetable())
+          : assembler.unconfirmed(parts);
+    }
+
+    /** What one of a query's groups comes to, whether or not the catalog is confirmed. */
+    public Evaluation evaluationOf(Query query, Group group) {
+      return evaluations.computeIfAbsent(group, absent -> evaluate(query, group));
     }
 
     public TermResult resultOf(ResolvedTerm term) {
@@ -171,25 +173,20 @@ public final class Certifier {
       return most;
     }
 
-    private Result valueOf(Query query, Group group) {
+    private Evaluation evaluate(Query query, Group group) {
       Expression expression = query.expression();
       List<Term> asked =
           expression.isGrouped() ? expression.ofGroup(group.labels()).terms() : expression.terms();
-      TermResult first = resultOf(asked, group, 0);
-      if (!expression.isRatio()) {
-        return first.result(query);
+      List<MemberSet> members = new ArrayList<>(asked.size());
+      for (int index = 0; index < asked.size(); index++) {
+        ResolvedTerm term = group.terms().get(index);
+        if (!term.term().equals(asked.get(index))) {
+          throw new IllegalArgumentException(term.term() + " is not what the query asks for");
+        }
+        members.add(term.resolveMembers(answeredBy));
       }
-      MemberSet above = group.terms().get(0).resolveMembers(answeredBy);
-      MemberSet below = group.terms().get(1).resolveMembers(answeredBy);
-      return first.resultOver(resultOf(asked, group, 1), above.membersWith(below), query);
-    }
-
-    private TermResult resultOf(List<Term> asked, Group group, int index) {
-      ResolvedTerm term = group.terms().get(index);
-      if (!term.term().equals(asked.get(index))) {
-        throw new IllegalArgumentException(term.term() + " is not what the query asks for");
-      }
-      return resultOf(term);
+      List<TermResult> terms = group.terms().stream().map(this::resultOf).toList();
+      return Evaluation.ofGauges(query, terms, MemberSet.countInAny(members));
     }
   }
 }

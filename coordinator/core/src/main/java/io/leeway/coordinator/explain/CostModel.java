@@ -1,10 +1,14 @@
 package io.leeway.coordinator.explain;
 
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.model.formula.Formula;
+import io.leeway.model.formula.Labels;
 import io.leeway.model.metric.Range;
 import io.leeway.model.query.Aggregate;
 import io.leeway.model.query.Bound;
 import io.leeway.model.query.Expression;
-import io.leeway.model.query.RatioWidths;
+import io.leeway.model.query.TermWidths;
 import io.leeway.model.reduction.Count;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.model.reduction.TopK;
@@ -41,18 +45,22 @@ final class CostModel {
         continue;
       }
       Expression expression = group.query().expression();
-      Reduction reduction = expression.terms().get(0).reduction();
-      List<MeasuredMember> members = group.members(0);
-      double width = bound.allowedWidth(value);
-      if (expression.isRatio()) {
-        RatioWidths widths = RatioWidths.of(bound, sizeOf(members), sizeOf(group.members(1)));
-        priceSum(members, widths.numerator(), rates);
-        priceSum(group.members(1), widths.denominator(), rates);
-      } else if (reduction == Reduction.SUM) {
-        priceSum(
-            members, width * (expression.aggregate() == Aggregate.AVG ? members.size() : 1), rates);
-      } else {
-        members.forEach(member -> rates.put(member, priceAlone(member, reduction, value, width)));
+      Formula.Inputs inputs = group.inputs();
+      TermWidths widths = TermWidths.of(expression, bound, inputs);
+      for (int term = 0; term < expression.terms().size(); term++) {
+        Reduction reduction = expression.terms().get(term).reduction();
+        List<MeasuredMember> members = group.members(term);
+        double width = expression.aggregate() == null ? widths.of(term) : bound.allowedWidth(value);
+        if (reduction == Reduction.SUM) {
+          boolean isAverage = expression.uses().get(term).aggregate() == Aggregate.AVG;
+          priceSum(members, width * (isAverage ? members.size() : 1), rates);
+        } else {
+          Range result =
+              requireNonNull(requireNonNull(inputs.terms().get(term).get(Labels.NONE)).range());
+          members.forEach(
+              member ->
+                  rates.merge(member, priceAlone(member, reduction, result, width), Math::max));
+        }
       }
     }
     return rates;
@@ -112,9 +120,5 @@ final class CostModel {
 
   private static double demandOf(List<MeasuredMember> unit) {
     return Math.cbrt(unit.stream().mapToDouble(member -> member.noise() * member.noise()).sum());
-  }
-
-  private static double sizeOf(List<MeasuredMember> members) {
-    return Math.abs(members.stream().mapToDouble(MeasuredMember::value).sum());
   }
 }

@@ -1,7 +1,10 @@
 package io.leeway.coordinator.explain;
 
+import io.leeway.coordinator.answer.Evaluation;
+import io.leeway.coordinator.answer.Operand;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
+import io.leeway.model.formula.Formula;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.metric.Range;
@@ -10,6 +13,7 @@ import io.leeway.model.reduction.Readings;
 import io.leeway.model.reduction.Reduction;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The measured members of one group, and the answer that their readings would give. */
@@ -39,9 +43,17 @@ final class MeasuredGroup {
     if (byTerm.stream().anyMatch(List::isEmpty)) {
       return null;
     }
-    return query.expression().isRatio()
-        ? find(0).resultOver(find(1), members(1).size(), query).range()
-        : find(0).result(query).range();
+    return Evaluation.ofGauges(query, results(), members(0).size()).result().range();
+  }
+
+  /** Each term's value. It must have a {@link #value}. */
+  Formula.Inputs inputs() {
+    List<Operand> operands = Evaluation.operandsOf(query.expression(), results());
+    return new Formula.Inputs(operands.stream().map(Operand::overAll).toList(), 0);
+  }
+
+  private List<TermResult> results() {
+    return IntStream.range(0, byTerm.size()).mapToObj(this::find).toList();
   }
 
   /** Readings involve no filters, so any width that they leave comes from clock error. */

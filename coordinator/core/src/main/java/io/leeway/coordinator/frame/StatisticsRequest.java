@@ -14,7 +14,7 @@ import io.leeway.protocol.wire.WireWriter;
 public record StatisticsRequest(long id, Query query, boolean probe) implements Frame {
   @Override
   public void write(WireWriter out) {
-    out.fixed64(id).text(query.toString()).flag(probe);
+    out.fixed64(id).text(query.storedText()).flag(probe);
   }
 
   static StatisticsRequest read(WireReader in) {

@@ -81,10 +81,13 @@ public final class SpikeNotifier {
     return any;
   }
 
-  /** An alert is told only of a spike that makes it fire. */
+  /** An alert is told only of a spike that makes it fire, and a formula of none. */
   private void tell(Spike spike, LiveGroup group) {
     StandingQuery standing = group.query().standing();
     Aggregate aggregate = standing.query().aggregate();
+    if (aggregate == null) {
+      return;
+    }
     Alert alert = standing.query().alert();
     boolean firing = alert != null && alert.isProvedBy(spike.value(), aggregate);
     if (standing.sinceUs() <= spike.when().earliestUs() && (alert == null || firing)) {

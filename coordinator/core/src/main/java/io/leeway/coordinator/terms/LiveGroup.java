@@ -1,19 +1,24 @@
 package io.leeway.coordinator.terms;
 
-import io.leeway.coordinator.answer.AlertDecider;
+import io.leeway.coordinator.answer.AlertDeciders;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Certifier;
+import io.leeway.model.formula.Formula;
+import io.leeway.model.formula.Sample;
+import io.leeway.model.formula.Vector;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.metric.Range;
 import io.leeway.model.metric.Sides;
 import io.leeway.model.query.Aggregate;
+import io.leeway.model.query.Bound;
 import io.leeway.model.query.Query;
-import io.leeway.model.query.RatioWidths;
+import io.leeway.model.query.TermWidths;
 import io.leeway.model.reduction.AllowedWidth;
 import io.leeway.model.reduction.Quantile;
 import io.leeway.model.reduction.Reduction;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +28,7 @@ public final class LiveGroup implements Certifier.Group {
   private final LiveQuery query;
   private final SortedMap<String, String> labels;
   private final List<LiveTerm> terms;
-  private @Nullable AlertDecider alertDecider;
+  private @Nullable AlertDeciders alertDeciders;
 
   LiveGroup(LiveQuery query, SortedMap<String, String> labels, List<LiveTerm> terms) {
     this.query = query;
@@ -47,24 +52,28 @@ public final class LiveGroup implements Certifier.Group {
   }
 
   @Override
-  public AlertDecider alertDecider() {
-    if (alertDecider == null) {
-      alertDecider = new AlertDecider();
+  public AlertDeciders alertDeciders() {
+    if (alertDeciders == null) {
+      alertDeciders = new AlertDeciders();
     }
-    return alertDecider;
+    return alertDeciders;
   }
 
   /** What the query's bound allows one of its terms, if that has a value in this interval. */
   AllowedWidth allowance(LiveTerm term, Interval value, Metric metric, int members) {
     Query asked = query.standing().query();
-    if (asked.expression().isRatio()) {
-      return partOfRatio(term, metric.range(value).smallestMagnitude(), metric);
+    int index = terms.indexOf(term);
+    Aggregate aggregate = asked.expression().uses().get(index).aggregate();
+    int divisor = aggregate == Aggregate.AVG ? Math.max(1, members) : 1;
+    Range range = aggregate.rangeOf(value, Sides.NONE, metric, divisor);
+    double ticksPerUnit = divisor / (aggregate == Aggregate.COUNT ? 1 : metric.tick());
+    if (asked.aggregate() != null) {
+      Bound bound = asked.bound();
+      return new AllowedWidth(bound.allowedWidth(range) * ticksPerUnit, bound.isRelativeAt(range));
     }
-    int divisor = asked.aggregate() == Aggregate.AVG ? Math.max(1, members) : 1;
-    Range range = asked.aggregate().rangeOf(value, Sides.NONE, metric, divisor);
-    double unit = asked.aggregate() == Aggregate.COUNT ? 1 : metric.tick();
-    double ticks = asked.bound().allowedWidth(range) * divisor / unit;
-    return new AllowedWidth(ticks, asked.bound().isRelativeAt(range));
+    TermWidths widths = TermWidths.of(asked.expression(), asked.bound(), valuesWith(term, range));
+    double strictest = Math.min(widths.of(index), widths.of(terms.lastIndexOf(term)));
+    return new AllowedWidth(strictest * ticksPerUnit, widths.isRelative());
   }
 
   /** How wide a term may be for the interval over those that reported to meet the bound. */
@@ -101,23 +110,24 @@ public final class LiveGroup implements Certifier.Group {
     return result.whole(reduction);
   }
 
-  /** The other sum is taken to be what it last was. */
-  private AllowedWidth partOfRatio(LiveTerm term, double size, Metric metric) {
-    boolean isDenominator = term == terms.get(1);
-    RatioWidths widths =
-        RatioWidths.of(
-            query.standing().query().bound(),
-            isDenominator ? latestSize(terms.get(0)) : size,
-            isDenominator ? size : latestSize(terms.get(1)));
-    double width = isDenominator ? widths.denominator() : widths.numerator();
-    return new AllowedWidth(width / metric.tick(), widths.relative());
-  }
-
-  /** NaN if the term has had no value yet. */
-  private static double latestSize(LiveTerm term) {
-    TermResult latest = term.statistics().latest();
-    return latest == null
-        ? Double.NaN
-        : latest.metric().range(latest.summary().value()).smallestMagnitude();
+  /** The other terms are taken to be what they last were. */
+  private Formula.Inputs valuesWith(LiveTerm known, Range range) {
+    List<Vector> values = new ArrayList<>();
+    long instantUs = 0;
+    for (int index = 0; index < terms.size(); index++) {
+      LiveTerm term = terms.get(index);
+      TermResult latest = term.statistics().latest();
+      Aggregate aggregate = query.standing().query().expression().uses().get(index).aggregate();
+      if (term == known) {
+        values.add(Vector.of(Sample.certain(range)));
+      } else {
+        values.add(
+            latest == null
+                ? Vector.EMPTY
+                : Vector.of(Sample.certain(latest.overReported(aggregate))));
+      }
+      instantUs = latest == null ? instantUs : latest.instantUs();
+    }
+    return new Formula.Inputs(values, instantUs);
   }
 }

@@ -155,11 +155,11 @@ class TermResultTest {
     TermResult denominator = bottom.find(Reduction.SUM, Interval.ZERO);
 
     Result result =
-        top.find(Reduction.SUM, Interval.ZERO)
-            .resultOver(
-                denominator,
-                top.members.size() + bottom.members.size(),
-                Query.parse("sum(m) / sum(m) within 5%"));
+        Evaluation.ofGauges(
+                Query.parse("sum(m) / sum(m) within 5%"),
+                List.of(top.find(Reduction.SUM, Interval.ZERO), denominator),
+                top.members.size() + bottom.members.size())
+            .result();
 
     Range range = result.range();
     if (range != null) {

@@ -63,7 +63,8 @@ final class TrueAlerts implements Invariant {
 
   /** Who was missing at an earlier instant is not known here, so anyone may have been. */
   private boolean isCertain(Claim claim, Alert alert, long instantUs, boolean holds) {
-    Predicate<BigDecimal> agrees = value -> TrueValue.passes(value, alert.threshold()) == holds;
+    Predicate<BigDecimal> agrees =
+        value -> TrueValue.passes(value, requireNonNull(alert.threshold())) == holds;
     boolean aloneDecides = alert.forUs() == 0;
     return truth.moments(claim.query(), instantUs).stream()
         .flatMap(
@@ -74,7 +75,8 @@ final class TrueAlerts implements Invariant {
 
   /** Here too, at an earlier instant anyone may have been missing. */
   private boolean isSoOverReported(Claim claim, Alert alert, long instantUs, boolean holds) {
-    Predicate<BigDecimal> agrees = value -> TrueValue.passes(value, alert.threshold()) == holds;
+    Predicate<BigDecimal> agrees =
+        value -> TrueValue.passes(value, requireNonNull(alert.threshold())) == holds;
     Answer answer = claim.answer();
     if (alert.forUs() == 0 && claim.namesAllMissing()) {
       return answer.missing() <= claim.mostTolerated(answer.members())

@@ -1,5 +1,7 @@
 package io.leeway.simulation.invariant;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.coordinator.answer.Notice;
 import io.leeway.model.query.Aggregate;
 import io.leeway.model.query.Alert;
@@ -43,8 +45,8 @@ final class TrueNotices {
         ? !notice.firing()
         : notice.firing()
             && alert.forUs() == 0
-            && alert.threshold().isUpward() == notice.atLeast()
-            && TrueValue.passes(new BigDecimal(notice.value()), alert.threshold());
+            && requireNonNull(alert.threshold()).isUpward() == notice.atLeast()
+            && TrueValue.passes(new BigDecimal(notice.value()), requireNonNull(alert.threshold()));
   }
 
   private boolean isTrue(Notice notice, Query query, Roster roster) {

@@ -1,5 +1,7 @@
 package io.leeway.simulation.trial;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.agent.SourceConfig;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.CoordinatorApi;
@@ -206,7 +208,7 @@ final class Recovery {
 
   /** Intervals are rounded outwards, so none can tell which side such a value is on. */
   private boolean isOnThreshold(Query query, Alert alert, long instantUs) {
-    BigDecimal level = new BigDecimal(alert.threshold().level());
+    BigDecimal level = new BigDecimal(requireNonNull(alert.threshold()).level());
     return context.truth().moments(query, instantUs).stream()
         .allMatch(moment -> moment.isCertainly(value -> value.compareTo(level) == 0));
   }

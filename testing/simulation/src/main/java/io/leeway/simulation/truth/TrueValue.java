@@ -74,7 +74,7 @@ public final class TrueValue {
    */
   public static Optional<BigDecimal> of(Query query, Collection<Double> values) {
     Reduction reduction = query.expression().terms().get(0).reduction();
-    return switch (query.aggregate()) {
+    return switch (query.expression().uses().get(0).aggregate()) {
       case SUM -> Optional.of(sum(values));
       case AVG -> quotient(sum(values), new BigDecimal(values.size()));
       case MIN -> values.stream().min(Double::compare).map(BigDecimal::new);
@@ -83,6 +83,7 @@ public final class TrueValue {
       case COUNT -> Optional.of(count(((Count) reduction).threshold(), values));
       case TOPK -> lastPlace(((TopK) reduction).k(), Comparator.reverseOrder(), values);
       case BOTTOMK -> lastPlace(((TopK) reduction).k(), Comparator.naturalOrder(), values);
+      case GROUP, STDDEV, STDVAR -> throw new IllegalArgumentException("not of a gauge: " + query);
     };
   }
 

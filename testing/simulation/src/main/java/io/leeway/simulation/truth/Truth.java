@@ -43,7 +43,7 @@ public record Truth(
     for (Roster roster : rosters) {
       List<Term> terms = query.expression().terms();
       List<MemberValues> first = moments(query, terms.get(0), roster, instantUs);
-      if (query.expression().isRatio()) {
+      if (terms.size() == 2) {
         for (MemberValues denominator : moments(query, terms.get(1), roster, instantUs)) {
           first.forEach(numerator -> moments.add(numerator.over(denominator)));
         }

@@ -224,11 +224,11 @@ class PlantedBugsTest {
     A_GROUP_THAT_IS_ALL_SILENT_IS_LEFT_OUT(
         "TrueGroups",
         new Patch(
-            "coordinator.evidence.Certifier",
-            "values.add(new Answer.Group(group.labels(), value));",
+            "coordinator.answer.AnswerAssembler",
+            "groups.add(new Answer.Group(labelsOf(part, value), value.result()));",
             """
-            if (values.isEmpty() || value.range() != null) {
-              values.add(new Answer.Group(group.labels(), value));
+            if (groups.isEmpty() || value.result().range() != null) {
+              groups.add(new Answer.Group(labelsOf(part, value), value.result()));
             }
             """)),
 
@@ -268,8 +268,8 @@ class PlantedBugsTest {
         "Usable",
         new Patch(
             "coordinator.answer.Measurement",
-            "boolean withinBound = meets(range, bound);",
-            "boolean withinBound = meets(reported == null ? range : reported, bound);")),
+            "boolean withinBound = meets(range,",
+            "boolean withinBound = meets(reported == null ? range : reported,")),
 
     ONE_MORE_IS_TOLERATED_THAN_WAS_ASKED(
         "Usable|TrueAlerts",
@@ -277,7 +277,10 @@ class PlantedBugsTest {
 
     A_SHARE_IS_NOT_HELD_AGAINST_EACH_SUM_OF_A_RATIO(
         "Usable|TrueAlerts",
-        new Patch("coordinator.answer.Coverage", "&& tolerated && denominator.tolerated", "")),
+        new Patch(
+            "coordinator.answer.Coverage",
+            "tolerated &= tolerance.allows(term.missingMembers().count(), term.members());",
+            "")),
 
     AN_AVERAGE_OVER_THOSE_THAT_REPORTED_DIVIDES_BY_ALL(
         "Containment",
@@ -290,8 +293,7 @@ class PlantedBugsTest {
             "coordinator.answer.AlertDecider", "tolerant, Basis.REPORTED", "tolerant, Basis.ALL")),
 
     AN_ALERT_IS_DECIDED_BEYOND_ITS_TOLERANCE(
-        "TrueAlerts",
-        new Patch("coordinator.answer.AlertDecider", "&& value.coverage().tolerated()", "")),
+        "TrueAlerts", new Patch("coordinator.answer.Condition", "&& coverage.tolerated()", "")),
 
     AN_UNCONFIRMED_ANSWER_KEEPS_ITS_ENDS(
         "Unconfirmed", new Patch("coordinator.answer.Result", "Range.ALL,", "range,")),

@@ -28,13 +28,29 @@ public record AnswerJson(
 
   record GroupJson(Map<String, String> labels, Status status, @JsonUnwrapped ResultJson result) {}
 
-  record RangeJson(double lo, double hi) {}
+  record RangeJson(double lo, double hi) {
+    static @Nullable RangeJson of(@Nullable Range range) {
+      return range == null ? null : new RangeJson(range.lo(), range.hi());
+    }
+  }
 
-  record RankedJson(String source, double lo, double hi, int bestRank, int worstRank) {
+  record RankedJson(
+      String source,
+      @JsonInclude(Include.NON_EMPTY) Map<String, String> labels,
+      double lo,
+      double hi,
+      @Nullable RangeJson reported,
+      int bestRank,
+      int worstRank) {
     static RankedJson of(Ranked ranked) {
-      Range range = ranked.range();
       return new RankedJson(
-          ranked.source(), range.lo(), range.hi(), ranked.bestRank(), ranked.worstRank());
+          ranked.source(),
+          ranked.labels(),
+          ranked.range().lo(),
+          ranked.range().hi(),
+          RangeJson.of(ranked.reported()),
+          ranked.bestRank(),
+          ranked.worstRank());
     }
   }
 
@@ -58,7 +74,7 @@ public record AnswerJson(
 
     static ResultJson of(Result result) {
       Range range = result.range();
-      Range reported = result.reported();
+
       AlertDecision alert = result.alertDecision();
       return new ResultJson(
           result.alert(),
@@ -73,7 +89,7 @@ public record AnswerJson(
           result.coverage().excluded(),
           result.reason(),
           result.missingSources(),
-          reported == null ? null : new RangeJson(reported.lo(), reported.hi()),
+          RangeJson.of(result.reported()),
           result.peak(),
           result.ranking().stream().map(RankedJson::of).toList());
     }

@@ -89,7 +89,7 @@ final class Backup {
   record SavedQuery(String id, String query, long revision, String owner) {
     static SavedQuery of(StandingQuery standing) {
       return new SavedQuery(
-          standing.id(), standing.query().toString(), standing.revision(), standing.owner());
+          standing.id(), standing.query().storedText(), standing.revision(), standing.owner());
     }
 
     StandingQuery standing() {

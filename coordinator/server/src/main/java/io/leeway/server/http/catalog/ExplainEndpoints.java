@@ -9,6 +9,7 @@ import io.leeway.coordinator.admission.Quote;
 import io.leeway.coordinator.explain.Explanation;
 import io.leeway.coordinator.explain.QueryStatistics;
 import io.leeway.model.query.Query;
+import io.leeway.model.roster.Schemas;
 import io.leeway.server.http.gateway.CoordinatorGateway;
 import io.leeway.server.http.request.ApiException;
 import io.leeway.server.http.request.ApiRequest;
@@ -50,7 +51,18 @@ public final class ExplainEndpoints {
                 .compose(
                     text ->
                         explanations.submit(
-                            request, () -> explain(request, Query.parse(text), routes))));
+                            request,
+                            () ->
+                                resolve(request, Query.parse(text))
+                                    .compose(query -> explain(request, query, routes)))));
+  }
+
+  /** What could not be registered is refused in the same words. */
+  private Future<Query> resolve(ApiRequest request, Query asTyped) {
+    return gateway
+        .readCostly(
+            request, catalog -> Schemas.of(asTyped.expression(), catalog.rosters().latest()))
+        .map(asTyped::withSchema);
   }
 
   private Future<Reply> explain(ApiRequest request, Query query, Routes routes) {
@@ -71,7 +83,6 @@ public final class ExplainEndpoints {
         .map(found -> Reply.json(new ExplanationJson(explanation, quote, found)));
   }
 
-  /** What could not be registered is refused in the same words. */
   private Future<QueryStatistics> gatherStatistics(ApiRequest request, Query query) {
     return gateway
         .readCostly(

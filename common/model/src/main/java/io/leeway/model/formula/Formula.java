@@ -1,0 +1,144 @@
+package io.leeway.model.formula;
+
+import io.leeway.model.metric.Range;
+import io.leeway.protocol.expression.LabelReplace;
+import io.leeway.protocol.expression.Regex;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** An expression over the results of terms. */
+public sealed interface Formula
+    permits Formula.Leaf,
+        Formula.Fixed,
+        Formula.Time,
+        Formula.Absent,
+        Formula.Relabel,
+        Arithmetic,
+        SetOperation,
+        MathFunction,
+        GroupAggregate,
+        HistogramQuantile,
+        Ranking {
+
+  /** The results of an expression's terms, in their order, at one instant. */
+  record Inputs(List<Vector> terms, long instantUs) {}
+
+  Vector evaluate(Inputs inputs);
+
+  /** The names of the labels that its groups may have, sorted. */
+  List<String> labels();
+
+  List<Formula> operands();
+
+  /** This formula and all those inside it. */
+  default Stream<Formula> parts() {
+    return Stream.concat(Stream.of(this), operands().stream().flatMap(Formula::parts));
+  }
+
+  /** The result of the term with this index. */
+  record Leaf(int term, List<String> labels) implements Formula {
+    @Override
+    public Vector evaluate(Inputs inputs) {
+      return inputs.terms().get(term);
+    }
+
+    @Override
+    public List<Formula> operands() {
+      return List.of();
+    }
+  }
+
+  /** A finite constant. */
+  record Fixed(double value) implements Formula {
+    @Override
+    public Vector evaluate(Inputs inputs) {
+      return Vector.of(Sample.certain(Range.exactly(value)));
+    }
+
+    @Override
+    public List<String> labels() {
+      return List.of();
+    }
+
+    @Override
+    public List<Formula> operands() {
+      return List.of();
+    }
+  }
+
+  /** The instant, in seconds since 1970. */
+  record Time() implements Formula {
+    @Override
+    public Vector evaluate(Inputs inputs) {
+      return Vector.of(
+          Sample.certain(Range.exactly((double) inputs.instantUs()).dividedBy(1_000_000)));
+    }
+
+    @Override
+    public List<String> labels() {
+      return List.of();
+    }
+
+    @Override
+    public List<Formula> operands() {
+      return List.of();
+    }
+  }
+
+  /** The value 1, which passes if the operand has no group. */
+  record Absent(Formula operand) implements Formula {
+    @Override
+    public Vector evaluate(Inputs inputs) {
+      Truth absent = operand.evaluate(inputs).presence().not();
+      return Vector.of(Sample.certain(Range.exactly(1)).onlyIf(absent));
+    }
+
+    @Override
+    public List<String> labels() {
+      return List.of();
+    }
+
+    @Override
+    public List<Formula> operands() {
+      return List.of(operand);
+    }
+  }
+
+  /** PromQL's {@code label_replace}. Groups that it gives the same name are undefined. */
+  record Relabel(Formula operand, String target, String replacement, String source, String pattern)
+      implements Formula {
+    @Override
+    public Vector evaluate(Inputs inputs) {
+      Regex regex = Regex.compile(pattern);
+      Vector vector = operand.evaluate(inputs);
+      Map<Labels, Sample> renamed = new HashMap<>();
+      vector
+          .listed()
+          .forEach(
+              (group, sample) -> {
+                List<String> captured = regex.groups(group.get(source));
+                Labels name =
+                    captured == null
+                        ? group
+                        : group.with(target, LabelReplace.expand(replacement, captured));
+                renamed.merge(name, sample, (one, other) -> Sample.possible(null));
+              });
+      return new Vector(renamed, vector.unlisted());
+    }
+
+    @Override
+    public List<String> labels() {
+      return Stream.concat(operand.labels().stream(), Stream.of(target))
+          .distinct()
+          .sorted()
+          .toList();
+    }
+
+    @Override
+    public List<Formula> operands() {
+      return List.of(operand);
+    }
+  }
+}

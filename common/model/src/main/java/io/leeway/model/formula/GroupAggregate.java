@@ -1,0 +1,81 @@
+package io.leeway.model.formula;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.model.metric.Range;
+import io.leeway.protocol.expression.Aggregation;
+import java.util.List;
+
+/**
+ * An aggregate over the groups of another, such as the max of sums by site. A count of groups that
+ * all fail their comparison is 0, where PromQL has no result.
+ */
+public record GroupAggregate(Aggregation.Function function, List<String> labels, Formula operand)
+    implements Formula {
+  private static final Range ZERO = Range.exactly(0);
+
+  /** The number of unlisted groups. */
+  private static final Range ANY_NUMBER = new Range(0, Double.POSITIVE_INFINITY);
+
+  @Override
+  public Vector evaluate(Inputs inputs) {
+    return operand.evaluate(inputs).reduceBy(labels, this::reduce);
+  }
+
+  @Override
+  public List<Formula> operands() {
+    return List.of(operand);
+  }
+
+  private Sample reduce(Vector groups) {
+    if (function == Aggregation.Function.COUNT) {
+      return new Sample(count(groups), groups.existence(), Truth.TRUE);
+    }
+    List<Sample> possible =
+        groups.samples().stream().filter(sample -> sample.presence() != Truth.FALSE).toList();
+    Range hull = possible.isEmpty() ? null : Sample.hullOf(possible);
+    Range range = hull == null ? null : combine(groups, possible, hull);
+    return new Sample(range, groups.existence(), groups.presence());
+  }
+
+  /** Every group that may be present has a range, and the hull holds them all. */
+  private Range combine(Vector groups, List<Sample> possible, Range hull) {
+    List<Range> certain =
+        possible.stream()
+            .filter(sample -> sample.presence() == Truth.TRUE)
+            .map(sample -> requireNonNull(sample.range()))
+            .toList();
+    return switch (function) {
+      case SUM -> sum(groups);
+      case AVG -> certain.size() == possible.size() ? sum(groups).dividedBy(certain.size()) : hull;
+      case MAX ->
+          new Range(certain.stream().mapToDouble(Range::lo).max().orElse(hull.lo()), hull.hi());
+      case MIN ->
+          new Range(hull.lo(), certain.stream().mapToDouble(Range::hi).min().orElse(hull.hi()));
+      case GROUP -> Range.exactly(1);
+      case COUNT, STDDEV, STDVAR ->
+          throw new IllegalStateException(function + " is not supported here");
+    };
+  }
+
+  private static Range count(Vector groups) {
+    return sum(groups.map(sample -> sample.withRange(Range.exactly(1))));
+  }
+
+  private static Range sum(Vector groups) {
+    Range sum = ZERO;
+    for (Sample sample : groups.listed().values()) {
+      sum = sum.plus(contribution(sample));
+    }
+    Sample unlisted = groups.unlisted();
+    return unlisted == null ? sum : sum.plus(contribution(unlisted).times(ANY_NUMBER));
+  }
+
+  private static Range contribution(Sample sample) {
+    return switch (sample.presence()) {
+      case FALSE -> ZERO;
+      case UNKNOWN -> requireNonNull(sample.range()).hull(ZERO);
+      case TRUE -> requireNonNull(sample.range());
+    };
+  }
+}

@@ -1,0 +1,91 @@
+package io.leeway.model.formula;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.protocol.expression.Operator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * PromQL's {@code and}, {@code or} or {@code unless}. Between comparisons they are those of
+ * three-valued logic.
+ *
+ * @param matched the labels in which groups must agree
+ */
+public record SetOperation(Operator operator, Formula left, Formula right, List<String> matched)
+    implements Formula {
+  @Override
+  public Vector evaluate(Inputs inputs) {
+    Vector lefts = left.evaluate(inputs);
+    Vector rights = right.evaluate(inputs);
+    return switch (operator) {
+      case AND -> filter(lefts, rights, UnaryOperator.identity());
+      case UNLESS -> filter(lefts, rights, Truth::not);
+      // If all labels are matched, a group on the right can meet only its namesake.
+      case OR ->
+          union(lefts, matched.equals(labels()) ? rights : filter(rights, lefts, Truth::not));
+      default -> throw new IllegalStateException(operator + " is not a set operator");
+    };
+  }
+
+  @Override
+  public List<String> labels() {
+    if (operator != Operator.OR) {
+      return left.labels();
+    }
+    return Stream.concat(left.labels().stream(), right.labels().stream())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  @Override
+  public List<Formula> operands() {
+    return List.of(left, right);
+  }
+
+  /** Keeps the groups for which the test is true of whether they have a match. */
+  private Vector filter(Vector groups, Vector others, UnaryOperator<Truth> test) {
+    Map<Labels, Vector> matches = others.partition(matched);
+    Vector noneListed = new Vector(Map.of(), others.unlisted());
+    Map<Labels, Sample> kept = new HashMap<>();
+    groups
+        .listed()
+        .forEach(
+            (group, sample) -> {
+              Truth hasMatch = matches.getOrDefault(group.only(matched), noneListed).presence();
+              kept.put(group, sample.onlyIf(test.apply(hasMatch)));
+            });
+    Sample unlisted = groups.unlisted();
+    Truth mayMatch = matched.isEmpty() ? others.presence() : others.presence().and(Truth.UNKNOWN);
+    return new Vector(kept, unlisted == null ? null : unlisted.onlyIf(test.apply(mayMatch)));
+  }
+
+  private static Vector union(Vector first, Vector second) {
+    Map<Labels, Sample> union = new HashMap<>();
+    for (Vector vector : List.of(first, second)) {
+      for (Labels group : vector.listed().keySet()) {
+        union.put(group, requireNonNull(firstPresent(first.get(group), second.get(group))));
+      }
+    }
+    return new Vector(union, firstPresent(first.unlisted(), second.unlisted()));
+  }
+
+  private static @Nullable Sample firstPresent(@Nullable Sample first, @Nullable Sample second) {
+    if (first == null || second == null) {
+      return first == null ? second : first;
+    }
+    Truth exists = first.exists().or(second.exists());
+    Truth passes = first.presence().or(second.presence());
+    if (first.presence() == Truth.TRUE || second.presence() == Truth.FALSE) {
+      return new Sample(first.range(), exists, passes);
+    } else if (first.presence() == Truth.FALSE) {
+      return new Sample(second.range(), exists, passes);
+    }
+    return new Sample(Sample.hullOf(List.of(first, second)), exists, passes);
+  }
+}

@@ -1,0 +1,10 @@
+package io.leeway.model.query;
+
+/** Whether an alert can be clear while a term has no series at all. */
+public enum Need {
+  /** It cannot, since that is more likely a misspelling than good news. */
+  REQUIRED,
+
+  /** The query says what the lack of series means, as with {@code or vector(0)}. */
+  OPTIONAL
+}

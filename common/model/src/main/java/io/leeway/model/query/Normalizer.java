@@ -1,0 +1,115 @@
+package io.leeway.model.query;
+
+import io.leeway.model.formula.HistogramQuantile;
+import io.leeway.model.query.Syntax.Apply;
+import io.leeway.model.query.Syntax.Infix;
+import io.leeway.model.query.Syntax.Reduce;
+import io.leeway.model.query.Syntax.Series;
+import io.leeway.protocol.expression.LabelChoice;
+import io.leeway.protocol.expression.Operator;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Rewrites an expression so that every series is inside a fleet-wide aggregate, and every such
+ * aggregate lists its labels. What agents will evaluate is left as it is.
+ */
+final class Normalizer {
+  private static final String BUCKETS = "_bucket";
+
+  private final Schema schema;
+
+  Normalizer(Schema schema) {
+    this.schema = schema;
+  }
+
+  Syntax normalize(Syntax syntax) {
+    if (syntax instanceof Reduce reduce) {
+      return aggregate(reduce);
+    } else if (syntax instanceof Apply call) {
+      return call(call);
+    } else if (isUnaggregated(syntax)) {
+      return byItsOwnLabels(syntax);
+    } else if (syntax instanceof Infix infix) {
+      return infix.with(normalize(infix.left()), normalize(infix.right()));
+    }
+    return syntax;
+  }
+
+  private Syntax aggregate(Reduce reduce) {
+    List<String> labels = Shapes.labelsOf(reduce);
+    if (labels == null) {
+      throw reduce.refusal(
+          "\"without\" keeps labels that cannot be known beforehand: list those to keep with \"by\"");
+    }
+    Syntax operand = reduce.operand();
+    if (reduce.aggregate() == Aggregate.SUM && operand instanceof Infix or && isOrZero(or)) {
+      return or.with(aggregate(reduce.with(reduce.by(), or.left())), or.right());
+    }
+    return reduce.with(LabelChoice.only(labels), inside(operand));
+  }
+
+  private static boolean isOrZero(Infix infix) {
+    return infix.operator() == Operator.OR && infix.right().toString().equals("vector(0)");
+  }
+
+  private Syntax inside(Syntax operand) {
+    return Shapes.isPerServer(operand, schema) ? operand : normalize(operand);
+  }
+
+  private Syntax call(Apply call) {
+    List<Syntax> arguments = Functions.argumentsOf(call);
+    int column = call.column();
+    return switch (call.function()) {
+      case "sort", "sort_desc" -> normalize(arguments.get(0));
+      case "histogram_quantile" ->
+          new Apply(
+              column,
+              call.function(),
+              List.of(arguments.get(0), normalize(withBuckets(arguments.get(1)))));
+      case "absent" -> new Apply(column, "absent", List.of(anyOf(arguments.get(0))));
+      case "absent_over_time" ->
+          new Apply(
+              column, "absent", List.of(anyOf(new Apply(column, "present_over_time", arguments))));
+      default ->
+          isUnaggregated(call)
+              ? byItsOwnLabels(call)
+              : new Apply(
+                  column, call.function(), arguments.stream().map(this::normalize).toList());
+    };
+  }
+
+  private Syntax anyOf(Syntax operand) {
+    return new Reduce(operand.column(), Aggregate.GROUP, null, LabelChoice.NONE, inside(operand));
+  }
+
+  /** PromQL groups a native histogram with no label for its buckets. Agents give those one. */
+  private static Syntax withBuckets(Syntax histogram) {
+    if (!(histogram instanceof Reduce sum)
+        || sum.by().mode() != LabelChoice.Mode.ONLY
+        || sum.by().keeps(HistogramQuantile.EDGE)) {
+      return histogram;
+    }
+    boolean isClassic =
+        sum.parts()
+            .anyMatch(part -> part instanceof Series series && series.metric().endsWith(BUCKETS));
+    List<String> labels = new ArrayList<>(sum.by().labels());
+    labels.add(isClassic ? HistogramQuantile.EDGE : HistogramQuantile.SPAN);
+    return sum.with(LabelChoice.only(labels), sum.operand());
+  }
+
+  private boolean isUnaggregated(Syntax syntax) {
+    return Shapes.isPerServer(syntax, schema) && Shapes.hasUnaggregatedSeries(syntax);
+  }
+
+  /** Each series is then a group of its own. */
+  private static Syntax byItsOwnLabels(Syntax perServer) {
+    List<String> labels = Shapes.labelsOf(perServer);
+    if (labels == null) {
+      throw perServer.refusal(
+          "this has a value for each series of each server: put it inside an aggregate, such as"
+              + " sum(...), max by (instance) (...) or topk(10, ...)");
+    }
+    return new Reduce(perServer.column(), Aggregate.SUM, null, LabelChoice.only(labels), perServer);
+  }
+}

@@ -1,0 +1,119 @@
+package io.leeway.model.query;
+
+import io.leeway.model.query.Syntax.Apply;
+import io.leeway.model.query.Syntax.Infix;
+import io.leeway.model.query.Syntax.Reduce;
+import io.leeway.model.query.Syntax.Series;
+import io.leeway.protocol.expression.LabelChoice;
+import io.leeway.protocol.expression.Matching;
+import io.leeway.protocol.expression.Operator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What can be told of an expression from its text. */
+final class Shapes {
+  /** These ask about all the servers' series at once, though an agent has them too. */
+  private static final Set<String> FLEET_WIDE =
+      Set.of("scalar", "vector", "absent", "absent_over_time", "histogram_quantile");
+
+  private Shapes() {}
+
+  /** Whether its value is a number without labels. */
+  static boolean isScalar(Syntax syntax) {
+    return syntax instanceof Syntax.Literal
+        || isCallOf(syntax, "time")
+        || isCallOf(syntax, "scalar")
+        || (syntax instanceof Infix infix && isScalar(infix.left()) && isScalar(infix.right()));
+  }
+
+  static boolean isCallOf(Syntax syntax, String function) {
+    return syntax instanceof Apply call && call.function().equals(function);
+  }
+
+  /** Whether each of its series depends on one server only, so that agents can evaluate it. */
+  static boolean isPerServer(Syntax syntax, Schema schema) {
+    return syntax.parts().allMatch(part -> staysOnServer(part, schema));
+  }
+
+  private static boolean staysOnServer(Syntax syntax, Schema schema) {
+    if (syntax instanceof Reduce reduce) {
+      return reduce.parameter() == null && schema.keepsServersApart(reduce.by());
+    } else if (syntax instanceof Infix infix) {
+      return schema.keepsServersApart(infix.matching().on());
+    }
+    return !(syntax instanceof Apply call && FLEET_WIDE.contains(call.function()));
+  }
+
+  /** Whether it asks if something holds, which makes a query an alert. */
+  static boolean isCondition(Syntax syntax) {
+    if (!(syntax instanceof Infix infix)) {
+      return isCallOf(syntax, "absent") || isCallOf(syntax, "absent_over_time");
+    }
+    return switch (infix.operator().kind()) {
+      case FILTER -> true;
+      case BOOL -> false;
+      case SET -> isCondition(infix.left()) || isCondition(infix.right());
+      // Rules often multiply a condition by an info metric, to add labels to the alert.
+      case ARITHMETIC ->
+          infix.matching().cardinality() == Matching.Cardinality.GROUP_LEFT
+              && isCondition(infix.left());
+    };
+  }
+
+  /** Whether some series in it is not inside an aggregate that lists its labels. */
+  static boolean hasUnaggregatedSeries(Syntax syntax) {
+    if (syntax instanceof Reduce reduce && reduce.by().mode() == LabelChoice.Mode.ONLY) {
+      return false;
+    }
+    return syntax instanceof Series
+        || syntax.operands().stream().anyMatch(Shapes::hasUnaggregatedSeries);
+  }
+
+  /** The labels that its result has. Null if they depend on the series that servers have. */
+  static @Nullable List<String> labelsOf(Syntax syntax) {
+    if (syntax instanceof Reduce reduce) {
+      return keep(reduce.by(), labelsOf(reduce.operand()));
+    } else if (syntax instanceof Infix infix) {
+      return labelsOfResult(infix);
+    } else if (syntax instanceof Apply call && !call.operands().isEmpty()) {
+      List<String> labels = labelsOf(call.operands().get(0));
+      boolean relabels = isCallOf(call, "label_replace") && call.operands().size() > 1;
+      return relabels && call.operands().get(1) instanceof Syntax.Text target
+          ? union(labels, List.of(target.value()))
+          : labels;
+    }
+    return syntax instanceof Series ? null : List.of();
+  }
+
+  private static @Nullable List<String> labelsOfResult(Infix infix) {
+    List<String> left = labelsOf(infix.left());
+    List<String> right = labelsOf(infix.right());
+    Matching matching = infix.matching();
+    if (isScalar(infix.left()) || isScalar(infix.right())) {
+      return isScalar(infix.left()) ? right : left;
+    } else if (infix.operator().kind() == Operator.Kind.SET) {
+      return infix.operator() == Operator.OR ? union(left, right) : left;
+    }
+    return switch (matching.cardinality()) {
+      case ONE_TO_ONE -> keep(matching.on(), left == null ? right : left);
+      case GROUP_LEFT -> union(left, matching.copied());
+      case GROUP_RIGHT -> union(right, matching.copied());
+    };
+  }
+
+  private static @Nullable List<String> keep(LabelChoice choice, @Nullable List<String> labels) {
+    if (choice.mode() == LabelChoice.Mode.ONLY) {
+      return choice.labels();
+    }
+    return labels == null ? null : labels.stream().filter(choice::keeps).toList();
+  }
+
+  static @Nullable List<String> union(@Nullable List<String> one, @Nullable List<String> other) {
+    if (one == null || other == null) {
+      return null;
+    }
+    return Stream.concat(one.stream(), other.stream()).distinct().sorted().toList();
+  }
+}

@@ -1,0 +1,252 @@
+package io.leeway.model.query;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.model.formula.Arithmetic;
+import io.leeway.model.formula.Formula;
+import io.leeway.model.formula.GroupAggregate;
+import io.leeway.model.formula.HistogramQuantile;
+import io.leeway.model.formula.MathFunction;
+import io.leeway.model.formula.SetOperation;
+import io.leeway.model.query.Syntax.Apply;
+import io.leeway.model.query.Syntax.Infix;
+import io.leeway.model.query.Syntax.Reduce;
+import io.leeway.protocol.expression.Call;
+import io.leeway.protocol.expression.Operator;
+import io.leeway.protocol.expression.Regex;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Splits an expression into terms, which are the innermost aggregates over servers, and a {@link
+ * Formula} over their results.
+ *
+ * <p>A server label that every part of the expression keeps apart divides the <i>members</i>: the
+ * query is answered for each of its values separately, and a silent server affects only its own
+ * group. Any other label in a {@code by} is a <i>key</i>, whose values the agents report.
+ */
+final class Splitter {
+  private final Schema schema;
+  private final Syntax root;
+  private final List<String> by;
+  private final Terms terms;
+
+  private Splitter(Syntax normalized, Schema schema) {
+    this.schema = schema;
+    this.root = normalized;
+    this.by = separableLabels(normalized);
+    this.terms = new Terms(schema, by, areAllOfGauges(normalized));
+  }
+
+  /** Throws {@link QuerySyntaxException}, which says what to write instead. */
+  static Expression split(Syntax syntax, Schema schema) {
+    if (syntax.parts().noneMatch(Syntax.Series.class::isInstance)) {
+      throw syntax.refusal("a query must name a metric");
+    } else if (isAlertOnEachServer(syntax, schema)) {
+      Terms terms = new Terms(schema, List.of(), false);
+      return terms.expression(syntax, terms.addOffenders(syntax));
+    }
+    Splitter splitter = new Splitter(new Normalizer(schema).normalize(syntax), schema);
+    return splitter.terms.expression(syntax, splitter.formula(splitter.root, Need.REQUIRED));
+  }
+
+  /** Whether it is a condition that agents can judge, each for its own server. */
+  static boolean isAlertOnEachServer(Syntax syntax, Schema schema) {
+    return Shapes.isCondition(syntax)
+        && Shapes.isPerServer(syntax, schema)
+        && (Shapes.hasUnaggregatedSeries(syntax)
+            || !new Splitter(new Normalizer(schema).normalize(syntax), schema).terms.areOfGauges());
+  }
+
+  private Formula formula(Syntax syntax, Need need) {
+    if (Constants.isConstant(syntax)) {
+      return new Formula.Fixed(Constants.valueOf(syntax));
+    } else if (syntax instanceof Reduce reduce) {
+      return aggregate(reduce, need);
+    } else if (syntax instanceof Infix infix && infix.operator().kind() == Operator.Kind.SET) {
+      return setOperation(infix, need);
+    } else if (syntax instanceof Infix infix) {
+      return arithmetic(infix, need);
+    } else if (syntax instanceof Apply call) {
+      return call(call, need);
+    }
+    throw syntax.refusal("expected a metric or a number, but found a string");
+  }
+
+  private Formula aggregate(Reduce reduce, Need need) {
+    Aggregate aggregate = reduce.aggregate();
+    List<String> keys = terms.keysAmong(reduce.by().labels());
+    if (aggregate.isRanking() && !reduce.equals(root)) {
+      throw reduce.refusal(
+          "a ranking must be the outermost part of a query: move the rest inside it");
+    } else if (aggregate == Aggregate.STDDEV || aggregate == Aggregate.STDVAR) {
+      throw reduce.refusal(aggregate + " over servers is not supported: use quantile, min and max");
+    } else if (reduce.parameter() != null && !keys.isEmpty()) {
+      throw reduce.refusal(
+          "%s can be grouped only by labels of servers: select one value of %s in each query"
+              .formatted(aggregate, keys.get(0)));
+    } else if (isInnermost(reduce)) {
+      return terms.add(reduce, need);
+    } else if (aggregate == Aggregate.QUANTILE) {
+      throw reduce.refusal(
+          "a quantile is of servers, not of groups: use min, max or avg, or group by instance");
+    }
+    Formula operand = formula(reduce.operand(), need);
+    return aggregate.isRanking()
+        ? Terms.ranking(reduce, operand)
+        : new GroupAggregate(aggregate.onServer(), keys, operand);
+  }
+
+  private Formula setOperation(Infix infix, Need need) {
+    if (infix.operands().stream().anyMatch(Shapes::isScalar)) {
+      throw infix.refusal(infix.operator().symbol() + " needs series: write vector(0) for 0");
+    }
+    boolean isFallback = infix.operator() == Operator.OR && !Shapes.isCondition(infix);
+    Formula left = formula(infix.left(), isFallback ? Need.OPTIONAL : need);
+    boolean mayLackRight =
+        infix.operator() == Operator.UNLESS || (isFallback && hasMetric(infix.left()));
+    Formula right = formula(infix.right(), mayLackRight ? Need.OPTIONAL : need);
+    return new SetOperation(infix.operator(), left, right, matchedLabels(infix, left, right));
+  }
+
+  private Formula arithmetic(Infix infix, Need need) {
+    Operator operator = infix.operator();
+    if (operator == Operator.MODULO || operator == Operator.POWER) {
+      throw infix.refusal(operator.symbol() + " can be used on numbers, or inside an aggregate");
+    }
+    Formula left = formula(infix.left(), need);
+    Formula right = formula(infix.right(), need);
+    if (infix.operands().stream().noneMatch(Shapes::isScalar)) {
+      checkMatching(infix, left, right);
+    } else if (operator.kind() == Operator.Kind.FILTER && Shapes.isScalar(infix.left())) {
+      // The result is the value of the series, on whichever side they are.
+      String symbol = operator.symbol();
+      String mirrored = symbol.contains("<") ? symbol.replace('<', '>') : symbol.replace('>', '<');
+      return new Arithmetic(Operator.of(mirrored), right, left);
+    }
+    return new Arithmetic(operator, left, right);
+  }
+
+  /** Refuses what PromQL would answer with nothing, or with an error for some values. */
+  private static void checkMatching(Infix infix, Formula left, Formula right) {
+    List<String> matched = matchedLabels(infix, left, right);
+    boolean matches =
+        switch (infix.matching().cardinality()) {
+          case ONE_TO_ONE -> left.labels().equals(matched) && right.labels().equals(matched);
+          case GROUP_LEFT -> left.labels().containsAll(matched) && right.labels().equals(matched);
+          case GROUP_RIGHT -> left.labels().equals(matched) && right.labels().containsAll(matched);
+        };
+    if (!matches) {
+      throw infix
+          .right()
+          .refusal(
+              "expected the same \"by\" on both sides; if the right side has fewer labels, write"
+                  + " on (its labels) group_left before it");
+    }
+  }
+
+  private static List<String> matchedLabels(Infix infix, Formula left, Formula right) {
+    return requireNonNull(Shapes.union(left.labels(), right.labels())).stream()
+        .filter(infix.matching().on()::keeps)
+        .toList();
+  }
+
+  private Formula call(Apply call, Need need) {
+    List<Syntax> arguments = call.operands();
+    return switch (call.function()) {
+      case "time" -> new Formula.Time();
+      case "absent" -> new Formula.Absent(formula(arguments.get(0), Need.OPTIONAL));
+      case "scalar", "vector" -> single(call, formula(arguments.get(0), need));
+      case "histogram_quantile" -> histogramQuantile(call, formula(arguments.get(1), need));
+      case "label_replace" -> relabel(call, formula(arguments.get(0), need));
+      default -> mathFunction(call, need);
+    };
+  }
+
+  private static Formula single(Apply call, Formula operand) {
+    if (!operand.labels().isEmpty()) {
+      throw call.refusal(call.function() + " needs one value: leave out the \"by\" inside it");
+    }
+    return operand;
+  }
+
+  private static Formula histogramQuantile(Apply call, Formula buckets) {
+    if (buckets.labels().stream().noneMatch(HistogramQuantile::isOfBuckets)) {
+      throw call.refusal("write histogram_quantile(0.99, sum by (le) (rate(m_bucket[1m])))");
+    }
+    return new HistogramQuantile(Constants.checkQuantile(call.operands().get(0)), buckets);
+  }
+
+  private static Formula relabel(Apply call, Formula operand) {
+    List<String> texts = Functions.textsOf(call);
+    ServerPart.explained(call, () -> Regex.compile(texts.get(3)));
+    return new Formula.Relabel(operand, texts.get(0), texts.get(1), texts.get(2), texts.get(3));
+  }
+
+  private Formula mathFunction(Apply call, Need need) {
+    if (Functions.overWindow(call) != null) {
+      throw call.refusal(
+          "write it inside the aggregate: sum(%s(m[1m]))".formatted(call.function()));
+    }
+    Call.Function function = Functions.ofValues(call);
+    List<Double> parameters = call.operands().stream().skip(1).map(Constants::valueOf).toList();
+    if (function == Call.Function.ROUND && parameters.get(0) <= 0) {
+      throw call.refusal("round to a number that is more than zero");
+    }
+    return new MathFunction(function, formula(call.operands().get(0), need), parameters);
+  }
+
+  /** The server labels in whose values every part of the expression keeps the servers apart. */
+  private List<String> separableLabels(Syntax normalized) {
+    List<Syntax> parts = fleetParts(normalized).toList();
+    return parts.stream()
+        .filter(Reduce.class::isInstance)
+        .flatMap(part -> ((Reduce) part).by().labels().stream())
+        .filter(schema::isServerLabel)
+        .filter(label -> parts.stream().allMatch(part -> keepsApart(part, label)))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  private static boolean keepsApart(Syntax part, String label) {
+    if (part instanceof Reduce reduce) {
+      return reduce.by().keeps(label);
+    } else if (part instanceof Infix infix) {
+      return infix.matching().on().keeps(label);
+    } else if (part instanceof Apply call) {
+      return switch (call.function()) {
+        case "scalar", "vector", "absent" -> false;
+        case "histogram_quantile" -> !HistogramQuantile.isOfBuckets(label);
+        case "label_replace" -> !Functions.textsOf(call).contains(label);
+        default -> true;
+      };
+    }
+    return true;
+  }
+
+  private boolean areAllOfGauges(Syntax normalized) {
+    return schema.ofGauges()
+        && fleetParts(normalized)
+            .filter(part -> part instanceof Reduce reduce && isInnermost(reduce))
+            .map(Reduce.class::cast)
+            .allMatch(reduce -> reduce.by().labels().equals(by) && Terms.isOfGauge(reduce))
+        && fleetParts(normalized).noneMatch(part -> Shapes.isCallOf(part, "label_replace"));
+  }
+
+  /** The parts that coordinators evaluate, down to the innermost aggregates. */
+  private Stream<Syntax> fleetParts(Syntax syntax) {
+    if (syntax instanceof Reduce reduce && isInnermost(reduce)) {
+      return Stream.of(syntax);
+    }
+    return Stream.concat(Stream.of(syntax), syntax.operands().stream().flatMap(this::fleetParts));
+  }
+
+  private boolean isInnermost(Reduce reduce) {
+    return Shapes.isPerServer(reduce.operand(), schema);
+  }
+
+  private static boolean hasMetric(Syntax syntax) {
+    return syntax.parts().anyMatch(Syntax.Series.class::isInstance);
+  }
+}

@@ -1,0 +1,165 @@
+package io.leeway.model.query;
+
+import io.leeway.protocol.expression.LabelChoice;
+import io.leeway.protocol.expression.Matching;
+import io.leeway.protocol.expression.Operator;
+import io.leeway.protocol.expression.Texts;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A PromQL expression as it was written. Its {@code toString} is its canonical text. */
+public sealed interface Syntax {
+  /** Where it starts in the query's text, counting from 1. */
+  int column();
+
+  default List<Syntax> operands() {
+    return List.of();
+  }
+
+  /** This expression and all those inside it. */
+  default Stream<Syntax> parts() {
+    return Stream.concat(Stream.of(this), operands().stream().flatMap(Syntax::parts));
+  }
+
+  /** How tightly its text holds together. */
+  default Precedence precedence() {
+    return Precedence.ATOM;
+  }
+
+  /** Its text, in brackets unless it binds at least this tightly. */
+  default String asOperand(Precedence least) {
+    return precedence().compareTo(least) >= 0 ? toString() : "(" + this + ")";
+  }
+
+  default QuerySyntaxException refusal(String advice) {
+    return new QuerySyntaxException(column(), advice);
+  }
+
+  /** From the loosest to the tightest. */
+  enum Precedence {
+    OR,
+    AND,
+    COMPARISON,
+    SUM,
+    PRODUCT,
+    SIGN,
+    POWER,
+    ATOM;
+
+    static Precedence of(Operator operator) {
+      return switch (operator) {
+        case OR -> OR;
+        case AND, UNLESS -> AND;
+        case ADD, SUBTRACT -> SUM;
+        case MULTIPLY, DIVIDE, MODULO -> PRODUCT;
+        case POWER -> POWER;
+        default -> COMPARISON;
+      };
+    }
+
+    Precedence tighter() {
+      return values()[Arrays.asList(values()).indexOf(this) + 1];
+    }
+  }
+
+  /** A number. */
+  record Literal(int column, BigDecimal value) implements Syntax {
+    public Literal {
+      value = value.stripTrailingZeros();
+    }
+
+    @Override
+    public Precedence precedence() {
+      return value.signum() < 0 ? Precedence.SIGN : Precedence.ATOM;
+    }
+
+    @Override
+    public String toString() {
+      return value.toPlainString();
+    }
+  }
+
+  /** A string, which only a function takes. */
+  record Text(int column, String value) implements Syntax {
+    @Override
+    public String toString() {
+      return Matcher.quoted(value);
+    }
+  }
+
+  /** The series of a metric. A window or an offset that was not given is zero. */
+  record Series(int column, String metric, Selector selector, Duration window, Duration offset)
+      implements Syntax {
+    @Override
+    public String toString() {
+      return metric
+          + selector
+          + (window.isZero() ? "" : "[" + Texts.duration(window) + "]")
+          + (offset.isZero() ? "" : " offset " + Texts.duration(offset));
+    }
+  }
+
+  /** A call of a function that is not an aggregate. */
+  record Apply(int column, String function, List<Syntax> operands) implements Syntax {
+    @Override
+    public String toString() {
+      return function
+          + operands.stream().map(Syntax::toString).collect(Collectors.joining(", ", "(", ")"));
+    }
+  }
+
+  /** An aggregate. Only a quantile and a ranking have a parameter. */
+  record Reduce(
+      int column, Aggregate aggregate, @Nullable Literal parameter, LabelChoice by, Syntax operand)
+      implements Syntax {
+    @Override
+    public List<Syntax> operands() {
+      return List.of(operand);
+    }
+
+    Reduce with(LabelChoice otherBy, Syntax otherOperand) {
+      return new Reduce(column, aggregate, parameter, otherBy, otherOperand);
+    }
+
+    @Override
+    public String toString() {
+      String first = parameter == null ? "" : parameter + ", ";
+      String grouping = by.equals(LabelChoice.NONE) ? "" : " " + by.text("by", "without");
+      return aggregate + "(" + first + operand + ")" + grouping;
+    }
+  }
+
+  /** An operator between two operands. */
+  record Infix(int column, Operator operator, Syntax left, Syntax right, Matching matching)
+      implements Syntax {
+    @Override
+    public List<Syntax> operands() {
+      return List.of(left, right);
+    }
+
+    @Override
+    public Precedence precedence() {
+      return Precedence.of(operator);
+    }
+
+    Infix with(Syntax otherLeft, Syntax otherRight) {
+      return new Infix(column, operator, otherLeft, otherRight, matching);
+    }
+
+    @Override
+    public String toString() {
+      Precedence own = precedence();
+      boolean fromTheRight = operator == Operator.POWER;
+      return left.asOperand(fromTheRight ? own.tighter() : own)
+          + " "
+          + operator.symbol()
+          + (matching.equals(Matching.DEFAULT) ? " " : " " + matching.text() + " ")
+          + right.asOperand(fromTheRight ? own : own.tighter());
+    }
+  }
+}

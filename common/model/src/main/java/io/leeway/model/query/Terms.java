@@ -1,0 +1,153 @@
+package io.leeway.model.query;
+
+import io.leeway.model.formula.Arithmetic;
+import io.leeway.model.formula.Formula;
+import io.leeway.model.formula.Ranking;
+import io.leeway.model.metric.Threshold;
+import io.leeway.model.query.Syntax.Infix;
+import io.leeway.model.query.Syntax.Reduce;
+import io.leeway.model.query.Syntax.Series;
+import io.leeway.model.reduction.Count;
+import io.leeway.model.reduction.Quantile;
+import io.leeway.model.reduction.Reduction;
+import io.leeway.model.reduction.TopK;
+import io.leeway.protocol.expression.Aggregation;
+import io.leeway.protocol.expression.Operator;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Makes the terms of one expression, and the formulas that read them. */
+final class Terms {
+  private static final int MAX_TERMS = 16;
+  private static final List<String> SERVER = List.of(Schema.INSTANCE);
+
+  private final Schema schema;
+  private final List<String> by;
+  private final boolean ofGauges;
+  private final List<Term> terms = new ArrayList<>();
+  private final List<Expression.Use> uses = new ArrayList<>();
+
+  /** The labels in {@code by} divide the members, and so are the keys of no term. */
+  Terms(Schema schema, List<String> by, boolean ofGauges) {
+    this.schema = schema;
+    this.by = by;
+    this.ofGauges = ofGauges;
+  }
+
+  /** Whether it would be an aggregate of one plain number from each server, if that is a gauge. */
+  static boolean isOfGauge(Reduce reduce) {
+    boolean counts = reduce.aggregate() == Aggregate.COUNT;
+    if (reduce.aggregate() == Aggregate.GROUP
+        || (counts && Constants.thresholdOf(reduce.operand()) == null)) {
+      return false;
+    }
+    return gaugeIn(reduce) instanceof Series series
+        && series.window().isZero()
+        && series.offset().isZero();
+  }
+
+  static Ranking ranking(Reduce reduce, Formula groups) {
+    TopK top = (TopK) reductionOf(reduce);
+    return new Ranking(top.k(), top.direction(), groups);
+  }
+
+  boolean areOfGauges() {
+    return ofGauges;
+  }
+
+  List<String> keysAmong(List<String> labels) {
+    return labels.stream().filter(label -> !by.contains(label)).toList();
+  }
+
+  Expression expression(Syntax syntax, Formula formula) {
+    if (terms.size() > MAX_TERMS) {
+      throw syntax.refusal("a query can have at most " + MAX_TERMS + " aggregates over servers");
+    }
+    return new Expression(syntax, schema, formula, List.copyOf(terms), List.copyOf(uses), by);
+  }
+
+  /** For an aggregate of what agents can evaluate. */
+  Formula add(Reduce reduce, Need need) {
+    Expression.Use use = new Expression.Use(reduce.aggregate(), need);
+    if (ofGauges) {
+      Series gauge = (Series) gaugeIn(reduce);
+      Term term = new Term(reductionOf(reduce), gauge.metric(), gauge.selector());
+      return leaf(term, use, List.of());
+    }
+    List<String> keys = keysAmong(reduce.by().labels());
+    if (keys.stream().anyMatch(schema::isId)) {
+      throw reduce.refusal("write instance in place of id");
+    }
+    ServerPart part = new ServerPart(reduce.operand(), schema);
+    Reduction reduction = reductionOf(reduce);
+    return switch (reduce.aggregate()) {
+      case COUNT -> leaf(part.termCounting(keys), use, keys);
+      case AVG ->
+          new Arithmetic(
+              Operator.DIVIDE,
+              leaf(part.term(reduction, Aggregation.Function.SUM, keys), use, keys),
+              leaf(part.term(reduction, Aggregation.Function.COUNT, keys), use, keys));
+      case QUANTILE -> leaf(part.termOfEachSeries(reduction), use, List.of());
+      case TOPK, BOTTOMK -> ranking(reduce, leaf(part.termOfEachSeries(reduction), use, SERVER));
+      default -> leaf(part.term(reduction, reduce.aggregate().onServer(), keys), use, keys);
+    };
+  }
+
+  /**
+   * For a condition that each agent judges. Only the series for which it holds are reported, and
+   * the worst of those are listed. Further terms show that there are series to judge.
+   */
+  Formula addOffenders(Syntax condition) {
+    TopK worst = new TopK(TopK.MAX_K, isDownward(condition) ? -1 : 1);
+    Term offenders = new ServerPart(condition, schema).termOfEachSeries(worst);
+    Formula formula = leaf(offenders, new Expression.Use(Aggregate.MAX, Need.OPTIONAL), SERVER);
+    for (Syntax judged : alternativesOf(ServerPart.withoutFilters(condition))) {
+      Term count =
+          new ServerPart(judged, schema).term(Reduction.SUM, Aggregation.Function.COUNT, List.of());
+      leaf(count, new Expression.Use(Aggregate.COUNT, Need.REQUIRED), List.of());
+    }
+    return formula;
+  }
+
+  private Formula leaf(Term term, Expression.Use use, List<String> labels) {
+    terms.add(term);
+    uses.add(use);
+    return new Formula.Leaf(terms.size() - 1, labels);
+  }
+
+  private static Syntax gaugeIn(Reduce reduce) {
+    return reduce.aggregate() == Aggregate.COUNT && reduce.operand() instanceof Infix comparison
+        ? comparison.left()
+        : reduce.operand();
+  }
+
+  private static Reduction reductionOf(Reduce reduce) {
+    BigDecimal parameter =
+        reduce.parameter() == null ? BigDecimal.ZERO : reduce.parameter().value();
+    return switch (reduce.aggregate()) {
+      case MIN -> Reduction.MIN;
+      case MAX, GROUP -> Reduction.MAX;
+      case QUANTILE -> new Quantile(parameter);
+      case TOPK -> new TopK((int) parameter.doubleValue(), 1);
+      case BOTTOMK -> new TopK((int) parameter.doubleValue(), -1);
+      case COUNT -> {
+        Threshold threshold = Constants.thresholdOf(reduce.operand());
+        yield threshold == null ? Reduction.SUM : new Count(threshold);
+      }
+      case SUM, AVG, STDDEV, STDVAR -> Reduction.SUM;
+    };
+  }
+
+  private static boolean isDownward(Syntax condition) {
+    return condition instanceof Infix infix
+        && (infix.operator().symbol().startsWith("<")
+            || (infix.operator().kind() != Operator.Kind.FILTER && isDownward(infix.left())));
+  }
+
+  private static List<Syntax> alternativesOf(Syntax syntax) {
+    return syntax instanceof Infix or && or.operator() == Operator.OR
+        ? or.operands().stream().flatMap(side -> alternativesOf(side).stream()).toList()
+        : List.of(syntax);
+  }
+}

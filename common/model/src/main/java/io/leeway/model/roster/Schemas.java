@@ -1,0 +1,58 @@
+package io.leeway.model.roster;
+
+import io.leeway.model.query.Expression;
+import io.leeway.model.query.Schema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Decides from a roster what the names in a query refer to. For the coordinator's thread. */
+public final class Schemas {
+  private Schemas() {}
+
+  /**
+   * A label that most servers have is a server label. Agents judge any other, each with its own
+   * labels taking precedence, so a few servers cannot change what a query means for the rest.
+   */
+  public static Schema of(Expression expression, Roster roster) {
+    if (expression.replacedLabels().isEmpty()
+        && expression.metrics().stream().allMatch(metric -> isGauge(metric, roster))) {
+      return Schema.GAUGES;
+    }
+    List<String> seriesLabels = new ArrayList<>(expression.replacedLabels());
+    seriesLabels.retainAll(expression.labels());
+    for (String label : expression.labels()) {
+      if (!isServerLabel(label, roster)) {
+        seriesLabels.add(label);
+      }
+    }
+    return Schema.ofSeries(seriesLabels);
+  }
+
+  /** Whether it is declared, and is a gauge of some agent or no agent has enrolled yet. */
+  static boolean isGauge(String metric, Roster roster) {
+    if (roster.metricIndex(metric) < 0) {
+      return false;
+    }
+    return enrolled(roster).findAny().isEmpty()
+        || enrolled(roster).anyMatch(member -> member.metrics().includes(metric));
+  }
+
+  private static Stream<Member> enrolled(Roster roster) {
+    return roster.zones().stream()
+        .filter(zone -> !zone.isOfUnenrolled())
+        .flatMap(zone -> zone.members().stream());
+  }
+
+  private static boolean isServerLabel(String label, Roster roster) {
+    if (label.equals(Schema.INSTANCE) || label.equals(Schema.ID)) {
+      return label.equals(Schema.INSTANCE);
+    }
+    int lacking = 0;
+    for (Zone zone : roster.zones()) {
+      Positions without = zone.byValueOf(label).get("");
+      lacking += without == null ? 0 : without.size();
+    }
+    return 2 * lacking < roster.sources();
+  }
+}

@@ -1,0 +1,148 @@
+package io.leeway.coordinator.answer;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.model.query.Alert;
+import io.leeway.model.query.Expression;
+import io.leeway.model.query.Need;
+import io.leeway.model.roster.Grouping;
+import io.leeway.protocol.time.Timetable;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Joins the evaluations of a query's groups of members into one answer, and decides its alerts. */
+public final class AnswerAssembler {
+  /** A group of members, with the server labels that they share. */
+  public record Part(
+      SortedMap<String, String> labels, Evaluation evaluation, Supplier<AlertDeciders> deciders) {}
+
+  private final StandingQuery standing;
+  private final Expression expression;
+  private final long instantUs;
+  private final long expiresUs;
+
+  public AnswerAssembler(StandingQuery standing, long instantUs, long expiresUs) {
+    this.standing = standing;
+    this.expression = standing.query().expression();
+    this.instantUs = instantUs;
+    this.expiresUs = expiresUs;
+  }
+
+  /** For an instant whose roster and queries are confirmed. */
+  public Answer confirmed(List<Part> parts, Timetable timetable) {
+    Alert alert = standing.query().alert();
+    if (alert == null) {
+      return assemble(parts, Part::evaluation);
+    } else if (hasData(parts)) {
+      return assemble(
+          parts,
+          part -> part.deciders().get().decide(alert, part.evaluation(), instantUs, timetable));
+    } else if (expression.isOfGauges()) {
+      // A sum of no members is 0, but that is more likely a mistake in the selector than good news.
+      return assemble(parts, part -> undecided(part.evaluation()));
+    }
+    return assemble(
+        parts,
+        part ->
+            part.deciders()
+                .get()
+                .decide(
+                    alert, part.evaluation().mapValues(Value::neverFailing), instantUs, timetable));
+  }
+
+  public Answer unconfirmed(List<Part> parts) {
+    return assemble(parts, part -> undecided(part.evaluation().map(Result::unconfirmed)));
+  }
+
+  private Evaluation undecided(Evaluation evaluation) {
+    return standing.query().alert() == null
+        ? evaluation
+        : evaluation.map(result -> result.withAlert(AlertDecision.UNKNOWN));
+  }
+
+  /** Whether every term that the query needs has data in some group. */
+  private boolean hasData(List<Part> parts) {
+    boolean any = parts.stream().anyMatch(part -> !part.evaluation().values().isEmpty());
+    for (int term = 0; term < expression.uses().size(); term++) {
+      int index = term;
+      boolean has = parts.stream().anyMatch(part -> part.evaluation().hasData(index));
+      if (!has && expression.uses().get(term).need() == Need.REQUIRED) {
+        return false;
+      }
+      any |= has;
+    }
+    return any;
+  }
+
+  private Answer assemble(List<Part> parts, Function<Part, Evaluation> finish) {
+    if (!expression.hasLabels()) {
+      return answer(finish.apply(parts.get(0)).result(), List.of());
+    }
+    List<Answer.Group> groups = new ArrayList<>();
+    List<Result> rests = new ArrayList<>();
+    for (Part part : parts) {
+      Evaluation evaluation = finish.apply(part);
+      for (Value value : evaluation.values()) {
+        groups.add(new Answer.Group(labelsOf(part, value), value.result()));
+      }
+      Value rest = evaluation.rest();
+      if (rest != null) {
+        rests.add(rest.result());
+      }
+    }
+    if (groups.size() > Grouping.MAX_GROUPS) {
+      return Answer.unavailable(standing, instantUs, expiresUs, Reason.TOO_MANY_GROUPS);
+    }
+    List<Result> listed = groups.stream().map(Answer.Group::result).toList();
+    Result whole = rests.isEmpty() ? Result.ofGroups(listed) : sumUp(parts, listed, rests);
+    if (standing.query().alert() != null) {
+      List<AlertDecision> decisions =
+          Stream.concat(listed.stream(), rests.stream())
+              .map(result -> requireNonNull(result.alertDecision()))
+              .toList();
+      whole =
+          whole.withAlert(
+              whole.status() == Status.UNAVAILABLE
+                  ? AlertDecision.UNKNOWN
+                  : AlertDecision.ofGroups(decisions));
+    }
+    return answer(whole, groups);
+  }
+
+  /** Groups of series share their members, so it is the rests that count those. */
+  private Result sumUp(List<Part> parts, List<Result> listed, List<Result> rests) {
+    Result unlisted = Result.ofGroups(rests);
+    Coverage coverage = unlisted.coverage();
+    if (!listed.isEmpty()) {
+      Stream<Result> inDoubt = rests.stream().filter(rest -> rest.status() != Status.BOUNDED);
+      return Result.ofGroups(Stream.concat(listed.stream(), inDoubt).toList(), coverage);
+    } else if (unlisted.reason() == Reason.CATALOG_UNCONFIRMED
+        || (standing.query().alert() != null && hasData(parts))) {
+      return unlisted;
+    } else if (coverage.members() == coverage.missing().count()) {
+      return Result.unavailable(
+          coverage.members() == 0 ? Reason.NO_MEMBERS : coverage.missing().reason(), coverage);
+    }
+    return Result.unavailable(Reason.NO_SERIES, coverage);
+  }
+
+  private SortedMap<String, String> labelsOf(Part part, Value value) {
+    if (expression.formula().labels().isEmpty()) {
+      return part.labels();
+    }
+    SortedMap<String, String> labels = value.labels().spelledOut(expression.formula().labels());
+    labels.putAll(value.labels().values());
+    labels.putAll(part.labels());
+    return Collections.unmodifiableSortedMap(labels);
+  }
+
+  private Answer answer(Result whole, List<Answer.Group> groups) {
+    return new Answer(standing.id(), standing.revision(), instantUs, expiresUs, whole, groups);
+  }
+}

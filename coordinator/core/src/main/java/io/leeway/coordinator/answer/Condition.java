@@ -1,0 +1,36 @@
+package io.leeway.coordinator.answer;
+
+import io.leeway.model.formula.Sample;
+import io.leeway.model.formula.Truth;
+import io.leeway.model.query.Alert;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whether an alert's condition holds of one value at one instant, apart from its "for".
+ *
+ * @param overAll by the interval over all the members
+ * @param overTolerated the same if that decides it. Otherwise by the members that reported, if the
+ *     query tolerates the rest
+ */
+public record Condition(Truth overAll, Truth overTolerated) {
+  static Condition of(Truth overAll, Truth overReported, Coverage coverage) {
+    boolean fallsBack = overAll == Truth.UNKNOWN && coverage.tolerated();
+    return new Condition(overAll, fallsBack ? overReported : overAll);
+  }
+
+  /** Of a value that is just one aggregate of a gauge. Null if it is unavailable. */
+  static @Nullable Condition of(Alert alert, Result value) {
+    if (value.range() == null) {
+      return null;
+    }
+    return of(
+        alert.holdsOf(Sample.certain(value.range())),
+        alert.holdsOf(Sample.certain(value.reported())),
+        value.coverage());
+  }
+
+  /** What is left if its failing may be due to a misspelt name. */
+  Condition neverFailing() {
+    return new Condition(overAll.or(Truth.UNKNOWN), overTolerated.or(Truth.UNKNOWN));
+  }
+}

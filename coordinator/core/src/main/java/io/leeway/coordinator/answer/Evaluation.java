@@ -1,0 +1,114 @@
+package io.leeway.coordinator.answer;
+
+import io.leeway.model.formula.Labels;
+import io.leeway.model.formula.Truth;
+import io.leeway.model.query.Aggregate;
+import io.leeway.model.query.Alert;
+import io.leeway.model.query.Expression;
+import io.leeway.model.query.Query;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** What one group of a query's members comes to at one instant. */
+public final class Evaluation {
+  private final List<Value> values;
+  private final @Nullable Value rest;
+  private final BitSet termsWithData;
+
+  /**
+   * Takes the values in order.
+   *
+   * @param rest stands for the groups of series that are not among the values, and has no interval.
+   *     It is null if there is always exactly one value
+   * @param termsWithData the terms of gauges that have members, and those of series that have some
+   */
+  Evaluation(List<Value> values, @Nullable Value rest, BitSet termsWithData) {
+    this.values = values;
+    this.rest = rest;
+    this.termsWithData = termsWithData;
+  }
+
+  /**
+   * Of a query of gauges.
+   *
+   * @param members how many sources are members of any of its terms
+   */
+  public static Evaluation ofGauges(Query query, List<TermResult> terms, int members) {
+    if (query.aggregate() != null) {
+      return ofOneTerm(query, terms.get(0));
+    }
+    List<Operand> operands = operandsOf(query.expression(), terms);
+    return new FormulaResult(query, operands, members, terms.get(0).instantUs()).evaluation();
+  }
+
+  /** The same, of a query of series. */
+  public static Evaluation ofSeries(
+      Query query, List<SeriesResult> terms, int members, long instantUs) {
+    Expression expression = query.expression();
+    List<Operand> operands = new ArrayList<>();
+    for (int index = 0; index < terms.size(); index++) {
+      operands.add(Operand.of(terms.get(index), expression.terms().get(index), expression));
+    }
+    return new FormulaResult(query, operands, members, instantUs).evaluation();
+  }
+
+  public static List<Operand> operandsOf(Expression expression, List<TermResult> terms) {
+    List<Operand> operands = new ArrayList<>();
+    for (int index = 0; index < terms.size(); index++) {
+      Aggregate aggregate = expression.uses().get(index).aggregate();
+      operands.add(
+          terms.get(index).asOperand(aggregate, expression.terms().get(index).reduction()));
+    }
+    return operands;
+  }
+
+  private static Evaluation ofOneTerm(Query query, TermResult term) {
+    Result result = term.result(query);
+    Alert alert = query.alert();
+    Condition condition = alert == null ? null : Condition.of(alert, result);
+    BitSet withData = new BitSet();
+    withData.set(0, term.members() > 0);
+    return new Evaluation(List.of(new Value(Labels.NONE, result, condition)), null, withData);
+  }
+
+  /** Its one value. The query must have no groups of series. */
+  public Result result() {
+    return values.get(0).result();
+  }
+
+  /** Whether it is an alert on gauges which sharper values might decide. */
+  public boolean isUndecided() {
+    Condition condition = values.get(0).condition();
+    return condition == null || condition.overTolerated() == Truth.UNKNOWN;
+  }
+
+  /** With each of its results changed. */
+  public Evaluation map(UnaryOperator<Result> change) {
+    return mapValues(value -> value.with(change.apply(value.result())));
+  }
+
+  List<Value> values() {
+    return values;
+  }
+
+  @Nullable Value rest() {
+    return rest;
+  }
+
+  boolean hasData(int term) {
+    return termsWithData.get(term);
+  }
+
+  Evaluation with(List<Value> otherValues, @Nullable Value otherRest) {
+    return new Evaluation(otherValues, otherRest, termsWithData);
+  }
+
+  Evaluation mapValues(UnaryOperator<Value> change) {
+    List<Value> changed = new ArrayList<>(values.size());
+    values.forEach(value -> changed.add(change.apply(value)));
+    return with(changed, rest == null ? null : change.apply(rest));
+  }
+}

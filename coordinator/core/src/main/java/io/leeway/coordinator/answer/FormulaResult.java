@@ -1,0 +1,213 @@
+package io.leeway.coordinator.answer;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.model.formula.Formula;
+import io.leeway.model.formula.HistogramQuantile;
+import io.leeway.model.formula.Labels;
+import io.leeway.model.formula.Ranking;
+import io.leeway.model.formula.Sample;
+import io.leeway.model.formula.Truth;
+import io.leeway.model.formula.Vector;
+import io.leeway.model.metric.Range;
+import io.leeway.model.query.Alert;
+import io.leeway.model.query.Expression;
+import io.leeway.model.query.Query;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Evaluates a query's formula for one group of members, twice: over all of them, and over those
+ * that reported. It then labels each value by its evidence, as for a single term.
+ */
+final class FormulaResult {
+  private final Query query;
+  private final Expression expression;
+  private final List<Operand> operands;
+  private final long instantUs;
+  private final Coverage coverage;
+  private final Vector overAll;
+  private final Vector overReported;
+  private @Nullable FormulaResult sharpened;
+
+  /**
+   * Takes one operand for each term.
+   *
+   * @param members how many sources are members of any of the terms
+   */
+  FormulaResult(Query query, List<Operand> operands, int members, long instantUs) {
+    this.query = query;
+    this.expression = query.expression();
+    this.operands = operands;
+    this.instantUs = instantUs;
+    this.coverage = Coverage.ofTerms(operands, members, query.tolerance());
+    this.overAll = evaluate(Operand::overAll);
+    this.overReported = coverage.isComplete() ? overAll : evaluate(Operand::overReported);
+  }
+
+  Evaluation evaluation() {
+    BitSet withData = new BitSet();
+    for (int term = 0; term < operands.size(); term++) {
+      Operand operand = operands.get(term);
+      withData.set(
+          term, expression.isOfGauges() ? operand.members() > 0 : operand.overAll().hasSeries());
+    }
+    if (expression.isOfGauges() || !expression.hasLabels()) {
+      return new Evaluation(List.of(valueOf(Labels.NONE)), null, withData);
+    }
+    List<Labels> listed = listedGroups();
+    return new Evaluation(
+        listed.stream().map(this::valueOf).toList(), restBesides(Set.copyOf(listed)), withData);
+  }
+
+  private Vector evaluate(Function<Operand, Vector> part) {
+    return expression
+        .formula()
+        .evaluate(new Formula.Inputs(operands.stream().map(part).toList(), instantUs));
+  }
+
+  /** Those that some member has reported. An alert also shows the values that fail it. */
+  private List<Labels> listedGroups() {
+    if (expression.formula() instanceof Ranking ranking) {
+      return ranking.leaders(overReported).isEmpty() ? List.of() : List.of(Labels.NONE);
+    }
+    return overReported.listed().entrySet().stream()
+        .filter(
+            group ->
+                group.getValue().presence() != Truth.FALSE
+                    || (query.alert() != null && group.getValue().range() != null))
+        .map(Map.Entry::getKey)
+        .sorted()
+        .toList();
+  }
+
+  private Value valueOf(Labels labels) {
+    Result result = resultOf(labels);
+    if (result.reason() != null && isDueToBuckets(labels, result)) {
+      result = result.withReason(Reason.BUCKETS_TOO_WIDE);
+    }
+    Alert alert = query.alert();
+    if (alert == null) {
+      return new Value(labels, result, null);
+    }
+    Sample reported = overReported.get(labels);
+    Truth ofReported = isAnyBlank() && reported == null ? Truth.UNKNOWN : alert.holdsOf(reported);
+    Condition condition = Condition.of(alert.holdsOf(overAll.get(labels)), ofReported, coverage);
+    if (result.range() != null) {
+      return new Value(labels, result, condition);
+    }
+    // A condition can be decided without a value, as "a / b > 1 and b > 0" is where b is zero.
+    boolean needsValue = expression.isOfGauges() && alert.threshold() != null;
+    if (needsValue || reported == null || condition.overTolerated() == Truth.UNKNOWN) {
+      return new Value(labels, result, null);
+    }
+    Result open = measure(Range.ALL, null, List.of());
+    return new Value(labels, open.withReason(requireNonNull(result.reason())), condition);
+  }
+
+  private Result resultOf(Labels labels) {
+    if (expression.formula() instanceof Ranking ranking) {
+      return rank(ranking);
+    }
+    Sample reported = overReported.get(labels);
+    Range range = rangeOf(overAll.get(labels));
+    Range ofReported = coverage.isComplete() ? null : rangeOf(reported);
+    if (reported == null || (range == null && ofReported == null)) {
+      return Result.unavailable(whyNoValue(reported), coverage);
+    }
+    return measure(range == null ? Range.ALL : range, ofReported, List.of());
+  }
+
+  /** Null unless it certainly has a value. An alert shows its value whether it passes or not. */
+  private @Nullable Range rangeOf(@Nullable Sample sample) {
+    if (sample == null) {
+      return null;
+    }
+    Truth shown = query.alert() == null ? sample.presence() : sample.exists();
+    return shown == Truth.TRUE ? sample.range() : null;
+  }
+
+  private Result rank(Ranking ranking) {
+    List<Labels> leaders = ranking.leaders(overReported);
+    if (leaders.isEmpty()) {
+      return Result.unavailable(whyNoValue(null), coverage);
+    }
+    List<Ranked> ranked = new ArrayList<>();
+    for (Labels leader : leaders) {
+      ranked.add(
+          Ranked.ofGroup(
+              leader.values(),
+              Objects.requireNonNullElse(rangeOf(overAll.get(leader)), Range.ALL),
+              coverage.isComplete() ? null : rangeOf(overReported.get(leader)),
+              ranking.bestRank(overAll, leader),
+              ranking.worstRank(overAll, leader)));
+    }
+    Range reported = coverage.isComplete() ? null : ranking.cutOff(overReported, leaders);
+    return measure(ranking.cutOff(overAll, leaders), reported, ranked);
+  }
+
+  private Result measure(Range range, @Nullable Range reported, List<Ranked> ranking) {
+    return new Measurement(coverage, range, reported, null, ranking).label(query.bound());
+  }
+
+  private Reason whyNoValue(@Nullable Sample reported) {
+    boolean lacksMembers = operands.stream().anyMatch(operand -> operand.members() == 0);
+    boolean isUndefined = reported != null && reported.range() == null;
+    if (isAnyBlank() || (isUndefined && !coverage.isComplete() && !lacksMembers)) {
+      return coverage.missing().reason();
+    } else if (lacksMembers) {
+      return Reason.NO_MEMBERS;
+    } else if (isUndefined) {
+      return Reason.DIVISION_BY_ZERO;
+    }
+    return Sample.presenceOf(reported) == Truth.FALSE ? Reason.NO_SERIES : Reason.TOO_WIDE;
+  }
+
+  private boolean isAnyBlank() {
+    return operands.stream().anyMatch(Operand::isBlank);
+  }
+
+  /** Whether it would miss its bound even if every bucket's count were known exactly. */
+  private boolean isDueToBuckets(Labels labels, Result result) {
+    if (!coverage.isComplete()
+        || result.range() == null
+        || expression.formula().parts().noneMatch(HistogramQuantile.class::isInstance)) {
+      return false;
+    }
+    if (sharpened == null) {
+      List<Operand> exact = operands.stream().map(Operand::sharpened).toList();
+      sharpened = new FormulaResult(query, exact, coverage.members(), instantUs);
+    }
+    return !sharpened.resultOf(labels).withinBound();
+  }
+
+  /** It is bounded if there is certainly no other group. */
+  private Value restBesides(Set<Labels> listed) {
+    boolean hasAll = expression.formula() instanceof Ranking && !listed.isEmpty();
+    List<Sample> others = hasAll ? List.of() : overAll.samplesBesides(listed);
+    List<Sample> reported = hasAll ? List.of() : overReported.samplesBesides(listed);
+    Result result =
+        Result.ofUnlisted(
+            anyOf(others, Sample::presence),
+            isAnyBlank() ? Truth.UNKNOWN : anyOf(reported, Sample::presence),
+            coverage);
+    Alert alert = query.alert();
+    if (alert == null) {
+      return new Value(Labels.NONE, result, null);
+    }
+    Truth ofReported = isAnyBlank() ? Truth.UNKNOWN : anyOf(reported, alert::holdsOf);
+    return new Value(
+        Labels.NONE, result, Condition.of(anyOf(others, alert::holdsOf), ofReported, coverage));
+  }
+
+  /** Never true, since it must stand for each of them. */
+  private static Truth anyOf(List<Sample> samples, Function<Sample, Truth> test) {
+    return samples.stream().map(test).reduce(Truth.FALSE, Truth::or).and(Truth.UNKNOWN);
+  }
+}

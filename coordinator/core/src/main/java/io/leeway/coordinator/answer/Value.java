@@ -1,0 +1,31 @@
+package io.leeway.coordinator.answer;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.model.formula.Labels;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One of the values that a group of members gives.
+ *
+ * @param labels those of its series; the group's own are added to them
+ * @param condition null unless the query is an alert and the value is available
+ */
+record Value(Labels labels, Result result, @Nullable Condition condition) {
+  Value with(Result other) {
+    return new Value(labels, other, condition);
+  }
+
+  Value withAlert(AlertDecision decision) {
+    return with(result.withAlert(decision));
+  }
+
+  /** It must have been decided. */
+  AlertDecision alert() {
+    return requireNonNull(result.alertDecision());
+  }
+
+  Value neverFailing() {
+    return new Value(labels, result, condition == null ? null : condition.neverFailing());
+  }
+}
