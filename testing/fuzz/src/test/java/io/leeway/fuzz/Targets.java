@@ -15,27 +15,18 @@ import java.util.Objects;
 /** Every target, and Jazzer's way in to the one that the system property "target" names. */
 public final class Targets {
   static final Map<String, Target> BY_NAME =
-      Map.of(
-          "datagram",
-          new WireTarget<>(Datagram.WIRE, Datagram.class),
-          "frame",
-          new WireTarget<>(CoordinatorFrames.WIRE, Frame.class),
-          "transport",
-          new TransportTarget(),
-          "packet",
-          new PacketTarget(),
-          "log",
-          new LogTarget(),
-          "snapshot",
-          new SnapshotTarget(),
-          "query",
-          new QueryTarget(),
-          "config",
-          new ConfigTarget(),
-          "input",
-          new InputTarget(),
-          "liar",
-          new LiarTarget());
+      Map.ofEntries(
+          Map.entry("datagram", new WireTarget<>(Datagram.WIRE, Datagram.class)),
+          Map.entry("frame", new WireTarget<>(CoordinatorFrames.WIRE, Frame.class)),
+          Map.entry("transport", new TransportTarget()),
+          Map.entry("packet", new PacketTarget()),
+          Map.entry("join", new JoinTarget()),
+          Map.entry("log", new LogTarget()),
+          Map.entry("snapshot", new SnapshotTarget()),
+          Map.entry("query", new QueryTarget()),
+          Map.entry("config", new ConfigTarget()),
+          Map.entry("input", new InputTarget()),
+          Map.entry("liar", new LiarTarget()));
 
   private Targets() {}
 
