@@ -148,7 +148,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     this.budget = new QueryBudget(capacity(), replica.scanner(), busyHeartbeats);
     this.registry = new TermRegistry(budget, replica.scanner());
     this.estimator = new Estimator(wiring, registry, answerListener);
-    this.latestAnswers = new LatestAnswers(estimator);
+    this.latestAnswers = new LatestAnswers(estimator, clock);
     this.sharing = new Sharing(config.id(), peers, registry, latestAnswers, answerListener);
     this.retries = new Retries(latestAnswers);
     this.rounds = new Rounds(wiring, registry, latestAnswers);

@@ -7,6 +7,8 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
+import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.time.TimeFix;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,12 +22,18 @@ import org.jspecify.annotations.Nullable;
 public final class LatestAnswers {
   private final AnswerListener answerListener;
   private final Map<String, Answer> latest = new HashMap<>();
+  private final Clock clock;
+
+  /** By query, on the monotonic clock, so that setting the wall clock back revives no answer. */
+  private final Map<String, Long> expiresAtUs = new HashMap<>();
+
   private List<Answer> batch = new ArrayList<>();
 
   /** The latest timestamp given to any deleted query, since its id may be put again. */
   private long floorUs = Long.MIN_VALUE;
 
-  public LatestAnswers(AnswerListener answerListener) {
+  public LatestAnswers(AnswerListener answerListener, Clock clock) {
+    this.clock = clock;
     this.answerListener = answerListener;
   }
 
@@ -59,6 +67,7 @@ public final class LatestAnswers {
 
   public void delete(String query) {
     Answer last = latest.remove(query);
+    expiresAtUs.remove(query);
     floorUs = last == null ? floorUs : Math.max(floorUs, last.timestampUs());
     answerListener.onDeleted(query);
   }
@@ -88,15 +97,17 @@ public final class LatestAnswers {
     }
   }
 
-  public void flush() {
+  public void flush(TimeFix now) {
     if (!batch.isEmpty()) {
+      batch.forEach(one -> expiresAtUs.put(one.query(), now.monotonicBefore(one.expiresUs())));
       answerListener.onAnswers(batch);
       batch = new ArrayList<>();
     }
   }
 
-  private static boolean isCurrent(Answer answer, StandingQuery query, long nowUs) {
+  private boolean isCurrent(Answer answer, StandingQuery query, long nowUs) {
     return nowUs < answer.expiresUs()
+        && clock.monotonicUs() < expiresAtUs.getOrDefault(answer.query(), Long.MAX_VALUE)
         && answer.timestampUs() >= query.sinceUs()
         && answer.reason() != Reason.NO_CURRENT_ANSWER;
   }

@@ -159,7 +159,7 @@ public final class Rounds {
     for (Round round : rounds.values()) {
       nextUs = Math.min(nextUs, round.advance(now));
     }
-    latestAnswers.flush();
+    latestAnswers.flush(now);
     return beat != null && startRetries(beat.roster(), now) ? now.monotonicUs() + 1 : nextUs;
   }
 

@@ -15,6 +15,7 @@ import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
+import io.leeway.protocol.time.Clock;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -29,7 +30,7 @@ class RetriesTest implements AnswerListener {
   private static final int RACK_SIZE = 20;
 
   private final TermRegistry registry = Fixtures.registry();
-  private final LatestAnswers latestAnswers = new LatestAnswers(this);
+  private final LatestAnswers latestAnswers = new LatestAnswers(this, Clock.SYSTEM);
   private final Retries retries = new Retries(latestAnswers);
   private final Roster roster =
       Roster.EMPTY

@@ -141,6 +141,16 @@ class RegressionsTest {
   }
 
   @Test
+  void anExpiredAnswerIsNotRevivedWhenAClockThatWasSetBackEndsItsProbation() {
+    CoordinatorHost host = scene.ownerOf("a");
+    host.clock().stepWall(-600 * SECOND_US);
+
+    scene.run(WallClock.PROBATION_US + 5 * SECOND_US);
+
+    assertThat(scene.read(host, "a").status()).isEqualTo(Status.UNAVAILABLE);
+  }
+
+  @Test
   void aSpikeFromBeforeALongPauseIsNotGivenAsALaterPeak() {
     scene.set("a1", 500);
     scene.run(MILLISECOND_US);
