@@ -1,5 +1,6 @@
 package io.leeway.simulation.trial;
 
+import io.leeway.protocol.time.WallClock;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
@@ -19,6 +20,10 @@ final class HostFaults {
   private static final long LEAST_STEP_US = 10_000;
 
   private static final long LONGEST_SUBTLE_STEP_US = 5_000_000;
+
+  /** After its probation a clock is trusted again, and a subtle step breaks its declared error. */
+  private static final long LONGEST_UNREFUTED_US = WallClock.PROBATION_US - 1_000_000;
+
   private static final int MAX_TWINS = 3;
 
   private final TrialContext context;
@@ -119,6 +124,9 @@ final class HostFaults {
             });
     if (!refutable) {
       repairsBeforeStart.put(host, repair);
+    }
+    if (!refutable && !gross) {
+      context.timeline().after(LONGEST_UNREFUTED_US, repair);
     }
     return repair;
   }
