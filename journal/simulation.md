@@ -89,17 +89,28 @@ itself, the HTTP API and the clients' failover are tested with real processes on
 
     ./leeway simulate --seeds 100000
 
-## Seeds that still fail
+## Later seeds
 
-    ./leeway simulate --seed 20001 --seeds 5000
+    ./leeway simulate --seed 20001 --seeds 5000      # three failed at 4190ead5
+    ./leeway simulate --seed 30001 --seeds 3000      # three failed at 08f065d8
 
-At `4190ead5`, three of these 5,000 seeds fail. None gives a wrong interval. They are not mended.
+Each passes when its remedy is applied to the commit at which it was traced (ff7000a1 for the first three).
 
-| seed | invariant | what happens |
-| --- | --- | --- |
-| 20628 | `OwnershipSettles` | A zone changes its successor long after the recovery. Its owner stays. |
-| 22456 | `Recovery` | An alert on a ratio that equals its threshold stays unknown. |
-| 24273 | `LivingWithMissing` | A quantile with one member missing is too wide, though there is room. |
+| seed | invariant | cause | remedy |
+| --- | --- | --- | --- |
+| 20628 | `OwnershipSettles` | A link's timer fired early because its host had slept, and was never set again. From then on one lost datagram stalled the link for 5 s, and its two ends proposed to evict each other. | An early timer is set again. `LinkEndpointTest` |
+| 22456 | `Recovery` | A bounded answer waited for probes to decide an alert whose value was on its threshold. | It does not wait if only rounding is left. `LongLinksTest` |
+| 24273 | `LivingWithMissing` | Probed readings were ignored in a group with reported ranks, unless every member had been probed. | Ranks and readings are intersected. `ClaimsTest` |
+| 32333 | `Lease` | A coordinator whose clock stayed set back for over 30 s served an answer that had long expired. **A stale bounded answer,** from a coordinator that had stood down. | Answers also expire by the monotonic clock. `RegressionsTest` |
+| 31395 | `Lease` | With a long lease, a trial left coordinators' clocks 20 ms off for 50 s. [The guarantees](../docs/guarantees.md) say that this cannot be caught after 30 s. | Trials end such a step within 30 s. |
+| 30402 | `Containment` | The check's own fault. Two missing members of a denominator had left the range at opposite ends, and it brought back only one end at a time. | It tries both. |
 
-Seeds 14934 and 15370 failed `LivingWithMissing` shortly before: over round trips near 400 ms, a probe came too late. They pass now, but
-probably only because the timing has shifted.
+Seeds 14934 and 15370 had failed shortly before, because a quantile's window left out the rank to which a dead member moves it. So it
+needed a probe at every beat, which over 400 ms came too late. The window now covers that rank (`MissingMembersTest`).
+
+**A wrong guess:** that seed 20628 showed a fault in the rule for evictions. We made two coordinators wait 1.4 s and not 0.7 s, since
+they have no second opinion. That slows each of their failovers, `BusyCoordinatorTest` rightly failed, and the cause was elsewhere. The
+rule is now stated as a grace period with two shortcuts (`Failover`), and waits as long as before.
+
+The planted bug that lets a late report hide a lapse needs the report to arrive while a slow catalog holds the answer back. Few seeds
+have that, so a script catches it (`LateReports`).
