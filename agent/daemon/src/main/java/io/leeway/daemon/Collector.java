@@ -13,7 +13,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Samples one input into its gauges, on a thread of its own so that it can delay no other.
+ * Samples one input into its gauges and series, on a thread of its own so that it can delay no
+ * other.
  *
  * <p>A failed sample makes the gauges unknown at once. A sample that never returns needs no
  * watchdog, because the agent lets a value stand only for {@link Sampling#maxAge}.
@@ -66,6 +67,7 @@ final class Collector {
         Sample sample = takeSample();
         scheduler.awaitClearOfBeat();
         input.metrics().forEach(metric -> agent.gauge(metric).set(sample.get(metric)));
+        input.publish(sample);
         scheduler.awaitSample();
       }
     } catch (InterruptedException e) {

@@ -33,7 +33,9 @@ public final class Daemon implements AutoCloseable {
       for (Input input : config.inputs()) {
         input.open();
       }
-      return new Daemon(config, Agent.start(config.source())).collect();
+      Agent agent =
+          Agent.start(config.source(), store -> config.inputs().forEach(it -> it.addFeeds(store)));
+      return new Daemon(config, agent).collect();
     } catch (IOException | RuntimeException e) {
       config.inputs().forEach(Input::close);
       throw e;
@@ -64,7 +66,7 @@ public final class Daemon implements AutoCloseable {
     LOG.info(
         "{} reports {} to {}",
         config.source().id(),
-        config.source().gauges(),
+        config.inputs().stream().map(Input::name).toList(),
         config.source().relays().stream()
             .map(relay -> relay.getHostString() + ":" + relay.getPort())
             .toList());

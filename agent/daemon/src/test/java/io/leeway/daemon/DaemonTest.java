@@ -13,6 +13,7 @@ import io.leeway.daemon.input.Input;
 import io.leeway.daemon.input.Sample;
 import io.leeway.daemon.input.Sampling;
 import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.expression.SeriesSelector;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
@@ -76,6 +77,14 @@ class DaemonTest {
       relay.await(report -> Double.isNaN(value(report, 0)));
     } finally {
       input.released.complete(true);
+    }
+  }
+
+  @Test
+  void aPageThatTheConfigNamesNoMetricOfIsReportedOnDemand() throws IOException {
+    first.serve("x{code=\"500\"} 3\n");
+    try (Daemon ignored = start("[[prometheus]]\nurl = '%s'\njob = 'web'".formatted(first.url()))) {
+      relay.awaitReading(SeriesSelector.of("x"), "[code, 500, job, web]=3.0");
     }
   }
 

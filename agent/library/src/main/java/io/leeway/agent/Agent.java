@@ -1,12 +1,21 @@
 package io.leeway.agent;
 
+import io.leeway.agent.instrument.Instrument;
+import io.leeway.agent.instrument.Instruments;
+import io.leeway.agent.series.Feed;
+import io.leeway.agent.series.FeedConfig;
+import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.time.Clock;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reports one server's gauges to Leeway, from daemon threads of its own.
+ * Reports one server's gauges and series to Leeway, from daemon threads of its own.
  *
  * <pre>{@code
  * Agent agent = Agent.start(SourceConfig.builder("cache-17")
@@ -16,6 +25,7 @@ import java.time.Duration;
  *     .gauges("egress_mbps")
  *     .build());
  * agent.gauge("egress_mbps").set(1520.4);
+ * agent.instruments().counter("http_requests_total", "code", "200").increment();
  * }</pre>
  */
 public final class Agent implements AutoCloseable {
@@ -23,22 +33,28 @@ public final class Agent implements AutoCloseable {
 
   private final AgentLoop loop;
   private final Source source;
-  private final Thread monitor;
+  private final List<Thread> threads = new ArrayList<>();
+  private @Nullable Instruments instruments;
+  private boolean closed;
 
-  private Agent(AgentLoop loop, SourceConfig config) {
+  private Agent(AgentLoop loop, SourceConfig config, Consumer<SeriesStore> addFeeds) {
     this.loop = loop;
-    this.source = loop.add(config, Clock.SYSTEM, datagram -> !awaitsKey(config));
-    this.monitor = new Thread(new ConnectionMonitor(config, source, loop), "leeway-agent-monitor");
+    this.source = loop.add(config, Clock.SYSTEM, datagram -> !awaitsKey(config), addFeeds);
     source.useRelays(config.lookUpRelays());
-    monitor.setDaemon(true);
-    monitor.start();
+    startThread(new ConnectionMonitor(config, source, loop), "leeway-agent-monitor");
   }
 
   /**
    * Does not wait: the server is enrolled once a relay accepts it. Until then the log says why not.
    */
   public static Agent start(SourceConfig config) throws IOException {
-    return new Agent(new AgentLoop(bindAddress(config), "leeway-agent"), config);
+    return start(config, store -> {});
+  }
+
+  /** For a program with inputs of its own, which adds their feeds before anything is reported. */
+  public static Agent start(SourceConfig config, Consumer<SeriesStore> addFeeds)
+      throws IOException {
+    return new Agent(new AgentLoop(bindAddress(config), "leeway-agent"), config, addFeeds);
   }
 
   private static InetSocketAddress bindAddress(SourceConfig config) {
@@ -55,6 +71,22 @@ public final class Agent implements AutoCloseable {
 
   public Gauge gauge(String name) {
     return source.gauge(name);
+  }
+
+  /** Labelled counters, gauges and histograms, which need no declaration. */
+  public synchronized Instruments instruments() {
+    if (instruments == null) {
+      instruments = new Instruments();
+      sample(instruments);
+    }
+    return instruments;
+  }
+
+  /** Collects series that are kept elsewhere, about once a second, on a thread of their own. */
+  public void sample(Instrument instrument) {
+    Feed feed = source.series().addFeed(FeedConfig.of(InstrumentSampler.MAX_AGE));
+    SamplingScheduler scheduler = samplingScheduler(InstrumentSampler.INTERVAL);
+    startThread(new InstrumentSampler(instrument, feed, scheduler), "leeway-agent-sampler");
   }
 
   /** For a thread that polls for values, at least as often as the interval. */
@@ -84,8 +116,18 @@ public final class Agent implements AutoCloseable {
 
   /** Stops reporting. Unless it was retired, the server will be reported as missing. */
   @Override
-  public void close() {
-    monitor.interrupt();
+  public synchronized void close() {
+    closed = true;
+    threads.forEach(Thread::interrupt);
     loop.close();
+  }
+
+  private synchronized void startThread(Runnable task, String name) {
+    if (!closed) {
+      Thread thread = new Thread(task, name);
+      thread.setDaemon(true);
+      thread.start();
+      threads.add(thread);
+    }
   }
 }

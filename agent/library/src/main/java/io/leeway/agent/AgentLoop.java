@@ -1,5 +1,6 @@
 package io.leeway.agent;
 
+import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.seal.PacketCodec;
 import io.leeway.protocol.time.Clock;
@@ -22,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -90,7 +92,17 @@ public final class AgentLoop implements AutoCloseable {
    * @param passes which datagrams get through, either way; a test can cut the source off with it
    */
   public Source add(SourceConfig config, Clock clock, Predicate<Datagram> passes) {
+    return add(config, clock, passes, store -> {});
+  }
+
+  /** The same, with feeds that are there before the source can say that it has no such series. */
+  public Source add(
+      SourceConfig config,
+      Clock clock,
+      Predicate<Datagram> passes,
+      Consumer<SeriesStore> addFeeds) {
     Hosted entry = new Hosted(config, clock, passes);
+    addFeeds.accept(entry.source.series());
     if (hosted.putIfAbsent(config.id(), entry) != null) {
       throw new IllegalArgumentException("a source named " + config.id() + " is already running");
     }

@@ -118,6 +118,12 @@ final class History {
     return slot == null ? Double.NaN : slot.last();
   }
 
+  /** The same, but NaN too if it is older than {@code maxAgeUs}. */
+  double latest(long nowUs, long maxAgeUs) {
+    Slot slot = newest();
+    return slot == null || nowUs - slot.lastUs() > maxAgeUs ? Double.NaN : slot.last();
+  }
+
   /** The slots written to since a time, newest first. */
   List<Slot> since(long fromUs) {
     List<Slot> recent = new ArrayList<>();

@@ -51,6 +51,7 @@ public final class Source implements StateMachine {
   private final SeriesStore series;
   private final ExpressionReporter expressions;
   private final MoveSender moves;
+  private final GaugeSeries gaugeSeries;
   private final long incarnation;
   private final long lookAheadUs;
 
@@ -109,6 +110,7 @@ public final class Source implements StateMachine {
       trackers.add(new GaugeTracker(gauge, config.maxAgeUs()));
     }
     List<Gauge> gauges = trackers.stream().map(GaugeTracker::gauge).toList();
+    this.gaugeSeries = new GaugeSeries(config, gauges, series);
     this.moves =
         new MoveSender(
             config.id(), incarnation, gauges, move -> port.send(relay, move), clock.monotonicUs());
@@ -182,7 +184,8 @@ public final class Source implements StateMachine {
     }
     raiseAlarms(now);
     long reportAtUs = Math.min(pollBeat(now), pollReportRequest(now));
-    return Math.min(reportAtUs, moves.poll(now));
+    long sampleAtUs = gaugeSeries.poll(now.monotonicUs(), beatPhase);
+    return Math.min(Math.min(reportAtUs, sampleAtUs), moves.poll(now));
   }
 
   private void onReportRequest(InetSocketAddress from, ReportRequest request) {

@@ -1,11 +1,19 @@
 package io.leeway.agent;
 
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.agent.series.SeriesProbe;
 import io.leeway.protocol.datagram.Datagram;
+import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.ReportRequest;
+import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.join.JoinServer;
+import io.leeway.protocol.keyed.EncodedExpression;
+import io.leeway.protocol.keyed.ExpressionReading;
+import io.leeway.protocol.keyed.ReadingsDecoder;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.TimeInterval;
@@ -24,6 +32,8 @@ public final class FakeRelay implements AutoCloseable {
 
   private final DatagramSocket socket = new DatagramSocket(new InetSocketAddress("127.0.0.1", 0));
   private final DatagramPacket packet = new DatagramPacket(new byte[2_000], 2_000);
+  private final ReadingsDecoder decoder = new ReadingsDecoder();
+  private ReadingsDecoder.Readings readings = ReadingsDecoder.Readings.NONE;
 
   public FakeRelay() throws IOException {
     socket.setSoTimeout(PATIENCE_MS);
@@ -47,11 +57,22 @@ public final class FakeRelay implements AutoCloseable {
         order(hello.source(), hello.incarnation(), hello.sentAtUs(), true);
       }
       reply(new ReportRequest(datagram.source(), Clock.SYSTEM.wallUs() + 100_000, false));
+      if (datagram instanceof Report report && report.expressions() != null) {
+        readings = requireNonNull(decoder.accept(report.expressions(), key -> key));
+      }
       if (datagram instanceof Report report && wanted.test(report)) {
         return report;
       }
     }
     throw new AssertionError("no report was as wanted");
+  }
+
+  /** Orders the expression, and asks for reports until its reading is as the text says. */
+  public void awaitReading(ServerExpression expression, String expected) throws IOException {
+    EncodedExpression encoded = EncodedExpression.of(expression);
+    Report first = await(report -> true);
+    reply(new ExpressionOrder(first.source(), first.incarnation(), List.of(), List.of(encoded)));
+    await(report -> expected.equals(readingOf(encoded)));
   }
 
   public void confirmRetirement(Report leaving) throws IOException {
@@ -61,6 +82,11 @@ public final class FakeRelay implements AutoCloseable {
   @Override
   public void close() {
     socket.close();
+  }
+
+  private String readingOf(EncodedExpression expression) {
+    ExpressionReading reading = readings.decode().get(expression.id());
+    return reading == null ? "not ordered" : SeriesProbe.text(reading);
   }
 
   private void order(String source, long incarnation, long askedAtUs, boolean enrolled)

@@ -7,7 +7,12 @@ import io.leeway.agent.Rate;
 import io.leeway.agent.SamplingScheduler;
 import io.leeway.agent.SourceConfig;
 import io.leeway.protocol.time.Clock;
+import io.micrometer.core.instrument.DistributionSummary;
+import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.Tags;
+import io.micrometer.core.instrument.Timer;
+import io.micrometer.core.instrument.distribution.DistributionStatisticConfig;
+import io.micrometer.core.instrument.distribution.pause.PauseDetector;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -16,13 +21,11 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Reports chosen meters to Leeway, through an agent of its own.
+ * Offers every meter to Leeway's queries as labelled series, through an agent of its own.
  *
  * <pre>{@code
- * Metrics.addRegistry(LeewayMeterRegistry.builder()
- *     .gauge("jobs_queued", "executor.queued", "name", "jobs")
- *     .rate("requests_per_second", Duration.ofSeconds(5), "http.server.requests")
- *     .start(SourceConfig.builder("api-3").relay(relay)));
+ * Metrics.addRegistry(
+ *     LeewayMeterRegistry.builder().start(SourceConfig.builder("api-3").relay(relay)));
  * }</pre>
  *
  * <p>It is a registry, and not a reader of another, because many registries reset their counters at
@@ -37,11 +40,13 @@ public final class LeewayMeterRegistry extends SimpleMeterRegistry {
 
   private final Agent agent;
   private final List<Selection> selections;
+  private final MeterSeries series = new MeterSeries();
   private final Thread sampler = new Thread(this::sampleUntilClosed, "leeway-micrometer");
 
   private LeewayMeterRegistry(Agent agent, List<Selection> selections) {
     this.agent = agent;
     this.selections = selections;
+    config().onMeterAdded(series::add).onMeterRemoved(series::remove);
   }
 
   public static Builder builder() {
@@ -58,6 +63,17 @@ public final class LeewayMeterRegistry extends SimpleMeterRegistry {
     sampler.interrupt();
     agent.close();
     super.close();
+  }
+
+  @Override
+  protected Timer newTimer(Meter.Id id, DistributionStatisticConfig config, PauseDetector pauses) {
+    return new MeterSeries.HistogramTimer(id, clock, config, pauses);
+  }
+
+  @Override
+  protected DistributionSummary newDistributionSummary(
+      Meter.Id id, DistributionStatisticConfig config, double scale) {
+    return new MeterSeries.HistogramSummary(id, clock, config, scale);
   }
 
   private void sampleUntilClosed() {
@@ -88,7 +104,10 @@ public final class LeewayMeterRegistry extends SimpleMeterRegistry {
     }
   }
 
-  /** Each metric adds up the meters that have a name, and tags given as keys and values in turn. */
+  /**
+   * Optionally makes gauges too, for metrics that are declared in the cluster. Each adds up the
+   * meters that have a name, and tags given as keys and values in turn.
+   */
   public static final class Builder {
     private final List<Selection> selections = new ArrayList<>();
 
@@ -114,8 +133,11 @@ public final class LeewayMeterRegistry extends SimpleMeterRegistry {
       selections.forEach(selection -> source.gauges(selection.metric()));
       Agent agent = Agent.start(source.maxAge(MAX_AGE).build());
       LeewayMeterRegistry registry = new LeewayMeterRegistry(agent, List.copyOf(selections));
-      registry.sampler.setDaemon(true);
-      registry.sampler.start();
+      agent.sample(registry.series);
+      if (!selections.isEmpty()) {
+        registry.sampler.setDaemon(true);
+        registry.sampler.start();
+      }
       return registry;
     }
   }

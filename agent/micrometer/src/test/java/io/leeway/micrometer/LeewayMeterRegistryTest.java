@@ -2,13 +2,43 @@ package io.leeway.micrometer;
 
 import io.leeway.agent.FakeRelay;
 import io.leeway.agent.SourceConfig;
+import io.leeway.protocol.expression.SeriesSelector;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class LeewayMeterRegistryTest {
+  @Test
+  void everyMeterIsOfferedWithItsTagsUnderItsPrometheusName() throws IOException {
+    try (FakeRelay relay = new FakeRelay()) {
+      MeterRegistry registry =
+          LeewayMeterRegistry.builder().start(SourceConfig.builder("s1").relay(relay.address()));
+      try {
+        Counter.builder("jobs.sent")
+            .baseUnit("bytes")
+            .tag("queue.name", "a")
+            .register(registry)
+            .increment(5);
+        Timer.builder("http.requests")
+            .serviceLevelObjectives(Duration.ofMillis(250))
+            .register(registry)
+            .record(Duration.ofSeconds(1));
+
+        relay.awaitReading(SeriesSelector.of("jobs_sent_bytes_total"), "[queue_name, a]=5.0");
+        relay.awaitReading(
+            SeriesSelector.of("http_requests_seconds_bucket"), "[le, 0.25]=0.0 [le, +Inf]=1.0");
+      } finally {
+        registry.close();
+      }
+    }
+  }
+
   @Test
   void reportsAnApplicationsMeterUntilItIsRemoved() throws IOException {
     CompositeMeterRegistry application = new CompositeMeterRegistry();

@@ -128,6 +128,9 @@ public final class AgentCommand implements Callable<Integer> {
   private void describe(DaemonConfig config) {
     Table table = new Table("METRIC", "INPUT", "LIMIT");
     for (Input input : config.inputs()) {
+      if (input.hasSeries()) {
+        table.row("(all its series)", input.name(), "-");
+      }
       for (String metric : input.metrics()) {
         Double limit = config.source().limits().byMetric().get(metric);
         table.row(
@@ -141,6 +144,6 @@ public final class AgentCommand implements Callable<Integer> {
         "%s is valid. %s %s will report:%n%n",
         file, config.source().id(), config.source().labels());
     out.println(table);
-    out.printf("%nA metric can be queried once it is declared, with 'leeway metric add'.%n");
+    out.printf("%nA gauge is cheaper to query once it is declared, with 'leeway metric add'.%n");
   }
 }

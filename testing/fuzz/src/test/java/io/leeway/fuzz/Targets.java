@@ -3,6 +3,7 @@ package io.leeway.fuzz;
 import io.leeway.coordinator.frame.CoordinatorFrames;
 import io.leeway.daemon.config.ConfigTarget;
 import io.leeway.daemon.input.InputTarget;
+import io.leeway.daemon.otlp.OtlpTarget;
 import io.leeway.link.Frame;
 import io.leeway.protocol.datagram.Datagram;
 import java.io.IOException;
@@ -26,6 +27,9 @@ public final class Targets {
           Map.entry("query", new QueryTarget()),
           Map.entry("config", new ConfigTarget()),
           Map.entry("input", new InputTarget()),
+          Map.entry("otlp", new OtlpTarget()),
+          Map.entry("expression", new ExpressionTarget()),
+          Map.entry("regex", new RegexTarget()),
           Map.entry("liar", new LiarTarget()));
 
   private Targets() {}

@@ -3,20 +3,22 @@ package io.leeway.daemon.config;
 import static java.util.function.Function.identity;
 
 import io.leeway.agent.SourceConfig;
+import io.leeway.agent.series.Labels;
 import io.leeway.daemon.input.HostInput;
 import io.leeway.daemon.input.Input;
 import io.leeway.daemon.input.NginxInput;
 import io.leeway.daemon.input.PrometheusInput;
 import io.leeway.daemon.input.Sampling;
 import io.leeway.daemon.input.Series;
+import io.leeway.daemon.input.Staleness;
 import io.leeway.daemon.input.StatsdInput;
+import io.leeway.daemon.otlp.OtlpInput;
 import io.leeway.protocol.text.Notation;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -27,7 +29,7 @@ public final class ConfigFile {
   private static final Path PROC = Path.of("/proc");
   private static final Path SYS = Path.of("/sys");
   private static final String STATSD_ADDRESS = "127.0.0.1:8125";
-  private static final Duration STATSD_SILENCE = Duration.ofSeconds(10);
+  private static final String OTLP_ADDRESS = "127.0.0.1:4318";
 
   private final Path folder;
   private final UnaryOperator<InetSocketAddress> resolver;
@@ -75,6 +77,7 @@ public final class ConfigFile {
         "nginx",
         "prometheus",
         "statsd",
+        "otlp",
         "relay");
     Sampling sampling =
         new Sampling(
@@ -112,15 +115,10 @@ public final class ConfigFile {
     root.section("nginx").ifPresent(section -> inputs.add(nginx(section, sampling)));
     root.sections("prometheus").forEach(section -> inputs.add(prometheus(section, sampling)));
     root.section("statsd").ifPresent(section -> inputs.add(statsd(section, sampling)));
+    root.section("otlp").ifPresent(section -> inputs.add(otlp(section, sampling)));
     if (inputs.isEmpty()) {
       throw new IllegalArgumentException(
-          "there is nothing to report: add [host], [nginx], [[prometheus]] or [statsd]");
-    }
-    for (Input input : inputs) {
-      if (input.metrics().isEmpty()) {
-        throw new IllegalArgumentException(
-            input.name() + " has no metrics: give it gauges or rates");
-      }
+          "there is nothing to report: add [host], [nginx], [[prometheus]], [statsd] or [otlp]");
     }
     return List.copyOf(inputs);
   }
@@ -139,22 +137,44 @@ public final class ConfigFile {
   }
 
   private static Input prometheus(Section section, Sampling sampling) {
-    section.allowOnly("url", "gauges", "rates");
+    section.allowOnly("url", "job", "gauges", "rates");
     return new PrometheusInput(
         section.required("url", ConfigFile::url),
+        job(section),
         section.map("gauges", Series::parse),
         section.map("rates", Series::parse),
         sampling);
   }
 
   private Input statsd(Section section, Sampling sampling) {
-    section.allowOnly("listen", "max_silence", "gauges", "rates");
+    section.allowOnly("listen", "job", "max_silence", "forget_after", "gauges", "rates");
     return new StatsdInput(
         section.optional("listen", this::address).orElseGet(() -> address(STATSD_ADDRESS)),
+        job(section),
         section.map("gauges", identity()),
         section.map("rates", identity()),
-        section.optional("max_silence", Notation::duration).orElse(STATSD_SILENCE),
+        staleness(section),
         sampling);
+  }
+
+  private Input otlp(Section section, Sampling sampling) {
+    section.allowOnly("listen", "max_silence", "forget_after");
+    return new OtlpInput(
+        section.optional("listen", this::address).orElseGet(() -> address(OTLP_ADDRESS)),
+        staleness(section),
+        sampling);
+  }
+
+  private static Labels job(Section section) {
+    return section.optional("job", job -> Labels.of("job", job)).orElse(Labels.NONE);
+  }
+
+  private static Staleness staleness(Section section) {
+    return new Staleness(
+        section.optional("max_silence", Notation::duration).orElse(Staleness.DEFAULT.maxSilence()),
+        section
+            .optional("forget_after", Notation::duration)
+            .orElse(Staleness.DEFAULT.forgetAfter()));
   }
 
   private DaemonConfig.Relay relay(Section section) {

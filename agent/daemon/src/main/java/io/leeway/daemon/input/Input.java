@@ -1,5 +1,6 @@
 package io.leeway.daemon.input;
 
+import io.leeway.agent.series.SeriesStore;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,7 @@ public interface Input extends AutoCloseable {
   /** What to call it in logs. */
   String name();
 
+  /** Its gauges, which are named in advance. */
   List<String> metrics();
 
   /** The most that some of its metrics can ever be, as far as the host can tell now. */
@@ -19,12 +21,23 @@ public interface Input extends AutoCloseable {
   /** Takes what it must hold from the start, such as a port. */
   default void open() throws IOException {}
 
+  /** Whether it has labelled series too, which are not named in advance. */
+  default boolean hasSeries() {
+    return false;
+  }
+
+  /** Adds the feeds of those series. Called once, before it is read. */
+  default void addFeeds(SeriesStore store) {}
+
   /**
    * Puts the values that it knows now into the sample, and leaves the others out.
    *
    * @throws IOException to say why some are left out; those already put in still count
    */
   void read(Sample sample) throws IOException;
+
+  /** Hands its series to its feeds. Called after each read, when no beat is at hand. */
+  default void publish(Sample sample) {}
 
   @Override
   default void close() {}

@@ -1,42 +1,63 @@
 package io.leeway.daemon.input;
 
+import static io.leeway.daemon.input.PageParser.UP;
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.agent.Rate;
-import io.leeway.daemon.input.Series.Point;
+import io.leeway.agent.series.Feed;
+import io.leeway.agent.series.FeedConfig;
+import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.Scrape;
+import io.leeway.agent.series.Scrape.Family;
+import io.leeway.agent.series.SeriesStore;
+import io.leeway.protocol.expression.Unknown;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chosen series from an endpoint in Prometheus's text format. A metric adds up all that it selects.
+ * An exporter's whole page, and the series {@code up}, which is 1 if it could be read and otherwise
+ * 0. The config may also choose series to add up into gauges.
  */
 public final class PrometheusInput implements Input {
-  private static final int MAX_SERIES_PER_METRIC = 2_000;
+  /** A gauge, the series that make it, and their rate if they are counters. */
+  private record Choice(String gauge, Series selector, @Nullable Rate rate) {}
 
-  /** A metric, the series that make it, and their rate if they are counters. */
-  private record Choice(String metric, Series selector, @Nullable Rate rate) {}
+  private record Feeds(Feed page, Feed up) {}
 
   private final URI url;
   private final Page page;
+  private final FeedConfig feedConfig;
   private final List<Choice> choices = new ArrayList<>();
+  private @Nullable Feeds feeds;
+  private Map<String, Labels> parsedLabels = Map.of();
 
   /**
-   * Both maps are from a metric's name to what it selects.
+   * Both maps are from a gauge's name to what it selects.
    *
+   * @param labels added to every series
    * @param gauges reported as they are
    * @param rates counters, reported as their rise in a second
    */
   public PrometheusInput(
-      URI url, Map<String, Series> gauges, Map<String, Series> rates, Sampling sampling) {
+      URI url,
+      Labels labels,
+      Map<String, Series> gauges,
+      Map<String, Series> rates,
+      Sampling sampling) {
     this.url = url;
     this.page = new Page(url, sampling.interval());
-    gauges.forEach((metric, selector) -> choices.add(new Choice(metric, selector, null)));
+    this.feedConfig =
+        FeedConfig.of(sampling.maxAge())
+            .withLabels(labels)
+            .withNewCounters(FeedConfig.NewCounters.START_AT_FIRST_VALUE);
+    gauges.forEach((gauge, selector) -> choices.add(new Choice(gauge, selector, null)));
     rates.forEach(
-        (metric, selector) -> choices.add(new Choice(metric, selector, sampling.newRate())));
+        (gauge, selector) -> choices.add(new Choice(gauge, selector, sampling.newRate())));
   }
 
   @Override
@@ -46,47 +67,78 @@ public final class PrometheusInput implements Input {
 
   @Override
   public List<String> metrics() {
-    return choices.stream().map(Choice::metric).toList();
+    return choices.stream().map(Choice::gauge).toList();
+  }
+
+  @Override
+  public boolean hasSeries() {
+    return true;
+  }
+
+  @Override
+  public void addFeeds(SeriesStore store) {
+    feeds =
+        new Feeds(
+            store.addFeed(feedConfig.withOnly(metric -> !metric.equals(UP))),
+            store.addFeed(feedConfig.withOnly(UP::equals)));
   }
 
   @Override
   public void read(Sample sample) throws IOException {
-    Map<String, Map<Series, Double>> found = new LinkedHashMap<>();
-    page.fetch(line -> select(line, found));
-    List<String> missing = new ArrayList<>();
+    Scrape.Builder builder = new Scrape.Builder(this::wants);
+    PageParser parser = new PageParser(builder, parsedLabels);
+    page.fetch(parser::onLine);
+    parsedLabels = parser.parsedLabels();
+    Scrape scrape = builder.build();
+    sample.putSeries(scrape);
+
+    List<String> problems = new ArrayList<>();
+    if (parser.problem() != null) {
+      problems.add(parser.problem());
+    }
+    scrape.metrics().entrySet().stream()
+        .filter(metric -> metric.getValue().problem() == Unknown.TOO_MANY_SERIES)
+        .forEach(
+            metric -> problems.add(metric.getKey() + " has too many series, or too long a one"));
     for (Choice choice : choices) {
-      Map<Series, Double> values = found.get(choice.metric());
-      Rate rate = choice.rate();
-      if (values == null) {
-        missing.add(choice.metric());
-      } else if (rate == null) {
-        sample.put(choice.metric(), values.values().stream().mapToDouble(value -> value).sum());
-      } else {
-        sample.put(choice.metric(), rate.update(sample.atUs(), values));
+      if (!putGauge(choice, scrape.family(choice.selector().name()), sample)) {
+        problems.add("the page has no series for " + choice.gauge());
       }
     }
-    if (!missing.isEmpty()) {
-      throw new IOException("the page has no series for " + String.join(", ", missing));
+    if (!problems.isEmpty()) {
+      throw new IOException(String.join("; ", problems));
     }
   }
 
-  private void select(String text, Map<String, Map<Series, Double>> found) {
-    String line = text.stripLeading();
-    for (Choice choice : choices) {
-      // Most lines of most pages are not wanted, and are not worth parsing.
-      if (line.startsWith(choice.selector().name())) {
-        Point point = Series.parseLine(line);
-        if (choice.selector().selects(point.series())) {
-          Map<Series, Double> values =
-              found.computeIfAbsent(choice.metric(), metric -> new HashMap<>());
-          values.put(point.series(), point.value());
-          if (values.size() > MAX_SERIES_PER_METRIC) {
-            throw new IllegalArgumentException(
-                "%s selects over %d series: give it more labels"
-                    .formatted(choice.metric(), MAX_SERIES_PER_METRIC));
-          }
-        }
+  @Override
+  public void publish(Sample sample) {
+    Feed up = requireNonNull(feeds).up();
+    sample.publishTo(feeds.page());
+    double isUp = sample.hasSeries() ? 1 : 0;
+    up.publish(new Scrape.Builder(up::wants).add(UP, Labels.NONE, isUp).build(), sample.atUs());
+  }
+
+  private boolean wants(String metric) {
+    return requireNonNull(feeds).page().wants(metric)
+        || choices.stream().anyMatch(choice -> choice.selector().name().equals(metric));
+  }
+
+  /** Returns whether it selects any series. */
+  private static boolean putGauge(Choice choice, Family family, Sample sample) {
+    Map<Labels, Double> values = new LinkedHashMap<>();
+    for (int i = 0; i < family.series().size(); i++) {
+      if (choice.selector().selects(family.series().get(i))) {
+        // An infinite value can be no more use in a sum than an unknown one.
+        double value = family.values()[i];
+        values.putIfAbsent(family.series().get(i), Double.isFinite(value) ? value : Double.NaN);
       }
     }
+    if (values.isEmpty()) {
+      return false;
+    }
+    double sum = values.values().stream().mapToDouble(value -> value).sum();
+    Rate rate = choice.rate();
+    sample.put(choice.gauge(), rate == null ? sum : rate.update(sample.atUs(), values));
+    return true;
   }
 }

@@ -1,12 +1,16 @@
 package io.leeway.daemon.input;
 
+import io.leeway.agent.series.Feed;
+import io.leeway.agent.series.Scrape;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What one reading of an input found. It starts empty, so nothing carries over from the last. */
 public final class Sample {
   private final long atUs;
   private final Map<String, Double> values = new HashMap<>();
+  private @Nullable Scrape series;
 
   public Sample(long atUs) {
     this.atUs = atUs;
@@ -19,6 +23,23 @@ public final class Sample {
 
   public void put(String metric, double value) {
     values.put(metric, value);
+  }
+
+  void putSeries(Scrape scrape) {
+    series = scrape;
+  }
+
+  boolean hasSeries() {
+    return series != null;
+  }
+
+  /** Publishes its series, or the failure to read them. */
+  void publishTo(Feed feed) {
+    if (series == null) {
+      feed.fail();
+    } else {
+      feed.publish(series, atUs);
+    }
   }
 
   /** NaN if it is unknown. */

@@ -1,15 +1,13 @@
 package io.leeway.daemon.input;
 
-import io.leeway.protocol.datagram.Names;
+import io.leeway.agent.instrument.PrometheusNames;
+import io.leeway.agent.series.Labels;
 import java.util.HashMap;
 import java.util.Map;
 
 /** A name and labels as Prometheus spells them: {@code http_requests_total{code="500"}}. */
 public record Series(String name, Map<String, String> labels) {
-  /** One line of the text format. */
-  record Point(Series series, double value) {}
-
-  /** Reads a series that stands alone, as one does in the config. */
+  /** Reads a series that stands alone. */
   public static Series parse(String text) {
     Cursor cursor = new Cursor(text);
     Series series = cursor.series();
@@ -17,21 +15,10 @@ public record Series(String name, Map<String, String> labels) {
     return series;
   }
 
-  /** Reads a series and its value. A timestamp after them is ignored. */
-  static Point parseLine(String line) {
-    Cursor cursor = new Cursor(line);
-    Series series = cursor.series();
-    String value = cursor.rest().replace('\t', ' ').split(" ", 2)[0];
-    // An infinite value can be no more use in a sum than an unknown one.
-    return new Point(series, value.endsWith("Inf") ? Double.NaN : Double.parseDouble(value));
-  }
-
-  /** Whether the other has this name and these labels. An empty label is the same as none. */
-  boolean selects(Series other) {
-    return name.equals(other.name)
-        && labels.entrySet().stream()
-            .allMatch(
-                label -> label.getValue().equals(other.labels.getOrDefault(label.getKey(), "")));
+  /** Whether a series of this name has these labels, among others. An empty label is none. */
+  boolean selects(Labels others) {
+    return labels.entrySet().stream()
+        .allMatch(label -> label.getValue().equals(others.get(label.getKey())));
   }
 
   private static final class Cursor {
@@ -49,7 +36,7 @@ public record Series(String name, Map<String, String> labels) {
         while (!accept('}')) {
           String label = identifier();
           require(accept('=') && accept('"'));
-          labels.put(label, restOfQuoted());
+          labels.put(label.intern(), restOfQuoted());
           accept(',');
         }
       }
@@ -71,7 +58,7 @@ public record Series(String name, Map<String, String> labels) {
     private String identifier() {
       skipBlanks();
       int start = at;
-      while (at < text.length() && Names.isIdentifierPart(text.charAt(at))) {
+      while (at < text.length() && PrometheusNames.isAllowed(text.charAt(at))) {
         at++;
       }
       require(at > start);

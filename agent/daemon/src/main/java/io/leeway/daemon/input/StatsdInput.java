@@ -1,8 +1,13 @@
 package io.leeway.daemon.input;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.Objects.requireNonNull;
 
 import io.leeway.agent.Rate;
+import io.leeway.agent.series.Feed;
+import io.leeway.agent.series.FeedConfig;
+import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.Scrape;
+import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.time.Clock;
 import java.io.IOException;
 import java.net.BindException;
@@ -10,21 +15,18 @@ import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.net.SocketException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Gauges and counters that programs push over UDP. A sender counts as dead once it has been silent
- * too long.
- */
+/** What programs push over UDP: every name as labelled series, and chosen ones as gauges too. */
 public final class StatsdInput implements Input {
   private static final Logger LOG = LoggerFactory.getLogger(StatsdInput.class);
   private static final int MAX_DATAGRAM_BYTES = 65_535;
@@ -36,18 +38,23 @@ public final class StatsdInput implements Input {
   private final Map<String, Rate> rates = new HashMap<>();
   private final Sampling sampling;
   private final StatsdTotals totals;
+  private final StatsdSeries series;
+  private final FeedConfig feedConfig;
   private @Nullable DatagramSocket socket;
+  private @Nullable Feed feed;
+  private volatile boolean deaf;
 
   /**
-   * Both maps are from a metric's name to its name in StatsD.
+   * Both maps are from a gauge's name to its name in StatsD.
    *
-   * @param maxSilence how long a name may go unsent before its value is unknown
+   * @param labels added to every series
    */
   public StatsdInput(
       InetSocketAddress listen,
+      Labels labels,
       Map<String, String> gauges,
       Map<String, String> counters,
-      Duration maxSilence,
+      Staleness staleness,
       Sampling sampling) {
     this.listen = listen;
     this.gauges = gauges;
@@ -56,7 +63,9 @@ public final class StatsdInput implements Input {
     this.totals =
         new StatsdTotals(
             Stream.concat(gauges.values().stream(), counters.values().stream()).toList(),
-            MICROSECONDS.convert(maxSilence));
+            staleness.maxSilenceUs());
+    this.series = new StatsdSeries(staleness);
+    this.feedConfig = PushRounds.feedConfig(sampling.maxAge()).withLabels(labels);
   }
 
   @Override
@@ -85,7 +94,35 @@ public final class StatsdInput implements Input {
   }
 
   @Override
+  public boolean hasSeries() {
+    return true;
+  }
+
+  @Override
+  public void addFeeds(SeriesStore store) {
+    feed = store.addFeed(feedConfig);
+  }
+
+  @Override
   public void read(Sample sample) throws IOException {
+    if (deaf) {
+      throw new IOException("its socket has failed: restart the agent");
+    }
+    Scrape.Builder scrape = new Scrape.Builder(requireNonNull(feed)::wants);
+    Set<String> refused = series.collect(scrape, sample.atUs());
+    sample.putSeries(scrape.build());
+    readGauges(sample);
+    if (!refused.isEmpty()) {
+      throw new IOException("there are too many series of " + refused);
+    }
+  }
+
+  @Override
+  public void publish(Sample sample) {
+    sample.publishTo(requireNonNull(feed));
+  }
+
+  private void readGauges(Sample sample) throws IOException {
     List<String> silent = new ArrayList<>();
     gauges.forEach(
         (metric, name) -> {
@@ -116,10 +153,19 @@ public final class StatsdInput implements Input {
     }
   }
 
+  private void onLine(String text) {
+    StatsdLine line = StatsdLine.parse(text);
+    if (line != null) {
+      long nowUs = Clock.SYSTEM.monotonicUs();
+      totals.onLine(line, nowUs);
+      series.onLine(line, nowUs);
+    }
+  }
+
   private void receive(DatagramSocket bound) {
     byte[] bytes = new byte[MAX_DATAGRAM_BYTES];
     LineSplitter splitter = new LineSplitter();
-    Consumer<String> lines = line -> totals.onLine(line, Clock.SYSTEM.monotonicUs());
+    Consumer<String> lines = this::onLine;
     try {
       while (true) {
         DatagramPacket packet = new DatagramPacket(bytes, bytes.length);
@@ -128,6 +174,7 @@ public final class StatsdInput implements Input {
         splitter.finish(lines);
       }
     } catch (IOException e) {
+      deaf = true;
       if (!bound.isClosed()) {
         LOG.error("The StatsD socket failed, so its values will be unknown: restart the agent", e);
       }

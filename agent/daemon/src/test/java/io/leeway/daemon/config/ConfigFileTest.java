@@ -26,8 +26,8 @@ class ConfigFileTest {
         .contains("egress_mbps", "error_rate", "load", "jobs_queued");
     assertThat(config.inputs())
         .extracting(Input::name)
-        .hasSize(4)
-        .contains("host", "nginx", "statsd");
+        .hasSize(5)
+        .contains("host", "nginx", "statsd", "otlp");
     assertThat(config.retireOnStop()).isFalse();
     assertThat(config.source().limits().byMetric()).containsEntry("connections", 65_536.0);
   }
@@ -61,7 +61,7 @@ class ConfigFileTest {
           [nginx]                                     | nginx.status_url is missing
           [nginx];status_url='localhost/status'       | line 4: nginx.status_url: give a URL
           [prometheus];url='http://a'                 | headed [[prometheus]]
-          [[prometheus]];url='http://a'               | has no metrics
+          [otlp];port=4318                            | line 4: otlp.port: there is no such key
           [[prometheus]];url='http://a';rates.x='y{'  | line 5: prometheus.rates.x: expected a series
           [host];[statsd];gauges.connections='c'      | a gauge is named twice
           [limits];load=1;[host]                      | limits are given for

@@ -2,6 +2,8 @@ package io.leeway.daemon.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.SeriesLimits;
 import io.leeway.daemon.FakeEndpoint;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -13,6 +15,7 @@ class PrometheusInputTest {
       new Reader(
           new PrometheusInput(
               endpoint.url(),
+              Labels.of("job", "web"),
               Map.of("queued", Series.parse("jobs{state=\"queued\"}")),
               Map.of("served", Series.parse("served_total")),
               Sampling.DEFAULT));
@@ -34,6 +37,58 @@ class PrometheusInputTest {
         jobs_limit{state="queued"} +Inf
         """);
     assertThat(reader.next().get("queued")).isEqualTo(43);
+  }
+
+  @Test
+  void anyMetricOnThePageCanBeAskedForWithoutBeingNamedInTheConfig() {
+    endpoint.serve(
+        """
+        # TYPE wait_seconds histogram
+        wait_seconds_bucket{le="0.5",job="own"} 3 # {trace_id="a}"} 0.4 1.7e9
+        wait_seconds_bucket{le="+Inf",job="own"} 4 1.7e9
+        wait_seconds_bucket_x 5\r
+        wait_seconds_sum -Inf
+        unwanted{broken
+        # EOF
+        """);
+    reader.series.want("wait_seconds_bucket", "wait_seconds_bucket_x", "wait_seconds_sum", "none");
+    reader.next();
+
+    assertThat(reader.series.read("wait_seconds_bucket"))
+        .isEqualTo(
+            "[exported_job, own, job, web, le, 0.5]=3.0 [exported_job, own, job, web, le, +Inf]=4.0");
+    assertThat(reader.series.read("wait_seconds_bucket_x")).isEqualTo("[job, web]=5.0");
+    assertThat(reader.series.read("wait_seconds_sum")).endsWith("-Infinity..Infinity");
+    assertThat(reader.series.read("none")).isEmpty();
+  }
+
+  @Test
+  void aDeadExporterIsDownAndItsSeriesAreUnknown() {
+    reader.series.want("up", "x");
+    endpoint.serve("x 1\nup 7\n");
+    reader.next();
+    assertThat(reader.series.read("up")).isEqualTo("[job, web]=1.0");
+
+    endpoint.fail();
+    reader.next();
+    assertThat(reader.series.read("up")).isEqualTo("[job, web]=0.0");
+    assertThat(reader.series.read("x")).isEqualTo("INPUT_FAILED");
+  }
+
+  @Test
+  void aWrongLineOrAnExplosionSpoilsOnlyItsOwnMetric() {
+    reader.series.want("wrong", "many", "fine");
+    StringBuilder page = new StringBuilder("wrong{k=\"a\"} 1\nwrong{k=\"b\"} 2d\n");
+    for (int i = 0; i <= SeriesLimits.SERIES_PER_METRIC; i++) {
+      page.append("many{k=\"").append(i).append("\"} 1\n");
+    }
+    endpoint.serve(page + "fine 3\n");
+    reader.next();
+
+    assertThat(reader.series.read("wrong")).isEqualTo("INPUT_FAILED");
+    assertThat(reader.series.read("many")).isEqualTo("TOO_MANY_SERIES");
+    assertThat(reader.series.read("fine")).isEqualTo("[job, web]=3.0");
+    assertThat(reader.problem()).contains("many has too many series");
   }
 
   @Test
@@ -59,7 +114,7 @@ class PrometheusInputTest {
   }
 
   @Test
-  void aLineThatDoesNotParseSpoilsThePage() {
+  void aLineThatDoesNotParseSpoilsItsGauge() {
     endpoint.serve("jobs{state=\"queued\"} 3\njobs{state=\"queued\",queue=\"b} 4\n");
     assertThat(reader.next().get("queued")).isNaN();
     assertThat(reader.problem()).contains("column");

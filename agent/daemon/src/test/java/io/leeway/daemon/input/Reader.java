@@ -1,26 +1,29 @@
 package io.leeway.daemon.input;
 
+import io.leeway.agent.series.SeriesProbe;
 import java.io.IOException;
 
 /** Samples an input once a second, on a clock of its own. */
 final class Reader {
   private final Input input;
-  private long nowUs;
+  final SeriesProbe series = new SeriesProbe();
   private String problem = "";
 
   Reader(Input input) {
     this.input = input;
+    input.addFeeds(series.store);
   }
 
   Sample next() {
-    nowUs += 1_000_000;
-    Sample sample = new Sample(nowUs);
+    series.nowUs += 1_000_000;
+    Sample sample = new Sample(series.nowUs);
     try {
       input.read(sample);
       problem = "";
     } catch (IOException e) {
       problem = String.valueOf(e.getMessage());
     }
+    input.publish(sample);
     return sample;
   }
 

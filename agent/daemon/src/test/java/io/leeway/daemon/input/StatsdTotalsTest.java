@@ -3,6 +3,7 @@ package io.leeway.daemon.input;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class StatsdTotalsTest {
@@ -45,7 +46,7 @@ class StatsdTotalsTest {
 
   private void send(String... lines) {
     for (String line : lines) {
-      totals.onLine(line, 0);
+      Optional.ofNullable(StatsdLine.parse(line)).ifPresent(parsed -> totals.onLine(parsed, 0));
     }
   }
 }

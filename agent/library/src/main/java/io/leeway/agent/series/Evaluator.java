@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Brings the graph up to date whenever a feed changes, one feed at a time. */
 final class Evaluator {
@@ -21,6 +22,8 @@ final class Evaluator {
   private volatile Request requested = new Request(Map.of(), Set.of());
   private Request adopted = requested;
   private Graph graph;
+  private @Nullable Feed ofGauges;
+  private volatile int feedCount;
 
   Evaluator(Clock clock, Labels server) {
     this.clock = clock;
@@ -45,14 +48,30 @@ final class Evaluator {
     return requested.metrics().contains(metric);
   }
 
+  /** Takes no lock. */
+  int feedCount() {
+    return feedCount;
+  }
+
+  synchronized void addGauges(Feed feed) {
+    ofGauges = feed;
+    add(feed);
+  }
+
+  boolean isFeedOfGauges(Feed feed) {
+    return feed == ofGauges;
+  }
+
   synchronized void add(Feed feed) {
     feeds.add(feed);
+    feedCount = feeds.size();
     graph.leaves().forEach(leaf -> leaf.follow(feed));
   }
 
   synchronized void remove(Feed feed) {
     adoptRequest();
     feeds.remove(feed);
+    feedCount = feeds.size();
     graph.leaves().forEach(leaf -> leaf.forget(feed));
     graph.evaluate();
   }

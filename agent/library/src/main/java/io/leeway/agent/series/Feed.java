@@ -15,7 +15,7 @@ public final class Feed implements AutoCloseable {
 
   // Guarded by the evaluator.
   private boolean failed;
-  private boolean everRead;
+  private boolean metricsAreKnown;
   private Set<String> metrics = Set.of();
   private long freshUntilUs;
 
@@ -53,7 +53,7 @@ public final class Feed implements AutoCloseable {
 
   void onRead(Scrape scrape, long nowUs) {
     failed = false;
-    everRead = true;
+    metricsAreKnown = scrape.others().problem() == null;
     freshUntilUs = nowUs + maxAgeUs;
     if (!metrics.equals(scrape.metrics().keySet())) {
       metrics = Set.copyOf(scrape.metrics().keySet());
@@ -66,7 +66,15 @@ public final class Feed implements AutoCloseable {
 
   /** Whether it has been read, and did not have the metric when it last was. */
   boolean lacks(String metric) {
-    return everRead && !metrics.contains(metric);
+    return metricsAreKnown && !metrics.contains(metric);
+  }
+
+  boolean has(String metric) {
+    return metrics.contains(metric);
+  }
+
+  boolean isOfGauges() {
+    return evaluator.isFeedOfGauges(this);
   }
 
   boolean hasFailed() {

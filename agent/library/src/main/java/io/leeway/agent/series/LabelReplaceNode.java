@@ -45,7 +45,7 @@ final class LabelReplaceNode extends Node {
     }
     String value = LabelReplace.expand(replace.replacement(), groups);
     Labels relabelled = labels.with(replace.target(), value);
-    tooLong = relabelled.length() > 2 * SeriesLimits.LABEL_CHARACTERS;
+    tooLong = relabelled.areTooLong();
     return relabelled;
   }
 }

@@ -1,11 +1,13 @@
 package io.leeway.agent.series;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,12 +40,15 @@ public final class Labels {
   }
 
   public static Labels of(Map<String, String> labels) {
-    String[] pairs =
-        labels.entrySet().stream()
-            .filter(label -> !label.getValue().isEmpty())
-            .sorted(Map.Entry.comparingByKey())
-            .flatMap(label -> Stream.of(label.getKey(), label.getValue()))
-            .toArray(String[]::new);
+    List<String> kept = new ArrayList<>();
+    new TreeMap<>(labels)
+        .forEach(
+            (name, value) -> {
+              if (!value.isEmpty()) {
+                Collections.addAll(kept, name, value);
+              }
+            });
+    String[] pairs = kept.toArray(String[]::new);
     return pairs.length == 0 ? NONE : new Labels(pairs);
   }
 
@@ -109,16 +114,16 @@ public final class Labels {
     return pairs.clone();
   }
 
-  /** The characters in all names and values. */
-  int length() {
+  /** Whether they are over {@link SeriesLimits#LABEL_CHARACTERS}. */
+  public boolean areTooLong() {
     int length = 0;
     for (String text : pairs) {
       length += text.length();
     }
-    return length;
+    return length > SeriesLimits.LABEL_CHARACTERS;
   }
 
-  private SortedMap<String, String> toMap() {
+  public SortedMap<String, String> toMap() {
     SortedMap<String, String> labels = new TreeMap<>();
     for (int i = 0; i < pairs.length; i += 2) {
       labels.put(pairs[i], pairs[i + 1]);

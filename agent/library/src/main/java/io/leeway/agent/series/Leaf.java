@@ -41,7 +41,7 @@ final class Leaf extends Node {
   Track.Change take(Feed feed, Scrape scrape, long sampledAtUs) {
     for (Track track : tracks) {
       if (track.feed() == feed) {
-        Family family = scrape.metrics().getOrDefault(selection.metric(), Family.NONE);
+        Family family = scrape.family(selection.metric());
         return note(track.take(family, sampledAtUs));
       }
     }
@@ -87,13 +87,16 @@ final class Leaf extends Node {
       seriesChanged = false;
       bind();
     }
+    boolean gaugeIsHidden = tracks.size() > 1 && tracks.stream().anyMatch(Track::hidesGauge);
     int at = 0;
     for (Track track : tracks) {
-      if (track.matters()) {
+      if (gaugeIsHidden && track.feed().isOfGauges()) {
+        Arrays.fill(values, at, at + track.values().length, Values.ABSENT);
+      } else if (track.matters()) {
         dependOn(track.problem(), track.feed().freshUntilUs());
         System.arraycopy(track.values(), 0, values, at, track.values().length);
-        at += track.values().length;
       }
+      at += track.values().length;
     }
   }
 

@@ -8,43 +8,79 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All that one reading of an input found, by metric. A metric that is not in it has no series. It
- * is not kept after it has been published, so its arrays of values may be used again.
+ * All that one reading of an input found, by metric. It is not kept after it has been published, so
+ * its arrays of values may be used again.
+ *
+ * @param others what holds for any metric that is not listed
  */
-public record Scrape(Map<String, Family> metrics) {
+public record Scrape(Map<String, Family> metrics, Family others) {
   public static final Scrape EMPTY = new Scrape(Map.of());
 
   /**
    * The series of one metric, and a value for each. Of series with equal labels, the first counts.
    *
-   * @param problem why they are not given, though the input has some
+   * @param problem why they are not given, though the input may have some
    */
   public record Family(List<Labels> series, double[] values, @Nullable Unknown problem) {
-    static final Family NONE = of(List.of(), new double[0]);
+    private static final Family NONE = of(List.of(), Values.NONE);
+    private static final Family SKIPPED = unknown(Unknown.NOT_EVALUATED);
 
     public static Family of(List<Labels> series, double[] values) {
       return new Family(series, values, null);
     }
+
+    private static Family unknown(Unknown problem) {
+      return new Family(List.of(), Values.NONE, problem);
+    }
+  }
+
+  /** Of an input that has these metrics and no others. */
+  public Scrape(Map<String, Family> metrics) {
+    this(metrics, Family.NONE);
+  }
+
+  public Family family(String metric) {
+    return metrics.getOrDefault(metric, others);
   }
 
   /** Gathers series in any order, within {@link SeriesLimits}. */
   public static final class Builder {
+    private final Predicate<String> wanted;
     private final Map<String, Gathered> gathered = new HashMap<>();
     private final Map<String, Family> unknown = new HashMap<>();
+    private Family others = Family.NONE;
     private int seriesCount;
 
+    /** Of a metric that is not wanted, only the name is kept. */
+    public Builder(Predicate<String> wanted) {
+      this.wanted = wanted;
+    }
+
+    /** Notes that the input has the metric, and says whether its series are worth adding. */
+    public boolean accepts(String metric) {
+      if (gathered.containsKey(metric)) {
+        return true;
+      }
+      if (!unknown.containsKey(metric) && wanted.test(metric)) {
+        gathered.put(metric, new Gathered());
+        return true;
+      }
+      leaveOut(metric, Family.SKIPPED);
+      return false;
+    }
+
     public Builder add(String metric, Labels labels, double value) {
-      if (unknown.containsKey(metric)) {
+      Gathered family = accepts(metric) ? gathered.get(metric) : null;
+      if (family == null) {
         return this;
       }
-      Gathered family = gathered.computeIfAbsent(metric, first -> new Gathered());
       family.add(labels, value);
       seriesCount++;
-      if (family.series.size() > SeriesLimits.SERIES_PER_METRIC
-          || labels.length() > SeriesLimits.LABEL_CHARACTERS) {
+      if (family.series.size() > SeriesLimits.SERIES_PER_METRIC || labels.areTooLong()) {
         unknown(metric, Unknown.TOO_MANY_SERIES);
       } else if (seriesCount > SeriesLimits.SERIES_PER_INPUT) {
         unknown(largestMetric(), Unknown.TOO_MANY_SERIES);
@@ -52,24 +88,36 @@ public record Scrape(Map<String, Family> metrics) {
       return this;
     }
 
-    /** Says that the input has this metric, whose series were not read since none is wanted. */
-    public Builder skip(String metric) {
-      return unknown(metric, Unknown.NOT_EVALUATED);
-    }
-
     /** Says that the input has this metric, but cannot give all its series. */
     public Builder unknown(String metric, Unknown reason) {
       Gathered dropped = gathered.remove(metric);
-      seriesCount -= dropped == null ? 0 : dropped.series.size();
-      unknown.putIfAbsent(metric, new Family(List.of(), Family.NONE.values(), reason));
+      if (dropped == null) {
+        leaveOut(metric, Family.unknown(reason));
+      } else {
+        seriesCount -= dropped.series.size();
+        unknown.put(metric, Family.unknown(reason));
+      }
+      return this;
+    }
+
+    /** Says that the input may have any metric beside those that are added. */
+    public Builder othersUnknown(Unknown reason) {
+      others = Family.unknown(reason);
       return this;
     }
 
     public Scrape build() {
       Map<String, Family> metrics = new HashMap<>(unknown);
-      gathered.forEach(
-          (name, family) -> metrics.put(name, Family.of(family.series, family.values)));
-      return new Scrape(metrics);
+      gathered.forEach((name, it) -> metrics.put(name, Family.of(it.series, it.values)));
+      return new Scrape(metrics, others);
+    }
+
+    private void leaveOut(String metric, Family family) {
+      if (unknown.size() < SeriesLimits.SERIES_PER_INPUT) {
+        unknown.putIfAbsent(metric, family);
+      } else {
+        othersUnknown(Unknown.TOO_MANY_SERIES);
+      }
     }
 
     private String largestMetric() {

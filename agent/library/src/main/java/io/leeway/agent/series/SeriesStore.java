@@ -32,6 +32,21 @@ public final class SeriesStore {
     return feed;
   }
 
+  /** The feed of the declared gauges, each of which any other feed's metric of its name hides. */
+  public Feed addFeedOfGauges(FeedConfig config) {
+    Feed feed = new Feed(evaluator, config);
+    evaluator.addGauges(feed);
+    return feed;
+  }
+
+  public int feedCount() {
+    return evaluator.feedCount();
+  }
+
+  public boolean hasExpressions() {
+    return !logs.isEmpty();
+  }
+
   /**
    * Replaces the expressions. One that was already there keeps its history, as does any part that a
    * new one has in common with an old one.

@@ -47,6 +47,8 @@ final class StepWindow implements Stage {
         absentUs[i] = 0;
       } else {
         absentUs[i] += atUs - lastAtUs;
+        // If it comes back it has been made afresh, where that is how counters appear.
+        lastValues[i] = newSeries == NewCounters.START_AT_ZERO ? 0 : lastValues[i];
       }
     }
     lastAtUs = atUs;

@@ -62,12 +62,12 @@ final class Track {
       return Change.VALUES;
     }
     givenUp = false;
-    if (family.problem() != null) {
-      problem = family.problem();
-      offered = null;
-      return Change.VALUES;
-    }
     boolean hadSeries = series.length > 0;
+    if (family.problem() != null) {
+      forgetHistory();
+      problem = family.problem();
+      return hadSeries ? Change.SERIES : Change.VALUES;
+    }
     boolean restarts = sampled && !continuesAt(atUs);
     if (restarts) {
       forgetHistory();
@@ -93,6 +93,11 @@ final class Track {
   /** An input that did not have the metric when it was last read has no bearing on it. */
   boolean matters() {
     return givenUp || series.length > 0 || !feed.lacks(selection.metric());
+  }
+
+  /** A declared gauge is often made from the metric of its name, and must not count twice. */
+  boolean hidesGauge() {
+    return !feed.isOfGauges() && feed.has(selection.metric());
   }
 
   @Nullable Unknown problem() {

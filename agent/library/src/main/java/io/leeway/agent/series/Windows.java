@@ -41,9 +41,9 @@ final class Windows {
     };
   }
 
-  /** A counter that has fallen was reset, and has risen from zero since. */
+  /** A counter that has fallen was reset, and has risen from zero since. No rise is below 0. */
   private static double rise(double before, double after) {
-    if (!Double.isFinite(before)) {
+    if (!Double.isFinite(before) || after < Math.min(before, 0)) {
       return Double.NaN;
     }
     return after < before ? after : after - before;

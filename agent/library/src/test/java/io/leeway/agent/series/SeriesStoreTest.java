@@ -58,9 +58,19 @@ class SeriesStoreTest extends StoreFixture {
   void aMetricThatWasSkippedIsUnknownAndNotAbsent() {
     assertThat(feed.wants("x")).isFalse();
     want(X);
-    feed.publish(new Scrape.Builder().skip("x").build(), nowUs);
+    feed.publish(new Scrape.Builder(metric -> false).add("x", Labels.NONE, 1).build(), nowUs);
     assertThat(read(X)).isEqualTo("NOT_EVALUATED");
     assertThat(feed.wants("x")).isTrue();
+  }
+
+  @Test
+  void aDeclaredGaugeCountsOnlyWhereNoInputHasAMetricOfItsName() {
+    Feed gauges = store.addFeedOfGauges(EXPORTER);
+    want(sum(X), sum(Y));
+    gauges.publish(scrapeOf("x 3", "y 5"), nowUs);
+    scrape("x k a 1", "x k b 2");
+    assertThat(read(sum(X))).isEqualTo("3.0");
+    assertThat(read(sum(Y))).isEqualTo("5.0");
   }
 
   @Test

@@ -80,9 +80,7 @@ class WindowTest extends StoreFixture {
   }
 
   @Test
-  void aSeriesThatComesBackGoesOnFromItsLastValue() {
-    feed.close();
-    feed = store.addFeed(FeedConfig.of(Duration.ofSeconds(2)));
+  void aSeriesThatComesBackToAPageGoesOnFromItsLastValue() {
     fill("x k a 1000", "x k b 0");
     scrape("x k b 0");
     scrape("x k a 1002", "x k b 0");
@@ -104,6 +102,16 @@ class WindowTest extends StoreFixture {
     fill();
     scrape("x k b 5");
     assertThat(read(RISE)).isEqualTo("5.0");
+    scrape();
+    scrape("x k b 6");
+    assertThat(read(RISE)).isEqualTo("11.0");
+  }
+
+  @Test
+  void aCounterThatFallsBelowZeroHasNoRate() {
+    fill("x 1");
+    scrape("x -1");
+    assertThat(read(RISE)).isEqualTo("-Infinity..Infinity");
   }
 
   @Test

@@ -2,10 +2,13 @@ package io.leeway.daemon.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.leeway.agent.series.Scrape;
 import io.leeway.fuzz.Target;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -16,32 +19,42 @@ public final class InputTarget implements Target {
   @Override
   public void accept(byte[] input) {
     StatsdTotals statsd = new StatsdTotals(List.of("hits"), 1);
+    StatsdSeries series = new StatsdSeries(new Staleness(Duration.ZERO, Duration.ZERO));
+    Scrape.Builder scrape = new Scrape.Builder(metric -> true);
+    PageParser page = new PageParser(scrape, Map.of());
     try (AccessLog log =
         new AccessLog(Path.of("unread"), URI.create("http://localhost/status"), Sampling.DEFAULT)) {
       Consumer<String> readers =
           line -> {
-            statsd.onLine(line, 0);
+            StatsdLine parsed = StatsdLine.parse(line);
+            if (parsed != null) {
+              statsd.onLine(parsed, 0);
+              series.onLine(parsed, 0);
+            }
             log.count(line);
-            readAsSeries(line);
+            readAsSeries(line, page);
           };
+      series.collect(scrape, 0);
       splitter.feed(input, input.length, readers);
       splitter.finish(readers);
     }
+    series.collect(scrape, 0);
+    scrape.build();
   }
 
   @Override
   public List<byte[]> seeds() {
     return Stream.of(
-            "hits:1:2|c|@0.5|#a:b\nhits:+3|g",
+            "hits:1:2|c|@0.5|#a:b\nhits:+3|g\nwait,code=200:35|ms",
             "hits_total{code=\"500\",path=\"a\\\"\\n\"} 1e3 1700000000\nup +Inf",
             "10.0.0.1 - - [04/Jan/2027:15:00:00 +0000] \"GET / HTTP/1.1\" 503 12 \"-\" \"curl\"")
         .map(text -> text.getBytes(UTF_8))
         .toList();
   }
 
-  private static void readAsSeries(String line) {
+  private static void readAsSeries(String line, PageParser page) {
     try {
-      Series.parseLine(line);
+      page.onLine(line);
     } catch (IllegalArgumentException refused) {
       // The page then counts as unreadable, and its metrics as unknown.
     }

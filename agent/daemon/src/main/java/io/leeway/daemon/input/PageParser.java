@@ -1,0 +1,146 @@
+package io.leeway.daemon.input;
+
+import io.leeway.agent.instrument.PrometheusNames;
+import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.Scrape;
+import io.leeway.agent.series.SeriesLimits;
+import io.leeway.protocol.expression.Unknown;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one page in Prometheus's text format or in OpenMetrics. Of a metric that is not wanted it
+ * reads only the name, and labels that were on the page before are not parsed again. Comments,
+ * timestamps and exemplars are ignored.
+ */
+final class PageParser {
+  /** The metric that the agent itself adds for each page. */
+  static final String UP = "up";
+
+  private final Scrape.Builder scrape;
+  private final Map<String, Labels> earlier;
+  private final Map<String, Labels> parsed = new HashMap<>();
+  private String metric = "";
+  private boolean wanted;
+  private @Nullable String problem;
+
+  /** Takes the {@link #parsedLabels} of the page before. */
+  PageParser(Scrape.Builder scrape, Map<String, Labels> earlier) {
+    this.scrape = scrape;
+    this.earlier = earlier;
+  }
+
+  /**
+   * A line that is wrong makes its metric unknown.
+   *
+   * @throws IllegalArgumentException if it does not even start with a name
+   */
+  void onLine(String text) {
+    String line = text.strip();
+    if (line.isEmpty() || line.charAt(0) == '#') {
+      return;
+    }
+    int nameEnd = readName(line);
+    if (wanted) {
+      try {
+        readSeries(line, nameEnd);
+      } catch (IllegalArgumentException e) {
+        problem = "a line of " + metric + " is wrong: " + e.getMessage();
+        scrape.unknown(metric, Unknown.INPUT_FAILED);
+      }
+      wanted = scrape.accepts(metric);
+    }
+  }
+
+  /** By the text of each series, from its name to its closing brace. */
+  Map<String, Labels> parsedLabels() {
+    return parsed;
+  }
+
+  /** What was wrong with the last line that was. */
+  @Nullable String problem() {
+    return problem;
+  }
+
+  private int readName(String line) {
+    if (metric.isEmpty() || !line.startsWith(metric) || isNamePart(line, metric.length())) {
+      int end = 0;
+      while (isNamePart(line, end)) {
+        end++;
+      }
+      if (end == 0) {
+        throw new IllegalArgumentException("the page is not in Prometheus's text format");
+      }
+      metric = line.substring(0, end);
+      wanted = !metric.equals(UP) && scrape.accepts(metric);
+    }
+    return metric.length();
+  }
+
+  private void readSeries(String line, int nameEnd) {
+    int start = skipBlanks(line, nameEnd);
+    Labels labels = Labels.NONE;
+    if (line.startsWith("{", start)) {
+      int end = afterClosingBrace(line, start);
+      labels = labelsOf(line.substring(0, end));
+      start = skipBlanks(line, end);
+    }
+    int end = start;
+    while (end < line.length() && !Character.isWhitespace(line.charAt(end))) {
+      end++;
+    }
+    scrape.add(metric, labels, number(line.substring(start, end)));
+  }
+
+  private Labels labelsOf(String series) {
+    Labels labels = earlier.get(series);
+    if (labels == null) {
+      labels = Labels.of(Series.parse(series).labels());
+    }
+    if (parsed.size() < SeriesLimits.SERIES_PER_INPUT) {
+      parsed.put(series, labels);
+    }
+    return labels;
+  }
+
+  private static int afterClosingBrace(String line, int from) {
+    boolean quoted = false;
+    for (int at = from; at < line.length(); at++) {
+      char next = line.charAt(at);
+      if (next == '\\') {
+        at++;
+      } else if (next == '"') {
+        quoted = !quoted;
+      } else if (next == '}' && !quoted) {
+        return at + 1;
+      }
+    }
+    return line.length();
+  }
+
+  private static double number(String text) {
+    if (text.isEmpty() || !Character.isLetter(text.charAt(text.length() - 1))) {
+      return Double.parseDouble(text);
+    }
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "inf", "+inf", "infinity", "+infinity" -> Double.POSITIVE_INFINITY;
+      case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
+      case "nan" -> Double.NaN;
+      default -> throw new IllegalArgumentException("its value is not a number");
+    };
+  }
+
+  private static boolean isNamePart(String line, int at) {
+    return at < line.length() && PrometheusNames.isAllowed(line.charAt(at));
+  }
+
+  private static int skipBlanks(String line, int from) {
+    int at = from;
+    while (at < line.length() && Character.isWhitespace(line.charAt(at))) {
+      at++;
+    }
+    return at;
+  }
+}

@@ -1,0 +1,76 @@
+package io.leeway.daemon.otlp;
+
+import io.opentelemetry.proto.common.v1.KeyValue;
+import io.opentelemetry.proto.metrics.v1.DataPointFlags;
+import io.opentelemetry.proto.metrics.v1.ExponentialHistogramDataPoint;
+import io.opentelemetry.proto.metrics.v1.HistogramDataPoint;
+import io.opentelemetry.proto.metrics.v1.Metric;
+import io.opentelemetry.proto.metrics.v1.NumberDataPoint;
+import io.opentelemetry.proto.metrics.v1.SummaryDataPoint;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * What OTLP's four kinds of data point have in common.
+ *
+ * @param weight about how many series it makes
+ */
+record DataPoint(
+    List<KeyValue> attributes, long timeNs, int flags, int weight, Consumer<Point> update) {
+
+  /** An exponential histogram gains buckets as it goes, so its first data point says little. */
+  private static final int EXPONENTIAL_WEIGHT = 20;
+
+  static List<DataPoint> allOf(Metric metric) {
+    Stream<DataPoint> all =
+        switch (metric.getDataCase()) {
+          case GAUGE, DATA_NOT_SET ->
+              metric.getGauge().getDataPointsList().stream().map(DataPoint::of);
+          case SUM -> metric.getSum().getDataPointsList().stream().map(DataPoint::of);
+          case SUMMARY -> metric.getSummary().getDataPointsList().stream().map(DataPoint::of);
+          case HISTOGRAM -> metric.getHistogram().getDataPointsList().stream().map(DataPoint::of);
+          case EXPONENTIAL_HISTOGRAM ->
+              metric.getExponentialHistogram().getDataPointsList().stream().map(DataPoint::of);
+        };
+    return all.toList();
+  }
+
+  boolean hasValue() {
+    return (flags & DataPointFlags.DATA_POINT_FLAGS_NO_RECORDED_VALUE_MASK_VALUE) == 0;
+  }
+
+  private static DataPoint of(NumberDataPoint data) {
+    return new DataPoint(
+        data.getAttributesList(), data.getTimeUnixNano(), data.getFlags(), 1, it -> it.take(data));
+  }
+
+  private static DataPoint of(SummaryDataPoint data) {
+    int weight = 2 + data.getQuantileValuesCount();
+    return new DataPoint(
+        data.getAttributesList(),
+        data.getTimeUnixNano(),
+        data.getFlags(),
+        weight,
+        it -> it.take(data));
+  }
+
+  private static DataPoint of(HistogramDataPoint data) {
+    int weight = 1 + data.getExplicitBoundsCount();
+    return new DataPoint(
+        data.getAttributesList(),
+        data.getTimeUnixNano(),
+        data.getFlags(),
+        weight,
+        it -> it.take(data));
+  }
+
+  private static DataPoint of(ExponentialHistogramDataPoint data) {
+    return new DataPoint(
+        data.getAttributesList(),
+        data.getTimeUnixNano(),
+        data.getFlags(),
+        EXPONENTIAL_WEIGHT,
+        it -> it.take(data));
+  }
+}

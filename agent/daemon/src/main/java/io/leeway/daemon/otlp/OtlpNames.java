@@ -1,0 +1,127 @@
+package io.leeway.daemon.otlp;
+
+import static java.util.Map.entry;
+
+import io.leeway.agent.instrument.PrometheusNames;
+import io.leeway.agent.series.Labels;
+import io.opentelemetry.proto.common.v1.AnyValue;
+import io.opentelemetry.proto.common.v1.KeyValue;
+import io.opentelemetry.proto.metrics.v1.Metric;
+import io.opentelemetry.proto.resource.v1.Resource;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** The names and labels that Prometheus gives to OpenTelemetry's metrics. */
+final class OtlpNames {
+  private static final Pattern SEPARATORS = Pattern.compile("[^a-zA-Z0-9:]+");
+
+  private static final Map<String, String> UNITS =
+      Map.ofEntries(
+          entry("d", "days"),
+          entry("h", "hours"),
+          entry("min", "minutes"),
+          entry("s", "seconds"),
+          entry("ms", "milliseconds"),
+          entry("us", "microseconds"),
+          entry("ns", "nanoseconds"),
+          entry("By", "bytes"),
+          entry("KiBy", "kibibytes"),
+          entry("MiBy", "mebibytes"),
+          entry("GiBy", "gibibytes"),
+          entry("TiBy", "tibibytes"),
+          entry("KBy", "kilobytes"),
+          entry("MBy", "megabytes"),
+          entry("GBy", "gigabytes"),
+          entry("TBy", "terabytes"),
+          entry("m", "meters"),
+          entry("V", "volts"),
+          entry("A", "amperes"),
+          entry("J", "joules"),
+          entry("W", "watts"),
+          entry("g", "grams"),
+          entry("Cel", "celsius"),
+          entry("Hz", "hertz"),
+          entry("1", ""),
+          entry("%", "percent"));
+
+  private static final Map<String, String> PER_UNITS =
+      Map.of(
+          "s", "second", "m", "minute", "h", "hour", "d", "day", "w", "week", "mo", "month", "y",
+          "year");
+
+  private OtlpNames() {}
+
+  /** As in {@code http_server_request_duration_seconds} and {@code bytes_sent_total}. */
+  static String of(Metric metric) {
+    List<String> words = words(metric.getName());
+    String[] units = metric.getUnit().split("/", 2);
+    addUnit(words, "", units[0].strip(), UNITS);
+    if (units.length > 1) {
+      addUnit(words, "per_", units[1].strip(), PER_UNITS);
+    }
+    if (metric.hasSum() && metric.getSum().getIsMonotonic()) {
+      moveToEnd(words, "total");
+    } else if (metric.hasGauge() && metric.getUnit().equals("1")) {
+      moveToEnd(words, "ratio");
+    }
+    return PrometheusNames.of(String.join("_", words));
+  }
+
+  /** The service as {@code job}, and which of its processes it is as {@code instance}. */
+  static Labels of(Resource resource) {
+    Labels attributes = of(resource.getAttributesList());
+    String namespace = attributes.get("service_namespace");
+    String job = (namespace.isEmpty() ? "" : namespace + "/") + attributes.get("service_name");
+    return Labels.of("job", job, "instance", attributes.get("service_instance_id"));
+  }
+
+  /** The values of attributes whose names come out equal are joined with semicolons. */
+  static Labels of(List<KeyValue> attributes) {
+    Map<String, String> labels = new HashMap<>();
+    for (KeyValue attribute : attributes) {
+      String name = PrometheusNames.of(attribute.getKey()).intern();
+      labels.merge(name, text(attribute.getValue()), (first, second) -> first + ";" + second);
+    }
+    return Labels.of(labels);
+  }
+
+  private static String text(AnyValue value) {
+    return switch (value.getValueCase()) {
+      case STRING_VALUE -> value.getStringValue();
+      case BOOL_VALUE -> Boolean.toString(value.getBoolValue());
+      case INT_VALUE -> Long.toString(value.getIntValue());
+      case DOUBLE_VALUE -> Double.toString(value.getDoubleValue());
+      case ARRAY_VALUE ->
+          value.getArrayValue().getValuesList().stream()
+              .map(OtlpNames::text)
+              .collect(Collectors.joining(",", "[", "]"));
+      case KVLIST_VALUE -> of(value.getKvlistValue().getValuesList()).toString();
+      case BYTES_VALUE -> value.getBytesValue().toStringUtf8();
+      case VALUE_NOT_SET -> "";
+    };
+  }
+
+  /** A unit in braces is only a remark, and one that the name already has is not repeated. */
+  private static void addUnit(
+      List<String> words, String prefix, String unit, Map<String, String> spelled) {
+    String word = String.join("_", words(spelled.getOrDefault(unit, unit)));
+    if (!word.isEmpty() && !unit.contains("{") && !words.contains(word)) {
+      words.add(prefix + word);
+    }
+  }
+
+  private static void moveToEnd(List<String> words, String word) {
+    words.removeIf(word::equals);
+    words.add(word);
+  }
+
+  private static List<String> words(String text) {
+    List<String> words = new ArrayList<>(List.of(SEPARATORS.split(text)));
+    words.removeIf(String::isEmpty);
+    return words;
+  }
+}

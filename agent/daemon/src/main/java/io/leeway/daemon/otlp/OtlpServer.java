@@ -1,0 +1,115 @@
+package io.leeway.daemon.otlp;
+
+import static java.net.HttpURLConnection.HTTP_BAD_METHOD;
+import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
+import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
+import static java.net.HttpURLConnection.HTTP_OK;
+import static java.net.HttpURLConnection.HTTP_UNSUPPORTED_TYPE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.leeway.protocol.time.Clock;
+import io.opentelemetry.proto.metrics.v1.MetricsData;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.BindException;
+import java.net.InetSocketAddress;
+import java.util.Objects;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.zip.GZIPInputStream;
+
+/** {@code POST /v1/metrics}, in protobuf or JSON, plain or gzipped. */
+final class OtlpServer implements AutoCloseable {
+  /** After it is unzipped. Parsed, a request can take forty times its size. */
+  static final int MAX_REQUEST_BYTES = 2 << 20;
+
+  private static final String PROTOBUF = "application/x-protobuf";
+  private static final String JSON = "application/json";
+  private static final String TEXT = "text/plain";
+
+  /** More than one, so that a sender which stalls in mid-request holds up no other. */
+  private static final int THREADS = 4;
+
+  private final OtlpStreams streams;
+  private final HttpServer server;
+  private final ExecutorService threads = Executors.newFixedThreadPool(THREADS);
+
+  OtlpServer(InetSocketAddress listen, OtlpStreams streams) throws IOException {
+    this.streams = streams;
+    // The JDK's server has no other way to be told that a request may take only so many seconds.
+    System.getProperties().putIfAbsent("sun.net.httpserver.maxReqTime", "10");
+    try {
+      server = HttpServer.create(listen, 0);
+    } catch (BindException e) {
+      throw new BindException("cannot listen for OTLP on " + listen + ": " + e.getMessage());
+    }
+    server.createContext("/v1/metrics", this::handle);
+    server.setExecutor(threads);
+    server.start();
+  }
+
+  InetSocketAddress address() {
+    return server.getAddress();
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+    threads.shutdownNow();
+  }
+
+  private void handle(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      String type = header(exchange, "Content-Type").split(";", 2)[0].strip();
+      if (!exchange.getRequestMethod().equals("POST")) {
+        reply(exchange, HTTP_BAD_METHOD, TEXT, "use POST");
+      } else if (!type.equals(PROTOBUF) && !type.equals(JSON)) {
+        reply(exchange, HTTP_UNSUPPORTED_TYPE, TEXT, "send " + PROTOBUF + " or " + JSON);
+      } else {
+        handleMetrics(exchange, type);
+      }
+    }
+  }
+
+  private void handleMetrics(HttpExchange exchange, String type) throws IOException {
+    try {
+      byte[] body = bodyOf(exchange).readNBytes(MAX_REQUEST_BYTES + 1);
+      if (body.length > MAX_REQUEST_BYTES) {
+        streams.onRequestTooLarge(Clock.SYSTEM.monotonicUs());
+        reply(exchange, HTTP_ENTITY_TOO_LARGE, TEXT, "send at most 2 MiB in one request");
+        return;
+      }
+      take(body, type);
+    } catch (IOException e) {
+      reply(exchange, HTTP_BAD_REQUEST, TEXT, "this is not OTLP: " + e.getMessage());
+      return;
+    }
+    // An ExportMetricsServiceResponse with no fields.
+    reply(exchange, HTTP_OK, type, type.equals(JSON) ? "{}" : "");
+  }
+
+  /** One at a time, to bound memory. A request has the same fields as {@link MetricsData}. */
+  private synchronized void take(byte[] body, String type) throws IOException {
+    MetricsData data = type.equals(JSON) ? OtlpJson.parse(body) : MetricsData.parseFrom(body);
+    streams.take(data, Clock.SYSTEM.monotonicUs());
+  }
+
+  private static InputStream bodyOf(HttpExchange exchange) throws IOException {
+    boolean zipped = header(exchange, "Content-Encoding").equalsIgnoreCase("gzip");
+    return zipped ? new GZIPInputStream(exchange.getRequestBody()) : exchange.getRequestBody();
+  }
+
+  private static String header(HttpExchange exchange, String name) {
+    return Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst(name), "");
+  }
+
+  private static void reply(HttpExchange exchange, int status, String type, String text)
+      throws IOException {
+    byte[] body = text.getBytes(UTF_8);
+    exchange.getResponseHeaders().set("Content-Type", type);
+    exchange.sendResponseHeaders(status, body.length == 0 ? -1 : body.length);
+    exchange.getResponseBody().write(body);
+  }
+}

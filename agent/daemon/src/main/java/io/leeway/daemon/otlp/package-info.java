@@ -1,0 +1,2 @@
+/** Metrics that programs push in OpenTelemetry's protocol, over HTTP. */
+package io.leeway.daemon.otlp;

@@ -1,0 +1,81 @@
+package io.leeway.daemon.input;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.agent.series.Feed;
+import io.leeway.agent.series.FeedConfig;
+import io.leeway.agent.series.Scrape;
+import io.leeway.agent.series.SeriesLimits;
+import io.leeway.agent.series.SeriesProbe;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class StatsdSeriesTest {
+  private final StatsdSeries series = new StatsdSeries(Staleness.DEFAULT);
+  private final SeriesProbe probe = new SeriesProbe();
+  private final Feed feed = probe.store.addFeed(FeedConfig.of(Duration.ofSeconds(2)));
+
+  @Test
+  void nothingIsKnownUntilEverySenderHasHadTimeToBeHeard() {
+    send("depth:1|g");
+    assertThat(readAfter(0, "depth")).isEqualTo("NOT_EVALUATED");
+    assertThat(readAfter(9, "other")).isEqualTo("NOT_EVALUATED");
+    assertThat(readAfter(1, "depth")).isEqualTo("1.0");
+    assertThat(readAfter(0, "other")).isEmpty();
+  }
+
+  @Test
+  void tagsOfBothStylesAreLabels() {
+    readAfter(0, "http_hits");
+    send("http.hits:1|c|#status.code:200,bare", "http.hits,status.code=200:2|c|@0.5");
+    assertThat(readAfter(10, "http_hits")).isEqualTo("[status_code, 200]=5.0");
+  }
+
+  @Test
+  void aTimerIsAHistogramOfSeconds() {
+    readAfter(0, "wait");
+    send("wait:1000:1000|ms|@0.5");
+    assertThat(readAfter(10, "wait")).endsWith(",1.0]=4.0");
+    assertThat(readAfter(0, "wait_sum")).isEqualTo("4.0");
+  }
+
+  @Test
+  void oneSilentGaugeMakesItsMetricUnknownUntilItIsForgotten() {
+    readAfter(0, "depth");
+    send("depth:1|g|#q:a", "hits:1|c");
+    assertThat(readAfter(11, "hits")).isEqualTo("1.0");
+    send("depth:2|g|#q:b");
+    assertThat(readAfter(0, "depth")).isEqualTo("INPUT_FAILED");
+    readAfter(290, "depth");
+    send("depth:2|g|#q:b");
+    assertThat(readAfter(0, "depth")).isEqualTo("[q, b]=2.0");
+  }
+
+  @Test
+  void aMetricThatExplodedIsKnownAgainAWholeRoundAfterItWasLetBackIn() {
+    readAfter(0, "hits");
+    for (int id = 0; id <= SeriesLimits.SERIES_PER_METRIC; id++) {
+      send("hits:1|c|#id:" + id);
+    }
+    assertThat(readAfter(10, "hits")).isEqualTo("TOO_MANY_SERIES");
+    send("hits:1|c");
+    assertThat(readAfter(9, "hits")).isEqualTo("TOO_MANY_SERIES");
+    assertThat(readAfter(1, "hits")).isEqualTo("1.0");
+  }
+
+  private void send(String... lines) {
+    for (String line : lines) {
+      series.onLine(requireNonNull(StatsdLine.parse(line)), probe.nowUs);
+    }
+  }
+
+  private String readAfter(int seconds, String metric) {
+    probe.nowUs += seconds * 1_000_000L;
+    probe.want(metric);
+    Scrape.Builder scrape = new Scrape.Builder(feed::wants);
+    series.collect(scrape, probe.nowUs);
+    feed.publish(scrape.build(), probe.nowUs);
+    return probe.read(metric);
+  }
+}

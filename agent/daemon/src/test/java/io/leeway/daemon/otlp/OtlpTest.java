@@ -1,0 +1,223 @@
+package io.leeway.daemon.otlp;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.agent.series.SeriesProbe;
+import io.leeway.daemon.input.Staleness;
+import io.leeway.protocol.expression.Aggregation;
+import io.leeway.protocol.expression.SeriesSelector;
+import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.expression.WindowCall;
+import io.leeway.protocol.time.Clock;
+import io.opentelemetry.proto.metrics.v1.MetricsData;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class OtlpTest {
+  private static final int DELTA = 1;
+  private static final int CUMULATIVE = 2;
+  private static final String JSON = "application/json";
+
+  private final SeriesProbe probe = new SeriesProbe();
+  private final OtlpStreams streams = new OtlpStreams(Staleness.DEFAULT, Duration.ofSeconds(2));
+
+  @BeforeEach
+  void startBeforeThePresent() {
+    probe.nowUs = Clock.SYSTEM.monotonicUs() - 10_000_000;
+    streams.addFeeds(probe.store);
+    streams.publish(probe.nowUs);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      quoteCharacter = '`',
+      value = {
+        "http.server.request.duration, s, 'histogram':{}, http_server_request_duration_seconds",
+        "net.io, By, 'sum':{'isMonotonic':true}, net_io_bytes_total",
+        "jobs_total, {job}, 'sum':{'isMonotonic':true}, jobs_total",
+        "cpu.utilization, 1, 'gauge':{}, cpu_utilization_ratio",
+        "2xx--bytes, By/s, 'sum':{}, _2xx_bytes_per_second"
+      })
+  void namesAreThoseThatPrometheusGives(String name, String unit, String data, String expected)
+      throws IOException {
+    MetricsData request = parse("a", "{'name':'%s','unit':'%s',%s}".formatted(name, unit, data));
+    assertThat(OtlpNames.of(request.getResourceMetrics(0).getScopeMetrics(0).getMetrics(0)))
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void aRateIsMeasuredOnTheSendersClockHoweverLateItsPushesCome() throws IOException {
+    ServerExpression rate = rateOf("hits_total", 10);
+    probe.want(rate);
+    pushAfter(10, "a", counter(CUMULATIVE, 100, 1_000));
+    pushAfter(2, "a", counter(CUMULATIVE, 105, 1_050));
+    assertThat(probe.read(rate)).isEqualTo("WINDOW_FILLING");
+    pushAfter(9, "a", counter(CUMULATIVE, 110, 1_100));
+    assertThat(probe.read(rate)).isEqualTo("10.0");
+  }
+
+  @Test
+  void aDeltaCountsOnceThoughItIsSentAgainAndIsZeroWhenALiveSenderLeavesItOut() throws IOException {
+    ServerExpression rate = rateOf("hits_total", 5);
+    probe.want(rate);
+    pushAfter(10, "a", counter(DELTA, 100, 7));
+    pushAfter(5, "a", counter(DELTA, 105, 50), counter(DELTA, 105, 50));
+    assertThat(probe.read(rate)).isEqualTo("10.0");
+    pushAfter(5, "a", gauge(110, "a", 1));
+    assertThat(probe.read(rate)).isEqualTo("0.0");
+  }
+
+  @Test
+  void aSenderThatFallsSilentIsUnknownAndAtLastGone() throws IOException {
+    ServerExpression depth = Aggregation.of(Aggregation.Function.SUM, SeriesSelector.of("depth"));
+    probe.want(depth);
+    pushAfter(0, "a", gauge(100, "x", 1));
+    assertThat(probe.read(depth)).isEqualTo("NOT_EVALUATED");
+    pushAfter(10, "b", gauge(110, "x", 2));
+    assertThat(probe.read(depth)).isEqualTo("3.0");
+    pushAfter(3, "b", gauge(113, "x", 2));
+    assertThat(probe.read(depth)).isEqualTo("INPUT_FAILED");
+    assertThat(streams.problems(probe.nowUs))
+        .singleElement()
+        .asString()
+        .startsWith("depth has not");
+    pushAfter(290, "b", gauge(403, "x", 2));
+    assertThat(probe.read(depth)).isEqualTo("2.0");
+  }
+
+  @Test
+  void aGaugeThatAPushLeavesOutIsGoneUnlessThePushWasSplit() throws IOException {
+    probe.want("depth");
+    pushAfter(10, "a", gauge(100, "x", 1), gauge(100, "y", 2));
+    assertThat(probe.read("depth")).contains("queue, x]=1.0", "queue, y]=2.0");
+    pushAfter(1, "a", gauge(101, "y", 3));
+    assertThat(probe.read("depth")).isEqualTo("[exported_instance, a, job, shop, queue, y]=3.0");
+  }
+
+  @Test
+  void aClassicHistogramsBucketsAreCumulative() throws IOException {
+    ServerExpression buckets =
+        Aggregation.of(Aggregation.Function.SUM, SeriesSelector.of("wait_bucket"), "le");
+    probe.want(buckets);
+    pushAfter(
+        10,
+        "a",
+        """
+        {'name':'wait','histogram':{'aggregationTemporality':2,'dataPoints':[{'timeUnixNano':1,
+          'count':'7','explicitBounds':[0.5,1],'bucketCounts':['1','2','4']}]}}
+        """);
+    assertThat(probe.read(buckets)).isEqualTo("[0.5]=1.0 [1]=3.0 [+Inf]=7.0");
+  }
+
+  @Test
+  void anExponentialHistogramThatChangesScaleCountsNothingTwice() throws IOException {
+    ServerExpression rate = rateOf("wait", 1, "bucket");
+    probe.want(rate);
+    pushAfter(10, "a", exponential(100, 5, 31, "3"));
+    pushAfter(1, "a", exponential(101, 5, 28, "2,0,0,3"));
+    assertThat(probe.read(rate)).matches("\\[1.834\\d+,2.0]=2.0");
+    pushAfter(1, "a", exponential(102, 0, 0, "6,9"));
+    assertThat(probe.read(rate)).endsWith(",2.0]=0.0 [1.0,2.0]=1.0 [2.0,4.0]=9.0");
+  }
+
+  @Test
+  void overHttpItTakesBothEncodingsAndRefusesWhatIsWrongOrTooLarge() throws IOException {
+    probe.want("depth", "hits_total");
+    try (OtlpServer server = new OtlpServer(new InetSocketAddress("127.0.0.1", 0), streams)) {
+      byte[] protobuf = parse("a", counter(CUMULATIVE, 100, 5)).toByteArray();
+      assertThat(post(server, "application/x-protobuf", protobuf)).isEqualTo(200);
+      assertThat(post(server, JSON, json("a", gauge(100, "x", 1)))).isEqualTo(200);
+      assertThat(post(server, JSON, protobuf)).isEqualTo(400);
+      assertThat(post(server, "text/plain", protobuf)).isEqualTo(415);
+      publishAfter(10);
+      assertThat(probe.read("depth")).endsWith("=1.0");
+      assertThat(probe.read("hits_total")).endsWith("=5.0");
+
+      assertThat(post(server, JSON, new byte[OtlpServer.MAX_REQUEST_BYTES + 1])).isEqualTo(413);
+      publishAfter(1);
+      assertThat(probe.read("depth")).isEqualTo("TOO_MANY_SERIES");
+    }
+  }
+
+  private void pushAfter(int seconds, String sender, String... metrics) throws IOException {
+    streams.take(parse(sender, metrics), probe.nowUs + seconds * 1_000_000L);
+    publishAfter(seconds);
+  }
+
+  private void publishAfter(int seconds) {
+    probe.nowUs += seconds * 1_000_000L;
+    streams.publish(probe.nowUs);
+  }
+
+  private static ServerExpression rateOf(String metric, int seconds, String... by) {
+    ServerExpression rate =
+        WindowCall.of(
+            WindowCall.Function.RATE, SeriesSelector.of(metric), Duration.ofSeconds(seconds));
+    return Aggregation.of(Aggregation.Function.SUM, rate, by);
+  }
+
+  private static String counter(int temporality, int timeS, int value) {
+    return """
+        {'name':'hits','sum':{'aggregationTemporality':%d,'isMonotonic':true,'dataPoints':[
+          {'timeUnixNano':'%d000000000','asInt':'%d','exemplars':[{'traceId':'5b8e'}]}]}}
+        """
+        .formatted(temporality, timeS, value);
+  }
+
+  private static String gauge(int timeS, String queue, int value) {
+    return """
+        {'name':'depth','later':[{}],'gauge':{'dataPoints':[{'timeUnixNano':'%d000000000',
+          'attributes':[{'key':'queue','value':{'stringValue':'%s'}}],'asDouble':%d}]}}
+        """
+        .formatted(timeS, queue, value);
+  }
+
+  private static String exponential(int timeS, int scale, int offset, String counts) {
+    return """
+        {'name':'wait','exponentialHistogram':{'aggregationTemporality':2,'dataPoints':[
+          {'timeUnixNano':'%d000000000','scale':%d,'positive':{'offset':%d,'bucketCounts':[%s]}}]}}
+        """
+        .formatted(timeS, scale, offset, counts);
+  }
+
+  private static MetricsData parse(String sender, String... metrics) throws IOException {
+    return OtlpJson.parse(json(sender, metrics));
+  }
+
+  private static byte[] json(String sender, String... metrics) {
+    return """
+        {'resourceMetrics':[{'resource':{'attributes':[
+          {'key':'service.name','value':{'stringValue':'shop'}},
+          {'key':'service.instance.id','value':{'stringValue':'%s'}}]},
+         'scopeMetrics':[{'metrics':[%s]}]}]}
+        """
+        .formatted(sender, String.join(",", metrics))
+        .replace('\'', '"')
+        .getBytes(UTF_8);
+  }
+
+  private static int post(OtlpServer server, String type, byte[] body) throws IOException {
+    ByteArrayOutputStream zipped = new ByteArrayOutputStream();
+    try (OutputStream out = new GZIPOutputStream(zipped)) {
+      out.write(body);
+    }
+    URI url = URI.create("http://127.0.0.1:" + server.address().getPort() + "/v1/metrics");
+    HttpURLConnection connection = (HttpURLConnection) url.toURL().openConnection();
+    connection.setRequestProperty("Content-Type", type);
+    connection.setRequestProperty("Content-Encoding", "gzip");
+    connection.setDoOutput(true);
+    zipped.writeTo(connection.getOutputStream());
+    return connection.getResponseCode();
+  }
+}

@@ -1,0 +1,65 @@
+package io.leeway.agent;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import io.leeway.agent.series.Feed;
+import io.leeway.agent.series.FeedConfig;
+import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.Scrape;
+import io.leeway.agent.series.SeriesStore;
+import io.leeway.protocol.expression.Unknown;
+import java.util.List;
+
+/** Samples a source's gauges as series without labels, while some expression names one. */
+final class GaugeSeries {
+  private static final long INTERVAL_US = MICROSECONDS.convert(InstrumentSampler.INTERVAL);
+
+  /** After the threads that poll for the gauges' values, and still before the beat. */
+  private static final long LAG_US = 50_000;
+
+  private final SourceConfig config;
+  private final List<Gauge> gauges;
+  private final SeriesStore store;
+  private final Feed feed;
+  private long dueUs = Long.MIN_VALUE;
+
+  GaugeSeries(SourceConfig config, List<Gauge> gauges, SeriesStore store) {
+    this.config = config;
+    this.gauges = gauges;
+    this.store = store;
+    this.feed =
+        store.addFeedOfGauges(
+            FeedConfig.of(InstrumentSampler.MAX_AGE).withOnly(config.gauges()::contains));
+  }
+
+  /** Returns when it is next due. */
+  long poll(long nowUs, BeatPhase phase) {
+    if (!isNeeded()) {
+      return Long.MAX_VALUE;
+    }
+    if (nowUs >= dueUs) {
+      feed.publish(sample(nowUs), nowUs);
+      dueUs = phase.sampleAfter(nowUs - LAG_US, INTERVAL_US) + LAG_US;
+    }
+    return dueUs;
+  }
+
+  /** With no other input, only this can find out that the server has no series of a metric. */
+  private boolean isNeeded() {
+    return store.hasExpressions()
+        && (store.feedCount() == 1 || config.gauges().stream().anyMatch(feed::wants));
+  }
+
+  private Scrape sample(long nowUs) {
+    Scrape.Builder scrape = new Scrape.Builder(feed::wants);
+    for (int i = 0; i < gauges.size(); i++) {
+      double value = gauges.get(i).history().latest(nowUs, config.maxAgeUs());
+      if (Double.isNaN(value)) {
+        scrape.unknown(config.gauges().get(i), Unknown.INPUT_FAILED);
+      } else {
+        scrape.add(config.gauges().get(i), Labels.NONE, value);
+      }
+    }
+    return scrape.build();
+  }
+}

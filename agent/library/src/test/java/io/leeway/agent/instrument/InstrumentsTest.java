@@ -1,0 +1,94 @@
+package io.leeway.agent.instrument;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import io.leeway.agent.series.Feed;
+import io.leeway.agent.series.FeedConfig;
+import io.leeway.agent.series.Scrape;
+import io.leeway.agent.series.SeriesLimits;
+import io.leeway.agent.series.SeriesProbe;
+import java.time.Duration;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
+
+class InstrumentsTest {
+  private final Instruments instruments = new Instruments();
+  private final SeriesProbe probe = new SeriesProbe();
+  private final Feed feed = probe.store.addFeed(FeedConfig.of(Duration.ofSeconds(2)));
+
+  @Test
+  void equalLabelsFindTheSameInstrument() {
+    instruments.counter("hits_total", "a", "1", "b", "2").increment();
+    instruments.counter("hits_total", "b", "2", "a", "1").add(2);
+    assertThat(read("hits_total")).isEqualTo("[a, 1, b, 2]=3.0");
+  }
+
+  @Test
+  void aGaugeExistsFromWhenItIsSetUntilItIsRemoved() {
+    LabelledGauge gauge = instruments.gauge("depth");
+    assertThat(read("depth")).isEmpty();
+    gauge.set(4);
+    assertThat(read("depth")).isEqualTo("4.0");
+    gauge.remove();
+    assertThat(read("depth")).isEmpty();
+  }
+
+  @Test
+  void aHistogramHasBothKindsOfBucketEachWithItsUpperBound() {
+    Histogram histogram = instruments.histogram("wait", new double[] {1, 0.5});
+    histogram.observe(1);
+    histogram.observe(0, 2);
+    histogram.observe(-2);
+
+    assertThat(read("wait_bucket")).isEqualTo("[le, 0.5]=3.0 [le, 1]=4.0 [le, +Inf]=4.0");
+    assertThat(read("wait_sum")).isEqualTo("-1.0");
+    assertThat(read("wait"))
+        .startsWith("[bucket, -2.0,-1.834")
+        .contains("E-13]=2.0 [bucket, 0.917")
+        .endsWith(",1.0]=1.0");
+  }
+
+  @Property
+  void aValueAtABoundaryIsInTheBucketBelowIt(@ForAll @IntRange(min = -300, max = 8_000) int index) {
+    double top = Double.parseDouble(Buckets.positive(Buckets.SCALE, index).split(",", 2)[1]);
+    assertThat(Buckets.indexOf(top)).isEqualTo(index);
+    assertThat(Buckets.indexOf(Math.nextUp(top))).isEqualTo(index + 1);
+  }
+
+  @Test
+  void anExplosionMakesOnlyItsOwnMetricUnknown() {
+    for (int id = 0; id < 10 * SeriesLimits.SERIES_PER_METRIC; id++) {
+      instruments.counter("many_total", "id", "u" + id).increment();
+    }
+    instruments.counter("few_total").increment();
+
+    assertThat(read("many_total")).isEqualTo("TOO_MANY_SERIES");
+    assertThat(read("few_total")).isEqualTo("1.0");
+  }
+
+  @Test
+  void whenNamesExplodeOneThatIsNotHeldIsUnknownAndNotAbsent() {
+    for (int id = 0; id < SeriesLimits.SERIES_PER_INPUT + 2_000; id++) {
+      instruments.counter("m" + id).increment();
+    }
+    assertThat(read("m21999")).isEqualTo("TOO_MANY_SERIES");
+  }
+
+  @Test
+  void aNameThatNoQueryCouldSpellIsRefused() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> instruments.counter("http.requests"))
+        .withMessageEndingWith("write http_requests");
+  }
+
+  private String read(String metric) {
+    probe.want(metric);
+    Scrape.Builder scrape = new Scrape.Builder(feed::wants);
+    instruments.collect(scrape);
+    feed.publish(scrape.build(), probe.nowUs);
+    return probe.read(metric);
+  }
+}

@@ -1,0 +1,148 @@
+package io.leeway.micrometer;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.leeway.agent.instrument.Histogram;
+import io.leeway.agent.instrument.Instrument;
+import io.leeway.agent.instrument.PrometheusNames;
+import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.Scrape;
+import io.micrometer.core.instrument.Clock;
+import io.micrometer.core.instrument.Measurement;
+import io.micrometer.core.instrument.Meter;
+import io.micrometer.core.instrument.Statistic;
+import io.micrometer.core.instrument.cumulative.CumulativeDistributionSummary;
+import io.micrometer.core.instrument.cumulative.CumulativeTimer;
+import io.micrometer.core.instrument.distribution.DistributionStatisticConfig;
+import io.micrometer.core.instrument.distribution.pause.PauseDetector;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+
+/** A registry's meters as series, with the names that Micrometer gives them for Prometheus. */
+final class MeterSeries implements Instrument {
+  private static final double NANOSECONDS_PER_SECOND = 1e9;
+
+  private final Map<Meter.Id, Instrument> instruments = new ConcurrentHashMap<>();
+
+  void add(Meter meter) {
+    instruments.put(meter.getId(), meter instanceof Instrument own ? own : measuring(meter));
+  }
+
+  void remove(Meter meter) {
+    instruments.remove(meter.getId());
+  }
+
+  @Override
+  public void collect(Scrape.Builder scrape) {
+    instruments.values().forEach(instrument -> instrument.collect(scrape));
+  }
+
+  /** A gauge's function is called only if some query needs it. */
+  private static Instrument measuring(Meter meter) {
+    Labels labels = labelsOf(meter.getId());
+    List<Instrument> parts = new ArrayList<>();
+    for (Measurement measurement : meter.measure()) {
+      String metric = nameOf(meter.getId(), measurement.getStatistic());
+      parts.add(
+          scrape -> {
+            if (scrape.accepts(metric)) {
+              scrape.add(metric, labels, measurement.getValue());
+            }
+          });
+    }
+    return scrape -> parts.forEach(part -> part.collect(scrape));
+  }
+
+  private static String nameOf(Meter.Id id, Statistic statistic) {
+    String name = nameOf(id);
+    if (id.getType() == Meter.Type.COUNTER) {
+      return withSuffix(name, "total");
+    }
+    return switch (statistic) {
+      case COUNT, ACTIVE_TASKS -> name + "_count";
+      case TOTAL, TOTAL_TIME, DURATION -> name + "_sum";
+      case MAX -> name + "_max";
+      case VALUE, UNKNOWN -> name;
+    };
+  }
+
+  /** The registry gives every timer the base unit "seconds". */
+  private static String nameOf(Meter.Id id) {
+    String name = PrometheusNames.of(id.getName());
+    String unit = id.getBaseUnit();
+    return unit == null ? name : withSuffix(name, PrometheusNames.of(unit));
+  }
+
+  private static String withSuffix(String name, String suffix) {
+    return name.endsWith("_" + suffix) ? name : name + "_" + suffix;
+  }
+
+  private static Labels labelsOf(Meter.Id id) {
+    Map<String, String> labels = new HashMap<>();
+    id.getTags().forEach(tag -> labels.put(PrometheusNames.of(tag.getKey()), tag.getValue()));
+    return Labels.of(labels);
+  }
+
+  /** Micrometer's own buckets forget old values, and a rate needs totals. */
+  private static Histogram histogramOf(
+      Meter.Id id, DistributionStatisticConfig config, double boundsPerUnit) {
+    double[] bounds =
+        config.getHistogramBuckets(true).stream().mapToDouble(it -> it / boundsPerUnit).toArray();
+    return new Histogram(nameOf(id), labelsOf(id), bounds);
+  }
+
+  /** A timer that also fills a histogram. */
+  static final class HistogramTimer extends CumulativeTimer implements Instrument {
+    private final Histogram histogram;
+    private final String maxName;
+    private final Labels labels;
+
+    HistogramTimer(Id id, Clock clock, DistributionStatisticConfig config, PauseDetector pauses) {
+      super(id, clock, config, pauses, SECONDS, false);
+      this.histogram = histogramOf(id, config, NANOSECONDS_PER_SECOND);
+      this.maxName = nameOf(id, Statistic.MAX);
+      this.labels = labelsOf(id);
+    }
+
+    @Override
+    protected void recordNonNegative(long amount, TimeUnit unit) {
+      super.recordNonNegative(amount, unit);
+      histogram.observe(NANOSECONDS.convert(amount, unit) / NANOSECONDS_PER_SECOND);
+    }
+
+    @Override
+    public void collect(Scrape.Builder scrape) {
+      histogram.collect(scrape.add(maxName, labels, max(SECONDS)));
+    }
+  }
+
+  /** A distribution summary that also fills a histogram. */
+  static final class HistogramSummary extends CumulativeDistributionSummary implements Instrument {
+    private final Histogram histogram;
+    private final String maxName;
+    private final Labels labels;
+
+    HistogramSummary(Id id, Clock clock, DistributionStatisticConfig config, double scale) {
+      super(id, clock, config, scale, false);
+      this.histogram = histogramOf(id, config, 1);
+      this.maxName = nameOf(id, Statistic.MAX);
+      this.labels = labelsOf(id);
+    }
+
+    @Override
+    protected void recordNonNegative(double amount) {
+      super.recordNonNegative(amount);
+      histogram.observe(amount);
+    }
+
+    @Override
+    public void collect(Scrape.Builder scrape) {
+      histogram.collect(scrape.add(maxName, labels, max()));
+    }
+  }
+}
