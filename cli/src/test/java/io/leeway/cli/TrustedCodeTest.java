@@ -11,6 +11,7 @@ import com.tngtech.archunit.core.domain.JavaCodeUnit;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.AnswerAssembler;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.link.Assignment;
 import io.leeway.link.Frame;
@@ -67,7 +68,8 @@ class TrustedCodeTest {
         List.of(Digest.class, ExpressionDigest.class, Partial.class, Answer.class)) {
       LEEWAY.get(type).getConstructors().forEach(TrustedCodeTest::assertOnlyTrustedCodeCalls);
     }
-    assertOnlyTrustedCodeCalls(Answer.class, "of");
+    assertOnlyTrustedCodeCalls(AnswerAssembler.class, "confirmed");
+    assertOnlyTrustedCodeCalls(AnswerAssembler.class, "unconfirmed");
   }
 
   @Test

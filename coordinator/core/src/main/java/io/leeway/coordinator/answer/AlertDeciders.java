@@ -19,7 +19,7 @@ public final class AlertDeciders {
   private static final int MAX_REMEMBERED = 10 * Grouping.MAX_GROUPS;
 
   /** Far more than the instants that are worked on at once can be apart. */
-  private static final long OVERLAP_US = 60_000_000;
+  private static final int OVERLAP_BEATS = 30;
 
   private static final class Remembered {
     final AlertDecider decider;
@@ -59,7 +59,7 @@ public final class AlertDeciders {
     }
 
     // The shared history is wrong about the beats at which a group was listed.
-    long forgetBeforeUs = instantUs - alert.forUs() - timetable.beatUs() - OVERLAP_US;
+    long forgetBeforeUs = instantUs - alert.forUs() - OVERLAP_BEATS * timetable.beatUs();
     List<AlertDecision> others = new ArrayList<>();
     gone.forEach(
         (labels, group) -> {
