@@ -42,9 +42,13 @@ final class DigestBuilder {
   /** Groups are tried again once sampling has cost this many times as much as they would. */
   private static final int SAMPLING_PATIENCE = 5;
 
+  /** All that decides which sources and groups need a report without being probed. */
+  private record Inputs(InstantSamples samples, BitSet present, BitSet settled, PoolIndex pools) {}
+
   private final DigestChecker checker;
   private final SessionState sent;
   private PoolIndex pools;
+  private @Nullable Inputs reviewed;
 
   /** The reports spent on passing every source on, since groups were last reported. */
   private long spentOnSampling;
@@ -95,19 +99,28 @@ final class DigestBuilder {
 
   private DigestDraft draft(InstantSamples samples, BitSet unsent, Probe probe, BitSet settled) {
     List<ScaleFactor> factors = findScaleFactors(samples);
-    Map<Positions, List<Integer>> groups = groupsToReport(samples, settled, probe);
+    Map<Positions, List<Integer>> groups = new LinkedHashMap<>();
+    BitSet sources = (BitSet) probe.sources().clone();
+    // The reply to a probe usually follows a digest that has dealt with all the rest.
+    Inputs inputs = new Inputs(samples, samples.present(), (BitSet) settled.clone(), pools);
+    if (!inputs.equals(reviewed)) {
+      reviewed = inputs;
+      groups.putAll(groupsToReport(samples, settled));
+      unsent.stream().filter(source -> hasChanged(samples, source)).forEach(sources::set);
+    }
+    for (SourceSet group : probe.groups()) {
+      groups.computeIfAbsent(group.sources(), absent -> new ArrayList<>()).add(group.metric());
+    }
     if (!factors.isEmpty()) {
       // The factors are a report of the whole zone, so its sums and extremes cost nothing more.
       groups.putIfAbsent(Positions.of(samples.present()), List.of());
     }
     DigestDraft draft = new DigestDraft(pools, samples, settled, sent.copyOfCentres(), factors);
-    for (int source : unsent.stream().toArray()) {
-      if (probe.sources().get(source)
-          || hasChanged(samples, source)
-          || groups.containsKey(Positions.only(source))) {
-        draft.addSource(source);
-      }
-    }
+    groups.keySet().stream()
+        .filter(group -> group.size() == 1)
+        .forEach(lone -> lone.addTo(sources));
+    sources.and(unsent);
+    sources.stream().forEach(draft::addSource);
     draft.close(groups.keySet());
     UpdateSelector.addSources(draft);
     groups.forEach(draft::addGroup);
@@ -115,11 +128,8 @@ final class DigestBuilder {
     return draft;
   }
 
-  /**
-   * Those whose max, min or ranks need a report and those that are probed, with the metrics probed.
-   */
-  private Map<Positions, List<Integer>> groupsToReport(
-      InstantSamples samples, BitSet settled, Probe probe) {
+  /** Those whose max, min or ranks need a report, each with no metric probed. */
+  private Map<Positions, List<Integer>> groupsToReport(InstantSamples samples, BitSet settled) {
     Map<Positions, List<Integer>> groups = new LinkedHashMap<>();
     for (Band band : pools.plan().bands()) {
       Positions members = band.of().group().sources();
@@ -131,9 +141,6 @@ final class DigestBuilder {
       if (window.group().sources().allIn(settled) && needsRanks(window.group(), samples)) {
         groups.put(window.group().sources(), new ArrayList<>());
       }
-    }
-    for (SourceSet group : probe.groups()) {
-      groups.computeIfAbsent(group.sources(), absent -> new ArrayList<>()).add(group.metric());
     }
     return groups;
   }
