@@ -81,15 +81,10 @@ final class ExtremeFilters {
     double tick = metric.tick();
     HalfWidth close = HalfWidth.of(CLOSE * width * tick, level * tick, allowance.relative());
     HalfWidth alarm = HalfWidth.of(ALARM * width * tick, level * tick, allowance.relative());
+    Ceiling ceiling =
+        new Ceiling(direction, direction * level + HEIGHT * width, TOLERANCE * width, alarm, close);
     for (Slice slice : slices) {
-      for (int i = 0; i < slice.positions().size(); i++) {
-        FilterConstraints limits = zones.of(slice).limits(slice.positions().get(i), index);
-        if (limits != null) {
-          limits.side(direction).stopAt(direction * level + HEIGHT * width, TOLERANCE * width);
-          limits.side(direction).alarmWithin(alarm);
-          limits.closeReachAtMost(close);
-        }
-      }
+      zones.of(slice).impose(ceiling, new SourceSet(index, slice.positions()));
     }
   }
 

@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One zone's part of a plan, while it is being drawn up. */
 public final class ZonePlanBuilder {
+  private record Imposed(Ceiling ceiling, SourceSet group) {}
+
   /** Taken as a value's noise until its relay has seen it move. */
   private static final double ASSUMED_NOISE_SHARE = 0.02;
 
@@ -44,6 +46,7 @@ public final class ZonePlanBuilder {
   private final Map<GroupExtreme, Band> bands = new LinkedHashMap<>();
   private final Map<Integer, BitSet> filtered = new TreeMap<>();
   private final List<Window> windows = new ArrayList<>();
+  private final List<Imposed> ceilings = new ArrayList<>();
   private List<Pool> pools;
 
   /** By source. Both are copied at the start, since digests go on arriving while a plan is made. */
@@ -114,6 +117,14 @@ public final class ZonePlanBuilder {
     windows.add(window);
   }
 
+  /**
+   * Ceilings are applied with the zone's orders, while its values are in the processor's cache. A
+   * fleet-wide term would otherwise visit every zone's in turn.
+   */
+  void impose(Ceiling ceiling, SourceSet group) {
+    ceilings.add(new Imposed(ceiling, group));
+  }
+
   /** Has the relay pass on these values' own filters. */
   public void useFilters(SourceSet group) {
     group.sources().addTo(filtered.computeIfAbsent(group.metric(), metric -> new BitSet()));
@@ -147,6 +158,7 @@ public final class ZonePlanBuilder {
 
   /** Sends the orders that the budget allows, the urgent ones first. */
   void sendOrders(TokenBucket orderBudget, long nowUs) {
+    ceilings.forEach(imposed -> apply(imposed.ceiling(), imposed.group()));
     List<Integer> useful = new ArrayList<>();
     List<Integer> chosen = new ArrayList<>();
     for (int source = 0; source < samples.length; source++) {
@@ -162,6 +174,15 @@ public final class ZonePlanBuilder {
     }
     if (ownedZone.relaySession() == relaySession) {
       ownedZone.order(orders);
+    }
+  }
+
+  private void apply(Ceiling ceiling, SourceSet group) {
+    for (int i = 0; i < group.sources().size(); i++) {
+      FilterConstraints constraints = limits(group.sources().get(i), group.metric());
+      if (constraints != null) {
+        ceiling.applyTo(constraints);
+      }
     }
   }
 
