@@ -77,8 +77,8 @@ public final class UdpPort implements DatagramPort {
   }
 
   /**
-   * Delivers what has arrived. Call it just before a poll, so that a source whose report is waiting
-   * in the socket is not counted as silent.
+   * Delivers what has arrived. Call it just before a timed poll, so that a source whose report is
+   * waiting in the socket is not counted as silent.
    */
   public void drain() {
     socket.drain();

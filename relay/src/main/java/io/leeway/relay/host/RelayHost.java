@@ -30,6 +30,9 @@ public final class RelayHost implements AutoCloseable {
   private final UdpPort port;
   private final TcpLinks links;
 
+  /** When the relay last asked to be polled. It belongs to the loop. */
+  private long dueUs = Long.MIN_VALUE;
+
   private RelayHost(MachineRunner runner, UdpPort port, TcpLinks links) {
     this.runner = runner;
     this.port = port;
@@ -114,12 +117,17 @@ public final class RelayHost implements AutoCloseable {
     links.start(relay);
     port.serveJoins(new ServedZone(relay, credentials));
     port.start(relay::onDatagram);
-    runner.start(
-        () -> {
-          port.drain();
-          return relay.poll();
-        });
+    runner.start(() -> poll(relay));
     return this;
+  }
+
+  /** Reports that are waiting in the socket matter only if one of the relay's waits has ended. */
+  private long poll(RelaySupervisor relay) {
+    if (Clock.SYSTEM.monotonicUs() >= dueUs) {
+      port.drain();
+    }
+    dueUs = relay.poll();
+    return dueUs;
   }
 
   private record ServedZone(RelaySupervisor relay, @Nullable Credentials credentials)
