@@ -14,14 +14,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** A plan, arranged by source and by group, with its pools smallest first. */
 final class PoolIndex {
   private final PoolPlan plan;
   private final List<Pool> pools;
   private final int[][] bySource;
-  private final BitSet[] filteredMetrics;
+
+  /** By metric, the sources whose agents' filters are used. Most plans have none. */
+  private final Map<Integer, BitSet> filtered = new HashMap<>();
+
   private final Map<Positions, List<Window>> windowsByGroup;
   private final Map<Positions, List<Band>> bandsByGroup = new HashMap<>();
   private final Map<Positions, List<Integer>> byGroup = new HashMap<>();
@@ -45,9 +47,8 @@ final class PoolIndex {
     }
     this.windowsByGroup =
         plan.windows().stream().collect(Collectors.groupingBy(window -> window.group().sources()));
-    this.filteredMetrics = Stream.generate(BitSet::new).limit(sources).toArray(BitSet[]::new);
     for (SourceSet group : plan.filtered()) {
-      group.sources().stream().forEach(source -> filteredMetrics[source].set(group.metric()));
+      group.sources().addTo(filtered.computeIfAbsent(group.metric(), metric -> new BitSet()));
     }
   }
 
@@ -90,7 +91,8 @@ final class PoolIndex {
   }
 
   boolean isFiltered(int source, int metric) {
-    return filteredMetrics[source].get(metric);
+    BitSet sources = filtered.get(metric);
+    return sources != null && sources.get(source);
   }
 
   int[] containing(int source) {

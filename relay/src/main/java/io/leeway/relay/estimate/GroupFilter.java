@@ -16,14 +16,20 @@ final class GroupFilter {
 
   private static final double EXTREME_TOLERANCE = 0.8;
 
-  private final MovePlan.Group group;
   private final List<TrackedValue> members;
-  private final double noiseMultiple;
+  private MovePlan.Group group;
+  private double noiseMultiple;
 
   GroupFilter(MovePlan.Group group, List<TrackedValue> members, double noiseMultiple) {
     this.group = group;
     this.members = members;
     this.noiseMultiple = noiseMultiple;
+  }
+
+  /** Takes a later plan for the same members. */
+  void follow(MovePlan.Group next, double nextNoiseMultiple) {
+    group = next;
+    noiseMultiple = nextNoiseMultiple;
   }
 
   MovePlan.Group group() {

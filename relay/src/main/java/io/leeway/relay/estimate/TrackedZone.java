@@ -63,9 +63,15 @@ final class TrackedZone {
     double perSecond = MOST_OF_BUDGET * plan.budget() + SPARE_MOVES;
     allowance = new TokenBucket(perSecond, perSecond, nowUs);
     commonMoves.forEach(commonMove -> commonMove.follow(plan));
-    groups.clear();
-    sources.forEach(source -> source.values().forEach(value -> value.groups().clear()));
-    plan.groups().forEach(this::add);
+    if (hasSameGroups(plan)) {
+      for (int i = 0; i < groups.size(); i++) {
+        groups.get(i).follow(plan.groups().get(i), noiseMultiple);
+      }
+    } else {
+      groups.clear();
+      sources.forEach(source -> source.values().forEach(value -> value.groups().clear()));
+      plan.groups().forEach(this::add);
+    }
   }
 
   MoveRule wantedRule(TrackedValue value) {
@@ -147,6 +153,13 @@ final class TrackedZone {
         unchecked.addAll(value.groups());
       }
     }
+  }
+
+  /** Most plans change only the groups' bounds and levels. */
+  private boolean hasSameGroups(MovePlan plan) {
+    return plan.groups().size() == groups.size()
+        && IntStream.range(0, groups.size())
+            .allMatch(i -> groups.get(i).group().members().equals(plan.groups().get(i).members()));
   }
 
   private void add(MovePlan.Group group) {
