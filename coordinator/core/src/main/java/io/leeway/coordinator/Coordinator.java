@@ -42,6 +42,7 @@ import io.leeway.coordinator.frame.Refresh;
 import io.leeway.coordinator.frame.StatisticsReply;
 import io.leeway.coordinator.frame.StatisticsRequest;
 import io.leeway.coordinator.frame.Subscription;
+import io.leeway.coordinator.notice.CatalogConfirmations;
 import io.leeway.coordinator.notice.SpikeNotifier;
 import io.leeway.coordinator.round.RoundContext;
 import io.leeway.coordinator.round.Rounds;
@@ -108,6 +109,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
   private final LeaseChangeTimer leaseChangeTimer;
   private final MaintenanceTimer maintenanceTimer;
   private final SpikeNotifier spikeNotifier;
+  private final CatalogConfirmations confirmations;
   private final Planner planner;
   private final Estimator estimator;
   private final StatisticsRequests statisticsRequests;
@@ -154,6 +156,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     this.rounds = new Rounds(wiring, registry, latestAnswers);
     this.leaseChangeTimer = new LeaseChangeTimer(replica);
     this.maintenanceTimer = new MaintenanceTimer(replica);
+    this.confirmations = new CatalogConfirmations(replica, wallClock);
     this.spikeNotifier = new SpikeNotifier(registry, answerListener);
     this.planner = new Planner(config.allocator(), registry, failures, busyHeartbeats);
     this.statisticsRequests = new StatisticsRequests(wiring, peers, random);
@@ -209,7 +212,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     } else if (frame instanceof Refresh refresh) {
       rounds.onRefresh(refresh, now);
     } else if (frame instanceof PeerMoves moves) {
-      notice(moves.spikes());
+      onceMembersAreKnown(moves.spikes(), () -> notice(moves.spikes()));
       estimator.onPeerMoves(peer, moves, now);
     } else if (frame instanceof StatisticsRequest request) {
       statisticsRequests.onRequest(peer, request, rounds.rosterInFocus(now), now);
@@ -292,6 +295,14 @@ public final class Coordinator implements StateMachine, Link.Listener {
 
   private Capacity capacity() {
     return Capacity.of(replica.catalog().placement(), config.heapBytes());
+  }
+
+  /** A notice says that its source was a member, which a replica that lags may have wrong. */
+  private void onceMembersAreKnown(List<Spike> spikes, Runnable action) {
+    spikes.stream()
+        .mapToLong(spike -> spike.when().latestUs())
+        .max()
+        .ifPresent(instantUs -> confirmations.onceRosterIsKnown(instantUs, action));
   }
 
   private List<Spike> notice(List<Spike> spikes) {
@@ -381,7 +392,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
 
     @Override
     public void onSpikes(List<Spike> spikes) {
-      estimator.onSpikes(spikes, notice(spikes));
+      onceMembersAreKnown(spikes, () -> estimator.onNoticed(notice(spikes)));
+      estimator.onSpikes(spikes);
     }
 
     @Override
@@ -411,7 +423,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
 
     @Override
     public void whenCurrent(Consumer<Boolean> done) {
-      replica.whenCurrent(done);
+      confirmations.whenCurrent(done);
     }
 
     @Override

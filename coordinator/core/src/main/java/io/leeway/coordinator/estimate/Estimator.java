@@ -64,13 +64,13 @@ public final class Estimator implements AnswerListener {
     }
   }
 
-  /**
-   * Takes spikes from a relay.
-   *
-   * @param noticed those of them that made a notice, which the other coordinators are told
-   */
-  public void onSpikes(List<Spike> spikes, List<Spike> noticed) {
-    sharing.addSpikes(noticed);
+  /** Tells the other coordinators of the spikes that made a notice here. */
+  public void onNoticed(List<Spike> spikes) {
+    sharing.addSpikes(spikes);
+  }
+
+  /** Takes spikes from a relay. */
+  public void onSpikes(List<Spike> spikes) {
     for (Spike spike : spikes) {
       Zone home = context.catalog().rosters().zoneOf(spike.source());
       ZoneMoves zone = home == null ? null : planner.zone(home.number());
