@@ -50,9 +50,15 @@ class Client:
         self._latest = LatestAnswers()
         self._used = False
 
-    def put_query(self, id: str, query: str) -> Query:
-        """Registers a query, or replaces the one with this id. It is durable once this returns."""
-        body, _ = self._request("PUT", _path_of(id), {"query": query})
+    def put_query(self, id: str, query: str, *, labels: dict[str, str] | None = None,
+                  annotations: dict[str, str] | None = None) -> Query:
+        """Registers a query, or replaces the one with this id. It is durable once this returns.
+
+        The labels and annotations are those that its alerts are to have in Alertmanager.
+        """
+        fields = {"query": query, "labels": labels, "annotations": annotations}
+        given = {name: value for name, value in fields.items() if value is not None}
+        body, _ = self._request("PUT", _path_of(id), given)
         return Query.from_json(body)
 
     def get_query(self, id: str) -> Query:

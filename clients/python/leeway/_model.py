@@ -29,10 +29,13 @@ class Query:
     query: str
     revision: int
     warnings: tuple[str, ...] = ()
+    labels: dict[str, str] = field(default_factory=dict, hash=False)
+    annotations: dict[str, str] = field(default_factory=dict, hash=False)
 
     @staticmethod
     def from_json(body: Json) -> Query:
-        return Query(body["id"], body["query"], body["revision"], tuple(body.get("warnings", ())))
+        return Query(body["id"], body["query"], body["revision"], tuple(body.get("warnings", ())),
+                     body.get("labels", {}), body.get("annotations", {}))
 
 
 @dataclass(frozen=True)

@@ -1,5 +1,6 @@
 package io.leeway.cli.client;
 
+import io.leeway.catalog.state.Metadata;
 import io.leeway.cli.CommandFailure;
 import io.leeway.cli.Exit;
 import io.leeway.client.LeewayClient;
@@ -35,7 +36,11 @@ import picocli.CommandLine.Parameters;
       "  max = 40000",
       "  resolution = 0.01",
       "%n  [queries]",
-      "  eu-egress = 'sum(egress_mbps{region=\"eu-west\"}) within 1%%'"
+      "  eu-egress = 'sum(egress_mbps{region=\"eu-west\"}) within 1%%'",
+      "%n  [alerts.EgressDrop]",
+      "  query = 'sum(egress_mbps) by (site) < 1000 for 30s tolerate 5%%'",
+      "  labels = { severity = \"page\" }",
+      "  annotations = { summary = \"{{ $$labels.site }} serves only {{ $$value }} Mbit/s\" }"
     })
 public final class ApplyCommand implements Callable<Integer> {
   @Parameters(paramLabel = "FILE", description = "The metrics and queries that are wanted.")
@@ -121,8 +126,8 @@ public final class ApplyCommand implements Callable<Integer> {
     manifest
         .queries()
         .forEach(
-            (id, query) -> {
-              for (Term term : query.expression().terms()) {
+            (id, entry) -> {
+              for (Term term : entry.query().expression().terms()) {
                 if (!metrics.contains(term.metric())) {
                   throw new CommandFailure(
                       Exit.BAD_INPUT,
@@ -140,15 +145,20 @@ public final class ApplyCommand implements Callable<Integer> {
     manifest
         .queries()
         .forEach(
-            (id, query) -> {
+            (id, entry) -> {
               Query old = registered.remove(id);
-              String wanted = query.toString();
-              if (old != null && wanted.equals(old.query())) {
+              String text = entry.query().toString();
+              Metadata metadata = entry.metadata();
+              String wanted = spell(text, metadata);
+              if (old != null && wanted.equals(spell(old))) {
                 applied.put(id, old);
               } else {
                 steps.put(
-                    new Change("query", id, old == null ? null : old.query(), wanted),
-                    () -> applied.put(id, client.putQuery(id, wanted)));
+                    new Change("query", id, old == null ? null : spell(old), wanted),
+                    () ->
+                        applied.put(
+                            id,
+                            client.putQuery(id, text, metadata.labels(), metadata.annotations())));
               }
             });
     if (prune) {
@@ -199,6 +209,17 @@ public final class ApplyCommand implements Callable<Integer> {
     String outcome = dryRun ? "Would make " + count + "." : "Made " + count + ".";
     return Stream.concat(steps.keySet().stream().map(Change::toString), Stream.of(outcome))
         .collect(Collectors.joining(System.lineSeparator()));
+  }
+
+  private static String spell(Query query) {
+    return spell(query.query(), Metadata.of(query.labels(), query.annotations()));
+  }
+
+  private static String spell(String query, Metadata metadata) {
+    String labels = metadata.labels().isEmpty() ? "" : ", labels " + metadata.labels();
+    return query
+        + labels
+        + (metadata.annotations().isEmpty() ? "" : ", annotations " + metadata.annotations());
   }
 
   private static String spell(Metric metric) {

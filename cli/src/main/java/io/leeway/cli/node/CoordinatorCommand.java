@@ -114,6 +114,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
       description = "The folder that 'leeway keys zone' made for that zone.")
   @Nullable Path relayCredentials;
 
+  @Mixin AlertingFlags alerting;
   @Mixin ConfigOption configFile;
   @Mixin SecurityOptions security;
   @Mixin TrafficOption traffic;
@@ -135,6 +136,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
             clockError,
             spread,
             allocator,
+            alerting.toOptions(),
             credentials);
     Credentials forRelay = openRelayCredentials(credentials);
     TrafficMeter meter = traffic.open();

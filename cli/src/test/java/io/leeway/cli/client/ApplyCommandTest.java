@@ -25,6 +25,23 @@ class ApplyCommandTest {
   }
 
   @Test
+  void anAlertIsPutWithItsLabelsAndAnnotations(@TempDir Path dir) throws IOException {
+    String file =
+        manifest(
+            dir,
+            """
+        [alerts.new]
+        query = 'min(x) < 2 within 1'
+        labels = { severity = "page" }
+        annotations.summary = "It is {{ $value }}"
+        """);
+
+    assertThat(coordinator.leeway("apply", file).out()).endsWith("Made 1 change.\n");
+    assertThat(String.valueOf(coordinator.received.get("PUT /v1/queries/new")))
+        .contains("\"labels\":{\"severity\":\"page\"}", "It is {{ $value }}");
+  }
+
+  @Test
   void applyWritesOnlyWhatDiffersAndADryRunNothing(@TempDir Path dir) throws IOException {
     String file =
         manifest(

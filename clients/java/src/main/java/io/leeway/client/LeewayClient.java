@@ -73,6 +73,13 @@ public final class LeewayClient implements AutoCloseable {
     return requests.put(path("queries", id), Map.of("query", query), Query.class);
   }
 
+  /** The same, with the labels and annotations that its alerts are to have in Alertmanager. */
+  public Query putQuery(
+      String id, String query, Map<String, String> labels, Map<String, String> annotations) {
+    Map<String, Object> body = Map.of("query", query, "labels", labels, "annotations", annotations);
+    return requests.put(path("queries", id), body, Query.class);
+  }
+
   public Query getQuery(String id) {
     return requests.get(path("queries", id), Query.class).body();
   }

@@ -4,17 +4,24 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A registered query.
  *
  * @param query its text, such as {@code sum(egress_mbps) within 1%}
  * @param revision grows with each change
+ * @param labels those of its alerts in Alertmanager
+ * @param annotations likewise
  * @param warnings of the labels and values that it names and no source has at present
  */
 public record Query(
     String id,
     String query,
     long revision,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<String, String> labels,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<String, String> annotations,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<String> warnings) {}

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import io.leeway.client.LeewayException.Kind;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -34,7 +35,7 @@ class RequestsTest {
     second.replyWith(200, REGISTERED);
 
     assertThat(client.putQuery("q", "sum(x) within 1"))
-        .isEqualTo(new Query("q", "sum(x) within 1", 9, List.of()));
+        .isEqualTo(new Query("q", "sum(x) within 1", 9, Map.of(), Map.of(), List.of()));
 
     assertThat(second.requests.get(0).idempotencyKey()).isNotBlank();
     assertThat(first.requests.get(0)).isEqualTo(second.requests.get(0));

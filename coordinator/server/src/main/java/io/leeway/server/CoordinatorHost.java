@@ -15,6 +15,8 @@ import io.leeway.network.TrafficMeter;
 import io.leeway.protocol.text.Notation;
 import io.leeway.protocol.time.Clock;
 import io.leeway.security.Credentials;
+import io.leeway.server.alerting.AlertingOptions;
+import io.leeway.server.alerting.Notifier;
 import io.leeway.server.http.HttpApi;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -30,6 +32,7 @@ public final class CoordinatorHost implements AutoCloseable {
   /** What undoes each step of starting, the latest first. */
   private final Deque<Runnable> closers = new ArrayDeque<>();
 
+  private final List<Notifier> notifiers;
   private final HttpApi api;
   private final String httpScheme;
   private final CoordinatorConfig config;
@@ -37,9 +40,16 @@ public final class CoordinatorHost implements AutoCloseable {
   private CoordinatorHost(CoordinatorOptions options, EventLoops loops, TrafficMeter meter)
       throws IOException {
     httpScheme = options.credentials() == null ? "http" : "https";
+    AlertingOptions alerting = options.alerting();
+    notifiers = alerting.alertmanagers().stream().map(url -> new Notifier(url, alerting)).toList();
     try {
 
-      api = new HttpApi(new TrafficMetrics(meter, loops.malformedInput()));
+      api =
+          new HttpApi(
+              registry -> {
+                new TrafficMetrics(meter, loops.malformedInput()).bindTo(registry);
+                notifiers.forEach(notifier -> notifier.bindTo(registry));
+              });
       closers.push(api::close);
       config = startCoordinator(options, loops, meter);
 
@@ -115,6 +125,10 @@ public final class CoordinatorHost implements AutoCloseable {
               return made;
             });
     api.serve(coordinator.coordinatorApi(), runner, meter);
+    for (Notifier notifier : notifiers) {
+      notifier.start(coordinator.coordinatorApi(), runner);
+      closers.push(notifier::close);
+    }
     return identity;
   }
 

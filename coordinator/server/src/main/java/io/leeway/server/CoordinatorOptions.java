@@ -3,6 +3,7 @@ package io.leeway.server;
 import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.protocol.time.ClockError;
 import io.leeway.security.Credentials;
+import io.leeway.server.alerting.AlertingOptions;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ public record CoordinatorOptions(
     ClockError clockError,
     Duration spread,
     Allocator allocator,
+    AlertingOptions alerting,
     @Nullable Credentials credentials) {
 
   public CoordinatorOptions {

@@ -15,6 +15,7 @@ import io.leeway.relay.host.RelayHost;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -88,7 +89,11 @@ class BackupTest {
     cluster.agent("s1", relay.address(), 10);
     cluster.agent("s2", relay.address(), 20);
     for (int number = 0; number < QUERIES; number++) {
-      client.putQuery("q" + number, "sum(load{site=\"ams\"}) within " + (1 + number));
+      client.putQuery(
+          "q" + number,
+          "sum(load{site=\"ams\"}) within " + (1 + number),
+          Map.of("severity", "page"),
+          Map.of());
     }
     await(client::backup, saved -> saved.contains("\"s1\"") && saved.contains("\"s2\""));
     return client;

@@ -12,6 +12,7 @@ import io.leeway.network.TrafficMeter;
 import io.leeway.protocol.time.ClockError;
 import io.leeway.relay.RelayConfig;
 import io.leeway.relay.host.RelayHost;
+import io.leeway.server.alerting.AlertingOptions;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -36,8 +37,14 @@ final class Cluster implements AutoCloseable {
   final CatalogMember catalog;
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
   private final MemberConfig catalogConfig;
+  private final AlertingOptions alerting;
 
   Cluster(Path dir) throws IOException {
+    this(dir, AlertingOptions.NONE);
+  }
+
+  Cluster(Path dir, AlertingOptions alerting) throws IOException {
+    this.alerting = alerting;
     catalogConfig = new MemberConfig(1, List.of(freePorts(MemberConfig.PORTS)), dir, true);
     catalog = own(CatalogMember.start(catalogConfig));
   }
@@ -62,6 +69,7 @@ final class Cluster implements AutoCloseable {
         ClockError.declared(Duration.ofMillis(1)),
         Duration.ofMillis(50),
         Allocator.POOLED,
+        alerting,
         null);
   }
 

@@ -15,6 +15,7 @@ import io.leeway.security.Credentials;
 import io.leeway.security.Role;
 import io.leeway.security.authority.Authority;
 import io.leeway.security.authority.KeyFolder;
+import io.leeway.server.alerting.AlertingOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -74,6 +75,7 @@ class ExternalZooKeeperTest {
             ClockError.declared(Duration.ofMillis(1)),
             Duration.ofMillis(50),
             Allocator.POOLED,
+            AlertingOptions.NONE,
             Credentials.open(keys.coordinator(), Role.COORDINATOR));
     try (EventLoops loops = new EventLoops("coordinator", 1);
         CoordinatorHost host = CoordinatorHost.start(options, loops, TrafficMeter.inMemory());

@@ -21,6 +21,7 @@ import io.leeway.security.Identity.Pin;
 import io.leeway.security.Role;
 import io.leeway.security.authority.Authority;
 import io.leeway.security.authority.KeyFolder;
+import io.leeway.server.alerting.AlertingOptions;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -71,6 +72,7 @@ final class SecureCluster implements AutoCloseable {
             ClockError.declared(Duration.ofMillis(1)),
             Duration.ofMillis(50),
             Allocator.POOLED,
+            AlertingOptions.NONE,
             Credentials.open(keys.coordinator(), Role.COORDINATOR));
     coordinator =
         own(

@@ -59,7 +59,7 @@ public final class Section {
   }
 
   /** A table whose keys are the user's own. */
-  <T> Map<String, T> map(String key, Function<String, T> parse) {
+  public <T> Map<String, T> map(String key, Function<String, T> parse) {
     Map<String, T> entries = new LinkedHashMap<>();
     section(key)
         .ifPresent(

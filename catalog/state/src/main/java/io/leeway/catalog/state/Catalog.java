@@ -252,7 +252,7 @@ public final class Catalog {
   private Outcome put(PutQuery put, long stampUs) {
     Query query = put.query();
     StandingQuery old = queries().get(put.id());
-    if (old != null && old.query().equals(query)) {
+    if (old != null && old.query().equals(query) && old.metadata().equals(put.metadata())) {
       return Outcome.done(old.revision());
     }
     String problem = problemWith(query.expression());
@@ -263,7 +263,7 @@ public final class Catalog {
       return Outcome.failed(Kind.INVALID, problem);
     }
     long sinceUs = old != null && old.query().asksTheSameAs(query) ? old.sinceUs() : stampUs;
-    queries.put(new StandingQuery(put.id(), query, revision, sinceUs, put.owner()));
+    queries.put(new StandingQuery(put.id(), query, revision, sinceUs, put.owner(), put.metadata()));
     return Outcome.done(revision);
   }
 
@@ -277,7 +277,13 @@ public final class Catalog {
     for (StandingQuery saved : backup.queries()) {
       if (!queries().containsKey(saved.id())) {
         queries.put(
-            new StandingQuery(saved.id(), saved.query(), saved.revision(), sinceUs, saved.owner()));
+            new StandingQuery(
+                saved.id(),
+                saved.query(),
+                saved.revision(),
+                sinceUs,
+                saved.owner(),
+                saved.metadata()));
       }
     }
     return Outcome.done(revision);

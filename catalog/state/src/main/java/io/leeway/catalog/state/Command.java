@@ -22,7 +22,10 @@ import java.util.List;
 public interface Command extends MessageCodec.Message {
   MessageCodec<Command> WIRE =
       new MessageCodec<Command>()
-          .with(1, PutQuery.class, in -> new PutQuery(in.text(), Query.parse(in.text()), in.text()))
+          .with(
+              1,
+              PutQuery.class,
+              in -> new PutQuery(in.text(), Query.parse(in.text()), in.text(), Metadata.read(in)))
           .with(2, DeleteQuery.class, in -> new DeleteQuery(in.text()))
           .with(3, DeclareMetric.class, in -> new DeclareMetric(Metric.read(in)))
           .with(50, DeleteMetric.class, in -> new DeleteMetric(in.text()))
@@ -62,7 +65,11 @@ public interface Command extends MessageCodec.Message {
    *
    * @param owner the token whose quota it counts against, or empty for none
    */
-  record PutQuery(String id, Query query, String owner) implements Command {
+  record PutQuery(String id, Query query, String owner, Metadata metadata) implements Command {
+    public PutQuery(String id, Query query, String owner) {
+      this(id, query, owner, Metadata.NONE);
+    }
+
     public PutQuery(String id, Query query) {
       this(id, query, "");
     }
@@ -74,6 +81,7 @@ public interface Command extends MessageCodec.Message {
     @Override
     public void write(WireWriter out) {
       out.text(id).text(query.storedText()).text(owner);
+      metadata.write(out);
     }
   }
 

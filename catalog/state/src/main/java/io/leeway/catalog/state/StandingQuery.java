@@ -11,17 +11,28 @@ import io.leeway.protocol.wire.WireWriter;
  * @param sinceUs when its expression was registered; no earlier instant is answered
  * @param owner as in {@link Command.PutQuery}
  */
-public record StandingQuery(String id, Query query, long revision, long sinceUs, String owner) {
+public record StandingQuery(
+    String id, Query query, long revision, long sinceUs, String owner, Metadata metadata) {
+  public StandingQuery(String id, Query query, long revision, long sinceUs, String owner) {
+    this(id, query, revision, sinceUs, owner, Metadata.NONE);
+  }
+
   public StandingQuery {
     Names.checkText("query id", id);
   }
 
   void write(WireWriter out) {
     out.text(id).text(query.storedText()).unsigned(revision).signed(sinceUs).text(owner);
+    metadata.write(out);
   }
 
   static StandingQuery read(WireReader in) {
     return new StandingQuery(
-        in.text(), Query.parse(in.text()), in.unsigned(), in.signed(), in.text());
+        in.text(),
+        Query.parse(in.text()),
+        in.unsigned(),
+        in.signed(),
+        in.text(),
+        Metadata.read(in));
   }
 }

@@ -54,7 +54,7 @@ public final class Admission {
 
   /** As {@link CatalogReplica#submit}. */
   public void submit(String key, PutQuery put, Consumer<Outcome> done) {
-    int characters = put.query().toString().length();
+    int characters = put.query().toString().length() + put.metadata().characters();
     if (waitingCharacters + characters > MAX_WAITING_CHARACTERS) {
       done.accept(OVERLOADED);
       return;
@@ -94,7 +94,12 @@ public final class Admission {
   private @Nullable String trySubmit(String key, PutQuery asTyped, Consumer<Outcome> done) {
     PutQuery put;
     try {
-      put = new PutQuery(asTyped.id(), replica.catalog().resolve(asTyped.query()), asTyped.owner());
+      put =
+          new PutQuery(
+              asTyped.id(),
+              replica.catalog().resolve(asTyped.query()),
+              asTyped.owner(),
+              asTyped.metadata());
     } catch (QuerySyntaxException e) {
       return e.getMessage();
     }
@@ -107,7 +112,7 @@ public final class Admission {
     if (problem != null) {
       return problem;
     }
-    Cost cost = costOf(put.query());
+    Cost cost = costOf(put.query()).with(put.metadata());
     pending.add(put.owner(), cost);
     problem = lackOfRoom(put, cost, old);
     if (problem != null) {
@@ -126,6 +131,9 @@ public final class Admission {
 
   /** A bound or a threshold can be changed however full the cluster is. */
   private static boolean costsNoMore(PutQuery put, StandingQuery old) {
+    if (put.metadata().characters() > old.metadata().characters()) {
+      return false;
+    }
     return put.query().equals(old.query())
         || (put.owner().equals(old.owner())
             && put.query().expression().equals(old.query().expression())

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.admission;
 
+import io.leeway.catalog.state.Metadata;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
@@ -20,6 +21,7 @@ import java.util.function.Function;
  */
 record Cost(long ownBytes, Map<Input, Long> inputBytes) {
   private static final long PER_CHARACTER = 32;
+  private static final long PER_METADATA_CHARACTER = 8;
   private static final long PER_REGEX_INSTRUCTION = 64;
 
   /** For one term of one group: its state, its partials and its line in the answers. */
@@ -58,6 +60,11 @@ record Cost(long ownBytes, Map<Input, Long> inputBytes) {
       inputs.put(new Input(term.metric(), selection), everywhere + owned / capacity.owners());
     }
     return new Cost(own, Map.copyOf(inputs));
+  }
+
+  /** With a query's labels and annotations, which are only stored. */
+  Cost with(Metadata metadata) {
+    return new Cost(ownBytes + PER_METADATA_CHARACTER * metadata.characters(), inputBytes);
   }
 
   /** If it shared nothing. */

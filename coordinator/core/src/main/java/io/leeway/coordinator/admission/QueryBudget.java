@@ -78,7 +78,7 @@ public final class QueryBudget {
   public void put(StandingQuery standing) {
     remove(standing.id());
     pricing.track(standing.id(), standing.query());
-    Entry entry = new Entry(standing, pricing.costOf(standing.query(), capacity));
+    Entry entry = price(standing);
     entries.put(entry.id(), entry);
     registered.add(entry.owner(), entry.cost());
     serveIfItFits(entry);
@@ -157,7 +157,7 @@ public final class QueryBudget {
     List<Entry> stale = ids.stream().map(id -> requireNonNull(entries.get(id))).toList();
     stale.forEach(this::credit);
     for (Entry old : stale) {
-      Entry entry = new Entry(old.standing(), pricing.costOf(old.standing().query(), capacity));
+      Entry entry = price(old.standing());
       entries.put(entry.id(), entry);
       registered.add(entry.owner(), entry.cost());
       if (serves(entry.id())) {
@@ -199,5 +199,10 @@ public final class QueryBudget {
 
   private static boolean fits(Cost cost, Account account, long limitBytes) {
     return account.bytes() + account.extraFor(cost) <= limitBytes;
+  }
+
+  private Entry price(StandingQuery standing) {
+    return new Entry(
+        standing, pricing.costOf(standing.query(), capacity).with(standing.metadata()));
   }
 }

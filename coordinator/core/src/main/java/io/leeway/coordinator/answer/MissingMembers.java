@@ -51,6 +51,12 @@ public record MissingMembers(int count, List<Part> parts) {
         : parts.stream().flatMap(Part::ids).distinct().limit(MAX_NAMES).toList();
   }
 
+  /** Whether a source is among them, or could be one of those that are not listed. */
+  public boolean mayInclude(String source) {
+    return parts.stream().mapToInt(part -> part.sources().size()).sum() < count
+        || parts.stream().flatMap(Part::ids).anyMatch(source::equals);
+  }
+
   /** The gravest reason. There must be some missing. */
   Reason reason() {
     return parts.stream()

@@ -43,6 +43,8 @@ paths:
               additionalProperties: false
               properties:
                 query: {type: string, examples: ['sum(egress_mbps{region="eu"}) within 1%']}
+                labels: {$ref: "#/components/schemas/AlertLabels"}
+                annotations: {$ref: "#/components/schemas/AlertAnnotations"}
       responses:
         "200": {$ref: "#/components/responses/Query"}
         default: {$ref: "#/components/responses/Refusal"}
@@ -800,7 +802,21 @@ components:
         id: {type: string}
         query: {type: string}
         revision: {type: integer, format: int64, description: Rises with each change.}
+        labels: {$ref: "#/components/schemas/AlertLabels"}
+        annotations: {$ref: "#/components/schemas/AlertAnnotations"}
         warnings: {$ref: "#/components/schemas/Warnings"}
+
+    AlertLabels:
+      type: object
+      description: The labels that the query's alerts have in Alertmanager. Absent if none.
+      maxProperties: 24
+      additionalProperties: {type: string}
+
+    AlertAnnotations:
+      type: object
+      description: Their annotations, which may use {{ $value }}, {{ $servers }} and {{ $labels.NAME }}. Absent if none.
+      maxProperties: 24
+      additionalProperties: {type: string}
 
     Warnings:
       type: array
@@ -1121,6 +1137,8 @@ components:
               query: {type: string}
               revision: {type: integer, format: int64}
               owner: {type: string, description: The token whose quota it counts against.}
+              labels: {$ref: "#/components/schemas/AlertLabels"}
+              annotations: {$ref: "#/components/schemas/AlertAnnotations"}
 
     Settings:
       type: object

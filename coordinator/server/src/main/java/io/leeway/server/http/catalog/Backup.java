@@ -5,10 +5,12 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.MaintenanceWindow;
+import io.leeway.catalog.state.Metadata;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
@@ -18,6 +20,7 @@ import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.Limits;
 import io.leeway.server.http.catalog.CatalogEndpoints.SettingsJson;
+import io.leeway.server.http.request.Body;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -86,14 +89,42 @@ final class Backup {
     }
   }
 
-  record SavedQuery(String id, String query, long revision, String owner) {
+  record SavedQuery(
+      String id,
+      String query,
+      long revision,
+      String owner,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> labels,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> annotations) {
+    private static final List<String> FIELDS =
+        List.of("id", "query", "revision", "owner", "labels", "annotations");
+
+    /** The labels and the annotations are left out if there are none. */
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    static SavedQuery read(JsonNode json) {
+      Body body = new Body(json.toString(), FIELDS);
+      return new SavedQuery(
+          body.text("id"),
+          body.text("query"),
+          body.whole("revision"),
+          body.text("owner"),
+          body.textsByName("labels"),
+          body.textsByName("annotations"));
+    }
+
     static SavedQuery of(StandingQuery standing) {
       return new SavedQuery(
-          standing.id(), standing.query().storedText(), standing.revision(), standing.owner());
+          standing.id(),
+          standing.query().storedText(),
+          standing.revision(),
+          standing.owner(),
+          standing.metadata().labels(),
+          standing.metadata().annotations());
     }
 
     StandingQuery standing() {
-      return new StandingQuery(id, Query.parse(query), revision, 0, owner);
+      return new StandingQuery(
+          id, Query.parse(query), revision, 0, owner, Metadata.of(labels, annotations));
     }
   }
 

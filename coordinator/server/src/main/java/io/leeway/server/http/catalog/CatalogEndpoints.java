@@ -12,6 +12,7 @@ import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.Metadata;
 import io.leeway.catalog.state.Settings;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.model.metric.Metric;
@@ -37,10 +38,17 @@ public final class CatalogEndpoints {
       String id,
       String query,
       long revision,
+      @JsonInclude(Include.NON_EMPTY) Map<String, String> labels,
+      @JsonInclude(Include.NON_EMPTY) Map<String, String> annotations,
       @JsonInclude(Include.NON_EMPTY) List<String> warnings) {
     static QueryJson of(StandingQuery standing, List<String> warnings) {
       return new QueryJson(
-          standing.id(), standing.query().toString(), standing.revision(), warnings);
+          standing.id(),
+          standing.query().toString(),
+          standing.revision(),
+          standing.metadata().labels(),
+          standing.metadata().annotations(),
+          warnings);
     }
   }
 
@@ -132,20 +140,27 @@ public final class CatalogEndpoints {
   private Future<Reply> putQuery(ApiRequest request) {
     String id = request.id("query id");
     return request
-        .body("query")
-        .map(body -> Query.parse(body.text("query")))
-        .compose(query -> awaitTurn(request, query.expression()).map(query))
+        .body("query", "labels", "annotations")
+        .map(body -> putOf(id, body, request.owner()))
+        .compose(put -> awaitTurn(request, put.query().expression()).map(put))
         .compose(
-            query ->
+            put ->
                 gateway
-                    .write(request, new Command.PutQuery(id, query, request.owner()))
-                    .compose(done -> acknowledge(request, id, query, done.revision())));
+                    .write(request, put)
+                    .compose(done -> acknowledge(request, put, done.revision())));
   }
 
-  private Future<Reply> acknowledge(ApiRequest request, String id, Query query, long revision) {
+  private static Command.PutQuery putOf(String id, Body body, String owner) {
+    Metadata metadata = Metadata.of(body.textsByName("labels"), body.textsByName("annotations"));
+    return new Command.PutQuery(id, Query.parse(body.text("query")), owner, metadata);
+  }
+
+  private Future<Reply> acknowledge(ApiRequest request, Command.PutQuery put, long revision) {
+    StandingQuery standing =
+        new StandingQuery(put.id(), put.query(), revision, 0, put.owner(), put.metadata());
     return warnings
-        .of(request, query)
-        .map(found -> Reply.json(new QueryJson(id, query.toString(), revision, found)));
+        .of(request, put.query())
+        .map(found -> Reply.json(QueryJson.of(standing, found)));
   }
 
   /**

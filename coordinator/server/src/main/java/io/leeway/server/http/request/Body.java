@@ -2,7 +2,9 @@ package io.leeway.server.http.request;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** A request's JSON object. A misspelt field is refused, since ignoring it would mislead. */
 public final class Body {
@@ -33,6 +35,18 @@ public final class Body {
     Predicate<JsonNode> isTexts =
         node -> node.isArray() && node.valueStream().allMatch(JsonNode::isTextual);
     return field(name, isTexts, "a list of strings").valueStream().map(JsonNode::asText).toList();
+  }
+
+  /** An object of strings, which is taken to be empty if it is left out. */
+  public Map<String, String> textsByName(String name) {
+    if (!has(name)) {
+      return Map.of();
+    }
+    Predicate<JsonNode> isTexts =
+        node -> node.isObject() && node.valueStream().allMatch(JsonNode::isTextual);
+    return field(name, isTexts, "an object of strings")
+        .propertyStream()
+        .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().textValue()));
   }
 
   public double number(String name) {

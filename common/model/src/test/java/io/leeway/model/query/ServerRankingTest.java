@@ -1,0 +1,42 @@
+package io.leeway.model.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.model.metric.Range;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ServerRankingTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          max(m{pool="a"}) > 5 for 10s | topk(10, m{pool="a"}) within 5%
+          sum(m) by (site) < 5 | bottomk(10, m) by (site) within 5%
+          max(sum by (site) (m)) > 5 | topk(10, m) within 5%
+          sum(rate(bad[1m])) / sum(rate(all[1m])) > 0.1 | topk(10, rate(bad[1m])) within 5%
+          count(free / size < 0.1) > 0 | topk(10, free / size < 0.1) within 5%
+          """)
+  void ranksWhatTheFirstAggregateTakesIn(String alert, String ranking) {
+    assertThat(ServerRanking.of(Query.parse(alert)).map(Query::toString))
+        .contains(Query.parse(ranking).toString());
+  }
+
+  @Test
+  void aHistogramsBucketsAreNotRanked() {
+    Query alert = Query.parse("histogram_quantile(0.9, sum by (le) (rate(t_bucket[1m]))) > 1");
+
+    assertThat(ServerRanking.of(alert)).isEmpty();
+  }
+
+  @Test
+  void onlyServersThatMayBeOverAMaximumsThresholdAreAtFault() {
+    Query max = Query.parse("max(m) > 5");
+
+    assertThat(ServerRanking.mayBeAtFault(max, new Range(4.9, 5.1))).isTrue();
+    assertThat(ServerRanking.mayBeAtFault(max, new Range(3, 4))).isFalse();
+    assertThat(ServerRanking.mayBeAtFault(Query.parse("sum(m) > 5"), new Range(3, 4))).isTrue();
+  }
+}

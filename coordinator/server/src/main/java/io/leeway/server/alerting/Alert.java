@@ -1,0 +1,15 @@
+package io.leeway.server.alerting;
+
+import java.time.Instant;
+import java.util.Map;
+
+/** An alert as Alertmanager holds it. Its labels identify it, and it is active until it ends. */
+record Alert(
+    Map<String, String> labels, Map<String, String> annotations, Instant startsAt, Instant endsAt) {
+  static final String NAME_LABEL = "alertname";
+  static final String QUERY_LABEL = "query";
+
+  Alert endingAt(Instant end) {
+    return new Alert(labels, annotations, startsAt, end);
+  }
+}

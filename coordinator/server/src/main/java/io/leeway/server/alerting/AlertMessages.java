@@ -1,0 +1,143 @@
+package io.leeway.server.alerting;
+
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Basis;
+import io.leeway.coordinator.answer.Result;
+import io.leeway.model.metric.Range;
+import io.leeway.server.series.Series;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Gives alerts their labels and annotations. */
+final class AlertMessages {
+  private static final String UNKNOWN = "LeewayAlertUnknown";
+  private static final String COORDINATOR_CANNOT_DECIDE = "LeewayCoordinatorCannotDecide";
+  private static final int DIGITS = 4;
+  private static final int MAX_MISSING_NAMED = 20;
+
+  /** A pipeline after the variable, as in Prometheus's templates, is accepted and ignored. */
+  private static final Pattern PLACEHOLDER =
+      Pattern.compile("\\{\\{\\s*\\$(?:(value|servers)|labels\\.(\\w+))\\s*(?:\\|[^{}]*)?}}");
+
+  private final Map<String, String> clusterLabels;
+
+  AlertMessages(Map<String, String> clusterLabels) {
+    this.clusterLabels = clusterLabels;
+  }
+
+  /** A query's own labels win over its group's, but not over those that identify the alert. */
+  Map<String, String> labels(StandingQuery query, Map<String, String> group) {
+    Map<String, String> labels = new HashMap<>(Series.trackOf(query.id(), group));
+    labels.put(Alert.NAME_LABEL, query.id());
+    labels.putAll(query.metadata().labels());
+    labels.put(Alert.QUERY_LABEL, query.id());
+    labels.putAll(clusterLabels);
+    return labels;
+  }
+
+  /** It keeps the query's labels, so that it reaches the same people. */
+  Map<String, String> unknownLabels(StandingQuery query) {
+    Map<String, String> labels = labels(query, Map.of());
+    labels.put(Alert.NAME_LABEL, UNKNOWN);
+    return labels;
+  }
+
+  Map<String, String> coordinatorLabels(String coordinator) {
+    Map<String, String> labels = new HashMap<>(clusterLabels);
+    labels.put(Alert.NAME_LABEL, COORDINATOR_CANNOT_DECIDE);
+    labels.put("coordinator", coordinator);
+    return labels;
+  }
+
+  Alert firingAlert(
+      StandingQuery query, Answer.Group group, List<String> servers, Instant from, Instant until) {
+    Map<String, String> labels = labels(query, group.labels());
+    Map<String, String> facts = factsOf(query, group.result());
+    if (!servers.isEmpty()) {
+      facts.put("servers", String.join(", ", servers));
+    }
+    Map<String, String> annotations = new HashMap<>(facts);
+    query
+        .metadata()
+        .annotations()
+        .forEach((name, template) -> annotations.put(name, expand(template, facts, labels)));
+    return new Alert(labels, annotations, from, until);
+  }
+
+  Alert unknownAlert(StandingQuery query, Result result, Instant from, Instant until) {
+    Map<String, String> annotations = factsOf(query, result);
+    String reason =
+        result.reason() == null ? "" : ": " + result.reason().name().toLowerCase(Locale.ROOT);
+    annotations.put(
+        "summary", "Leeway cannot tell whether %s is firing%s".formatted(query.id(), reason));
+    return new Alert(unknownLabels(query), annotations, from, until);
+  }
+
+  Alert coordinatorAlert(AlertSnapshot snapshot, int undecided, Instant until) {
+    String summary =
+        "The coordinator %s cannot decide %d of the alerts, because %s"
+            .formatted(snapshot.coordinator(), undecided, snapshot.problem());
+    return new Alert(
+        coordinatorLabels(snapshot.coordinator()),
+        Map.of("summary", summary),
+        snapshot.now(),
+        until);
+  }
+
+  private static Map<String, String> factsOf(StandingQuery query, Result result) {
+    Map<String, String> facts = new HashMap<>();
+    facts.put("expression", query.query().toString());
+    boolean onReported =
+        result.alertDecision() != null && result.alertDecision().basis() == Basis.REPORTED;
+    Range value = onReported ? result.reported() : result.range();
+    if (value != null) {
+      facts.put("value", spell(value) + (onReported ? " over the servers that reported" : ""));
+    }
+    if (result.missing() > 0) {
+      List<String> named = result.missingSources().stream().limit(MAX_MISSING_NAMED).toList();
+      String more = named.size() < result.missing() ? ", ..." : "";
+      facts.put(
+          "missing",
+          "%d of %d: %s%s"
+              .formatted(result.missing(), result.members(), String.join(", ", named), more));
+    }
+    return facts;
+  }
+
+  private static String expand(
+      String template, Map<String, String> facts, Map<String, String> labels) {
+    return PLACEHOLDER
+        .matcher(template)
+        .replaceAll(
+            found -> {
+              String text =
+                  found.group(1) != null ? facts.get(found.group(1)) : labels.get(found.group(2));
+              return Matcher.quoteReplacement(Objects.requireNonNullElse(text, ""));
+            });
+  }
+
+  /** Rounded outwards, so that it still holds the true value. */
+  private static String spell(Range range) {
+    String lo = spell(range.lo(), RoundingMode.FLOOR);
+    String hi = spell(range.hi(), RoundingMode.CEILING);
+    return lo.equals(hi) ? lo : lo + " to " + hi;
+  }
+
+  private static String spell(double number, RoundingMode rounding) {
+    if (Double.isInfinite(number)) {
+      return Double.toString(number);
+    }
+    BigDecimal rounded = BigDecimal.valueOf(number).round(new MathContext(DIGITS, rounding));
+    return rounded.stripTrailingZeros().toPlainString();
+  }
+}

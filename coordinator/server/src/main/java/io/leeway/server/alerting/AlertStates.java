@@ -1,0 +1,95 @@
+package io.leeway.server.alerting;
+
+import io.leeway.coordinator.answer.AlertState;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** What this coordinator knows of every alert, from the snapshots that it has taken so far. */
+final class AlertStates {
+  /** An alert's state at an instant. */
+  record Verdict(AlertState state, Instant at) {}
+
+  private final AlertingOptions options;
+  private final AlertMessages messages;
+  private final Map<String, QueryAlerts> byQuery = new HashMap<>();
+
+  /** When each query was found to be gone, until its alerts would have ended by themselves. */
+  private final Map<String, Instant> deletedAt = new HashMap<>();
+
+  private AlertSnapshot latest = new AlertSnapshot("", null, Instant.EPOCH, Map.of(), Map.of());
+
+  AlertStates(AlertingOptions options) {
+    this.options = options;
+    this.messages = new AlertMessages(options.labels());
+  }
+
+  void update(AlertSnapshot snapshot) {
+    latest = snapshot;
+    Instant now = snapshot.now();
+    for (String id : List.copyOf(byQuery.keySet())) {
+      if (!snapshot.alerts().containsKey(id)) {
+        byQuery.remove(id);
+        deletedAt.put(id, now);
+      }
+    }
+    deletedAt.values().removeIf(at -> at.plus(Reconciler.VALIDITY).isBefore(now));
+    snapshot
+        .alerts()
+        .forEach(
+            (id, entry) ->
+                byQuery.put(id, QueryAlerts.following(byQuery.get(id), entry, messages, now)));
+  }
+
+  /**
+   * A coordinator that has a problem tells of that once, and not of each alert that it cannot
+   * decide: the others probably can.
+   */
+  List<Alert> firing(Instant until) {
+    List<Alert> firing = new ArrayList<>();
+    for (QueryAlerts alerts : byQuery.values()) {
+      firing.addAll(alerts.firing(latest, until));
+    }
+    List<QueryAlerts> undecided =
+        byQuery.values().stream()
+            .filter(alerts -> alerts.hasStayedUnknown(options.unknownAfter(), latest.now()))
+            .toList();
+    if (latest.problem() == null) {
+      undecided.forEach(alerts -> firing.add(alerts.unknownAlert(latest.now(), until)));
+    } else if (!undecided.isEmpty()) {
+      firing.add(messages.coordinatorAlert(latest, undecided.size(), until));
+    }
+    return firing;
+  }
+
+  /**
+   * Of an alert that is not among {@link #firing}. Null if it is not this coordinator's to judge,
+   * as when its query is newer than this copy of the catalog.
+   */
+  @Nullable Verdict verdictOn(Map<String, String> labels) {
+    if (labels.equals(messages.coordinatorLabels(latest.coordinator()))) {
+      return new Verdict(
+          latest.problem() == null ? AlertState.CLEAR : AlertState.UNKNOWN, latest.now());
+    }
+    String id = labels.get(Alert.QUERY_LABEL);
+    QueryAlerts alerts = byQuery.get(id);
+    if (alerts != null) {
+      return alerts.verdictOn(labels);
+    }
+    Instant deleted = deletedAt.get(id);
+    return deleted == null ? null : new Verdict(AlertState.CLEAR, deleted);
+  }
+
+  /** The ids of the queries of which some alert is firing or unknown. */
+  Set<String> notClear() {
+    return byQuery.entrySet().stream()
+        .filter(query -> !query.getValue().isClear())
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
+  }
+}

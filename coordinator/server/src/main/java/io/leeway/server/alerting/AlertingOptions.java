@@ -1,0 +1,31 @@
+package io.leeway.server.alerting;
+
+import io.leeway.catalog.state.Metadata;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Where and how a coordinator sends alerts. Every coordinator of a cluster should have the same.
+ *
+ * @param alertmanagers their base URLs, which may hold a user and a password. Each gets every alert
+ * @param labels added to every alert. They tell this cluster's alerts from all others
+ * @param unknownAfter how long beyond its {@code for} an alert may be unknown before that is told
+ */
+public record AlertingOptions(
+    List<URI> alertmanagers, Map<String, String> labels, Duration unknownAfter) {
+  public static final Map<String, String> DEFAULT_LABELS = Map.of("monitor", "leeway");
+  public static final AlertingOptions NONE =
+      new AlertingOptions(List.of(), DEFAULT_LABELS, Duration.ZERO);
+
+  public AlertingOptions {
+    labels = Metadata.of(labels.isEmpty() ? DEFAULT_LABELS : labels, Map.of()).labels();
+    for (URI url : alertmanagers) {
+      if (url.getHost() == null || !Set.of("http", "https").contains("" + url.getScheme())) {
+        throw new IllegalArgumentException("give an Alertmanager's URL, such as http://am:9093");
+      }
+    }
+  }
+}

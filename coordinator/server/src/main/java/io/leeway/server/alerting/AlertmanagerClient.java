@@ -1,0 +1,132 @@
+package io.leeway.server.alerting;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The two requests of Alertmanager's API, version 2, that Leeway needs. */
+final class AlertmanagerClient {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final int ALERTS_PER_REQUEST = 200;
+  private static final ObjectMapper JSON =
+      new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+
+  record AlertJson(
+      Map<String, String> labels,
+      @Nullable Map<String, String> annotations,
+      String startsAt,
+      String endsAt) {
+    static AlertJson of(Alert alert) {
+      return new AlertJson(
+          alert.labels(),
+          alert.annotations(),
+          alert.startsAt().toString(),
+          alert.endsAt().toString());
+    }
+
+    Alert toAlert() {
+      return new Alert(
+          labels, annotations == null ? Map.of() : annotations, parse(startsAt), parse(endsAt));
+    }
+
+    private static Instant parse(String time) {
+      return OffsetDateTime.parse(time).toInstant();
+    }
+  }
+
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final String base;
+  private final @Nullable String userInfo;
+
+  AlertmanagerClient(URI url) {
+    String hostAndPort = url.getRawAuthority().substring(url.getRawAuthority().indexOf('@') + 1);
+    this.base = url.getScheme() + "://" + hostAndPort + url.getRawPath().replaceAll("/+$", "");
+    this.userInfo = url.getUserInfo();
+  }
+
+  /** The alerts that have these labels and have not ended, silenced and inhibited ones too. */
+  List<Alert> active(Map<String, String> labels) throws IOException, InterruptedException {
+    String filters =
+        labels.entrySet().stream()
+            .map(label -> label.getKey() + "=" + quote(label.getValue()))
+            .map(matcher -> "filter=" + URLEncoder.encode(matcher, UTF_8))
+            .collect(Collectors.joining("&"));
+    byte[] reply = send(request("?" + filters).GET());
+    return Arrays.stream(JSON.readValue(reply, AlertJson[].class)).map(AlertJson::toAlert).toList();
+  }
+
+  void post(List<Alert> alerts) throws IOException, InterruptedException {
+    for (int from = 0; from < alerts.size(); from += ALERTS_PER_REQUEST) {
+      List<AlertJson> batch =
+          alerts.stream().skip(from).limit(ALERTS_PER_REQUEST).map(AlertJson::of).toList();
+      send(
+          request("")
+              .header("Content-Type", "application/json")
+              .POST(BodyPublishers.ofByteArray(JSON.writeValueAsBytes(batch))));
+    }
+  }
+
+  /** Its URL, without the password. */
+  @Override
+  public String toString() {
+    return base;
+  }
+
+  private HttpRequest.Builder request(String parameters) {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create(base + "/api/v2/alerts" + parameters));
+    if (userInfo != null) {
+      request.header(
+          "Authorization", "Basic " + Base64.getEncoder().encodeToString(userInfo.getBytes(UTF_8)));
+    }
+    return request;
+  }
+
+  /** A request's own timeout would not cover a reply that stalls half way. */
+  private byte[] send(HttpRequest.Builder request) throws IOException, InterruptedException {
+    Future<HttpResponse<byte[]>> pending =
+        http.sendAsync(request.build(), BodyHandlers.ofByteArray());
+    try {
+      HttpResponse<byte[]> response = pending.get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+      if (response.statusCode() != 200) {
+        throw new IOException(
+            "it replied %d: %.300s"
+                .formatted(response.statusCode(), new String(response.body(), UTF_8)));
+      }
+      return response.body();
+    } catch (ExecutionException e) {
+      throw new IOException(e.getMessage(), e.getCause());
+    } catch (TimeoutException e) {
+      throw new IOException("it did not reply in " + TIMEOUT.toSeconds() + " s", e);
+    } finally {
+      pending.cancel(true);
+    }
+  }
+
+  private static String quote(String value) {
+    return '"' + value.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
+  }
+}

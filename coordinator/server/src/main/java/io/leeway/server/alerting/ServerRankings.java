@@ -1,0 +1,118 @@
+package io.leeway.server.alerting;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.Metadata;
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Ranked;
+import io.leeway.coordinator.answer.Result;
+import io.leeway.model.query.Query;
+import io.leeway.model.query.Schema;
+import io.leeway.model.query.ServerRanking;
+import io.leeway.protocol.datagram.Names;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * Finds the servers behind a firing alert. An aggregate does not say who they are, so a ranking of
+ * them is registered as an ordinary query, for as long as the alert fires. Every coordinator asks
+ * for the same one, and a quiet alert costs nothing.
+ */
+final class ServerRankings {
+  private static final String OWNER = "(alerting)";
+  private static final String ID_PREFIX = "servers-of:";
+
+  /** When everything fires at once, the cluster has better things to do than to rank it all. */
+  private static final int MAX_RANKINGS = 20;
+
+  /** How long a ranking outlives its alert, and the wait before a refused one is put again. */
+  private static final Duration PAUSE = Duration.ofMinutes(1);
+
+  private final Map<String, Instant> neededAt = new HashMap<>();
+  private final Map<String, Instant> putAt = new HashMap<>();
+
+  static boolean isOwn(StandingQuery query) {
+    return query.owner().equals(OWNER);
+  }
+
+  /** The writes that give each firing alert its ranking, and remove those no longer needed. */
+  List<Command> changes(AlertSnapshot snapshot) {
+    Instant now = snapshot.now();
+    putAt.values().removeIf(at -> at.plus(PAUSE).isBefore(now));
+    neededAt.keySet().retainAll(snapshot.rankings().keySet());
+    List<Command> changes = new ArrayList<>();
+    for (AlertSnapshot.Entry alert : snapshot.alerts().values()) {
+      if (alert.answer().result().alert() == AlertState.FIRING) {
+        String id = idOf(alert.query());
+        neededAt.put(id, now);
+        putIfNeeded(id, alert.query(), snapshot).ifPresent(changes::add);
+      }
+    }
+    for (String id : snapshot.rankings().keySet()) {
+      if (neededAt.computeIfAbsent(id, unused -> now).plus(PAUSE).isBefore(now)) {
+        neededAt.remove(id);
+        changes.add(new Command.DeleteQuery(id));
+      }
+    }
+    return snapshot.problem() == null ? changes : List.of();
+  }
+
+  /** The worst first. None until the ranking has an answer. */
+  static List<String> serversOf(StandingQuery alert, Answer.Group group, AlertSnapshot snapshot) {
+    String server = group.labels().get(Schema.INSTANCE);
+    if (server != null) {
+      return List.of(server);
+    }
+    AlertSnapshot.Entry ranking = snapshot.rankings().get(idOf(alert));
+    if (ranking == null) {
+      return List.of();
+    }
+    return resultFor(group, ranking.answer()).stream()
+        .flatMap(result -> result.ranking().stream())
+        .filter(ranked -> ServerRanking.mayBeAtFault(alert.query(), ranked.range()))
+        .map(ServerRankings::serverOf)
+        .distinct()
+        .toList();
+  }
+
+  private Optional<Command> putIfNeeded(String id, StandingQuery alert, AlertSnapshot snapshot) {
+    AlertSnapshot.Entry registered = snapshot.rankings().get(id);
+    boolean isCurrent = registered != null && registered.query().revision() > alert.revision();
+    if (isCurrent
+        || putAt.containsKey(id)
+        || Math.max(snapshot.rankings().size(), putAt.size()) >= MAX_RANKINGS) {
+      return Optional.empty();
+    }
+    Optional<Query> ranking = ServerRanking.of(alert.query());
+    ranking.ifPresent(unused -> putAt.put(id, snapshot.now()));
+    return ranking.map(query -> new Command.PutQuery(id, query, OWNER, Metadata.NONE));
+  }
+
+  private static Optional<Result> resultFor(Answer.Group group, Answer ranking) {
+    if (ranking.groups().isEmpty()) {
+      return Optional.of(ranking.result());
+    }
+    return ranking.groups().stream()
+        .filter(ranked -> ranked.labels().equals(group.labels()))
+        .map(Answer.Group::result)
+        .findFirst();
+  }
+
+  private static String serverOf(Ranked ranked) {
+    return ranked.labels().getOrDefault(Schema.INSTANCE, ranked.source());
+  }
+
+  private static String idOf(StandingQuery alert) {
+    byte[] id = (ID_PREFIX + alert.id()).getBytes(UTF_8);
+    return ID_PREFIX + (id.length <= Names.MAX_LENGTH ? alert.id() : UUID.nameUUIDFromBytes(id));
+  }
+}

@@ -1,0 +1,103 @@
+package io.leeway.server;
+
+import static io.leeway.server.Cluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.leeway.agent.Agent;
+import io.leeway.client.LeewayClient;
+import io.leeway.relay.host.RelayHost;
+import io.leeway.server.alerting.AlertingOptions;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Alerts go from real agents to Debian's Alertmanager, and on to a webhook. */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class AlertmanagerTest {
+  private static final String HOT = "Hot";
+  private static final String UNKNOWN = "LeewayAlertUnknown";
+
+  @TempDir Path dir;
+
+  @Test
+  void anAlertPagesOnceAndIsResolvedOnceThoughEveryCoordinatorIsReplaced() throws Exception {
+    try (Alertmanager alertmanager = new Alertmanager(dir.resolve("alertmanager"));
+        Cluster cluster = new Cluster(dir.resolve("catalog"), sendingTo(alertmanager))) {
+      CoordinatorHost first = cluster.coordinator("c1");
+      CoordinatorHost second = cluster.coordinator("c2");
+      RelayHost relay = cluster.relay("ams", first);
+      LeewayClient client = cluster.client(first, second);
+      client.putMetric(Cluster.LOAD);
+      cluster.agent("cool", relay.address(), 100);
+      Agent hot = cluster.agent("hot", relay.address(), 950);
+      client.putQuery(
+          HOT,
+          "max(load) by (site) > 900 for 4s",
+          Map.of("severity", "page"),
+          Map.of("summary", "{{ $servers }} in {{ $labels.site }}"));
+
+      JsonNode alert = awaitSummary(alertmanager, "hot in ams");
+      assertThat(alert.at("/labels/severity").asText()).isEqualTo("page");
+      assertThat(alert.at("/labels/site").asText()).isEqualTo("ams");
+
+      // The new one has seen nothing of the alert's window, and never sees it fire.
+      CoordinatorHost third = cluster.coordinator("c3");
+      LeewayClient ofThird = cluster.client(third);
+      await(ofThird::status, status -> status.problem() == null);
+      first.close();
+      second.close();
+      assertThat(alertmanager.told(HOT)).containsExactly("firing");
+      hot.gauge(Cluster.LOAD.name()).set(100);
+
+      await(() -> alertmanager.told(HOT), told -> told.size() > 1);
+      assertThat(alertmanager.told(HOT)).containsExactly("firing", "resolved");
+    }
+  }
+
+  @Test
+  void anAlertThatCannotBeDecidedStaysFiringAndSaysWhoIsMissing() throws Exception {
+    try (Alertmanager alertmanager = new Alertmanager(dir.resolve("alertmanager"));
+        Cluster cluster = new Cluster(dir.resolve("catalog"), sendingTo(alertmanager))) {
+      CoordinatorHost host = cluster.coordinator("c1");
+      RelayHost relay = cluster.relay("ams", host);
+      LeewayClient client = cluster.client(host);
+      client.putMetric(Cluster.LOAD);
+      cluster.agent("cool", relay.address(), 100);
+      Agent hot = cluster.agent("hot", relay.address(), 950);
+      client.putQuery(HOT, "max(load) > 900", Map.of(), Map.of("summary", "{{ $value }}"));
+      await(() -> alertmanager.told(HOT), told -> !told.isEmpty());
+      alertmanager.restart();
+      await(() -> alertmanager.active(HOT), active -> !active.isEmpty());
+
+      hot.gauge(Cluster.LOAD.name()).set(Double.NaN);
+
+      await(() -> annotations(alertmanager, UNKNOWN, "missing"), List.of("1 of 2: hot")::equals);
+      assertThat(alertmanager.active(HOT)).hasSize(1);
+
+      client.deleteQuery(HOT);
+
+      await(() -> alertmanager.told(HOT), told -> told.contains("resolved"));
+      await(() -> alertmanager.active(UNKNOWN), List::isEmpty);
+    }
+  }
+
+  private static JsonNode awaitSummary(Alertmanager alertmanager, String summary) throws Exception {
+    await(() -> annotations(alertmanager, HOT, "summary"), List.of(summary)::equals);
+    return alertmanager.active(HOT).get(0);
+  }
+
+  private static List<String> annotations(Alertmanager alertmanager, String alert, String name) {
+    return alertmanager.active(alert).stream()
+        .map(active -> active.get("annotations").path(name).asText())
+        .toList();
+  }
+
+  private static AlertingOptions sendingTo(Alertmanager alertmanager) {
+    return new AlertingOptions(List.of(alertmanager.url()), Map.of(), Duration.ofSeconds(2));
+  }
+}
