@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.re2j.Pattern;
+import com.google.re2j.PatternSyntaxException;
 import io.leeway.protocol.expression.Regex;
 import java.util.List;
 import java.util.stream.Stream;
@@ -15,15 +16,16 @@ final class RegexTarget implements Target {
     String[] parts = new String(input, UTF_8).split("\n", 2);
     String value = parts[parts.length - 1];
     Regex own;
+    Pattern reference;
     try {
       own = Regex.compile(parts[0]);
-    } catch (IllegalArgumentException refused) {
+      reference = Pattern.compile(parts[0], Pattern.DOTALL);
+    } catch (IllegalArgumentException | PatternSyntaxException refused) {
       return;
     }
     // Unlike RE2/J, the agent does not take the Kelvin sign for a K, or a long s for an S.
     if (value.chars().noneMatch(character -> character == '\u212A' || character == '\u017F')) {
-      boolean expected = Pattern.compile(parts[0], Pattern.DOTALL).matches(value);
-      assertThat(own.matches(value)).isEqualTo(expected);
+      assertThat(own.matches(value)).isEqualTo(reference.matches(value));
     }
   }
 

@@ -43,16 +43,15 @@ final class Checkpoints {
 
   /** Moves the end of the span. Returns why the rows do not cover it, or null if they do. */
   @Nullable Unknown advanceTo(long atUs) {
-    long stepUs = atUs - nowUs;
     nowUs = atUs;
     if (size == 0) {
       return Unknown.WINDOW_FILLING;
     }
+    filled |= ageUs(0) >= spanUs - spanUs / STEPS;
     while (size > 1 && Math.abs(ageUs(1) - spanUs) <= Math.abs(ageUs(0) - spanUs)) {
       first = slot(1);
       size--;
     }
-    filled |= ageUs(0) + Math.min(stepUs, spanUs / STEPS) / 2 >= spanUs;
     if (!filled) {
       return Unknown.WINDOW_FILLING;
     }

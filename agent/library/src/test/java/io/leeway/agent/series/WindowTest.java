@@ -17,6 +17,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WindowTest extends StoreFixture {
   private static final ServerExpression RISE = sum(over(INCREASE, 3));
@@ -59,6 +60,16 @@ class WindowTest extends StoreFixture {
     }
     scrape("x 3");
     assertThat(read(RISE)).isEqualTo("3.0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {100_000, 700_000, 900_000, 990_000, 1_010_000, 1_900_000})
+  void aWindowFillsWhateverTheStepBetweenSamples(long stepUs) {
+    want(over(RATE, 10));
+    for (nowUs = 0; nowUs < 10_000_000 + stepUs; nowUs += stepUs) {
+      feed.publish(scrapeOf("x " + nowUs), nowUs);
+    }
+    assertThat(Double.parseDouble(read(over(RATE, 10)))).isCloseTo(1e6, within(1e-3));
   }
 
   @Test
