@@ -67,7 +67,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [catalog-log](catalog-log.md) | The catalog is a log on ZooKeeper, with a session on every member. *Its fixed waits are superseded by far-catalog.* |
 | [catalog-old-disk](catalog-old-disk.md) | A restarted member hears from all the others before it votes. |
 | [catalog-stalls](catalog-stalls.md) | A slow disk causes no election. *Its rule for answers is superseded by answer-deadline.* |
-| [far-catalog](far-catalog.md) | A confirmation goes through every member at once, and waits follow round trips. |
+| [far-catalog](far-catalog.md) | A confirmation goes through every member at once, waits follow round trips, and a far leader gives way. |
 | [metric-deletion](metric-deletion.md) | A deleted metric leaves a placeholder, and is refused while a query uses it. |
 | [catalog-growth](catalog-growth.md) | Everything that clients' writes make the catalog hold has a limit. |
 

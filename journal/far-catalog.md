@@ -62,3 +62,20 @@ A write from the east then crossed the link four times, and the eastern coordina
   100 ms. It resigns only while all are following, and less often each time. To the others that is a short pause, so the argument about old disks is unchanged.
 
 The members of `planet` are 65 to 135 ms apart, and none gives way. A follower measures its distances only when it starts.
+
+## The leader's region cut off, on `planet`
+
+    testing/tools/reference-run.py planet --seed 303 --sources 15000 --cut-leader
+
+The option numbers the member in us-east last, so that it is elected. That region has no clients, unlike those cut in the runs above. No run had an
+offence. In the two at full size the machine was overloaded: the bench set values up to 1.1 s late, and even calm answers suffered.
+
+| commit, seed | sources | bounded when calm | cut: flagged, recovered | cut: others bounded |
+| --- | --- | --- | --- | --- |
+| ff7000a1, 301 | 60,000 | **91.0%** | 2.2, **5.2 s** | 91.1% |
+| d465f464, 302 | 60,000 | **88.7%** | 1.2, **5.9 s** | **88.0%** |
+| d465f464, 303 | 15,000 | 99.97% | 1.1, 2.1 s | 93.0% |
+| target | | 99.7% | 2.9, 4 s | 89% |
+
+In seed 302 the members gave up on the leader after 0.6 s and had a new one after 1.7 s. The coordinators, which must open new sessions, confirmed again after
+2.3 to 3.6 s. So the cut costs every query one or two beats. A full-size run on a quiet machine is still to be made.
