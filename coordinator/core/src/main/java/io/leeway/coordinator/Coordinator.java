@@ -32,6 +32,7 @@ import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.explain.StatisticsRequests;
+import io.leeway.coordinator.expression.ExpressionPlanner;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.frame.AnswerCounts;
 import io.leeway.coordinator.frame.DarkZones;
@@ -60,6 +61,7 @@ import io.leeway.link.Moves;
 import io.leeway.link.PeerHello;
 import io.leeway.link.Spike;
 import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.ExpressionDigest;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
@@ -111,6 +113,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
   private final SpikeNotifier spikeNotifier;
   private final CatalogConfirmations confirmations;
   private final Planner planner;
+  private final ExpressionPlanner expressionPlanner;
   private final Estimator estimator;
   private final StatisticsRequests statisticsRequests;
   private final CoordinatorApi coordinatorApi;
@@ -159,6 +162,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     this.confirmations = new CatalogConfirmations(replica, wallClock);
     this.spikeNotifier = new SpikeNotifier(registry, answerListener);
     this.planner = new Planner(config.allocator(), registry, failures, busyHeartbeats);
+    this.expressionPlanner = new ExpressionPlanner(registry, relayManager::send, busyHeartbeats);
     this.statisticsRequests = new StatisticsRequests(wiring, peers, random);
     this.coordinatorApi =
         new CoordinatorApi(
@@ -243,6 +247,10 @@ public final class Coordinator implements StateMachine, Link.Listener {
     decisions.noteProblem(coordinatorApi.problem());
     Roster roster = rounds.rosterInFocus(now);
     nextUs = Math.min(nextUs, relayManager.poll(now, roster));
+    nextUs =
+        Math.min(
+            nextUs,
+            expressionPlanner.poll(now.monotonicUs(), roster, relayManager.relaySessions()));
     nextUs = Math.min(nextUs, planner.poll(now, timetable(), roster, relayManager.ownedZones()));
     nextUs = Math.min(nextUs, estimator.poll(now, roster));
     nextUs = Math.min(nextUs, leaseChangeTimer.poll(now));
@@ -381,6 +389,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     @Override
     public void onSession(RelaySession relaySession) {
       rounds.onSession(relaySession, wallClock.read());
+      expressionPlanner.onSession(relaySession);
       planner.onSession();
       onProgress();
     }
@@ -388,6 +397,11 @@ public final class Coordinator implements StateMachine, Link.Listener {
     @Override
     public void onDigest(RelaySession relaySession, Digest digest) {
       rounds.onDigest(relaySession, digest, wallClock.read());
+    }
+
+    @Override
+    public void onExpressions(RelaySession relaySession, ExpressionDigest digest) {
+      rounds.onExpressions(relaySession, digest, wallClock.read());
     }
 
     @Override

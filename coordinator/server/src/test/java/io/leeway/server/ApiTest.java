@@ -117,8 +117,7 @@ class ApiTest {
     }
     assertThat(http.send("POST", "/v1/explain", "{\"query\": \"" + query + "\"}").status())
         .isEqualTo(200);
-    assertThatThrownBy(() -> client.explain("sum(lode) within 1"))
-        .hasMessageContaining("no metric is named lode");
+    assertThat(client.explain("sum(rate(undeclared_total[10s])) within 1").costs()).hasSize(1);
   }
 
   @Test
@@ -295,7 +294,6 @@ class ApiTest {
           POST   | /api/v1/query                | query=sum(leeway_query_hi)          | 400 | only selectors
           POST   | /api/v1/query_range          | query=a&start=0&end=99999&step=1s   | 400 | longer step
           PUT    | /v1/queries/q                | {"query":"sum(load) in 1%"}         | 400 | "column":11
-          PUT    | /v1/queries/q                | {"query":"sum(lode) within 1%"}     | 400 | declare it
           PUT    | /v1/queries/q                | {"qeury":"sum(load) within 1%"}     | 400 | are [query]
           PUT    | /v1/queries/q                | {"query":7}                         | 400 | as a string
           PUT    | /v1/queries/q                | sum(load) within 1%                 | 400 | not valid JSON

@@ -5,6 +5,7 @@ import io.leeway.cli.Exit;
 import io.leeway.simulation.trial.Campaign;
 import io.leeway.simulation.trial.CheckCounts;
 import io.leeway.simulation.trial.ClusterSize;
+import io.leeway.simulation.trial.Inputs;
 import io.leeway.simulation.trial.Trial;
 import io.leeway.simulation.trial.TrialResults;
 import io.leeway.simulation.trial.TrialResults.Failure;
@@ -54,6 +55,9 @@ final class SimulateCommand implements Callable<Integer> {
       description = "Have 5 to 10 coordinators, which share the queries, in place of 1 to 5.")
   boolean large;
 
+  @Option(names = "--series", description = "Give the servers labelled series too, and query them.")
+  boolean series;
+
   @Option(names = "--trace", description = "Print every fault, message and answer of one seed.")
   boolean trace;
 
@@ -68,10 +72,11 @@ final class SimulateCommand implements Callable<Integer> {
     SimulatedLogs.turnOff();
     PrintWriter out = spec.commandLine().getOut();
     ClusterSize size = large ? ClusterSize.LARGE : ClusterSize.SMALL;
+    Inputs inputs = series ? Inputs.GAUGES_AND_SERIES : Inputs.GAUGES;
     TrialResults findings =
         trace
-            ? Trial.run(firstSeed, size, out::println)
-            : Campaign.run(firstSeed, seeds, size, threads, this::showProgress);
+            ? Trial.run(firstSeed, size, inputs, out::println)
+            : Campaign.run(firstSeed, seeds, size, inputs, threads, this::showProgress);
     CheckCounts checked = findings.checked();
     out.printf(
         "Through %,d faults: %,d bounded, %,d widened and %,d unavailable answers, %,d notices and %,d estimates.%n",
@@ -108,7 +113,7 @@ final class SimulateCommand implements Callable<Integer> {
           out.printf("Seed %d, %s%n", first.seed(), first.description());
           out.printf(
               "To replay it: ./leeway simulate --seed %d%s --trace%n%n",
-              first.seed(), large ? " --large" : "");
+              first.seed(), (large ? " --large" : "") + (series ? " --series" : ""));
         });
     out.printf("%,d of %,d seeds failed.%n", failures.size(), seeds);
   }

@@ -143,7 +143,7 @@ public final class Catalog {
   public @Nullable String problemWith(Expression expression) {
     Roster roster = rosters.latest();
     for (Term term : expression.terms()) {
-      if (roster.metricIndex(term.metric()) < 0) {
+      if (term.isOfGauge() && roster.metricIndex(term.metric()) < 0) {
         return "no metric is named %s; declare it with `leeway metric add`, or use one of %s"
             .formatted(
                 expression.metrics().get(0),

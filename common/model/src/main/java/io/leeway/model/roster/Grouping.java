@@ -50,7 +50,7 @@ public final class Grouping {
               roster,
               membersBySelector.getOrDefault(term.selector(), MemberSet.NONE));
       membersBySelector.put(term.selector(), selected);
-      for (Slice slice : scanner.scan(selected.countingFor(term.metric()).slices())) {
+      for (Slice slice : scanner.scan(selected.countingFor(term).slices())) {
         Set<SortedMap<String, String>> here =
             Objects.requireNonNullElseGet(known.get(slice), () -> groupsIn(slice));
         bySlice.put(slice, here);

@@ -20,6 +20,9 @@ import java.util.stream.Stream;
 public record MemberMetrics(boolean open, List<String> declared, List<String> former) {
   public static final MemberMetrics ANY = new MemberMetrics(true, List.of(), List.of());
 
+  /** Stands for all series. Every source has it: that it has none is evidence, not membership. */
+  static final String SERIES = "";
+
   public MemberMetrics {
     declared = checked(declared);
     former = checked(former);
@@ -30,7 +33,7 @@ public record MemberMetrics(boolean open, List<String> declared, List<String> fo
   }
 
   public boolean includes(String metric) {
-    return open || declared.contains(metric) || former.contains(metric);
+    return open || metric.equals(SERIES) || declared.contains(metric) || former.contains(metric);
   }
 
   /** Declared and former together, sorted. Empty if it is open. */

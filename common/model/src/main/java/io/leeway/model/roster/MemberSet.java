@@ -1,5 +1,6 @@
 package io.leeway.model.roster;
 
+import io.leeway.model.query.Term;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -55,7 +56,12 @@ public final class MemberSet {
     return members;
   }
 
-  /** Those that are members of a term: they have its metric, and are not in maintenance. */
+  /** Those that are members of a term. Any source may have any series. */
+  public MemberSet countingFor(Term term) {
+    return countingFor(term.isOfGauge() ? term.metric() : MemberMetrics.SERIES);
+  }
+
+  /** Those that have a metric, and are not in maintenance. */
   public MemberSet countingFor(String metric) {
     if (!touches(roster.zonesExcluding(metric))) {
       return this;

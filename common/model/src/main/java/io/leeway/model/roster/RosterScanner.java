@@ -31,7 +31,7 @@ public final class RosterScanner {
   }
 
   public MemberSet findMembers(Term term, Roster roster) {
-    return findMembers(term.selector(), roster).countingFor(term.metric());
+    return findMembers(term.selector(), roster).countingFor(term);
   }
 
   /** Whatever their metrics, and including those in maintenance. */

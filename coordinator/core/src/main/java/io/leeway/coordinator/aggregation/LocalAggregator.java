@@ -10,6 +10,7 @@ import io.leeway.coordinator.evidence.ZoneEvidence;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.ExpressionDigest;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.reduction.PartialAggregate;
 import io.leeway.model.roster.Progress;
@@ -119,6 +120,20 @@ public final class LocalAggregator {
     schedule.onDigest(zone, nowUs);
   }
 
+  /** It usually comes just ahead of a digest, which then has the zone summarised. */
+  public void add(RelaySession relaySession, ExpressionDigest digest, long nowUs) {
+    int zone = relaySession.zone().number();
+    if (digestsByZone[zone] == MAX_DIGESTS_PER_ZONE) {
+      return;
+    }
+    digestsByZone[zone]++;
+    evidence.add(relaySession, digest);
+    if (evidence.isHeard(relaySession)) {
+      changedZones.set(zone);
+      schedule.onChange(nowUs);
+    }
+  }
+
   public void add(LiveTerm term, long nowUs) {
     if (evidence.hasZones() && !evidence.hasSummaryOf(term)) {
       addedTerms.add(term);
@@ -155,7 +170,7 @@ public final class LocalAggregator {
     List<Request> stale =
         (changedZones.isEmpty() ? singledOut() : terms)
             .stream()
-                .filter(term -> term.metricIn(roster) >= 0 && isStale(term))
+                .filter(term -> term.existsIn(roster) && isStale(term))
                 .map(this::request)
                 .toList();
     Partial partial = evidence.amend(stale, outliers, failures, progress);

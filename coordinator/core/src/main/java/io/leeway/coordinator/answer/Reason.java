@@ -1,5 +1,7 @@
 package io.leeway.coordinator.answer;
 
+import io.leeway.protocol.expression.Unknown;
+
 /** Why an answer is not bounded. Where several apply, the last in this order is given. */
 public enum Reason {
   /** Every member reported, but not sharply enough: clocks are too uncertain, or a probe failed. */
@@ -12,6 +14,18 @@ public enum Reason {
 
   /** A member's value is infinite or too large for ticks, so the interval is open on that side. */
   VALUE_TOO_LARGE,
+  /** A member has just been given the expression, or a window has not filled there yet. */
+  WARMING_UP,
+
+  /** A window is shorter than the time between a member's samples. */
+  WINDOW_TOO_SHORT,
+
+  /** On a member, several series stand where the expression needs one. */
+  AMBIGUOUS_SERIES,
+
+  /** A member has more series, groups or expressions than an agent may. */
+  OVER_LIMIT,
+
   /** A member is alive, but its value is unset, too old or NaN. */
   VALUE_UNKNOWN,
 
@@ -43,5 +57,16 @@ public enum Reason {
   /** The query has had no answer yet, or its last one is too old to count as current. */
   NO_CURRENT_ANSWER,
   /** A coordinator failed while evaluating the query, and has logged why. */
-  INTERNAL_ERROR
+  INTERNAL_ERROR;
+
+  /** For a member whose agent gave this reason. */
+  public static Reason of(Unknown unknown) {
+    return switch (unknown) {
+      case NOT_EVALUATED, WINDOW_FILLING -> WARMING_UP;
+      case WINDOW_TOO_SHORT -> WINDOW_TOO_SHORT;
+      case AMBIGUOUS -> AMBIGUOUS_SERIES;
+      case TOO_MANY_SERIES, TOO_MANY_KEYS, TOO_MANY_EXPRESSIONS -> OVER_LIMIT;
+      case INPUT_FAILED -> VALUE_UNKNOWN;
+    };
+  }
 }

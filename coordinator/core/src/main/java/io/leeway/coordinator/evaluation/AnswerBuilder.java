@@ -40,6 +40,14 @@ final class AnswerBuilder {
     Query query = standing.query();
     Answer answer = batch.answer(standing, groups);
 
+    if (!query.expression().isOfGauges()) {
+      // Relays pass on server expressions as exactly as they have them, so no probe could help.
+      boolean settled =
+          groups.stream()
+              .flatMap(group -> group.terms().stream())
+              .allMatch(term -> batch.seriesResultOf(term).isSettled());
+      return new Draft(answer, settled, false);
+    }
     boolean settled = true;
     boolean narrowable = false;
     for (LiveGroup group : groups) {

@@ -30,13 +30,13 @@ final class AwaitedMembers {
 
   boolean isAnyAwaited(LiveQuery query, Roster roster) {
     return query.terms().stream()
-        .anyMatch(term -> term.metricIn(roster) >= 0 && !areAllAccountedFor(term, roster));
+        .anyMatch(term -> term.existsIn(roster) && !areAllAccountedFor(term, roster));
   }
 
   /** Whether some members' coordinator has spoken for their zone without knowing of the query. */
   boolean isAnyUnsummarised(LiveQuery query, Roster roster) {
     return query.terms().stream()
-        .filter(term -> term.metricIn(roster) >= 0)
+        .filter(term -> term.existsIn(roster))
         .anyMatch(term -> merger.lacksSummary(term, term.resolveMembers(roster)));
   }
 

@@ -114,7 +114,7 @@ public final class QueryEvaluator {
   public void onOwnPartial(Partial partial) {
     for (Partial.Entry entry : partial.entries()) {
       LiveTerm term = registry.withKey(entry.term());
-      if (term != null && !members.areAllAccountedFor(term, roster)) {
+      if (term != null && term.term().isOfGauge() && !members.areAllAccountedFor(term, roster)) {
         earlyProbes.onOwnSummary(term, entry.summary());
       }
     }
@@ -346,7 +346,7 @@ public final class QueryEvaluator {
   private boolean isWorthDrafting(LiveQuery query) {
     boolean any = query.terms().isEmpty();
     for (LiveTerm term : query.terms()) {
-      if (term.metricIn(roster) < 0) {
+      if (!term.existsIn(roster)) {
         return false;
       }
       any = any || isWorthDrafting(term);

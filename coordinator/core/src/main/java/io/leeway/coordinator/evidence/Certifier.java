@@ -7,6 +7,7 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerAssembler;
 import io.leeway.coordinator.answer.Evaluation;
 import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.SeriesResult;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.model.query.Expression;
@@ -150,6 +151,10 @@ public final class Certifier {
       return evaluations.computeIfAbsent(group, absent -> evaluate(query, group));
     }
 
+    public SeriesResult seriesResultOf(ResolvedTerm term) {
+      return results.seriesOf(term);
+    }
+
     public TermResult resultOf(ResolvedTerm term) {
       return results.of(term);
     }
@@ -184,6 +189,10 @@ public final class Certifier {
           throw new IllegalArgumentException(term.term() + " is not what the query asks for");
         }
         members.add(term.resolveMembers(answeredBy));
+      }
+      if (!expression.isOfGauges()) {
+        List<SeriesResult> terms = group.terms().stream().map(this::seriesResultOf).toList();
+        return Evaluation.ofSeries(query, terms, MemberSet.countInAny(members), instantUs);
       }
       List<TermResult> terms = group.terms().stream().map(this::resultOf).toList();
       return Evaluation.ofGauges(query, terms, MemberSet.countInAny(members));

@@ -7,12 +7,17 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Partial.Covered;
 import io.leeway.coordinator.evidence.Partial.Entry;
+import io.leeway.coordinator.evidence.ZoneTallies.Finding;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.ExpressionDigest;
+import io.leeway.link.evidence.ExpressionDigest.Question;
 import io.leeway.link.evidence.Outliers;
 import io.leeway.link.evidence.SourceSet;
+import io.leeway.model.keyed.Combiner;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.reduction.PartialAggregate;
+import io.leeway.model.reduction.PartialAggregate.Keyed;
 import io.leeway.model.reduction.Readings;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Positions;
@@ -23,7 +28,9 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +52,7 @@ public final class LocalEvidence {
   private final long instantUs;
   private final Roster roster;
   private final @Nullable ZoneEvidence[] byZone;
+  private final Map<RelaySession, ZoneTallies> tallies = new HashMap<>();
   private final BitSet heardZones = new BitSet();
 
   /** The heard zones that have had a digest since the last partial. */
@@ -82,6 +90,7 @@ public final class LocalEvidence {
     heardZones.stream()
         .filter(zone -> heard(zone).relaySession().matches(other))
         .forEach(zone -> moved.put(zone, heard(zone)));
+    moved.tallies.putAll(tallies);
     return moved;
   }
 
@@ -107,6 +116,24 @@ public final class LocalEvidence {
     }
     put(zone, known);
     return true;
+  }
+
+  /** They count once the same session's digest has been taken in, whether before or after. */
+  public void add(RelaySession relaySession, ExpressionDigest digest) {
+    if (digest.instantUs() != instantUs || digest.session() != relaySession.id()) {
+      throw new IllegalArgumentException("a digest is of another instant or session");
+    }
+    if (!tallies.containsKey(relaySession)) {
+      int zone = relaySession.zone().number();
+      tallies.keySet().removeIf(other -> other.zone().number() == zone && !isHeard(other));
+    }
+    talliesOf(relaySession).add(digest);
+  }
+
+  /** Whether the evidence of the session's zone is from that session. */
+  public boolean isHeard(RelaySession relaySession) {
+    ZoneEvidence known = zone(relaySession.zone().number());
+    return known != null && known.relaySession() == relaySession;
   }
 
   /** Summarises some terms anew. Returns what has changed since the last call, or null. */
@@ -164,7 +191,8 @@ public final class LocalEvidence {
 
   private TermSummary summariseOrGiveUp(Request request, FailureListener failures) {
     try {
-      return summarise(request.term(), request.focus());
+      ResolvedTerm term = request.term();
+      return term.term().isOfGauge() ? summarise(term, request.focus()) : summariseSeries(term);
     } catch (RuntimeException e) {
       failures.onFailure("summarising " + request.term().term(), e);
       return TermSummary.ofAbsent(
@@ -198,6 +226,32 @@ public final class LocalEvidence {
     }
     PartialAggregate partial = term.reduction().reduce(known, roster.metrics().get(metric), focus);
     return new TermSummary(reporting, partial, List.copyOf(absences));
+  }
+
+  private TermSummary summariseSeries(ResolvedTerm term) {
+    Question question = term.series().question();
+    Combiner combiner = new Combiner(question.combination());
+    int reporting = 0;
+    List<Absence> absences = new ArrayList<>();
+    for (Slice slice : term.resolveMembers(roster).slicesIn(heardZones)) {
+      ZoneEvidence zone = heard(slice.zone().number());
+      RelaySession session = zone.relaySession();
+      Finding found = talliesOf(session).find(question, session.positionsOf(slice), zone);
+      for (Absence absence : found.absences()) {
+        absences.add(inRoster(absence, session.zone(), slice.zone()));
+      }
+      reporting += found.reporting();
+      combiner.add(found.summary());
+    }
+    if (reporting == 0) {
+      return TermSummary.ofAbsent(List.copyOf(absences));
+    }
+    Keyed partial = new Keyed(question.combination(), combiner.summary(term.listing()));
+    return new TermSummary(reporting, partial, List.copyOf(absences));
+  }
+
+  private ZoneTallies talliesOf(RelaySession relaySession) {
+    return tallies.computeIfAbsent(relaySession, ZoneTallies::new);
   }
 
   /** Between beats, a session may have another version of its zone than the roster has. */

@@ -1,7 +1,11 @@
 package io.leeway.coordinator.evidence;
 
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.model.keyed.Listing;
 import io.leeway.model.query.Term;
 import io.leeway.model.reduction.Reduction;
+import io.leeway.model.reduction.TopK;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.Roster;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +16,7 @@ public class ResolvedTerm {
   private final long key;
   private final Reduction reduction;
   private final MemberSetCache membership;
+  private final @Nullable SeriesTerm series;
 
   // Of the roster last asked about. A beat asks many times, and each look-up would miss the cache.
   private @Nullable Roster roster;
@@ -26,6 +31,7 @@ public class ResolvedTerm {
     this.key = term.key();
     this.reduction = term.reduction();
     this.membership = membership;
+    this.series = term.isOfGauge() ? null : new SeriesTerm(term);
   }
 
   public final Term term() {
@@ -44,12 +50,27 @@ public class ResolvedTerm {
     return membership;
   }
 
+  /** The term must be over a server expression. */
+  public final SeriesTerm series() {
+    return requireNonNull(series);
+  }
+
+  /** Which keys its summaries are to list, if it is over a server expression. Any is sound. */
+  public Listing listing() {
+    return reduction instanceof TopK top ? Listing.of(top.k()) : Listing.ALL;
+  }
+
+  /** Whether it can be evaluated: a gauge must be declared, and series need not be. */
+  public final boolean existsIn(Roster in) {
+    return series != null || metricIn(in) >= 0;
+  }
+
   /** Searches for its members, unless they are already known for this roster. */
   public final MemberSet resolveMembers(Roster in) {
     if (in != roster) {
       roster = in;
-      members = membership.resolve(in).countingFor(term.metric());
-      metric = in.metricIndex(term.metric());
+      members = membership.resolve(in).countingFor(term);
+      metric = findMetric(in);
     }
     return members;
   }
@@ -59,8 +80,12 @@ public class ResolvedTerm {
     return membership.resolve(in).members() - resolveMembers(in).members();
   }
 
-  /** The index of its metric; negative if the roster has none of that name. */
+  /** The index of its gauge; negative if the roster has none of that name, or it is of series. */
   public final int metricIn(Roster in) {
-    return in == roster ? metric : in.metricIndex(term.metric());
+    return in == roster ? metric : findMetric(in);
+  }
+
+  private int findMetric(Roster in) {
+    return series == null ? in.metricIndex(term.metric()) : -1;
   }
 }

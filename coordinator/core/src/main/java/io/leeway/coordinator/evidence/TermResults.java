@@ -5,6 +5,7 @@ import io.leeway.coordinator.answer.Assumption.OfGauge;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.SeriesResult;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Certifier.AbsentZones;
@@ -38,6 +39,7 @@ final class TermResults {
   private final OutlierRegistry outliers;
   private final AbsentZones absentZones;
   private final Map<ResolvedTerm, TermResult> results = new HashMap<>();
+  private final Map<ResolvedTerm, SeriesResult> seriesResults = new HashMap<>();
   private final Map<Key, AssumedValues> assumptions = new HashMap<>();
 
   TermResults(
@@ -62,9 +64,21 @@ final class TermResults {
     return results.computeIfAbsent(term, this::complete);
   }
 
+  /** Of a term over a server expression. */
+  SeriesResult seriesOf(ResolvedTerm term) {
+    return seriesResults.computeIfAbsent(term, this::completeSeries);
+  }
+
   /** From a summary that another coordinator has merged, in which no zone is left out. */
   TermResult of(ResolvedTerm term, TermSummary merged) {
     return complete(term, merged, merged::absences);
+  }
+
+  private SeriesResult completeSeries(ResolvedTerm term) {
+    TermSummary summary = merger.merge(term);
+    MemberSet scope = term.resolveMembers(roster);
+    boolean complete = summary.reporting() == scope.members();
+    return SeriesResults.of(term, roster, summary, complete ? List.of() : absences(summary, scope));
   }
 
   private TermResult complete(ResolvedTerm term) {

@@ -176,7 +176,11 @@ public final class ZoneEvidence {
 
   /** Sorts the members of a group that have no value by the reason. */
   List<Absence> explainAbsent(SourceSet group) {
-    Positions sources = group.sources().where(source -> value(source, group.metric()) == null);
+    return explain(group.sources().where(source -> value(source, group.metric()) == null));
+  }
+
+  /** Sorts some sources that have no value by the reason. */
+  List<Absence> explain(Positions sources) {
     Map<Reason, BitSet> byReason = new EnumMap<>(Reason.class);
     sources.stream()
         .forEach(
@@ -193,7 +197,7 @@ public final class ZoneEvidence {
   }
 
   /** Between beats, the poll for a source may still have been on its way to the relay. */
-  private boolean mayYetReport(BitSet sources) {
+  boolean mayYetReport(BitSet sources) {
     return !latest.complete() || latest.unasked().intersects(sources);
   }
 

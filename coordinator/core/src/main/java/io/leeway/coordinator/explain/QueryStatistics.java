@@ -40,6 +40,7 @@ public final class QueryStatistics {
   private final int answersPerBeat;
   private final double beatsPerS;
   private final CostModel model;
+  private final Map<Integer, BitSet> membersByZone;
   private final int members;
   private final List<Row> rows = new ArrayList<>();
 
@@ -51,7 +52,8 @@ public final class QueryStatistics {
     this.answersPerBeat = timetable.partsNoLongerThan(query.everyUs());
     this.beatsPerS = 1e6 / timetable.beatUs();
     this.model = new CostModel(pooled, answersPerBeat);
-    this.members = countMembers();
+    this.membersByZone = findMembers();
+    this.members = membersByZone.values().stream().mapToInt(BitSet::cardinality).sum();
   }
 
   int members() {
@@ -75,6 +77,37 @@ public final class QueryStatistics {
 
   /** Slow for a large fleet, so not for the coordinator's thread. */
   public Explanation explain() {
+    return query.expression().isOfGauges() ? explainGauges() : explainSeries();
+  }
+
+  /** Relays pass on each group's part in each zone for every answer, whatever the bound. */
+  private Explanation explainSeries() {
+    Set<List<String>> groups = new HashSet<>();
+    int parts = 0;
+    for (Map.Entry<Integer, BitSet> inZone : membersByZone.entrySet()) {
+      List<Member> all = roster.zones().get(inZone.getKey()).members();
+      List<List<String>> here =
+          inZone.getValue().stream().mapToObj(all::get).map(this::groupOf).distinct().toList();
+      groups.addAll(here);
+      parts += here.size();
+    }
+    return new Explanation(
+        query.toString(),
+        members,
+        members,
+        query.expression().isGrouped() ? groups.size() : null,
+        members * answersPerBeat * beatsPerS,
+        members * (answersPerBeat - 1) * beatsPerS,
+        List.of(new Cost(query.bound().toString(), parts * answersPerBeat * beatsPerS)),
+        List.of(),
+        0);
+  }
+
+  private List<String> groupOf(Member member) {
+    return query.expression().by().stream().map(member::label).toList();
+  }
+
+  private Explanation explainGauges() {
     Collection<MeasuredGroup> measuredGroups = measuredGroups();
     Map<MeasuredMember, Double> rates = model.reportsPerBeat(measuredGroups, query.bound());
     int measured = (int) rows.stream().map(this::memberOf).map(Member::id).distinct().count();
@@ -123,9 +156,8 @@ public final class QueryStatistics {
     for (Row row : rows) {
       Member member = memberOf(row);
       Metric metric = roster.metrics().get(roster.metricIndex(terms().get(row.term()).metric()));
-      List<String> labels = query.expression().by().stream().map(member::label).toList();
       byLabels
-          .computeIfAbsent(labels, absent -> new MeasuredGroup(query))
+          .computeIfAbsent(groupOf(member), absent -> new MeasuredGroup(query))
           .add(
               row.term(),
               new MeasuredMember(
@@ -135,7 +167,7 @@ public final class QueryStatistics {
   }
 
   /** One that is in both sums of a ratio counts once. */
-  private int countMembers() {
+  private Map<Integer, BitSet> findMembers() {
     Map<Integer, BitSet> byZone = new HashMap<>();
     for (Term term : terms()) {
       for (Slice slice : scanner.findMembers(term, roster).slices()) {
@@ -144,7 +176,7 @@ public final class QueryStatistics {
             .addTo(byZone.computeIfAbsent(slice.zone().number(), zone -> new BitSet()));
       }
     }
-    return byZone.values().stream().mapToInt(BitSet::cardinality).sum();
+    return byZone;
   }
 
   private Member memberOf(Row row) {

@@ -15,6 +15,7 @@ import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.link.Poll;
 import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.ExpressionDigest;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
@@ -126,6 +127,12 @@ final class Round {
     }
     if (own.evidence(zone) != null || merger.covers(zone)) {
       zoneTimeouts.cancel(zone);
+    }
+  }
+
+  void onExpressions(RelaySession relaySession, ExpressionDigest digest, long nowUs) {
+    if (accepts(relaySession)) {
+      own.add(relaySession, digest, nowUs);
     }
   }
 

@@ -12,6 +12,7 @@ import io.leeway.coordinator.frame.Refresh;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.ExpressionDigest;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.TimeFix;
@@ -63,12 +64,17 @@ public final class Rounds {
         .forEach(round -> round.onSession(relaySession, now.monotonicUs()));
   }
 
-  /** A digest opens no round between beats, so a relay cannot use up the limit on open rounds. */
   public void onDigest(RelaySession relaySession, Digest digest, TimeFix now) {
-    long instantUs = digest.instantUs();
-    Round round = timetable().isBeat(instantUs) ? open(instantUs, now) : rounds.get(instantUs);
+    Round round = roundOfDigest(digest.instantUs(), now);
     if (round != null) {
       round.onDigest(relaySession, digest, now.monotonicUs());
+    }
+  }
+
+  public void onExpressions(RelaySession relaySession, ExpressionDigest digest, TimeFix now) {
+    Round round = roundOfDigest(digest.instantUs(), now);
+    if (round != null) {
+      round.onExpressions(relaySession, digest, now.monotonicUs());
     }
   }
 
@@ -198,6 +204,11 @@ public final class Rounds {
       scheduledUntilUs = Math.min(scheduledUntilUs, timetable().subBeatAfter(earliestUs, parts));
     }
     return scheduledUntilUs;
+  }
+
+  /** A digest opens no round between beats, so a relay cannot use up the limit on open rounds. */
+  private @Nullable Round roundOfDigest(long instantUs, TimeFix now) {
+    return timetable().isBeat(instantUs) ? open(instantUs, now) : rounds.get(instantUs);
   }
 
   private @Nullable Round open(long instantUs, TimeFix now) {

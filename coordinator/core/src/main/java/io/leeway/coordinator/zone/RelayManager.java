@@ -23,6 +23,7 @@ import io.leeway.link.Route;
 import io.leeway.link.Spike;
 import io.leeway.link.Spikes;
 import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.ExpressionDigest;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.LivenessTimes;
@@ -49,6 +50,8 @@ public final class RelayManager {
 
     /** The session has already applied it. */
     void onDigest(RelaySession relaySession, Digest digest);
+
+    void onExpressions(RelaySession relaySession, ExpressionDigest digest);
 
     void onSpikes(List<Spike> spikes);
 
@@ -257,6 +260,11 @@ public final class RelayManager {
         relaySession.apply(digest);
         ownedZone.onDigest(digest, nowUs);
         listener.onDigest(relaySession, digest);
+      }
+    } else if (frame instanceof ExpressionDigest digest) {
+      RelaySession relaySession = ownedZone.sessionOf(connection, digest.session());
+      if (relaySession != null) {
+        listener.onExpressions(relaySession, digest);
       }
     } else if (frame instanceof AgentAddresses directory) {
       ownedZone.onDirectory(connection, directory);

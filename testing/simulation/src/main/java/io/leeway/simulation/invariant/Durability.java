@@ -36,7 +36,7 @@ public final class Durability {
       }
       return listed == null
           ? query == null
-          : listed.query().equals(query)
+          : listed.query().toString().equals(String.valueOf(query))
               && (outcome == null || outcome.revision() == listed.revision());
     }
   }

@@ -28,7 +28,9 @@ public final class InvariantChecker implements AnswerListener {
 
   private final Truth truth;
   private final CoordinatorHost host;
+  private final List<Invariant> ofAnyAnswer;
   private final List<Invariant> invariants;
+  private final TrueSeries series;
   private final TrueNotices notices;
   private final TrueGroups groups;
   private final EstimatesFollowAnswers estimates;
@@ -45,10 +47,10 @@ public final class InvariantChecker implements AnswerListener {
     this.notices = new TrueNotices(truth);
     this.estimates = new EstimatesFollowAnswers(truth);
     this.groups = new TrueGroups();
+    this.series = new TrueSeries(truth);
+    this.ofAnyAnswer = List.of(new Order(truth), new CurrentRevision());
     this.invariants =
         List.of(
-            new Order(truth),
-            new CurrentRevision(),
             new Membership(),
             new MaintenanceEnds(truth),
             new Containment(),
@@ -74,6 +76,12 @@ public final class InvariantChecker implements AnswerListener {
                   () -> new Violation(new CurrentRevision(), "no such revision: " + answer));
       Query query = revision.standing().query();
       List<Roster> rosters = rostersFor(answer);
+      if (!query.expression().isOfGauges()) {
+        Claim claim = new Claim(answer, revision, Map.of(), List.of());
+        ofAnyAnswer.forEach(invariant -> invariant.check(claim));
+        series.check(answer, query, rosters);
+        continue;
+      }
       if (query.expression().isGrouped()) {
         groups.check(answer, query, rosters);
       }
@@ -144,6 +152,7 @@ public final class InvariantChecker implements AnswerListener {
     List<MemberValues> moments =
         answer.range() == null ? List.of() : truth.moments(query, answer.timestampUs(), rosters);
     Claim claim = new Claim(answer, revision, labels, moments);
+    ofAnyAnswer.forEach(invariant -> invariant.check(claim));
     invariants.forEach(invariant -> invariant.check(claim));
   }
 }

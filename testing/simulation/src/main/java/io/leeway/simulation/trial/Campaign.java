@@ -16,7 +16,7 @@ public final class Campaign {
   /** Runs consecutive seeds on small clusters. */
   public static TrialResults run(long firstSeed, long seeds, int threads, LongConsumer progress)
       throws InterruptedException {
-    return run(firstSeed, seeds, ClusterSize.SMALL, threads, progress);
+    return run(firstSeed, seeds, ClusterSize.SMALL, Inputs.GAUGES, threads, progress);
   }
 
   /**
@@ -25,7 +25,12 @@ public final class Campaign {
    * @param progress told how many have finished, after each and on any thread
    */
   public static TrialResults run(
-      long firstSeed, long seeds, ClusterSize size, int threads, LongConsumer progress)
+      long firstSeed,
+      long seeds,
+      ClusterSize size,
+      Inputs inputs,
+      int threads,
+      LongConsumer progress)
       throws InterruptedException {
     AtomicLong begun = new AtomicLong();
     AtomicLong finished = new AtomicLong();
@@ -33,7 +38,7 @@ public final class Campaign {
         () -> {
           TrialResults own = TrialResults.NONE;
           for (long n = begun.getAndIncrement(); n < seeds; n = begun.getAndIncrement()) {
-            own = own.plus(Trial.run(firstSeed + n, size, null));
+            own = own.plus(Trial.run(firstSeed + n, size, inputs, null));
             progress.accept(finished.incrementAndGet());
           }
           return own;

@@ -114,6 +114,9 @@ final class Fleet {
     context.world().relaysOf(zone).forEach(relay -> config.relay(relay.address()));
     Clocks.optionalErrorUs(random).ifPresent(us -> config.clockError(Duration.ofNanos(us * 1_000)));
     SourceHost host = context.world().addSource(id + "@" + ++hosts, config.build());
+    if (context.hasSeries()) {
+      host.addInput();
+    }
     Clocks.detune(host, random);
     context.trace().note("adds", host, host.config());
     return host;

@@ -47,7 +47,9 @@ final class LivingWithMissing {
     }
     for (CoordinatorHost host : context.world().coordinators()) {
       for (StandingQuery standing : context.catalog().queries().values()) {
-        check(standing.query(), host.coordinatorApi().latest(standing));
+        if (standing.query().expression().isOfGauges()) {
+          check(standing.query(), host.coordinatorApi().latest(standing));
+        }
       }
     }
   }

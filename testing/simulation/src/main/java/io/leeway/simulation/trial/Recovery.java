@@ -21,6 +21,8 @@ import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.invariant.Violation;
+import io.leeway.simulation.truth.Pages;
+import io.leeway.simulation.truth.SeriesQuestion;
 import io.leeway.simulation.truth.TrueValue;
 import io.leeway.simulation.world.CoordinatorHost;
 import java.math.BigDecimal;
@@ -175,6 +177,10 @@ final class Recovery {
     if (answer.timestampUs() < beatUs || answer.revision() != query.revision()) {
       return false;
     }
+    if (!query.query().expression().isOfGauges()) {
+      return answer.status() == Status.BOUNDED
+          || (answer.missing() == 0 && mayHaveNoValue(query.query(), answer.timestampUs()));
+    }
     if (answer.status() == Status.BOUNDED
         && !TrueValue.hasMembers(query.query(), context.catalog().rosters().latest())) {
       // An alert over no members is never decided.
@@ -189,6 +195,14 @@ final class Recovery {
                         group.result(),
                         TrueValue.ofGroup(query.query(), group.labels()),
                         answer.timestampUs()));
+  }
+
+  private boolean mayHaveNoValue(Query query, long instantUs) {
+    Pages pages = context.truth().pages();
+    SeriesQuestion question = pages.questionOf(query.expression().toString());
+    return question == null
+        || question.accounts(query, context.catalog().rosters().latest(), pages, instantUs).stream()
+            .allMatch(account -> question.valueOver(account).isEmpty());
   }
 
   /** An alert that need not wait must be decided too. A ratio's members are its denominator's. */

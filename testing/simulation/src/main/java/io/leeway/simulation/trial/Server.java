@@ -5,6 +5,7 @@ import io.leeway.model.metric.Ticks;
 import io.leeway.simulation.truth.Values;
 import io.leeway.simulation.world.SourceHost;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One member of the fleet: it makes values up, hands them to its agent, and records the truth. */
 final class Server {
@@ -17,6 +18,7 @@ final class Server {
   private final List<Metric> metrics;
   private final List<Signal> signals;
   private final Values.Series series;
+  private final @Nullable Exporter exporter;
   private final long periodUs;
   private SourceHost host;
   private double surge = 1;
@@ -38,6 +40,8 @@ final class Server {
     this.metrics = metrics;
     this.signals = metrics.stream().map(metric -> new Signal(metric, random)).toList();
     this.series = context.truth().values().open(host.config().id(), context.nowUs());
+    this.exporter =
+        context.hasSeries() ? new Exporter(context, random.split(), host.config().id()) : null;
     this.periodUs = random.between(100_000, 700_000);
     this.host = host;
     sample();
@@ -86,6 +90,9 @@ final class Server {
       gone = true;
       host.kill();
       series.end(context.nowUs());
+      if (exporter != null) {
+        exporter.end(host);
+      }
     }
   }
 
@@ -152,6 +159,11 @@ final class Server {
   private void sample() {
     if (gone || sleeps > 0) {
       return;
+    }
+    if (exporter != null && blackouts > 0) {
+      exporter.misbehave(host);
+    } else if (exporter != null) {
+      exporter.publish(host);
     }
     for (int gauge = 0; gauge < metrics.size(); gauge++) {
       Metric metric = metrics.get(gauge);

@@ -29,7 +29,8 @@ public final class Trial {
   private final TrialContext context;
   private final SeededRandom random;
 
-  private Trial(long signedSeed, ClusterSize size, @Nullable Consumer<String> reader) {
+  private Trial(
+      long signedSeed, ClusterSize size, Inputs inputs, @Nullable Consumer<String> reader) {
     long seed = Math.abs(signedSeed);
     double estimateBudget = estimateBudgetOf(signedSeed);
     SplittableRandom generator = new SplittableRandom(seed);
@@ -45,7 +46,14 @@ public final class Trial {
     }
     this.context =
         new TrialContext(
-            world, Truth.of(world), trace, scale, size, estimateBudget, World.START_US + stormUs);
+            world,
+            Truth.of(world),
+            trace,
+            scale,
+            size,
+            inputs,
+            estimateBudget,
+            World.START_US + stormUs);
     if (scale.isFar()) {
       trace.note("round trips are up to", scale.longestRoundTripUs(), "us");
       Geography.layOut(world, scaleChance, scale.longestRoundTripUs());
@@ -56,12 +64,13 @@ public final class Trial {
 
   /** Runs a seed on a small cluster. */
   public static TrialResults run(long seed, @Nullable Consumer<String> reader) {
-    return run(seed, ClusterSize.SMALL, reader);
+    return run(seed, ClusterSize.SMALL, Inputs.GAUGES, reader);
   }
 
   /** Runs a seed, telling each of its events to the reader if there is one. */
-  public static TrialResults run(long seed, ClusterSize size, @Nullable Consumer<String> reader) {
-    Trial trial = new Trial(seed, size, reader);
+  public static TrialResults run(
+      long seed, ClusterSize size, Inputs inputs, @Nullable Consumer<String> reader) {
+    Trial trial = new Trial(seed, size, inputs, reader);
     try {
       trial.play();
       return new TrialResults(trial.context.trace().counts(), List.of());
@@ -92,6 +101,9 @@ public final class Trial {
     OwnershipSettles ownership = new OwnershipSettles(context);
     SeededRandom deaths = random.split();
     Deploys deploys = new Deploys(context, random.split(), writes, fleet);
+    if (context.hasSeries()) {
+      new SeriesUsers(context, random.split(), users, fleet).start();
+    }
     operator.start(users::start);
     deploys.start();
     faultSchedule.start();

@@ -14,6 +14,7 @@ record TrialContext(
     Trace trace,
     Scale scale,
     ClusterSize size,
+    Inputs inputs,
     double estimateBudget,
     long calmFromUs) {
   Timeline timeline() {
@@ -27,6 +28,10 @@ record TrialContext(
   /** Whether faults and changes have stopped. */
   boolean isCalm() {
     return nowUs() >= calmFromUs;
+  }
+
+  boolean hasSeries() {
+    return inputs == Inputs.GAUGES_AND_SERIES;
   }
 
   Catalog catalog() {

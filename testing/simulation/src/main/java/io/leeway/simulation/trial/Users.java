@@ -85,6 +85,13 @@ final class Users {
                 }));
   }
 
+  /** Puts a query, or with null deletes it, unless another write of it is under way. */
+  void tryWrite(String id, @Nullable Query query) {
+    if (beingWritten.add(id)) {
+      write(id, query);
+    }
+  }
+
   private void change(String id) {
     if (!beingWritten.add(id)) {
       return;

@@ -17,12 +17,17 @@ import java.util.function.Predicate;
 
 /** Everything that answers are checked against. */
 public record Truth(
-    Timeline timeline, Values values, CatalogHistory catalogHistory, ReceptionLog hearing) {
+    Timeline timeline,
+    Values values,
+    Pages pages,
+    CatalogHistory catalogHistory,
+    ReceptionLog hearing) {
   /** Starts recording. Call it before anything happens in the world. */
   public static Truth of(World world) {
     ReceptionLog hearing = new ReceptionLog(world.timeline());
     world.network().tap(hearing);
-    return new Truth(world.timeline(), new Values(), new CatalogHistory(world), hearing);
+    return new Truth(
+        world.timeline(), new Values(), new Pages(), new CatalogHistory(world), hearing);
   }
 
   public long nowUs() {

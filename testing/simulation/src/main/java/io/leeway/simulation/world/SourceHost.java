@@ -5,8 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.leeway.agent.Gauge;
 import io.leeway.agent.Source;
 import io.leeway.agent.SourceConfig;
+import io.leeway.agent.series.Feed;
+import io.leeway.agent.series.FeedConfig;
+import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.Scrape;
 import io.leeway.protocol.time.StateMachine;
+import io.leeway.simulation.truth.Page;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
@@ -14,14 +20,21 @@ import org.jspecify.annotations.Nullable;
 
 /** A server with an agent. Its values go on changing while the agent is down. */
 public final class SourceHost extends Host {
+  private static final Duration PAGE_AGE = Duration.ofSeconds(3);
+
+  private final Timeline timeline;
   private final SourceConfig config;
   private final InetSocketAddress address;
   private final double[] values;
   private final Gauge[] gauges;
   private @Nullable Source source;
 
+  private boolean hasInput;
+  private @Nullable Feed feed;
+
   SourceHost(World world, String name, SourceConfig config) {
     super(world, name);
+    this.timeline = world.timeline();
     this.config = config;
     this.address =
         world.network().bind(this, (from, datagram) -> source().onDatagram(from, datagram));
@@ -51,6 +64,33 @@ public final class SourceHost extends Host {
     }
   }
 
+  /** Hands the agent a page, as an input would that has just read it. */
+  public void publish(Page page) {
+    long nowUs = timeline.nowUs();
+    Scrape.Builder scrape = new Scrape.Builder(metric -> true);
+    for (Page.Line line : page.lines()) {
+      double seconds = (nowUs - World.START_US) / 1e6;
+      scrape.add(
+          line.metric(),
+          Labels.of(line.label(), line.labelValue()),
+          line.isCounter() ? line.value() * seconds : line.value());
+    }
+    if (feed != null) {
+      feed.publish(scrape.build(), nowUs);
+    }
+  }
+
+  public void failInput() {
+    if (feed != null) {
+      feed.fail();
+    }
+  }
+
+  /** Gives each life of its agent an input for {@link #publish}. Call it before the first. */
+  public void addInput() {
+    hasInput = true;
+  }
+
   @Override
   StateMachine boot(SimulatedProcess life, RandomGenerator random) {
     source = new Source(config, clock(), random, world.network().port(this, address), life::wake);
@@ -58,6 +98,7 @@ public final class SourceHost extends Host {
       gauges[i] = source.gauge(config.gauges().get(i));
       gauges[i].set(values[i]);
     }
+    feed = hasInput ? source.series().addFeed(FeedConfig.of(PAGE_AGE)) : null;
     return source;
   }
 }

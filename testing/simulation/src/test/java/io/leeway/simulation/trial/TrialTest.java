@@ -46,7 +46,7 @@ class TrialTest {
   void theyHoldWhenCoordinatorsShareTheQueries() throws InterruptedException {
     int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
     TrialResults findings =
-        Campaign.run(1, LARGE_SEEDS, ClusterSize.LARGE, threads, finished -> {});
+        Campaign.run(1, LARGE_SEEDS, ClusterSize.LARGE, Inputs.GAUGES, threads, finished -> {});
 
     assertThat(findings.failures())
         .as("replay one with ./leeway simulate --seed S --large --trace")

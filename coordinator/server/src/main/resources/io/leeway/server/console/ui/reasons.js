@@ -17,6 +17,26 @@ const REASONS = {
     advice:
       "Check that server's input. If the value is real, declare a wider range for the metric.",
   },
+  warming_up: {
+    title: "Warming up",
+    meaning: "A server has only just been given the expression, or a window has not filled there.",
+    advice: "Wait for the length of the longest window.",
+  },
+  window_too_short: {
+    title: "Window too short",
+    meaning: "A window is shorter than the time between the samples of some server.",
+    advice: "Lengthen the window, or have the agent read its input more often.",
+  },
+  ambiguous_series: {
+    title: "Ambiguous series",
+    meaning: "On some server, several series stand where the expression needs one.",
+    advice: "Add matchers, or aggregate the series first.",
+  },
+  over_limit: {
+    title: "Over a limit",
+    meaning: "A server has more series, groups or expressions than an agent may.",
+    advice: "Select fewer series, group by fewer labels, or delete queries.",
+  },
   value_unknown: {
     title: "Value unknown",
     meaning: "An agent is alive, but its value is unset, too old or not a number.",

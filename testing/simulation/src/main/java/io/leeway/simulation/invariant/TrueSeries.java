@@ -1,0 +1,151 @@
+package io.leeway.simulation.invariant;
+
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Ranked;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Result;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.model.metric.Range;
+import io.leeway.model.query.Query;
+import io.leeway.model.roster.Roster;
+import io.leeway.simulation.truth.Page;
+import io.leeway.simulation.truth.SeriesQuestion;
+import io.leeway.simulation.truth.Truth;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An answer about labelled series is true to its members' pages. Each interval holds the true
+ * value, whoever is missing. A bounded answer has every group, is narrow enough, and has heard from
+ * every member, none of which has a failed input for such series.
+ */
+final class TrueSeries {
+  /** The truth here is worked out in floating point too, in another order. */
+  private static final double ROUNDING = 1e-9;
+
+  private final Truth truth;
+
+  TrueSeries(Truth truth) {
+    this.truth = truth;
+  }
+
+  void check(Answer answer, Query query, List<Roster> rosters) {
+    SeriesQuestion question = truth.pages().questionOf(query.expression().toString());
+    if (question == null) {
+      return;
+    }
+    List<String> complaints = new ArrayList<>();
+    for (Roster roster : rosters) {
+      for (List<Page> pages :
+          question.accounts(query, roster, truth.pages(), answer.timestampUs())) {
+        Optional<String> complaint = complaints(answer, query, question, pages).findFirst();
+        if (complaint.isEmpty()) {
+          return;
+        }
+        complaints.add(complaint.get() + " where the truth is " + question.valueOver(pages));
+      }
+    }
+    if (!complaints.isEmpty()) {
+      throw new Violation(this, query + ": " + complaints + "\n  answer: " + answer);
+    }
+  }
+
+  private Stream<String> complaints(
+      Answer answer, Query query, SeriesQuestion question, List<Page> pages) {
+    Map<Map<String, String>, Result> results = new HashMap<>();
+    answer.groups().forEach(group -> results.put(group.labels(), group.result()));
+    if (results.isEmpty()) {
+      results.put(Map.of(), answer.result());
+    }
+    Map<Map<String, String>, Double> overAll = question.valueOver(pages);
+    List<String> complaints = new ArrayList<>();
+    results.forEach(
+        (labels, result) -> {
+          if (!holds(result, labels, overAll, Result::range, Ranked::range)) {
+            complaints.add("the interval of " + labels + " misses");
+          }
+          if (result.status() == Status.BOUNDED && !isNarrow(result, query)) {
+            complaints.add("the interval of " + labels + " is too wide");
+          }
+          if (hasOneListOfMissing(query, result)) {
+            Set<String> missing = Set.copyOf(result.missingSources());
+            List<Page> others =
+                pages.stream().filter(one -> !missing.contains(one.server())).toList();
+            if (!holds(
+                result, labels, question.valueOver(others), Result::reported, Ranked::reported)) {
+              complaints.add("the interval over those that reported of " + labels + " misses");
+            }
+          }
+        });
+    if (answer.status() == Status.BOUNDED) {
+      if (!query.expression().isRanking() && !results.keySet().containsAll(overAll.keySet())) {
+        complaints.add("a group is left out");
+      }
+      pages.stream()
+          .filter(
+              page ->
+                  (!page.readable() && !question.valueOver(List.of(page)).isEmpty())
+                      || !truth.hearing().heardSince(page.server(), answer.timestampUs()))
+          .forEach(page -> complaints.add("it vouches for " + page.server()));
+    }
+    if (answer.reason() == Reason.NO_SERIES && answer.missing() == 0 && !overAll.isEmpty()) {
+      complaints.add("it denies that there are such series");
+    }
+    return complaints.stream();
+  }
+
+  private static boolean hasOneListOfMissing(Query query, Result result) {
+    return query.expression().terms().size() == 1
+        && result.missingSources().size() == result.missing();
+  }
+
+  private static boolean holds(
+      Result result,
+      Map<String, String> labels,
+      Map<Map<String, String>, Double> values,
+      Function<Result, @Nullable Range> ofResult,
+      Function<Ranked, @Nullable Range> ofLeader) {
+    if (result.ranking().isEmpty()) {
+      return holds(ofResult.apply(result), values.get(labels));
+    }
+    Double kth =
+        values.values().stream()
+            .sorted(Comparator.reverseOrder())
+            .limit(SeriesQuestion.K)
+            .reduce((higher, lower) -> lower)
+            .orElse(null);
+    return holds(ofResult.apply(result), kth)
+        && result.ranking().stream()
+            .allMatch(leader -> holds(ofLeader.apply(leader), valueOf(leader, values)));
+  }
+
+  /** A server's own labels may be shown beside those that name its series. */
+  private static @Nullable Double valueOf(Ranked leader, Map<Map<String, String>, Double> values) {
+    return values.entrySet().stream()
+        .filter(group -> leader.labels().entrySet().containsAll(group.getKey().entrySet()))
+        .map(Map.Entry::getValue)
+        .findAny()
+        .orElse(null);
+  }
+
+  /** Where there is no value, only a count may be given, as zero. */
+  private static boolean holds(@Nullable Range range, @Nullable Double value) {
+    double actual = value == null ? 0 : value;
+    double slack = ROUNDING * Math.abs(actual);
+    return range == null || (range.lo() <= actual + slack && actual - slack <= range.hi());
+  }
+
+  private static boolean isNarrow(Result result, Query query) {
+    return Stream.concat(
+            Stream.ofNullable(result.range()), result.ranking().stream().map(Ranked::range))
+        .allMatch(range -> range.hi() - range.lo() <= Width.allowed(query.bound(), range));
+  }
+}

@@ -1,0 +1,62 @@
+package io.leeway.simulation.truth;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Every page that each server has had, and what the queries of series ask of them. */
+public final class Pages {
+  private final Map<String, List<NavigableMap<Long, Page>>> bySource = new HashMap<>();
+  private final Map<String, SeriesQuestion> questions = new HashMap<>();
+
+  /** For one server's pages, by the time from which each stands. Twins have one each. */
+  public NavigableMap<Long, Page> open(String source) {
+    NavigableMap<Long, Page> pages = new TreeMap<>();
+    bySource.computeIfAbsent(source, id -> new ArrayList<>()).add(pages);
+    return pages;
+  }
+
+  public void register(String expression, SeriesQuestion question) {
+    questions.put(expression, question);
+  }
+
+  /**
+   * Null for a query of a gauge that no agent had when it was put. That is read as series too, but
+   * not from pages.
+   */
+  public @Nullable SeriesQuestion questionOf(String expression) {
+    return questions.get(expression);
+  }
+
+  /** One page for each of these sources. There are several such accounts if some have twins. */
+  List<List<Page>> accountsAt(List<String> sources, long instantUs) {
+    List<List<Page>> accounts = List.of(List.of());
+    for (String source : sources) {
+      List<List<Page>> longer = new ArrayList<>();
+      for (Page page : pagesAt(source, instantUs)) {
+        for (List<Page> account : accounts) {
+          List<Page> next = new ArrayList<>(account);
+          next.add(page);
+          longer.add(next);
+        }
+      }
+      accounts = longer;
+    }
+    return accounts;
+  }
+
+  private List<Page> pagesAt(String source, long instantUs) {
+    List<Page> standing = new ArrayList<>();
+    for (NavigableMap<Long, Page> pages : bySource.getOrDefault(source, List.of())) {
+      Map.Entry<Long, Page> latest = pages.floorEntry(instantUs);
+      if (latest != null && !latest.getValue().isEmptyAndUnreadable()) {
+        standing.add(latest.getValue());
+      }
+    }
+    return standing.isEmpty() ? List.of(new Page(source, Map.of(), List.of(), false)) : standing;
+  }
+}

@@ -1,0 +1,217 @@
+package io.leeway.simulation.truth;
+
+import io.leeway.model.query.Query;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Roster;
+import io.leeway.simulation.truth.Page.Line;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * A query of labelled series, and its true value worked out by hand. It uses neither the agent's
+ * evaluator nor the coordinator's formulas.
+ *
+ * @param label with {@code value}, the server label that it selects by; empty for all servers
+ */
+public record SeriesQuestion(Kind kind, String label, String value) {
+  /** Of its rankings. */
+  public static final int K = 2;
+
+  private static final Map<String, String> ALL = Map.of();
+
+  /** In each text, SEL stands for the matchers that select servers. */
+  public enum Kind {
+    ERROR_SHARE(
+        "sum(rate(requests_total{code=~\"5..\",SEL}[3s])) / sum(rate(requests_total{SEL}[3s])) * 100"
+            + " within 5% or 0.01"),
+    LATENCY("histogram_quantile(0.9, sum by (le, site) (rate(latency_bucket{SEL}[3s]))) within 4"),
+    TOP_CUSTOMERS("topk(2, sum by (customer) (sessions{SEL})) within 2%"),
+    FULLEST_DISK("max(1 - disk_free{SEL} / disk_size{SEL}) by (site) within 0.01"),
+    FULL_DISKS("count(disk_free{SEL} / disk_size{SEL} < 0.5) within 0"),
+    DIFFERENCE("sum(sessions{SEL}) * 8 - sum(rate(requests_total{SEL}[3s])) within 1% or 100"),
+    BY_CUSTOMER("sum by (site, customer) (sessions{SEL}) within 1%"),
+    LEAST_BY_CUSTOMER("min by (customer) (sessions{SEL}) within 1%"),
+    AVERAGE("avg(sessions{SEL}) within 1%"),
+    MEDIAN_DISK("quantile(0.5, disk_free{SEL}) within 1%"),
+    TOP_DISKS("topk(2, disk_free{SEL}) within 1%");
+
+    private final String text;
+
+    Kind(String text) {
+      this.text = text;
+    }
+  }
+
+  public Query query() {
+    String matcher = label.isEmpty() ? "" : "%s=\"%s\"".formatted(label, value);
+    return Query.parse(kind.text.replace("SEL", matcher).replace(",}", "}").replace("{}", ""));
+  }
+
+  /** For each way that things may have stood at an instant, the pages of the query's members. */
+  public List<List<Page>> accounts(Query stored, Roster roster, Pages pages, long instantUs) {
+    boolean byRoster = isSelectedByRoster(stored);
+    List<String> members =
+        roster.zones().stream()
+            .flatMap(
+                zone ->
+                    zone.members().stream()
+                        .filter(one -> !zone.maintenance().containsKey(one.id())))
+            .filter(member -> !byRoster || member.label(label).equals(value))
+            .map(Member::id)
+            .toList();
+    return pages.accountsAt(members, instantUs).stream()
+        .map(account -> byRoster ? account : account.stream().map(this::ifSelected).toList())
+        .toList();
+  }
+
+  /** By the labels of each group. For a ranking, of all the groups that it ranks. */
+  public Map<Map<String, String>, Double> valueOver(List<Page> pages) {
+    return switch (kind) {
+      case ERROR_SHARE ->
+          combine(
+              sum(pages, "requests_total", line -> line.labelValue().startsWith("5")),
+              sum(pages, "requests_total", line -> true),
+              (failed, all) -> failed / all * 100);
+      case LATENCY -> latencies(pages);
+      case TOP_CUSTOMERS -> reduce(pages, "sessions", SeriesQuestion::customer, Double::sum);
+      case FULLEST_DISK -> fullestDisks(pages);
+      case FULL_DISKS -> {
+        long full =
+            pages.stream()
+                .flatMap(page -> freeShares(page).stream())
+                .filter(free -> free < 0.5)
+                .count();
+        yield full == 0 ? Map.of() : Map.of(ALL, (double) full);
+      }
+      case DIFFERENCE ->
+          combine(
+              sum(pages, "sessions", line -> true),
+              sum(pages, "requests_total", line -> true),
+              (sessions, requests) -> sessions * 8 - requests);
+      case BY_CUSTOMER ->
+          reduce(
+              pages,
+              "sessions",
+              (page, line) -> Map.of("site", page.label("site"), "customer", line.labelValue()),
+              Double::sum);
+      case LEAST_BY_CUSTOMER -> reduce(pages, "sessions", SeriesQuestion::customer, Math::min);
+      case AVERAGE -> {
+        List<Double> all = sorted(pages, "sessions");
+        yield all.isEmpty()
+            ? Map.of()
+            : Map.of(ALL, all.stream().mapToDouble(one -> one).sum() / all.size());
+      }
+      case MEDIAN_DISK -> {
+        List<Double> all = sorted(pages, "disk_free");
+        yield all.isEmpty() ? Map.of() : Map.of(ALL, all.get((all.size() - 1) / 2));
+      }
+      case TOP_DISKS ->
+          reduce(
+              pages,
+              "disk_free",
+              (page, line) -> Map.of("instance", page.server(), "mount", line.labelValue()),
+              Math::max);
+    };
+  }
+
+  /** A label that few servers had when the query was put is left for each agent to test. */
+  private static boolean isSelectedByRoster(Query stored) {
+    return !stored.expression().terms().get(0).selector().matchers().isEmpty();
+  }
+
+  private Page ifSelected(Page page) {
+    return label.isEmpty() || page.label(label).equals(value)
+        ? page
+        : new Page(page.server(), page.labels(), List.of(), page.readable());
+  }
+
+  private static Map<String, String> customer(Page page, Line line) {
+    return Map.of("customer", line.labelValue());
+  }
+
+  private static Map<Map<String, String>, Double> reduce(
+      List<Page> pages,
+      String metric,
+      BiFunction<Page, Line, Map<String, String>> group,
+      BinaryOperator<Double> operation) {
+    Map<Map<String, String>, Double> groups = new HashMap<>();
+    for (Page page : pages) {
+      page.of(metric)
+          .forEach(line -> groups.merge(group.apply(page, line), line.value(), operation));
+    }
+    return groups;
+  }
+
+  private static List<Double> sum(List<Page> pages, String metric, Predicate<Line> test) {
+    return pages.stream()
+        .flatMap(page -> page.of(metric))
+        .filter(test)
+        .map(Line::value)
+        .reduce(Double::sum)
+        .stream()
+        .toList();
+  }
+
+  private static Map<Map<String, String>, Double> combine(
+      List<Double> left, List<Double> right, BinaryOperator<Double> operation) {
+    return left.isEmpty() || right.isEmpty()
+        ? Map.of()
+        : Map.of(ALL, operation.apply(left.get(0), right.get(0)));
+  }
+
+  private static List<Double> sorted(List<Page> pages, String metric) {
+    return pages.stream().flatMap(page -> page.of(metric)).map(Line::value).sorted().toList();
+  }
+
+  private static List<Double> freeShares(Page page) {
+    Map<String, Double> sizes =
+        page.of("disk_size").collect(Collectors.toMap(Line::labelValue, Line::value));
+    return page.of("disk_free")
+        .map(free -> free.value() / sizes.getOrDefault(free.labelValue(), Double.NaN))
+        .toList();
+  }
+
+  private static Map<Map<String, String>, Double> fullestDisks(List<Page> pages) {
+    Map<Map<String, String>, Double> bySite = new HashMap<>();
+    for (Page page : pages) {
+      freeShares(page)
+          .forEach(free -> bySite.merge(Map.of("site", page.label("site")), 1 - free, Math::max));
+    }
+    return bySite;
+  }
+
+  /** Interpolated within its bucket, as Prometheus does. */
+  private static Map<Map<String, String>, Double> latencies(List<Page> pages) {
+    Map<String, TreeMap<Double, Double>> bySite = new HashMap<>();
+    for (Page page : pages) {
+      for (Line bucket : page.of("latency_bucket").toList()) {
+        double edge = Double.parseDouble(bucket.labelValue().replace("Inf", "Infinity"));
+        bySite
+            .computeIfAbsent(page.label("site"), site -> new TreeMap<>())
+            .merge(edge, bucket.value(), Double::sum);
+      }
+    }
+    Map<Map<String, String>, Double> quantiles = new HashMap<>();
+    bySite.forEach((site, buckets) -> quantiles.put(Map.of("site", site), ninetieth(buckets)));
+    return quantiles;
+  }
+
+  private static double ninetieth(TreeMap<Double, Double> cumulative) {
+    double rank = 0.9 * cumulative.lastEntry().getValue();
+    Map.Entry<Double, Double> below = Map.entry(0.0, 0.0);
+    for (Map.Entry<Double, Double> bucket : cumulative.entrySet()) {
+      if (bucket.getValue() >= rank) {
+        double share = (rank - below.getValue()) / (bucket.getValue() - below.getValue());
+        return below.getKey() + share * (bucket.getKey() - below.getKey());
+      }
+      below = bucket;
+    }
+    throw new IllegalStateException("the last bucket holds all");
+  }
+}
