@@ -55,7 +55,8 @@ final class Checkpoints {
     if (!filled) {
       return Unknown.WINDOW_FILLING;
     }
-    return spanUs > 0 && ageUs(0) > spanUs * 3 / 2 ? Unknown.WINDOW_TOO_SHORT : null;
+    boolean farOff = spanUs > 0 && Math.abs(ageUs(0) - spanUs) > spanUs / 2;
+    return farOff ? Unknown.WINDOW_TOO_SHORT : null;
   }
 
   /** Adds a copy of the row, as of the end of the span, unless the last is too recent. */

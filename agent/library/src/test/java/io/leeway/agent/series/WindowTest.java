@@ -162,6 +162,18 @@ class WindowTest extends StoreFixture {
   }
 
   @Test
+  void aWindowThatStartsFarFromAnySampleIsUnknown() {
+    feed.close();
+    feed = store.addFeed(FeedConfig.of(Duration.ofMinutes(1)));
+    want(over(RATE, 10));
+    scrape("x 1");
+    nowUs += 30_000_000;
+    scrape("x 2");
+    scrape("x 3");
+    assertThat(read(over(RATE, 10))).isEqualTo("WINDOW_TOO_SHORT");
+  }
+
+  @Test
   void anHourSeesASpikeOfOneSampleForAnHourToWithinAMinute() {
     ServerExpression peak = over(MAX_OVER_TIME, 3_600);
     ServerExpression mean = over(AVG_OVER_TIME, 3_600);
