@@ -40,16 +40,29 @@ class Query:
 
 @dataclass(frozen=True)
 class Ranked:
-    """A leading member of a topk or a bottomk. Its rank is certain if the two ranks are equal."""
+    """A leader of a topk or a bottomk. Its rank is certain if the two ranks are equal.
+
+    A series or a group has `labels`, and `source` is then their values. `reported` is its value
+    over the members that reported, if some are missing that may add to it.
+    """
 
     source: str
     interval: Interval
     best_rank: int
     worst_rank: int
+    labels: dict[str, str] = field(default_factory=dict, hash=False)
+    reported: Interval | None = None
 
     @staticmethod
     def from_json(body: Json) -> Ranked:
-        return Ranked(body["source"], _ends_in(body), body["best_rank"], body["worst_rank"])
+        return Ranked(
+            body["source"],
+            _ends_in(body),
+            body["best_rank"],
+            body["worst_rank"],
+            body.get("labels", {}),
+            _ends_in(body["reported"]) if "reported" in body else None,
+        )
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -163,10 +163,22 @@ final class AnswerText {
 
   private static void addRanking(Table table, Result result, String labels) {
     for (Ranked ranked : result.ranking()) {
-      boolean certain = ranked.bestRank() == ranked.worstRank();
-      String rank = ranked.bestRank() + (certain ? "" : " to " + ranked.worstRank());
-      table.row(rank, ranked.source(), interval(ranked.lo(), ranked.hi()), labels);
+      String name = ranked.labels().isEmpty() ? ranked.source() : labels(ranked.labels());
+      Interval reported = ranked.reported();
+      table.row(
+          rank(ranked),
+          name,
+          interval(ranked.lo(), ranked.hi()),
+          words(labels, reported == null ? "" : "reported " + interval(reported)));
     }
+  }
+
+  private static String rank(Ranked ranked) {
+    if (ranked.worstRank() == Ranked.ANY_RANK) {
+      return ranked.bestRank() + " or worse";
+    }
+    boolean certain = ranked.bestRank() == ranked.worstRank();
+    return ranked.bestRank() + (certain ? "" : " to " + ranked.worstRank());
   }
 
   /** Its interval or, if it has groups, how many are bounded. */

@@ -7,7 +7,6 @@ import io.leeway.client.LeewayClient;
 import io.leeway.client.LeewayException;
 import io.leeway.client.Metric;
 import io.leeway.client.Query;
-import io.leeway.model.query.Term;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,7 +14,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
@@ -78,8 +76,7 @@ public final class ApplyCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     Manifest manifest = read();
     LeewayClient client = options.client();
-    Set<String> metrics = planMetrics(manifest, client);
-    requireDeclared(manifest, metrics);
+    planMetrics(manifest, client);
     planQueries(manifest, client);
     if (pruneMetrics) {
       planMetricDeletions(manifest, client);
@@ -107,8 +104,7 @@ public final class ApplyCommand implements Callable<Integer> {
     }
   }
 
-  /** Returns the names of all the metrics that there will then be. */
-  private Set<String> planMetrics(Manifest manifest, LeewayClient client) {
+  private void planMetrics(Manifest manifest, LeewayClient client) {
     Map<String, Metric> metrics = new HashMap<>();
     client.listMetrics().forEach(metric -> metrics.put(metric.name(), metric));
     for (Metric wanted : manifest.metrics()) {
@@ -119,23 +115,6 @@ public final class ApplyCommand implements Callable<Integer> {
             () -> client.putMetric(wanted));
       }
     }
-    return metrics.keySet();
-  }
-
-  private void requireDeclared(Manifest manifest, Set<String> metrics) {
-    manifest
-        .queries()
-        .forEach(
-            (id, entry) -> {
-              for (Term term : entry.query().expression().terms()) {
-                if (!metrics.contains(term.metric())) {
-                  throw new CommandFailure(
-                      Exit.BAD_INPUT,
-                      "%s: %s: no metric is named %s; add [metrics.%s] to the file"
-                          .formatted(file, id, term.metric(), term.metric()));
-                }
-              }
-            });
   }
 
   /** Texts are compared in their canonical spelling, which is how the cluster lists them. */

@@ -121,7 +121,7 @@ final class ExpressionParser {
     } else if (cursor.seesString()) {
       return new Syntax.Text(column, cursor.string("a string"));
     } else if (cursor.seesSymbol("{")) {
-      throw new QuerySyntaxException(column, "write the metric's name before the braces");
+      return seriesNamedByLabel(column);
     }
     String name = cursor.identifier("a metric, an aggregate or a number");
     Aggregate aggregate = Aggregate.named(name);
@@ -129,7 +129,9 @@ final class ExpressionParser {
     if (aggregate != null && (by != null || cursor.seesSymbol("("))) {
       return refuseSubquery(aggregate(column, aggregate, by));
     }
-    return cursor.seesSymbol("(") ? refuseSubquery(call(column, name)) : series(column, name);
+    return cursor.seesSymbol("(")
+        ? refuseSubquery(call(column, name))
+        : series(column, name, selector());
   }
 
   private static Syntax negated(int column, Syntax operand) {
@@ -188,8 +190,20 @@ final class ExpressionParser {
     return new Apply(column, function, List.copyOf(arguments));
   }
 
-  private Series series(int column, String metric) {
-    Selector selector = selector();
+  private Series seriesNamedByLabel(int column) {
+    List<Matcher> matchers = new ArrayList<>(selector().matchers());
+    for (Matcher matcher : matchers) {
+      String metric = matcher.onlyValue();
+      if (matcher.label().equals("__name__") && metric != null) {
+        matchers.remove(matcher);
+        return series(column, metric, new Selector(matchers));
+      }
+    }
+    throw new QuerySyntaxException(
+        column, "write the metric's name before the braces, and one query for each metric");
+  }
+
+  private Series series(int column, String metric, Selector selector) {
     Duration window = Duration.ZERO;
     if (cursor.takeSymbol("[")) {
       window = cursor.duration();

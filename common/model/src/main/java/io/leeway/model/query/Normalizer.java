@@ -6,7 +6,9 @@ import io.leeway.model.query.Syntax.Infix;
 import io.leeway.model.query.Syntax.Reduce;
 import io.leeway.model.query.Syntax.Series;
 import io.leeway.protocol.expression.LabelChoice;
+import io.leeway.protocol.expression.Matching;
 import io.leeway.protocol.expression.Operator;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -67,6 +69,7 @@ final class Normalizer {
               column,
               call.function(),
               List.of(arguments.get(0), normalize(withBuckets(arguments.get(1)))));
+      case "scalar" -> new Apply(column, "scalar", List.of(onlySeriesOf(arguments.get(0))));
       case "absent" -> new Apply(column, "absent", List.of(anyOf(arguments.get(0))));
       case "absent_over_time" ->
           new Apply(
@@ -80,11 +83,31 @@ final class Normalizer {
   }
 
   private Syntax anyOf(Syntax operand) {
-    return new Reduce(operand.column(), Aggregate.GROUP, null, LabelChoice.NONE, inside(operand));
+    return overAll(Aggregate.GROUP, operand);
+  }
+
+  /** It has no value unless there is exactly one series, as with PromQL's {@code scalar}. */
+  private Syntax onlySeriesOf(Syntax operand) {
+    if (List.of().equals(Shapes.labelsOf(operand))) {
+      return normalize(operand);
+    }
+    int column = operand.column();
+    Syntax one = new Syntax.Literal(column, BigDecimal.ONE);
+    Syntax isSingle =
+        new Infix(column, Operator.EQUAL, overAll(Aggregate.COUNT, operand), one, Matching.DEFAULT);
+    return new Infix(
+        column, Operator.AND, overAll(Aggregate.SUM, operand), isSingle, Matching.DEFAULT);
+  }
+
+  private Syntax overAll(Aggregate aggregate, Syntax operand) {
+    return new Reduce(operand.column(), aggregate, null, LabelChoice.NONE, inside(operand));
   }
 
   /** PromQL groups a native histogram with no label for its buckets. Agents give those one. */
   private static Syntax withBuckets(Syntax histogram) {
+    if (Shapes.labelsOf(histogram) == null) {
+      throw histogram.refusal("add up the buckets first, as in sum by (le) (rate(m_bucket[1m]))");
+    }
     if (!(histogram instanceof Reduce sum)
         || sum.by().mode() != LabelChoice.Mode.ONLY
         || sum.by().keeps(HistogramQuantile.EDGE)) {

@@ -25,14 +25,19 @@ public record Query(
 
   /** Throws {@link QuerySyntaxException}, which says where and what was expected. */
   public static Query parse(String text) {
-    Query query = new QueryParser(text).query();
+    Query query = parseOnce(text);
     try {
       // The catalog keeps the canonical text, and every coordinator must be able to read it.
-      return new QueryParser(query.storedText()).query();
+      return parseOnce(query.storedText());
     } catch (QuerySyntaxException e) {
       throw new QuerySyntaxException(
           1, "written out in full, it or one of its numbers is too long");
     }
+  }
+
+  /** The constructors of server expressions refuse some names, and know no column. */
+  private static Query parseOnce(String text) {
+    return QuerySyntaxException.at(1, () -> new QueryParser(text).query());
   }
 
   /** The same text, with its names read another way. Throws {@link QuerySyntaxException}. */

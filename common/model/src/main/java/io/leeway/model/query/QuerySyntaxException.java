@@ -1,5 +1,7 @@
 package io.leeway.model.query;
 
+import java.util.function.Supplier;
+
 /** Text that is not a query. */
 public final class QuerySyntaxException extends IllegalArgumentException {
   private static final long serialVersionUID = 1;
@@ -9,6 +11,17 @@ public final class QuerySyntaxException extends IllegalArgumentException {
   QuerySyntaxException(int column, String problem) {
     super("column " + column + ": " + problem);
     this.column = column;
+  }
+
+  /** Gives this column to any other complaint about an argument. */
+  static <T> T at(int column, Supplier<T> build) {
+    try {
+      return build.get();
+    } catch (QuerySyntaxException e) {
+      throw e;
+    } catch (IllegalArgumentException e) {
+      throw new QuerySyntaxException(column, String.valueOf(e.getMessage()));
+    }
   }
 
   /** Where the problem starts, counting from 1. */

@@ -17,7 +17,7 @@ public record Schema(boolean ofGauges, List<String> seriesLabels) {
   /** The label whose value is a server's id, as in Prometheus. */
   public static final String INSTANCE = "instance";
 
-  /** A second name for that, in a query of gauges. Agents do not know it. */
+  /** A second name for that, unless it is a series label. Agents do not know it. */
   public static final String ID = "id";
 
   public static Schema ofSeries(Collection<String> seriesLabels) {
@@ -34,7 +34,7 @@ public record Schema(boolean ofGauges, List<String> seriesLabels) {
   }
 
   boolean isId(String label) {
-    return ofGauges && label.equals(ID);
+    return label.equals(ID) && isServerLabel(ID);
   }
 
   /** Whether series that agree in the chosen labels must be on one server. */

@@ -86,8 +86,8 @@ final class ServerPart {
   }
 
   private Term term(Reduction reduction, Supplier<ServerExpression> build) {
-    ServerExpression expression = explained(syntax, build);
-    explained(syntax, () -> ServerExpressionCodec.encode(expression));
+    ServerExpression expression = QuerySyntaxException.at(syntax.column(), build);
+    QuerySyntaxException.at(syntax.column(), () -> ServerExpressionCodec.encode(expression));
     return new Term(reduction, expression, new Selector(List.copyOf(members)));
   }
 
@@ -110,7 +110,7 @@ final class ServerPart {
   }
 
   private ServerExpression of(Syntax part) {
-    return explained(part, () -> translate(part));
+    return QuerySyntaxException.at(part.column(), () -> translate(part));
   }
 
   private ServerExpression translate(Syntax part) {
@@ -156,16 +156,5 @@ final class ServerPart {
       }
     }
     return new SeriesSelector(series.metric(), left, series.offset());
-  }
-
-  /** Gives a column to the complaints of the server expressions' constructors. */
-  static <T> T explained(Syntax part, Supplier<T> build) {
-    try {
-      return build.get();
-    } catch (QuerySyntaxException e) {
-      throw e;
-    } catch (IllegalArgumentException e) {
-      throw part.refusal(String.valueOf(e.getMessage()));
-    }
   }
 }

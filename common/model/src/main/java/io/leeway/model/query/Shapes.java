@@ -43,6 +43,10 @@ final class Shapes {
     } else if (syntax instanceof Infix infix) {
       return schema.keepsServersApart(infix.matching().on());
     }
+    if (isCallOf(syntax, "label_replace") && syntax.operands().size() > 1) {
+      return !(syntax.operands().get(1) instanceof Syntax.Text target
+          && target.value().equals(Schema.INSTANCE));
+    }
     return !(syntax instanceof Apply call && FLEET_WIDE.contains(call.function()));
   }
 

@@ -35,7 +35,7 @@ final class Splitter {
     this.schema = schema;
     this.root = normalized;
     this.by = separableLabels(normalized);
-    this.terms = new Terms(schema, by, areAllOfGauges(normalized));
+    this.terms = areAllOfGauges(normalized) ? Terms.ofGauges(by) : Terms.ofSeries(schema, by);
   }
 
   /** Throws {@link QuerySyntaxException}, which says what to write instead. */
@@ -43,8 +43,11 @@ final class Splitter {
     if (syntax.parts().noneMatch(Syntax.Series.class::isInstance)) {
       throw syntax.refusal("a query must name a metric");
     } else if (isAlertOnEachServer(syntax, schema)) {
-      Terms terms = new Terms(schema, List.of(), false);
+      Terms terms = Terms.ofSeries(schema, List.of());
       return terms.expression(syntax, terms.addOffenders(syntax));
+    } else if (Shapes.isPerServer(unsorted(syntax), schema) && Shapes.labelsOf(syntax) == null) {
+      Terms terms = Terms.ofSeries(schema, List.of());
+      return terms.expression(syntax, terms.addListing(unsorted(syntax), Need.REQUIRED));
     }
     Splitter splitter = new Splitter(new Normalizer(schema).normalize(syntax), schema);
     return splitter.terms.expression(syntax, splitter.formula(splitter.root, Need.REQUIRED));
@@ -56,6 +59,11 @@ final class Splitter {
         && Shapes.isPerServer(syntax, schema)
         && (Shapes.hasUnaggregatedSeries(syntax)
             || !new Splitter(new Normalizer(schema).normalize(syntax), schema).terms.areOfGauges());
+  }
+
+  private static Syntax unsorted(Syntax syntax) {
+    boolean sorts = Shapes.isCallOf(syntax, "sort") || Shapes.isCallOf(syntax, "sort_desc");
+    return sorts ? Functions.argumentsOf((Apply) syntax).get(0) : syntax;
   }
 
   private Formula formula(Syntax syntax, Need need) {
@@ -165,7 +173,7 @@ final class Splitter {
 
   private static Formula single(Apply call, Formula operand) {
     if (!operand.labels().isEmpty()) {
-      throw call.refusal(call.function() + " needs one value: leave out the \"by\" inside it");
+      throw call.refusal(call.function() + " needs a number");
     }
     return operand;
   }
@@ -179,7 +187,7 @@ final class Splitter {
 
   private static Formula relabel(Apply call, Formula operand) {
     List<String> texts = Functions.textsOf(call);
-    ServerPart.explained(call, () -> Regex.compile(texts.get(3)));
+    QuerySyntaxException.at(call.column(), () -> Regex.compile(texts.get(3)));
     return new Formula.Relabel(operand, texts.get(0), texts.get(1), texts.get(2), texts.get(3));
   }
 

@@ -28,11 +28,19 @@ final class Terms {
   private final List<Term> terms = new ArrayList<>();
   private final List<Expression.Use> uses = new ArrayList<>();
 
-  /** The labels in {@code by} divide the members, and so are the keys of no term. */
-  Terms(Schema schema, List<String> by, boolean ofGauges) {
+  private Terms(Schema schema, List<String> by, boolean ofGauges) {
     this.schema = schema;
     this.by = by;
     this.ofGauges = ofGauges;
+  }
+
+  static Terms ofGauges(List<String> by) {
+    return new Terms(Schema.GAUGES, by, true);
+  }
+
+  /** The labels in {@code by} divide the members, and so are the keys of no term. */
+  static Terms ofSeries(Schema schema, List<String> by) {
+    return new Terms(schema, by, false);
   }
 
   /** Whether it would be an aggregate of one plain number from each server, if that is a gauge. */
@@ -94,14 +102,19 @@ final class Terms {
     };
   }
 
+  /** For an expression with no aggregate. Each series is a group, and the foremost are listed. */
+  Formula addListing(Syntax perServer, Need need) {
+    TopK foremost = new TopK(TopK.MAX_K, isDownward(perServer) ? -1 : 1);
+    Term term = new ServerPart(perServer, schema).termOfEachSeries(foremost);
+    return leaf(term, new Expression.Use(Aggregate.MAX, need), SERVER);
+  }
+
   /**
-   * For a condition that each agent judges. Only the series for which it holds are reported, and
-   * the worst of those are listed. Further terms show that there are series to judge.
+   * For a condition that each agent judges. Only the series for which it holds are reported.
+   * Further terms show that there are series to judge.
    */
   Formula addOffenders(Syntax condition) {
-    TopK worst = new TopK(TopK.MAX_K, isDownward(condition) ? -1 : 1);
-    Term offenders = new ServerPart(condition, schema).termOfEachSeries(worst);
-    Formula formula = leaf(offenders, new Expression.Use(Aggregate.MAX, Need.OPTIONAL), SERVER);
+    Formula formula = addListing(condition, Need.OPTIONAL);
     for (Syntax judged : alternativesOf(ServerPart.withoutFilters(condition))) {
       Term count =
           new ServerPart(judged, schema).term(Reduction.SUM, Aggregation.Function.COUNT, List.of());

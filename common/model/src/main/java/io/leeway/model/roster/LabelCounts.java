@@ -30,6 +30,12 @@ final class LabelCounts {
     return sourcesByLabelAndValue.keySet();
   }
 
+  /** How many sources have the label. */
+  int sourcesWith(String label) {
+    Object2IntOpenHashMap<String> sourcesByValue = sourcesByLabelAndValue.get(label);
+    return sourcesByValue == null ? 0 : sourcesByValue.values().intStream().sum();
+  }
+
   Set<String> valuesOf(String label) {
     Map<String, Integer> sourcesByValue = sourcesByLabelAndValue.get(label);
     return sourcesByValue == null ? Set.of() : sourcesByValue.keySet();

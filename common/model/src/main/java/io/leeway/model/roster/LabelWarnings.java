@@ -1,7 +1,9 @@
 package io.leeway.model.roster;
 
+import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Matcher;
+import io.leeway.model.query.Schema;
 import io.leeway.model.query.Term;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,9 +11,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
- * Warns of the labels and values that a query names and no source has. Nothing from a query is kept
+ * Warns of the names in a query that are probably not what was meant. Nothing from a query is kept
  * beyond one {@link Check}. Any thread may call.
  */
 public final class LabelWarnings {
@@ -19,6 +22,9 @@ public final class LabelWarnings {
 
   /** How many words one check may compare in search of near misses. Later warnings suggest none. */
   private static final int MAX_COMPARISONS = 100_000;
+
+  /** Short labels, such as mode and node, are often alike by chance. */
+  private static final int SHORTEST_SUSPECT = 5;
 
   private final LabelCounts counts = new LabelCounts();
 
@@ -30,6 +36,8 @@ public final class LabelWarnings {
   public final class Check {
     private final Roster roster;
     private final Map<Matcher, List<String>> byMatcher = new HashMap<>();
+    private final Map<String, Boolean> isGauge = new HashMap<>();
+    private final Map<String, Integer> sourcesByLabel = new HashMap<>();
     private int comparisonsLeft = MAX_COMPARISONS;
 
     private Check(Roster roster) {
@@ -46,8 +54,62 @@ public final class LabelWarnings {
           }
         }
         expression.by().forEach(label -> warnings.addAll(ofLabel(label)));
+        if (!expression.schema().ofGauges()) {
+          expression.labels().forEach(label -> warnings.addAll(ofLabelOnSeries(label, expression)));
+        }
+        expression.metrics().forEach(metric -> warnings.addAll(ofMetric(metric, expression)));
       }
       return warnings.stream().limit(MAX_PER_QUERY).toList();
+    }
+
+    private List<String> ofMetric(String metric, Expression expression) {
+      if (roster.metricIndex(metric) < 0) {
+        return ofUndeclared(metric);
+      }
+      boolean isAnyonesGauge =
+          isGauge.computeIfAbsent(metric, name -> Schemas.isGauge(name, roster));
+      return expression.isOfGauges() && !isAnyonesGauge
+          ? List.of(
+              "no source has the gauge %s; if it comes from an exporter, put the query again"
+                  .formatted(metric))
+          : List.of();
+    }
+
+    private List<String> ofUndeclared(String metric) {
+      if (metric.contains(":")) {
+        return List.of(
+            metric + " looks like a recording rule; if so, write its expression instead");
+      }
+      Set<String> declared =
+          roster.declaredMetrics().stream().map(Metric::name).collect(Collectors.toSet());
+      String suggestion = suggestion(metric, declared);
+      return suggestion.isEmpty() ? List.of() : List.of(metric + " is not declared" + suggestion);
+    }
+
+    /** The roster may have changed since the query was put, or the label may be misspelt. */
+    private List<String> ofLabelOnSeries(String label, Expression expression) {
+      int having = sourcesByLabel.computeIfAbsent(label, counts::sourcesWith);
+      int lacking = sourcesByLabel.computeIfAbsent(Schema.ID, counts::sourcesWith) - having;
+      if (!expression.schema().seriesLabels().contains(label)) {
+        return having == 0 || lacking == 0
+            ? List.of()
+            : List.of(
+                "%s is read from servers, and is empty for the %d that lack it"
+                    .formatted(label, lacking));
+      } else if (having > lacking
+          && !label.equals(Schema.ID)
+          && !expression.replacedLabels().contains(label)) {
+        return List.of(
+            "most sources now have the label %s; put the query again, and it will cost less"
+                .formatted(label));
+      }
+      String suggestion =
+          having > 0 || label.length() < SHORTEST_SUSPECT ? "" : suggestion(label, counts.labels());
+      return suggestion.isEmpty()
+          ? List.of()
+          : List.of(
+              "no source has the label %s, so it is read from series%s"
+                  .formatted(label, suggestion));
     }
 
     private List<String> ofLabel(String label) {

@@ -22,7 +22,9 @@ public final class Schemas {
     List<String> seriesLabels = new ArrayList<>(expression.replacedLabels());
     seriesLabels.retainAll(expression.labels());
     for (String label : expression.labels()) {
-      if (!isServerLabel(label, roster)) {
+      // Exporters use "id" for other things, but it has always named the server of a declared
+      // metric.
+      if (label.equals(Schema.ID) ? !areDeclared(expression, roster) : !mostHave(label, roster)) {
         seriesLabels.add(label);
       }
     }
@@ -44,9 +46,13 @@ public final class Schemas {
         .flatMap(zone -> zone.members().stream());
   }
 
-  private static boolean isServerLabel(String label, Roster roster) {
-    if (label.equals(Schema.INSTANCE) || label.equals(Schema.ID)) {
-      return label.equals(Schema.INSTANCE);
+  private static boolean areDeclared(Expression expression, Roster roster) {
+    return expression.metrics().stream().allMatch(metric -> roster.metricIndex(metric) >= 0);
+  }
+
+  private static boolean mostHave(String label, Roster roster) {
+    if (label.equals(Schema.INSTANCE)) {
+      return true;
     }
     int lacking = 0;
     for (Zone zone : roster.zones()) {

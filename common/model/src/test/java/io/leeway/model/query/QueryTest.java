@@ -18,6 +18,9 @@ class QueryTest {
           "quantile ( 0.99 , m { a = 'x' , b =~ 'y' } ) by ( a , b ) within 5 % or 1 tolerate 1 % or 2 missing every 1 s",
           "sum by ( a ) ( m ) / sum by ( a ) ( n ) >= 0.5 for 10 s width 2",
           "count ( m < 7 ) > 3",
+          "- ( sum ( rate ( m [ 1m ] offset 5m ) ) + 1 ) / 2 ^ - 3 > 1 or on ( ) absent ( n )",
+          "histogram_quantile ( 0.9 , sum by ( le ) ( m ) ) * scalar ( n ) within 1 series ( le )",
+          "round ( label_replace ( m , 'a' , '$1' , 'b' , '(.*)' ) , 2 ) > bool 1 within 1",
           "bottomk ( 3 , m ) within 1");
 
   private static final List<String> STRAY =
@@ -39,6 +42,12 @@ class QueryTest {
       topk(3e0,m)by(site)within 2%             | topk(3, m) by (site) within 2%
       count(m{a="1"}>=1e3) within 0            | count(m{a="1"} >= 1000) within 0
       sum by (a) (m) / sum(n) by (a) within 1% | sum(m) by (a) / sum(n) by (a) within 1%
+      SUM(rate(m[1m30s])) BY (a,) within 1     | sum(rate(m[90s])) by (a) within 1
+      ((sum(m)) - (max(n) - 1)) * 2 within 1   | (sum(m) - (max(n) - 1)) * 2 within 1
+      -sum(m) * -2^2^3 within 1                | -1 * sum(m) * (-1 * 2 ^ 2 ^ 3) within 1
+      (sum(m) or vector(0)) > 2 * 512          | (sum(m) or vector(0)) > 1024 within 5% or 51.2
+      max(m) > 1 AND (min(m) < 0) for 1h       | max(m) > 1 and min(m) < 0 for 3600s within 5%
+      sum(by) + sum(offset) within 1 # a note  | sum(by) + sum(offset) within 1
       min(m) < -20                             | min(m) < -20 within 5% or 1
       max(m) > 0 for 2m                        | max(m) > 0 for 120s within 5%
       count(m > 5) > 2 for 1.5s within 1       | count(m > 5) > 2 for 1500ms within 1
@@ -92,7 +101,7 @@ class QueryTest {
       assertThat(e.column()).isBetween(1, text.length() + 1);
       return;
     }
-    assertThat(Query.parse(query.toString())).isEqualTo(query);
+    assertThat(Query.parse(query.storedText())).isEqualTo(query);
   }
 
   @Provide

@@ -32,7 +32,6 @@ public final class Exposition {
     return text.toString();
   }
 
-  /** Names are printable text, so there is no line feed to escape. */
   private static String format(Map<String, String> labels) {
     return labels.entrySet().stream()
         .map(label -> label.getKey() + "=" + quote(label.getValue()))
@@ -40,6 +39,6 @@ public final class Exposition {
   }
 
   private static String quote(String value) {
-    return '"' + value.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
+    return '"' + value.replace("\\", "\\\\").replace("\"", "\\\"").replace("\n", "\\n") + '"';
   }
 }

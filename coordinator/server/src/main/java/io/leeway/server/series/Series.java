@@ -3,6 +3,7 @@ package io.leeway.server.series;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Ranked;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.model.metric.Range;
@@ -86,9 +87,25 @@ public enum Series {
   static List<Sample> samplesOf(Answer answer) {
     List<Sample> samples = new ArrayList<>();
     samples.add(new Sample(trackOf(answer.query()), pointOf(answer, answer.result())));
+    samples.addAll(leadersOf(answer, Map.of(), answer.result()));
     for (Answer.Group group : answer.groups()) {
       Map<String, String> track = trackOf(answer.query(), group.labels());
       samples.add(new Sample(track, pointOf(answer, group.result())));
+      samples.addAll(leadersOf(answer, group.labels(), group.result()));
+    }
+    return samples;
+  }
+
+  /** Each leader of a ranking of series or groups has a track, with the ranking's status. */
+  private static List<Sample> leadersOf(Answer answer, Map<String, String> group, Result ranking) {
+    List<Sample> samples = new ArrayList<>();
+    for (Ranked leader : ranking.ranking()) {
+      if (!leader.labels().isEmpty()) {
+        Map<String, String> labels = new TreeMap<>(leader.labels());
+        labels.putAll(group);
+        Point point = pointOf(answer, ranking, leader.range(), leader.reported());
+        samples.add(new Sample(trackOf(answer.query(), labels), point));
+      }
     }
     return samples;
   }
@@ -120,8 +137,11 @@ public enum Series {
   }
 
   private static Point pointOf(Answer answer, Result result) {
-    Range range = result.range();
-    Range reported = result.reported();
+    return pointOf(answer, result, result.range(), result.reported());
+  }
+
+  private static Point pointOf(
+      Answer answer, Result result, @Nullable Range range, @Nullable Range reported) {
     return new Point(
         answer.timestampUs(),
         answer.expiresUs(),

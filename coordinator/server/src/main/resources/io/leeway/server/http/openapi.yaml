@@ -831,13 +831,14 @@ components:
         If bounded, the true value at the timestamp is from lo to hi, and that is no wider than was
         asked. If widened, the true value is still from lo to hi. If unavailable, there are none.
         An answer with groups has no lo and hi of its own. It is bounded if every group is,
-        unavailable if every group is, and otherwise widened.
+        unavailable if every group is, and otherwise widened. It is also widened if there may be
+        groups of series that it does not list. A group that a later answer lacks is gone.
 
     Reason:
       type: string
       description: Why an answer is not bounded.
-      enum: [too_wide, division_by_zero, value_too_large, value_unknown, not_enrolled,
-             warming_up, window_too_short, ambiguous_series, over_limit,
+      enum: [too_wide, buckets_too_wide, division_by_zero, value_too_large, value_unknown, not_enrolled,
+             warming_up, window_too_short, ambiguous_series, over_limit, no_series,
              source_silent, duplicate_source, zone_silent,
              no_members, too_many_groups, over_capacity, catalog_unconfirmed, no_current_answer,
              internal_error]
@@ -940,18 +941,25 @@ components:
     Ranking:
       type: array
       description: >-
-        The leading members of a topk or a bottomk, in order. Each one's value is from its lo to its
-        hi, and its rank from best_rank to worst_rank.
+        The leaders of a topk or a bottomk, in order: servers, series or groups. Each one's value is
+        from its lo to its hi, and its rank from best_rank to worst_rank.
       maxItems: 100
       items:
         type: object
         required: [source, lo, hi, best_rank, worst_rank]
         properties:
-          source: {type: string}
+          source: {type: string, description: "A server's id, or the values of the labels."}
+          labels:
+            type: object
+            additionalProperties: {type: string}
+            description: Those of a series or a group. Absent in a ranking of a gauge.
           lo: {$ref: "#/components/schemas/End"}
           hi: {$ref: "#/components/schemas/End"}
+          reported: {$ref: "#/components/schemas/Reported"}
           best_rank: {type: integer}
-          worst_rank: {type: integer}
+          worst_rank:
+            type: integer
+            description: 2147483647 if the missing members may have any number of groups ahead of it.
 
     Alert:
       type: string

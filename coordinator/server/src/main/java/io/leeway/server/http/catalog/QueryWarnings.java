@@ -32,8 +32,11 @@ public final class QueryWarnings {
    * a write that was made must not be reported as failed.
    */
   Future<List<String>> of(ApiRequest request, Query query) {
-    return check()
-        .compose(check -> routes.offLoop(request, () -> check.of(query.expression())))
+    return gateway
+        .ask(coordinatorApi -> coordinatorApi.catalog().resolve(query).expression())
+        .compose(
+            expression ->
+                check().compose(check -> routes.offLoop(request, () -> check.of(expression))))
         .otherwise(List.of());
   }
 }

@@ -6,6 +6,16 @@ const REASONS = {
     meaning: "Every server reported, but not precisely enough to meet the bound.",
     advice: "If it lasts, loosen the bound, or check that the servers' clocks are disciplined.",
   },
+  buckets_too_wide: {
+    title: "Buckets too wide",
+    meaning: "The quantile is somewhere in a bucket that is wider than the bound allows.",
+    advice: "Loosen the bound, or give the histogram finer buckets.",
+  },
+  no_series: {
+    title: "No such series",
+    meaning: "No server that reported has the series: they do not exist yet, or a name is misspelt.",
+    advice: "Check the names. If no series should count as zero, add: or vector(0)",
+  },
   division_by_zero: {
     title: "Division by zero",
     meaning: "The ratio's denominator is zero, or too near it to tell.",

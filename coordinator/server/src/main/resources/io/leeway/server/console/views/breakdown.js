@@ -41,11 +41,16 @@ export function groupsTable(groups, unit, chosenName, onChoose) {
   ];
 }
 
+const ANY_RANK = 2147483647;
+
+function rankOf({ best_rank: best, worst_rank: worst }) {
+  if (worst === ANY_RANK) return `${fixed(best)} or worse`;
+  return best === worst ? fixed(best) : `${fixed(best)} to ${fixed(worst)}`;
+}
+
 export function rankingTable(ranking, unit) {
   const row = (one) => [
-    one.best_rank === one.worst_rank
-      ? fixed(one.best_rank)
-      : `${fixed(one.best_rank)} to ${fixed(one.worst_rank)}`,
+    rankOf(one),
     html("strong", one.source),
     withUnit(span(one), unit),
   ];

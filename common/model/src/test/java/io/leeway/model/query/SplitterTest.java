@@ -1,0 +1,156 @@
+package io.leeway.model.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class SplitterTest {
+  private static final Set<String> SERVER_LABELS = Set.of("instance", "site", "region");
+
+  /** Each query is followed by its terms: the reduction, the agents' expression and the members. */
+  private static final String SPLITS =
+      """
+      sum(rate(http_requests_total{code=~"5..", region="eu-west"}[10s])) / sum(rate(http_requests_total{region="eu-west"}[10s])) * 100 within 5% or 0.01
+        sum(sum(rate(http_requests_total{code=~"5.."}[10s])){region="eu-west"})
+        sum(sum(rate(http_requests_total[10s])){region="eu-west"})
+
+      histogram_quantile(0.99, sum by (le, region) (rate(request_duration_seconds_bucket[30s]))) within 5%
+        sum(sum by (le) (rate(request_duration_seconds_bucket[30s])))
+        for each [region]
+
+      topk(10, sum by (customer) (rate(bytes_sent_total[10s]))) within 2%
+        sum(sum by (customer) (rate(bytes_sent_total[10s])))
+
+      max(1 - node_memory_MemAvailable_bytes / node_memory_MemTotal_bytes) by (site) > 0.9 for 30s
+        max(max(1 - (node_memory_MemAvailable_bytes / node_memory_MemTotal_bytes)))
+        for each [site]
+
+      count(node_filesystem_avail_bytes{fstype!="tmpfs"} / node_filesystem_size_bytes < 0.1) within 0
+        sum(sum((node_filesystem_avail_bytes{fstype!="tmpfs"} / node_filesystem_size_bytes) < bool 0.1))
+
+      sum(rate(node_network_transmit_bytes_total{device!="lo"}[10s])) * 8 - sum(rate(origin_bytes_total[10s])) * 8 within 1%
+        sum(sum(rate(node_network_transmit_bytes_total{device!="lo"}[10s])))
+        sum(sum(rate(origin_bytes_total[10s])))
+
+      avg by (disk) (busy) within 1
+        sum(sum by (disk) (busy))
+        sum(count by (disk) (busy))
+
+      max(sum by (site) (m)) within 1
+        sum(sum by (site) (m))
+
+      sum by (site) (m) / scalar(sum(m)) within 1
+        sum(sum by (site) (m))
+        sum(sum(m))
+
+      histogram_quantile(0.5, sum by (site) (rate(native[1m]))) within 1
+        sum(sum by (bucket) (rate(native[1m])))
+        for each [site]
+
+      topk(3, avg without (cpu) (rate(m{site="a"}[1m]))) within 1
+        topk(3, max without () (avg without (cpu) (rate(m[1m]))){site="a"})
+
+      sum(m{site="a"} or n{site="b"}) within 1
+        sum(sum(m{site="a"} or n{site="b"}))
+
+      sum(m{site="a"} unless n{region="b"}) within 1
+        sum(sum(m unless n{region="b"}){site="a"})
+
+      sum without (instance) (max by (instance, disk) (m)) within 1
+        sum(sum by (disk) (max by (disk, instance) (m)))
+
+      load / count by (instance) (cpu) > 2 for 1m
+        topk(100, max without () ((load / count by (instance) (cpu)) > 2))
+        sum(count((load / count by (instance) (cpu)) > bool 2))
+
+      free{site="a"} < 1 or errors > 0
+        bottomk(100, max without () ((free{site="a"} < 1) or (errors > 0)))
+        sum(count(free < bool 1){site="a"})
+        sum(count(errors > bool 0))
+
+      sort_desc(time() - {__name__="boot"}) within 1
+        topk(100, max without () (time() - boot))
+      """;
+
+  static Stream<String> splits() {
+    return Stream.of(SPLITS.strip().split("\n\n"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("splits")
+  void agentsGetWhatIsInsideTheInnermostAggregates(String example) {
+    List<String> lines = example.lines().map(String::strip).toList();
+
+    Query query = ofSeries(lines.get(0));
+
+    Expression expression = query.expression();
+    List<String> found = new ArrayList<>(expression.terms().stream().map(Term::toString).toList());
+    if (expression.isGrouped()) {
+      found.add("for each " + expression.by());
+    }
+    assertThat(found).isEqualTo(lines.subList(1, lines.size()));
+    assertThat(Query.parse(query.storedText())).isEqualTo(query);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      sum(m) / avg(n) * 100 within 1            | true
+      count(m > 5) by (id) > 0 and max(n) by (id) < 2 | true
+      sum(m) by (instance) / sum(n) by (instance) > 5 | true
+      count(m) within 1                         | false
+      sum(m) / sum(rate(n[1m])) within 1        | false
+      max(m * 2) within 1                       | false
+      """)
+  void gaugesKeepTheirOwnPathIfEveryTermIsAPlainAggregate(String text, boolean ofGauges) {
+    assertThat(Query.parse(text).expression().terms())
+        .allMatch(term -> term.isOfGauge() == ofGauges);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      sum without (instance) (m)                  | list those to keep with "by"
+      m / sum(m)                                  | put it inside an aggregate
+      max_over_time(sum(m)[1h:])                  | put the window on the metric
+      rate(sum(m))                                | write it inside the aggregate
+      sum(m[1m])                                  | a window needs a function
+      sum(rate(m))                                | write rate(metric[1m])
+      sum(rate(m[$interval]))                     | replace the dashboard's variable
+      sum(rate(m[2d]))                            | at most 24h
+      sum(m @ 5)                                  | use offset
+      stddev(m)                                   | use quantile, min and max
+      topk(3, m) * 8                              | move the rest inside it
+      quantile by (disk) (0.5, m)                 | only by labels of servers
+      quantile(0.5, sum by (disk) (m))            | use min, max or avg
+      histogram_quantile(0.9, rate(m_bucket[1m])) | add up the buckets first
+      sum by (a, b) (m) / sum by (a) (m)          | group_left
+      sum(m) or 0                                 | write vector(0)
+      sum(m) ^ 2                                  | or inside an aggregate
+      sum(hour())                                 | must name a metric
+      sum(m) for 5s                               | must follow a condition
+      """)
+  void whatCannotBeAnsweredIsRefusedWithWhatToWriteInstead(String text, String advice) {
+    assertThatThrownBy(() -> ofSeries(text + " within 1"))
+        .isInstanceOf(QuerySyntaxException.class)
+        .hasMessageContaining(advice);
+  }
+
+  private static Query ofSeries(String text) {
+    Query query = Query.parse(text);
+    List<String> labels = new ArrayList<>(query.expression().labels());
+    labels.removeAll(SERVER_LABELS);
+    return query.withSchema(Schema.ofSeries(labels));
+  }
+}
