@@ -52,7 +52,7 @@ final class SimulateCommand implements Callable<Integer> {
 
   @Option(
       names = "--large",
-      description = "Have 5 to 10 coordinators, which share the queries, in place of 1 to 5.")
+      description = "Have 5 to 13 coordinators, which share the queries, in place of 1 to 5.")
   boolean large;
 
   @Option(names = "--series", description = "Give the servers labelled series too, and query them.")

@@ -14,8 +14,14 @@ public record LivenessTimes(long roundTripUs) {
   /** For a path that has not been measured. */
   public static final LivenessTimes UNMEASURED = new LivenessTimes(Timetable.LONGEST_ROUND_TRIP_US);
 
-  /** Between a coordinator's heartbeats to each of the others. */
+  /** Between a coordinator's heartbeats. In a large cluster its peers get them in turns. */
   public static final long PEER_HEARTBEAT_US = 200_000;
+
+  /** At most this many peers share a turn, as far as {@link #MOST_HEARTBEAT_TURNS} allows. */
+  private static final int PEERS_PER_HEARTBEAT_TURN = 5;
+
+  /** With more, it would take noticeably longer for half of the peers to miss a coordinator. */
+  private static final int MOST_HEARTBEAT_TURNS = 3;
 
   /** Between an owner's heartbeats to its zones' relays. */
   public static final long OWNER_HEARTBEAT_US = 250_000;
@@ -57,14 +63,24 @@ public record LivenessTimes(long roundTripUs) {
     return new LivenessTimes(roundTrip.leastUs());
   }
 
+  /** Each of so many peers is sent one heartbeat in this many. */
+  public static int heartbeatTurns(int peers) {
+    return Math.min(MOST_HEARTBEAT_TURNS, 1 + Math.max(0, peers - 1) / PEERS_PER_HEARTBEAT_TURN);
+  }
+
+  /** A heartbeat may be just as late, however many turns there are. */
+  public long peerSuspectAfterUs(int turns) {
+    return suspectAfterUs(PEER_HEARTBEAT_US) + (turns - 1) * PEER_HEARTBEAT_US;
+  }
+
   /** Three heartbeats, and the round trips in which TCP repairs two losses. */
   public long suspectAfterUs(long heartbeatUs) {
     return 3 * heartbeatUs + 2 * HEARTBEAT_SLACK_US + 2 * roundTripUs;
   }
 
   /** By then any coordinators that are in touch with each other have compared their suspicions. */
-  public long peerLostAfterUs() {
-    return 2 * suspectAfterUs(PEER_HEARTBEAT_US);
+  public long peerLostAfterUs(int turns) {
+    return 2 * peerSuspectAfterUs(turns);
   }
 
   /** For any frame that is awaited, the first reply included. */
@@ -96,15 +112,18 @@ public record LivenessTimes(long roundTripUs) {
   private void checkOrderings() {
     long suspectUs = suspectAfterUs(PEER_HEARTBEAT_US);
     long retransmitUs = roundTripUs + RETRANSMIT_MARGIN_US;
-    require(
-        suspectUs + PEER_HEARTBEAT_US + 3 * roundTripUs,
-        peerLostAfterUs() + roundTripUs,
-        "a majority agrees, and commits its eviction, before one that is cut off acts alone");
+    for (int turns = 1; turns <= MOST_HEARTBEAT_TURNS; turns++) {
+      require(
+          peerSuspectAfterUs(turns) + turns * PEER_HEARTBEAT_US + 3 * roundTripUs,
+          peerLostAfterUs(turns) + roundTripUs,
+          "a majority agrees, and commits its eviction, before one that is cut off acts alone");
+      require(peerLostAfterUs(turns), dropAfterUs(), "only a link to a lost peer is replaced");
+    }
     require(
         suspectUs,
         suspectAfterUs(OWNER_HEARTBEAT_US),
         "peers suspect a paused owner before its relays complain of it");
-    require(peerLostAfterUs(), dropAfterUs(), "only a link to a lost peer is replaced");
+
     require(
         (1 + 2 + 4) * retransmitUs + roundTripUs,
         dropAfterUs(),

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.cluster;
 
-import static io.leeway.protocol.time.LivenessTimes.PEER_HEARTBEAT_US;
 import static io.leeway.protocol.time.LivenessTimes.RETRY_US;
 import static java.util.Objects.requireNonNull;
 
@@ -49,6 +48,7 @@ final class Peer {
   private long dialledAtUs;
   private long inTouchAtUs;
   private boolean everInTouch;
+  private int heartbeatTurns = 1;
   private Comparison comparison = Comparison.NONE;
 
   Peer(String address, long nowUs) {
@@ -70,10 +70,15 @@ final class Peer {
     return LivenessTimes.of(roundTrip);
   }
 
+  /** It sends this coordinator one heartbeat in so many. */
+  void setHeartbeatTurns(int turns) {
+    heartbeatTurns = turns;
+  }
+
   State state(long nowUs) {
     if (isHeard(nowUs) && requireNonNull(heartbeat).echo() != null) {
       return State.IN_TOUCH;
-    } else if (nowUs - inTouchAtUs >= timeouts().peerLostAfterUs()) {
+    } else if (nowUs - inTouchAtUs >= timeouts().peerLostAfterUs(heartbeatTurns)) {
       return State.LOST;
     }
     return everInTouch ? State.SUSPECT : State.CONNECTING;
@@ -202,6 +207,6 @@ final class Peer {
   }
 
   private long suspectAfterUs() {
-    return timeouts().suspectAfterUs(PEER_HEARTBEAT_US);
+    return timeouts().peerSuspectAfterUs(heartbeatTurns);
   }
 }

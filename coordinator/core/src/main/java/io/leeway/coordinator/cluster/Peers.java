@@ -20,10 +20,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A coordinator's links to all the others in the catalog. */
+/**
+ * A coordinator's links to all the others in the catalog. In a large cluster the peers that are in
+ * touch get its heartbeats in turns, but all get one at once when there is news in it.
+ */
 public final class Peers {
 
   private final String self;
@@ -32,6 +36,8 @@ public final class Peers {
   private final Map<Link, String> senders = new IdentityHashMap<>();
   private List<String> silent = List.of();
   private long heartbeatAtUs = Long.MIN_VALUE;
+  private long heartbeats;
+  private boolean anyNewlyInTouch;
   private long strainedUntilUs = Long.MIN_VALUE;
   private long sentAtUs = Long.MIN_VALUE / 2;
   private long polledAtUs = Long.MIN_VALUE / 2;
@@ -59,6 +65,7 @@ public final class Peers {
         peers.computeIfAbsent(entry.id(), id -> new Peer(entry.address(), nowUs));
       }
     }
+    peers.values().forEach(peer -> peer.setHeartbeatTurns(heartbeatTurns()));
   }
 
   /** One that is not in the catalog yet is turned away, and will call again. */
@@ -82,7 +89,7 @@ public final class Peers {
     boolean wasInTouch = isInTouch(sender, now.monotonicUs());
     peer.onHeartbeat(heartbeat, now);
     if (!wasInTouch && isInTouch(sender, now.monotonicUs())) {
-      heartbeatAtUs = Math.min(heartbeatAtUs, now.monotonicUs());
+      anyNewlyInTouch = true;
     }
   }
 
@@ -197,7 +204,9 @@ public final class Peers {
     polledAtUs = nowUs;
     List<String> nowSilent = peers.keySet().stream().filter(id -> isSilent(id, nowUs)).toList();
     // The others may be waiting for this second opinion.
-    boolean heartbeatDue = nowUs >= heartbeatAtUs || !silent.containsAll(nowSilent);
+    boolean hasNews = anyNewlyInTouch || !silent.containsAll(nowSilent);
+    boolean heartbeatDue = hasNews || nowUs >= heartbeatAtUs;
+    anyNewlyInTouch = false;
     silent = nowSilent;
     if (heartbeatAtUs != Long.MIN_VALUE && nowUs - heartbeatAtUs >= PEER_HEARTBEAT_US) {
       expectStrainUntil(nowUs + LivenessTimes.OVERLOAD_US);
@@ -206,6 +215,7 @@ public final class Peers {
       heartbeatAtUs = nowUs + PEER_HEARTBEAT_US;
       sentAtUs = nowUs;
     }
+    Set<String> recipients = heartbeatDue ? takeTurn(nowUs) : Set.of();
     long nextUs = heartbeatAtUs;
     for (String id : peers.keySet()) {
       Peer peer = peer(id);
@@ -213,7 +223,7 @@ public final class Peers {
       if (dialled) {
         greeting.apply(id).forEach(peer::send);
       }
-      if (dialled || heartbeatDue) {
+      if (dialled || hasNews || recipients.contains(id)) {
         peer.sendHeartbeat(now, listenedUntil(nowUs), healthy, silent);
       }
       nextUs = Math.min(nextUs, peer.silentAtUs(listenedUntil(nowUs)));
@@ -229,9 +239,25 @@ public final class Peers {
   /** May be called in the middle of any work. */
   public void sendHeartbeats(TimeFix now, boolean healthy) {
     sentAtUs = now.monotonicUs();
-    peers
-        .values()
-        .forEach(peer -> peer.sendHeartbeat(now, listenedUntil(sentAtUs), healthy, silent));
+    for (String id : takeTurn(sentAtUs)) {
+      peer(id).sendHeartbeat(now, listenedUntil(sentAtUs), healthy, silent);
+    }
+  }
+
+  /** The peers that the next heartbeat goes to. */
+  private Set<String> takeTurn(long nowUs) {
+    Set<String> recipients = new TreeSet<>();
+    long place = heartbeats++;
+    for (String id : peers.keySet()) {
+      if (place++ % heartbeatTurns() == 0 || !isInTouch(id, nowUs)) {
+        recipients.add(id);
+      }
+    }
+    return recipients;
+  }
+
+  private int heartbeatTurns() {
+    return LivenessTimes.heartbeatTurns(peers.size());
   }
 
   /**

@@ -8,7 +8,7 @@ public enum ClusterSize {
   SMALL(List.of(1, 2, 3, 3, 3, 4, 4, 5), 5),
 
   /** They share the queries. One that starts with five does so only if it grows. */
-  LARGE(List.of(5, 6, 6, 7, 8, 9), 10);
+  LARGE(List.of(5, 6, 6, 7, 8, 12), 13);
 
   private final List<Integer> atFirst;
   private final int most;
