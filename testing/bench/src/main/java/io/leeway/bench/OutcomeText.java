@@ -107,11 +107,17 @@ public final class OutcomeText {
     if (roles.isEmpty()) {
       return;
     }
-    line("%n%-20s %9s %15s %22s", "Roles", "processes", "cores together", "peak memory of one");
+    line(
+        "%n%-20s %9s %15s %8s %22s",
+        "Roles", "processes", "cores together", "busiest", "peak memory of one");
     for (Usage role : roles) {
       line(
-          "  %-18s %9d %15.2f %19d MB",
-          role.role().text(), role.processes(), role.cores(), role.peakMegabytes());
+          "  %-18s %9d %15.2f %8.3f %19d MB",
+          role.role().text(),
+          role.processes(),
+          role.cores(),
+          role.busiestCores(),
+          role.peakMegabytes());
     }
     line("  %-29s %14.2f", "catalog, coordinators, relays", Usage.centralCores(roles));
   }

@@ -12,14 +12,20 @@ import java.util.stream.Collectors;
  * What one role's processes took from the machine.
  *
  * @param cores their mean use together, after the warm-up
+ * @param busiestCores the most that one of them used
  * @param peakMegabytes the most memory that any one of them held
  */
-public record Usage(ProcessRole role, int processes, double cores, long peakMegabytes) {
+public record Usage(
+    ProcessRole role, int processes, double cores, double busiestCores, long peakMegabytes) {
 
   /** The processor time that each child had used at one moment. */
   record Reading(long atUs, Map<Child, Duration> cpu) {
     static Reading of(List<Child> children, long atUs) {
       return new Reading(atUs, children.stream().collect(Collectors.toMap(c -> c, Child::cpu)));
+    }
+
+    private double coresSince(Reading first, List<Child> children) {
+      return (double) (totalUs(children) - first.totalUs(children)) / (atUs - first.atUs);
     }
 
     private long totalUs(List<Child> children) {
@@ -43,7 +49,11 @@ public record Usage(ProcessRole role, int processes, double cores, long peakMega
                 new Usage(
                     role.get(0).duty(),
                     role.size(),
-                    (double) (last.totalUs(role) - first.totalUs(role)) / (last.atUs - first.atUs),
+                    last.coresSince(first, role),
+                    role.stream()
+                        .mapToDouble(child -> last.coresSince(first, List.of(child)))
+                        .max()
+                        .orElse(0),
                     role.stream().mapToLong(Child::peakMemoryBytes).max().orElse(0) >> 20))
         .toList();
   }
