@@ -154,7 +154,9 @@ public final class Coordinator implements StateMachine, Link.Listener {
     this.registry = new TermRegistry(budget, replica.scanner());
     this.estimator = new Estimator(wiring, registry, answerListener);
     this.latestAnswers = new LatestAnswers(estimator, clock);
-    this.sharing = new Sharing(config.id(), peers, registry, latestAnswers, answerListener);
+    this.sharing =
+        new Sharing(
+            config.id(), peers, registry, latestAnswers, answerListener, wiring::answerTimes);
     this.retries = new Retries(latestAnswers);
     this.rounds = new Rounds(wiring, registry, latestAnswers);
     this.leaseChangeTimer = new LeaseChangeTimer(replica);
@@ -281,7 +283,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     }
     maintainedBeatUs = beatUs;
     planner.onBeatClosed(beatUs);
-    sharing.onBeatClosed(now);
+    sharing.onBeatClosed(beatUs, now);
     if (now.time().earliestUs() - beatUs > PlanningTimes.LAST_MOVE_US) {
       return;
     }

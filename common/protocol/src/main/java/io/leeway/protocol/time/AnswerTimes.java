@@ -108,6 +108,12 @@ public record AnswerTimes(long relayRoundTripUs, long peerRoundTripUs, long cata
     return digestWaitUs(relayRoundTripUs) + probePassUs() > deadlineUs();
   }
 
+  /** Whether two passes of probes fit before the deadline, if a peer must ask for each. */
+  public boolean hasTimeForFeedback() {
+    return digestWaitUs(relayRoundTripUs) + 2 * (probePassUs() + peerRoundTripUs / 2)
+        <= deadlineUs();
+  }
+
   /** How long a coordinator waits for its relays before it replies with statistics. */
   public long explainProbeUs() {
     return PROBE_WORK_US + relayRoundTripUs;

@@ -7,6 +7,7 @@ import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.model.roster.Roster;
+import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.SharingTimes;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -15,17 +16,21 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * The queries that this coordinator answers. In a small cluster that is all of them. In a large one
  * it is those of which it is the {@link Homes home}, those that its clients want, and the alerts,
- * whose history a client must find at whichever coordinator it turns to.
+ * whose history a client must find at whichever coordinator it turns to. Over long links there is
+ * no time to be told what to probe, so it also answers the queries that have members in its zones.
  */
 public final class AnsweredQueries {
 
   /** Up to this many coordinators, sharing saves little, and each keeps every query's history. */
   public static final int LARGEST_SMALL_CLUSTER = 5;
 
+  private final String self;
+  private final Supplier<AnswerTimes> times;
   private final TermRegistry registry;
   private final Homes homes;
   private final ClientInterest interest;
@@ -44,7 +49,13 @@ public final class AnsweredQueries {
   private long mayReviewAtUs = Long.MIN_VALUE;
 
   AnsweredQueries(
-      String self, TermRegistry registry, AnswerListener clients, Consumer<Subscription> peers) {
+      String self,
+      TermRegistry registry,
+      AnswerListener clients,
+      Supplier<AnswerTimes> times,
+      Consumer<Subscription> peers) {
+    this.self = self;
+    this.times = times;
     this.registry = registry;
     this.homes = new Homes(self, registry);
     this.interest = new ClientInterest(clients);
@@ -130,6 +141,9 @@ public final class AnsweredQueries {
       subscription.changeToAll();
     } else if (reviewDue || areAll()) {
       share = findShare();
+      if (!times.get().hasTimeForFeedback()) {
+        share.or(findWithMembersHere(roster, placement));
+      }
       subscription.changeTo(termsOf(share));
     } else {
       share.or(requested);
@@ -159,6 +173,18 @@ public final class AnsweredQueries {
       if (query.standing().query().alert() != null || interest.includes(query.standing().id())) {
         found.set(query.number());
       }
+    }
+    return found;
+  }
+
+  private BitSet findWithMembersHere(Roster roster, Placement placement) {
+    BitSet zones = new BitSet();
+    roster.zones().forEach(zone -> zones.set(zone.number(), placement.owns(self, zone.number())));
+    BitSet found = new BitSet();
+    for (LiveQuery query : registry.queries()) {
+      found.set(
+          query.number(),
+          query.terms().stream().anyMatch(term -> term.resolveMembers(roster).touches(zones)));
     }
     return found;
   }

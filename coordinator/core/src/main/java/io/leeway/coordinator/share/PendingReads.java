@@ -1,6 +1,7 @@
 package io.leeway.coordinator.share;
 
 import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.delivery.LatestAnswers;
 import io.leeway.protocol.time.TimeFix;
 import java.util.ArrayDeque;
@@ -21,8 +22,15 @@ final class PendingReads {
   /** The first answers to all the queries taken on so far are due by then. */
   private long dueAtUs = Long.MIN_VALUE;
 
+  private long closedBeatUs = Long.MIN_VALUE;
+
   PendingReads(LatestAnswers latestAnswers) {
     this.latestAnswers = latestAnswers;
+  }
+
+  /** An answer from before this beat may still be current, but a better one is on its way. */
+  void onBeatClosed(long beatUs) {
+    closedBeatUs = beatUs;
   }
 
   void expectAnswersBy(long atUs) {
@@ -56,10 +64,14 @@ final class PendingReads {
 
   private boolean isAnswered(Read read, TimeFix now) {
     Queue<StandingQuery> unanswered = read.unanswered();
-    while (!unanswered.isEmpty()
-        && latestAnswers.current(unanswered.element(), now.time().latestUs()) != null) {
+    while (!unanswered.isEmpty() && hasAnswer(unanswered.element(), now)) {
       unanswered.remove();
     }
     return unanswered.isEmpty();
+  }
+
+  private boolean hasAnswer(StandingQuery query, TimeFix now) {
+    Answer answer = latestAnswers.current(query, now.time().latestUs());
+    return answer != null && answer.timestampUs() >= closedBeatUs;
   }
 }

@@ -9,6 +9,7 @@ import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.link.Frame;
 import io.leeway.model.roster.Roster;
+import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.SharingTimes;
 import io.leeway.protocol.time.TimeFix;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * How this coordinator shares the work of answering with its peers.
@@ -40,9 +42,10 @@ public final class Sharing {
       Peers peers,
       TermRegistry registry,
       LatestAnswers latestAnswers,
-      AnswerListener clients) {
+      AnswerListener clients,
+      Supplier<AnswerTimes> times) {
     this.peers = peers;
-    this.answered = new AnsweredQueries(self, registry, clients, peers::broadcast);
+    this.answered = new AnsweredQueries(self, registry, clients, times, peers::broadcast);
     this.subscribers = new Subscribers(peers);
     this.counts = new ClusterCounts(answered, latestAnswers, peers, subscribers);
     this.reads = new PendingReads(latestAnswers);
@@ -84,7 +87,8 @@ public final class Sharing {
     reads.await(queries, now, done);
   }
 
-  public void onBeatClosed(TimeFix now) {
+  public void onBeatClosed(long beatUs, TimeFix now) {
+    reads.onBeatClosed(beatUs);
     answered.onBeatClosed();
     counts.onBeatClosed(now);
   }
