@@ -106,6 +106,15 @@ public final class MemberSet {
     return byZone.values().stream().mapToInt(BitSet::cardinality).sum();
   }
 
+  /** How many of the members are in these zones. */
+  public int membersIn(BitSet zones) {
+    int inside = 0;
+    for (int index = 0; index < zoneNumbers.length; index++) {
+      inside += zones.get(zoneNumbers[index]) ? sizes[index] : 0;
+    }
+    return inside;
+  }
+
   public List<Slice> slicesOutside(BitSet zones) {
     return slicesWhere(number -> !zones.get(number));
   }

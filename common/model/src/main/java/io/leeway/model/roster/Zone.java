@@ -41,6 +41,8 @@ public final class Zone {
   /** As many as one query can have. Its check, its groups and its terms all ask for the same. */
   private static final int PATTERNS_KEPT = 32;
 
+  private record AssumedRanges(List<Interval> byPosition, @Nullable Interval common) {}
+
   private final int number;
   private final String name;
   private final long version;
@@ -58,7 +60,7 @@ public final class Zone {
   /** Who passes the latest regular expressions, oldest first. */
   private final Map<Matcher, BitSet> byPattern = new LinkedHashMap<>();
 
-  private final Map<Metric, List<Interval>> assumedRanges = new WeakHashMap<>();
+  private final Map<Metric, AssumedRanges> assumedRanges = new WeakHashMap<>();
 
   private @Nullable Set<String> labelNames;
 
@@ -134,17 +136,24 @@ public final class Zone {
 
   /** Each member's {@link Member#assumedRange}, by position. */
   public List<Interval> assumedRanges(Metric metric) {
-    return assumedRanges.computeIfAbsent(metric, this::findAssumedRanges);
+    return assumedRanges.computeIfAbsent(metric, this::findAssumedRanges).byPosition();
+  }
+
+  /** Null unless there are members, and all have the same {@link Member#assumedRange}. */
+  public @Nullable Interval commonAssumedRange(Metric metric) {
+    return assumedRanges.computeIfAbsent(metric, this::findAssumedRanges).common();
   }
 
   /** Members with the same limit share one interval. */
-  private List<Interval> findAssumedRanges(Metric metric) {
+  private AssumedRanges findAssumedRanges(Metric metric) {
     Map<Interval, Interval> distinct = new HashMap<>();
     List<Interval> ranges =
         members.stream()
             .map(member -> distinct.computeIfAbsent(member.assumedRange(metric), range -> range))
             .toList();
-    return distinct.size() == 1 ? Collections.nCopies(size(), ranges.get(0)) : ranges;
+    return distinct.size() == 1
+        ? new AssumedRanges(Collections.nCopies(size(), ranges.get(0)), ranges.get(0))
+        : new AssumedRanges(ranges, null);
   }
 
   /** Negative if the source is not here. */

@@ -7,15 +7,13 @@ import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/**
- * The members that a value lacks. Their names are looked up only when asked for, on any thread.
- *
- * @param count each member once. It is more than the parts have if a partial did not list them all
- */
-public record MissingMembers(int count, List<Part> parts) {
+/** The members that a value lacks. Their names are looked up only when asked for, on any thread. */
+public final class MissingMembers {
   public static final MissingMembers NONE = new MissingMembers(0, List.of());
 
   /** An answer names this many. */
@@ -37,32 +35,72 @@ public record MissingMembers(int count, List<Part> parts) {
     }
   }
 
+  private final int count;
+  private final @Nullable Reason gravest;
+  private final Supplier<Stream<Part>> parts;
+
+  /**
+   * Lists them at once.
+   *
+   * @param count each member once. It is more than the parts have if a partial did not list them
+   *     all
+   */
+  public MissingMembers(int count, List<Part> parts) {
+    this(count, gravest(parts.stream().map(Part::reason)), parts::stream);
+  }
+
+  private MissingMembers(int count, @Nullable Reason gravest, Supplier<Stream<Part>> parts) {
+    this.count = count;
+    this.gravest = gravest;
+    this.parts = parts;
+  }
+
+  /** So many members that are missing for one reason. Any thread may ask for their parts. */
+  public static MissingMembers listedLater(int count, Reason reason, Supplier<Stream<Part>> parts) {
+    return new MissingMembers(count, reason, parts);
+  }
+
   /** Of values that have no member in common. */
-  static MissingMembers ofDisjoint(List<MissingMembers> all) {
+  public static MissingMembers ofDisjoint(List<MissingMembers> all) {
+    List<MissingMembers> some = all.stream().filter(missing -> missing.count > 0).toList();
+    if (some.size() <= 1) {
+      return some.isEmpty() ? NONE : some.get(0);
+    }
     return new MissingMembers(
-        all.stream().mapToInt(MissingMembers::count).sum(),
-        all.stream().flatMap(missing -> missing.parts.stream()).toList());
+        some.stream().mapToInt(MissingMembers::count).sum(),
+        gravest(some.stream().flatMap(missing -> Stream.ofNullable(missing.gravest))),
+        () -> some.stream().flatMap(missing -> missing.parts.get()));
+  }
+
+  public int count() {
+    return count;
+  }
+
+  public List<Part> parts() {
+    return parts.get().toList();
   }
 
   /** The first {@link #MAX_NAMES} ids. */
   public List<String> names() {
-    return parts.isEmpty()
+    return count == 0
         ? List.of()
-        : parts.stream().flatMap(Part::ids).distinct().limit(MAX_NAMES).toList();
+        : parts.get().flatMap(Part::ids).distinct().limit(MAX_NAMES).toList();
   }
 
   /** Whether a source is among them, or could be one of those that are not listed. */
   public boolean mayInclude(String source) {
-    return parts.stream().mapToInt(part -> part.sources().size()).sum() < count
-        || parts.stream().flatMap(Part::ids).anyMatch(source::equals);
+    return parts.get().mapToInt(part -> part.sources().size()).sum() < count
+        || parts.get().flatMap(Part::ids).anyMatch(source::equals);
+  }
+
+  @Override
+  public String toString() {
+    return count + " of " + parts();
   }
 
   /** The gravest reason. There must be some missing. */
   Reason reason() {
-    return parts.stream()
-        .map(Part::reason)
-        .max(Comparator.naturalOrder())
-        .orElse(Reason.SOURCE_SILENT);
+    return gravest == null ? Reason.SOURCE_SILENT : gravest;
   }
 
   /** Those that any lacks, of so many members in all. Any that is not listed may count twice. */
@@ -70,11 +108,16 @@ public record MissingMembers(int count, List<Part> parts) {
     MissingMembers both = ofDisjoint(all);
     Map<Zone, BitSet> distinct = new IdentityHashMap<>();
     int listed = 0;
-    for (Part part : both.parts) {
+    for (Part part : both.parts()) {
       part.sources().addTo(distinct.computeIfAbsent(part.zone(), zone -> new BitSet()));
       listed += part.sources().size();
     }
     int listedTwice = listed - distinct.values().stream().mapToInt(BitSet::cardinality).sum();
-    return new MissingMembers(Math.min(members, both.count - listedTwice), both.parts);
+    return new MissingMembers(
+        Math.min(members, both.count - listedTwice), both.gravest, both.parts);
+  }
+
+  private static @Nullable Reason gravest(Stream<Reason> reasons) {
+    return reasons.max(Comparator.naturalOrder()).orElse(null);
   }
 }

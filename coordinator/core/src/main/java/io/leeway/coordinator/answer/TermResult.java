@@ -64,18 +64,6 @@ public record TermResult(
     return missingMembers.count();
   }
 
-  /** Of a settled result. It lists the members in zones that no partial covers too. */
-  public TermSummary summaryListingAllMissing() {
-    List<Absence> absences =
-        missingMembers.parts().stream()
-            .map(
-                part ->
-                    new Absence(
-                        part.zone().number(), part.sources(), part.reason(), /* awaited= */ false))
-            .toList();
-    return new TermSummary(summary.reporting(), summary.partial(), absences);
-  }
-
   /** Whether there are members, and nothing is known of any. */
   public boolean isBlank() {
     return members > 0 && summary.reporting() == 0;

@@ -55,7 +55,7 @@ final class FeedbackSender {
       Merged merged =
           new Merged(
               term.key(),
-              result.summaryListingAllMissing(),
+              result.summary(),
               (float) merger.demandOfOthers(peer, term),
               width.fitted(),
               (float) width.shareOfAllowed(),

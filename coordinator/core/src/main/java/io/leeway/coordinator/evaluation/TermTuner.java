@@ -103,7 +103,7 @@ final class TermTuner {
     for (Feedback.Merged merged : received.terms()) {
       LiveTerm term = termWithKey(merged.term());
       if (term != null) {
-        isolate(term, () -> learn(term, merged, batch.resultOf(term, merged.summary())));
+        isolate(term, () -> learn(term, merged, batch));
       }
     }
     for (Feedback.Pass pass : received.passes()) {
@@ -129,7 +129,11 @@ final class TermTuner {
     }
   }
 
-  private void learn(LiveTerm term, Feedback.Merged merged, TermResult result) {
+  private void learn(LiveTerm term, Feedback.Merged merged, Certifier.Batch batch) {
+    TermResult result = batch.resultOf(term, merged.summary());
+    if (result == null) {
+      return;
+    }
     term.statistics().remember(result);
     term.statistics().onOthersDemand(merged.othersDemand());
     term.statistics().onWidth(queries.instantUs(), merged.fitted(), merged.shareOfAllowed());

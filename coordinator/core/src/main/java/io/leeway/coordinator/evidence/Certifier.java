@@ -159,8 +159,11 @@ public final class Certifier {
       return results.of(term);
     }
 
-    /** The result that a term's home has merged. No answer is made from it. */
-    public TermResult resultOf(ResolvedTerm term, TermSummary merged) {
+    /**
+     * The result that a term's home has merged, if it is of the same zones. No answer is made from
+     * it.
+     */
+    public @Nullable TermResult resultOf(ResolvedTerm term, TermSummary merged) {
       return results.of(term, merged);
     }
 

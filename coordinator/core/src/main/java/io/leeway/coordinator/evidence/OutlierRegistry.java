@@ -99,6 +99,11 @@ public final class OutlierRegistry {
         });
   }
 
+  /** The range in which every source of a zone is taken to be; null if they differ. */
+  @Nullable Interval assumeOfAll(Zone zone, Metric metric) {
+    return remembered(zone, metric) == null ? zone.commonAssumedRange(metric) : null;
+  }
+
   /** Who is outside its assumed range. A source with no value stays as it was known earlier. */
   private static Outliers find(ZoneEvidence evidence, int metric, @Nullable Outliers earlier) {
     RelaySession session = evidence.relaySession();

@@ -4,7 +4,6 @@ import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Partial.Covered;
 import io.leeway.coordinator.evidence.Partial.Entry;
 import io.leeway.model.roster.MemberSet;
-import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.wire.WireReader;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -134,9 +133,9 @@ public final class PartialMerger {
     return merged;
   }
 
-  /** The members in zones for which nobody has spoken. */
-  List<Slice> uncovered(MemberSet scope) {
-    return scope.slicesOutside(countedZones);
+  /** The zones for which somebody has spoken. */
+  BitSet coveredZones() {
+    return (BitSet) countedZones.clone();
   }
 
   /** The coordinators that have summarised some of a term's members. */

@@ -13,16 +13,18 @@ import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.reduction.AssumedValues;
 import io.leeway.model.reduction.Readings;
+import io.leeway.model.reduction.UniformValues;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Completes the merged partials of one instant with the members that they lack. It must not be kept
@@ -41,6 +43,7 @@ final class TermResults {
   private final Map<ResolvedTerm, TermResult> results = new HashMap<>();
   private final Map<ResolvedTerm, SeriesResult> seriesResults = new HashMap<>();
   private final Map<Key, AssumedValues> assumptions = new HashMap<>();
+  private final Map<Integer, SilentZones> silentByMetric = new HashMap<>();
 
   TermResults(
       long instantUs,
@@ -61,7 +64,7 @@ final class TermResults {
   }
 
   TermResult of(ResolvedTerm term) {
-    return results.computeIfAbsent(term, this::complete);
+    return results.computeIfAbsent(term, absent -> complete(term, merger.merge(term)));
   }
 
   /** Of a term over a server expression. */
@@ -69,25 +72,24 @@ final class TermResults {
     return seriesResults.computeIfAbsent(term, this::completeSeries);
   }
 
-  /** From a summary that another coordinator has merged, in which no zone is left out. */
-  TermResult of(ResolvedTerm term, TermSummary merged) {
-    return complete(term, merged, merged::absences);
+  /** From a summary that another coordinator has merged; null if it had other zones' partials. */
+  @Nullable TermResult of(ResolvedTerm term, TermSummary merged) {
+    MemberSet scope = term.resolveMembers(roster);
+    int listed = merged.reporting() + merged.givenUp();
+    boolean fits =
+        merged.reporting() == scope.members() || listed == scope.membersIn(merger.coveredZones());
+    return fits ? complete(term, merged) : null;
   }
 
   private SeriesResult completeSeries(ResolvedTerm term) {
     TermSummary summary = merger.merge(term);
     MemberSet scope = term.resolveMembers(roster);
     boolean complete = summary.reporting() == scope.members();
-    return SeriesResults.of(term, roster, summary, complete ? List.of() : absences(summary, scope));
+    return SeriesResults.of(
+        term, roster, summary, complete ? List.of() : absences(summary, scope, new BitSet()));
   }
 
-  private TermResult complete(ResolvedTerm term) {
-    TermSummary summary = merger.merge(term);
-    return complete(term, summary, () -> absences(summary, term.resolveMembers(roster)));
-  }
-
-  private TermResult complete(
-      ResolvedTerm term, TermSummary summary, Supplier<List<Absence>> absences) {
+  private TermResult complete(ResolvedTerm term, TermSummary summary) {
     MemberSet scope = term.resolveMembers(roster);
     int index = term.metricIn(roster);
     Metric metric = roster.metrics().get(index);
@@ -97,9 +99,17 @@ final class TermResults {
     }
     List<Part> parts = new ArrayList<>();
     List<Readings> assumed = new ArrayList<>();
-    int unlisted = missing;
-    int givenUp = 0;
-    for (Absence absence : absences.get()) {
+    SilentZones silent =
+        silentByMetric.computeIfAbsent(
+            index, first -> new SilentZones(roster, metric, merger, outliers));
+    UniformValues inSilentZones = silent.assume(scope);
+    if (inSilentZones.size() > 0) {
+      assumed.add(inSilentZones);
+    }
+    int elsewhere = missing - inSilentZones.size();
+    int unlisted = elsewhere;
+    int givenUp = absentZones == AbsentZones.AWAITED ? 0 : inSilentZones.size();
+    for (Absence absence : absences(summary, scope, silent.zones())) {
       Zone zone = roster.zones().get(absence.zone());
       AssumedValues values = assume(zone, absence.sources(), index);
       parts.add(new Part(zone, absence.sources(), absence.reason(), new OfGauge(metric, values)));
@@ -119,16 +129,22 @@ final class TermResults {
         metric,
         scope.members(),
         summary,
-        new MissingMembers(missing, parts),
+        MissingMembers.ofDisjoint(
+            List.of(
+                new MissingMembers(elsewhere, parts), silent.list(scope, inSilentZones.size()))),
         assumed,
         givenUp == missing);
   }
 
-  /** Those that the partials list, and those in zones that no partial covers. */
-  private List<Absence> absences(TermSummary summary, MemberSet scope) {
+  /**
+   * Those that the partials list, and those in zones that no partial covers, but for some zones.
+   */
+  private List<Absence> absences(TermSummary summary, MemberSet scope, BitSet except) {
+    BitSet accounted = merger.coveredZones();
+    accounted.or(except);
     List<Absence> absences = new ArrayList<>(summary.absences());
     boolean awaited = absentZones == AbsentZones.AWAITED;
-    for (Slice slice : merger.uncovered(scope)) {
+    for (Slice slice : scope.slicesOutside(accounted)) {
       int zone = slice.zone().number();
       absences.add(
           slice.zone().isOfUnenrolled()

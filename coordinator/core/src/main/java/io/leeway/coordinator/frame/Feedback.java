@@ -18,7 +18,7 @@ public record Feedback(long instantUs, long rosterVersion, List<Merged> terms, L
   /**
    * A term's result at a beat.
    *
-   * @param summary of all its members, with every missing one listed
+   * @param summary merged from all the partials that the home counted
    * @param othersDemand the claims on its width of all coordinators but the receiver
    * @param fitted whether it was as narrow as was planned, before any probe
    * @param shareOfAllowed its width then, as a share of what was planned

@@ -136,7 +136,7 @@ class PlantedBugsTest {
             }
             var heard = Heard.IDS.computeIfAbsent(outliers, life -> new java.util.HashSet<>());
             var absent = new java.util.HashSet<String>();
-            for (Absence one : absences(summary, scope)) {
+            for (Absence one : absences(summary, scope, new java.util.BitSet())) {
               for (int i = 0; i < one.sources().size(); i++) {
                 absent.add(roster.zones().get(one.zone()).members().get(one.sources().get(i)).id());
               }
