@@ -61,6 +61,7 @@ public final class AgentLoop implements AutoCloseable {
   private final AtomicReference<@Nullable Hosted> woken = new AtomicReference<>();
 
   private final AtomicLong sent = new AtomicLong();
+  private final AtomicLong bytesSent = new AtomicLong();
   private final AtomicLong refused = new AtomicLong();
   private final TokenBucket warnings =
       new TokenBucket(1, WARNINGS_PER_SECOND, Clock.SYSTEM.monotonicUs());
@@ -118,6 +119,11 @@ public final class AgentLoop implements AutoCloseable {
   /** How many datagrams the sources have sent, whether or not they got through. */
   public long sent() {
     return sent.get();
+  }
+
+  /** The bytes in the datagrams that were handed to the socket. */
+  public long bytesSent() {
+    return bytesSent.get();
   }
 
   /** How many datagrams were garbage, forged or replayed. */
@@ -270,6 +276,7 @@ public final class AgentLoop implements AutoCloseable {
         return;
       }
       sent.incrementAndGet();
+      bytesSent.addAndGet(packet.length);
       try {
         channel.send(ByteBuffer.wrap(packet), to);
       } catch (IOException e) {

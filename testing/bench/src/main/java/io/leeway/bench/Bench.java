@@ -90,7 +90,7 @@ public final class Bench {
     this.secrets =
         secure ? Secrets.in(recordFolder.resolve(SCRATCH).resolve("keys")) : Secrets.NONE;
     this.progress = progress;
-    this.sizing = Sizing.of(workload.fleet().size(), workload.outline().metrics().size());
+    this.sizing = Sizing.of(workload);
     this.parts = new Parts(recordFolder.resolve(SCRATCH).resolve("parts"));
   }
 

@@ -1,6 +1,7 @@
 package io.leeway.bench;
 
 import io.leeway.workload.judge.Figures;
+import io.leeway.workload.judge.SeriesFigures;
 import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
@@ -18,6 +19,7 @@ public final class OutcomeText {
     OutcomeText table = new OutcomeText();
     Figures figures = outcome.verdict().figures();
     table.answers(figures);
+    table.series(outcome.verdict().series());
     table.traffic(figures.traffic());
     table.faults(figures.faults());
     table.usage(outcome.usage());
@@ -59,11 +61,31 @@ public final class OutcomeText {
     pair("clock slack", seconds(figures.clockSlackS()));
   }
 
+  private void series(@Nullable SeriesFigures series) {
+    if (series == null) {
+      return;
+    }
+    line(
+        "%nOf %,d queries of histograms, %,d have buckets too wide for their bound",
+        series.histogramQueries(), series.withBucketsTooWide());
+    pair("answers not bounded", series.reasonsWithBucketsTooWide().toString());
+    line("%nAll the other queries");
+    pair("bounded share", share(series.boundedShare()));
+    pair("  no member silenced", share(series.boundedShareUnaffected()));
+    series.boundedShareByKind().forEach((kind, bounded) -> pair("  " + kind, share(bounded)));
+    pair("answers not bounded", series.reasons().toString());
+    pair(
+        "put during the run",
+        "%d, of which %d were never bounded"
+            .formatted(series.newQueries(), series.newQueriesNeverBounded()));
+  }
+
   private void traffic(Figures.Traffic traffic) {
     line("%nTraffic, against streaming every change");
     pair(
         "sources send",
         withPeak(traffic.sourceMessagesPercent(), traffic.peak().sourceMessagesPercent()));
+    pair("  in bytes a second", "%,.0f".formatted(traffic.sourceBytesPerS()));
     pair(
         "coordinators receive",
         withPeak(

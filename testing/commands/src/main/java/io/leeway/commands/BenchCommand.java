@@ -39,6 +39,7 @@ import picocli.CommandLine.Spec;
       "%nExamples:",
       "  leeway bench",
       "  leeway bench --sources 6000 --seconds 150 --faults",
+      "  leeway bench --series --seconds 90",
       "  leeway bench --planet --seconds 90 --faults",
       "  leeway bench --workload kestrel --record run1 --json"
     },

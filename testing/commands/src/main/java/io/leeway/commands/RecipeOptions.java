@@ -7,6 +7,7 @@ import io.leeway.workload.generator.Generator;
 import io.leeway.workload.generator.Planet;
 import io.leeway.workload.generator.Profile;
 import io.leeway.workload.generator.Recipe;
+import io.leeway.workload.generator.SeriesGenerator;
 import io.leeway.workload.generator.Storm;
 import io.leeway.workload.generator.Weather;
 import java.io.IOException;
@@ -70,16 +71,42 @@ final class RecipeOptions {
           "A few servers are always dead or restarting. Sources declare limits, and queries a tolerance.")
   boolean weather;
 
+  @Option(
+      names = "--series",
+      description =
+          "Servers have 200 labelled series each, and queries are of rates, histograms, rankings"
+              + " and alerts. Full windows take 80 s, and all --faults 100 s.")
+  boolean series;
+
   @Option(names = "--seed", paramLabel = "N", description = "Default: 1.")
   long seed = 1;
 
   void write(Shard shard, Path folder) throws IOException {
-    Recipe usual = Recipe.of(sources, seconds);
+    Recipe usual = series ? SeriesGenerator.recipe(sources, seconds) : Recipe.of(sources, seconds);
     Recipe recipe =
         usual
             .withSeed(seed)
             .withQueries(Objects.requireNonNullElse(queries, usual.queries()), boundScale, churn)
             .withValues(metrics, profile, noise);
+    if (series) {
+      writeSeries(recipe, folder);
+    } else {
+      writeGauges(recipe, shard, folder);
+    }
+    if (planet) {
+      WorkloadFolder.writeNetwork(folder, Planet.network());
+    }
+  }
+
+  private void writeSeries(Recipe recipe, Path folder) throws IOException {
+    if (weather || churn || boundScale != 1 || noise != 1 || profile != Profile.EVERYDAY) {
+      throw new IllegalArgumentException(
+          "--series takes only --sources, --seconds, --queries, --faults, --planet and --seed");
+    }
+    SeriesGenerator.write(recipe, faults ? SeriesGenerator.faults(recipe) : List.of(), folder);
+  }
+
+  private void writeGauges(Recipe recipe, Shard shard, Path folder) throws IOException {
     List<Fault> all = new ArrayList<>(faults ? faultsOf(recipe) : List.of());
     if (weather) {
       all.addAll(Weather.faults(recipe));
@@ -88,9 +115,6 @@ final class RecipeOptions {
     Generator.write(recipe, all, shard, folder);
     if (weather) {
       Weather.allowForMissing(folder);
-    }
-    if (planet) {
-      WorkloadFolder.writeNetwork(folder, Planet.network());
     }
   }
 

@@ -2,13 +2,15 @@ package io.leeway.workload;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.List;
 
 /**
- * What a query asks for, apart from its bound.
+ * A question about a gauge.
  *
  * @param quantile from 0 to 1; it has a meaning only for {@link Aggregate#QUANTILE}
  */
-public record Expression(Aggregate aggregate, double quantile, String metric, Selector selector) {
+public record Expression(Aggregate aggregate, double quantile, String metric, Selector selector)
+    implements Question {
 
   /** Whether the result is one member's value, and not a total. */
   public boolean isRanked() {
@@ -29,9 +31,14 @@ public record Expression(Aggregate aggregate, double quantile, String metric, Se
     };
   }
 
+  @Override
+  public String text(Bound bound) {
+    return text() + " " + bound.text();
+  }
+
   public String text() {
     String parameter =
         aggregate == Aggregate.QUANTILE ? Bound.decimal(BigDecimal.valueOf(quantile)) + ", " : "";
-    return aggregate.text() + "(" + parameter + metric + selector.text() + ")";
+    return aggregate.text() + "(" + parameter + metric + selector.text(List.of()) + ")";
   }
 }

@@ -12,15 +12,20 @@ public sealed interface Operation {
    *
    * @param tolerate how many members may be missing for an interval over the others to be of use
    */
-  record Put(int step, String id, Expression expression, Bound bound, int tolerate)
+  record Put(int step, String id, Question question, Bound bound, int tolerate)
       implements Operation {
 
     /** The query in Leeway's language. */
     public String text() {
-      return expression.text()
-          + " "
-          + bound.text()
-          + (tolerate > 0 ? " tolerate " + tolerate + " missing" : "");
+      return question.text(bound) + (tolerate > 0 ? " tolerate " + tolerate + " missing" : "");
+    }
+
+    /** For whatever knows only gauges. */
+    public Expression expression() {
+      if (question instanceof Expression expression) {
+        return expression;
+      }
+      throw new IllegalArgumentException(id + " is about series, which only the bench can replay");
     }
   }
 

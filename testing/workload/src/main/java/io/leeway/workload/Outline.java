@@ -1,10 +1,20 @@
 package io.leeway.workload;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The content of workload.json. Figures leave out the first {@code warmupSteps}. */
+/**
+ * The content of workload.json. Figures leave out the first {@code warmupSteps}.
+ *
+ * @param seriesSeed if the servers have labelled series, the seed of their values
+ */
 public record Outline(
-    String name, double stepMs, int steps, int warmupSteps, List<Metric> metrics) {
+    String name,
+    double stepMs,
+    int steps,
+    int warmupSteps,
+    List<Metric> metrics,
+    @Nullable Long seriesSeed) {
 
   public long stepUs() {
     return Math.round(stepMs * 1_000);

@@ -1,5 +1,6 @@
 package io.leeway.workload;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -15,15 +16,11 @@ public record Selector(Map<String, List<String>> where) {
     return new Selector(Map.of(label, values));
   }
 
-  /** In the query language: {@code {a="x",b=~"p|q"}}, or nothing for the whole fleet. */
-  String text() {
-    if (where.isEmpty()) {
-      return "";
-    }
-    return new TreeMap<>(where)
-        .entrySet().stream()
-            .map(entry -> entry.getKey() + matcher(entry.getValue()))
-            .collect(Collectors.joining(",", "{", "}"));
+  /** In the query language, after other matchers: {@code {a="x",b=~"p|q"}}, or nothing for none. */
+  public String text(List<String> others) {
+    List<String> matchers = new ArrayList<>(others);
+    new TreeMap<>(where).forEach((label, values) -> matchers.add(label + matcher(values)));
+    return matchers.isEmpty() ? "" : "{" + String.join(",", matchers) + "}";
   }
 
   private static String matcher(List<String> values) {

@@ -1,5 +1,6 @@
 package io.leeway.workload;
 
+import io.leeway.workload.series.Exporters;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,9 @@ public record Workload(
 
   /** How many clients share the queries, each on its own connection. */
   public static final int CLIENTS = 400;
+
+  /** Series are measured against Kestrel's baseline, of five messages from each server. */
+  private static final double SERIES_BASELINE_PER_S = 5;
 
   public Workload {
     network.ifPresent(links -> links.checkConnects(fleet));
@@ -45,7 +49,15 @@ public record Workload(
 
   /** What it would cost to send every change. Traffic is reported as a share of this. */
   public double streamingMessagesPerSecond() {
-    return fleet.size() * 1e6 / outline.stepUs();
+    return outline.seriesSeed() == null
+        ? fleet.size() * 1e6 / outline.stepUs()
+        : fleet.size() * SERIES_BASELINE_PER_S;
+  }
+
+  /** New ones, if the servers have labelled series. */
+  public Optional<Exporters> exporters() {
+    return Optional.ofNullable(outline.seriesSeed())
+        .map(seed -> new Exporters(fleet, outline, seed));
   }
 
   /** The client that watches each query. They are dealt out in the order of their first puts. */

@@ -3,6 +3,7 @@ package io.leeway.workload;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.leeway.workload.files.Json;
 import io.leeway.workload.files.JsonLines;
+import io.leeway.workload.series.SeriesQuestion;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,7 +55,8 @@ public final class WorkloadFolder {
         raw.metrics().stream()
             .map(m -> new Metric(identifier(m.name()), m.min(), m.max(), m.resolution()))
             .toList();
-    return new Outline(raw.name(), raw.stepMs(), raw.steps(), raw.warmupSteps(), metrics);
+    return new Outline(
+        raw.name(), raw.stepMs(), raw.steps(), raw.warmupSteps(), metrics, raw.seriesSeed());
   }
 
   /** Writes all but the values, which {@link Values#create} has put in the folder already. */
@@ -75,17 +77,16 @@ public final class WorkloadFolder {
   }
 
   private static List<Operation> readOperations(Path folder) throws IOException {
-    Map<String, Expression> expressions = new HashMap<>();
+    Map<String, Question> questions = new HashMap<>();
     List<Operation> operations = new ArrayList<>();
     for (OperationLine line : operationLines(folder).read()) {
       if (line.op().equals(OperationLine.DELETE)) {
         operations.add(new Operation.Delete(line.step(), line.id()));
       } else {
         // A later put replaces the bound and nothing else.
-        Expression expression = expressions.computeIfAbsent(line.id(), id -> line.expression());
+        Question question = questions.computeIfAbsent(line.id(), id -> line.question());
         Bound bound = new Bound(orZero(line.abs()), orZero(line.rel()));
-        operations.add(
-            new Operation.Put(line.step(), line.id(), expression, bound, line.tolerate()));
+        operations.add(new Operation.Put(line.step(), line.id(), question, bound, line.tolerate()));
       }
     }
     return operations;
@@ -123,6 +124,7 @@ public final class WorkloadFolder {
       @Nullable Double q,
       @Nullable String metric,
       @Nullable Map<String, List<String>> where,
+      @Nullable SeriesQuestion series,
       @Nullable Double abs,
       @Nullable Double rel,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) int tolerate) {
@@ -131,7 +133,13 @@ public final class WorkloadFolder {
     static OperationLine of(Operation operation) {
       if (!(operation instanceof Operation.Put put)) {
         return new OperationLine(
-            operation.step(), DELETE, operation.id(), null, null, null, null, null, null, 0);
+            operation.step(), DELETE, operation.id(), null, null, null, null, null, null, null, 0);
+      }
+      Double abs = unlessZero(put.bound().absolute());
+      Double rel = unlessZero(put.bound().relative());
+      if (put.question() instanceof SeriesQuestion series) {
+        return new OperationLine(
+            put.step(), "put", put.id(), null, null, null, null, series, abs, rel, put.tolerate());
       }
       Expression expression = put.expression();
       return new OperationLine(
@@ -142,12 +150,16 @@ public final class WorkloadFolder {
           expression.aggregate() == Aggregate.QUANTILE ? expression.quantile() : null,
           expression.metric(),
           new TreeMap<>(expression.selector().where()),
-          unlessZero(put.bound().absolute()),
-          unlessZero(put.bound().relative()),
+          null,
+          abs,
+          rel,
           put.tolerate());
     }
 
-    Expression expression() {
+    Question question() {
+      if (series != null) {
+        return series;
+      }
       if (agg == null || metric == null) {
         throw new IllegalArgumentException(
             "queries.jsonl: the first put of " + id + " needs \"agg\" and \"metric\"");

@@ -2,12 +2,15 @@ package io.leeway.bench.fleet;
 
 import io.leeway.agent.AgentLoop;
 import io.leeway.agent.SourceConfig;
+import io.leeway.agent.series.Labels;
 import io.leeway.protocol.seal.KeyRing;
 import io.leeway.protocol.seal.SourceKeys;
 import io.leeway.workload.Fault;
 import io.leeway.workload.Server;
 import io.leeway.workload.Shard;
 import io.leeway.workload.Workload;
+import io.leeway.workload.series.Exporter;
+import io.leeway.workload.series.Exporters;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -16,8 +19,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
@@ -53,6 +58,7 @@ public final class SimulatedFleet implements AutoCloseable {
   private final List<SimulatedServer> inPhaseOrder = new ArrayList<>();
   private final Set<Integer> stepsWithRestarts = new HashSet<>();
   private final Queue<Integer> toKill = new ConcurrentLinkedQueue<>();
+  private final Map<Integer, Labels> sharedLabels = new HashMap<>();
   private final float[] row;
 
   /** Starts the agents, which enrol at once and have no values until they are played. */
@@ -86,9 +92,11 @@ public final class SimulatedFleet implements AutoCloseable {
       }
       for (SimulatedServer server : inPhaseOrder) {
         load(step, server);
+        server.advanceSeries();
         Timeline.sleepUntil(timeline.stepAtUs(step) + server.phaseUs);
         long beforeUs = Timeline.nowUs() - timeline.startUs();
         server.take(row);
+        server.publishSeries();
         witness.handedOver(step, server.index, beforeUs, Timeline.nowUs() - timeline.startUs());
       }
     }
@@ -102,6 +110,10 @@ public final class SimulatedFleet implements AutoCloseable {
   /** How many datagrams the agents have sent, lost ones included. Any thread may ask. */
   public long sent() {
     return loops.stream().mapToLong(AgentLoop::sent).sum();
+  }
+
+  public long bytesSent() {
+    return loops.stream().mapToLong(AgentLoop::bytesSent).sum();
   }
 
   @Override
@@ -139,6 +151,7 @@ public final class SimulatedFleet implements AutoCloseable {
   private void addServers(Options options) throws IOException {
     List<Fault> faults = workload.faults();
     List<BitSet> struck = faults.stream().map(f -> workload.fleet().select(f.sources())).toList();
+    Optional<Exporters> exporters = workload.exporters();
     int[] held = options.shard().sources(workload.fleet());
     for (int zone = 0; zone < options.relays().zones().size(); zone++) {
       List<RelayLayout.Seat> relays = options.relays().seatsOfZone(zone);
@@ -160,9 +173,17 @@ public final class SimulatedFleet implements AutoCloseable {
                 server.phaseUs(),
                 config(source, relays, zoneKeys, options.clockError()),
                 new SourceFaults(own, timeline),
-                loops.get(inPhaseOrder.size() % loops.size())));
+                loops.get(inPhaseOrder.size() % loops.size()),
+                exporters.map(all -> input(all.create(source)))));
       }
     }
+  }
+
+  private ExporterInput input(Exporter exporter) {
+    return new ExporterInput(
+        exporter,
+        workload.outline().stepUs(),
+        set -> sharedLabels.computeIfAbsent(set.index(), first -> Labels.of(set.labels())));
   }
 
   private SourceConfig config(

@@ -4,6 +4,7 @@ import io.leeway.agent.AgentLoop;
 import io.leeway.agent.Gauge;
 import io.leeway.agent.Source;
 import io.leeway.agent.SourceConfig;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One server, whose agent may be stopped and started. Used by the thread that plays the fleet. */
@@ -16,16 +17,23 @@ final class SimulatedServer {
 
   private final SourceConfig config;
   private final AgentLoop loop;
+  private final Optional<ExporterInput> series;
   private @Nullable Source agent;
   private Gauge[] gauges = NO_GAUGES;
 
   SimulatedServer(
-      int index, long phaseUs, SourceConfig config, SourceFaults sourceFaults, AgentLoop loop) {
+      int index,
+      long phaseUs,
+      SourceConfig config,
+      SourceFaults sourceFaults,
+      AgentLoop loop,
+      Optional<ExporterInput> series) {
     this.index = index;
     this.phaseUs = phaseUs;
     this.config = config;
     this.sourceFaults = sourceFaults;
     this.loop = loop;
+    this.series = series;
   }
 
   boolean isRunning() {
@@ -34,16 +42,28 @@ final class SimulatedServer {
 
   /** Starts an agent that remembers nothing. */
   void start() {
-    agent = loop.add(config, sourceFaults, sourceFaults::passes);
+    Source started = loop.add(config, sourceFaults, sourceFaults::passes);
+    series.ifPresent(input -> input.connect(started.series()));
+    agent = started;
     gauges = config.gauges().stream().map(agent::gauge).toArray(Gauge[]::new);
   }
 
   void crash() {
     if (agent != null) {
       loop.remove(agent);
+      series.ifPresent(ExporterInput::disconnect);
       agent = null;
       gauges = NO_GAUGES;
     }
+  }
+
+  /** Works out the next step of its series, if it has any. */
+  void advanceSeries() {
+    series.ifPresent(ExporterInput::advance);
+  }
+
+  void publishSeries() {
+    series.ifPresent(ExporterInput::publish);
   }
 
   /** Hands a value for each metric to the agent, if there is one. */

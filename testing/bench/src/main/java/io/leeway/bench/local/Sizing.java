@@ -1,6 +1,7 @@
 package io.leeway.bench.local;
 
 import io.leeway.protocol.time.ReportTimes;
+import io.leeway.workload.Workload;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -27,11 +28,20 @@ public record Sizing(int cores, int sources, int metrics) {
 
   private static final int READING_US = 4;
 
+  /** A server with the built-in series takes about the memory of one with this many gauges. */
+  private static final int METRICS_FOR_SERIES = 16;
+
   /** With fewer cores than this, parallel collectors and the optimising compiler only compete. */
   private static final int ROOMY_CORES = 4;
 
   public static Sizing of(int sources, int metrics) {
     return new Sizing(Runtime.getRuntime().availableProcessors(), sources, metrics);
+  }
+
+  public static Sizing of(Workload workload) {
+    int metrics =
+        workload.exporters().isPresent() ? METRICS_FOR_SERIES : workload.outline().metrics().size();
+    return of(workload.fleet().size(), metrics);
   }
 
   /** For a part of the fleet that has processes of its own. */

@@ -76,7 +76,7 @@ public record ClientsRole(
     Map<Integer, LeewayClient> clients = clients();
     LeewayClient first = Objects.requireNonNull(clients.get(share.index()));
     Map<String, Integer> clientByQuery = workload.clientByQuery();
-    Recorder recorder = new Recorder();
+    Recorder recorder = new Recorder(workload);
     try (Background<?> writing =
         Background.run("recorder", () -> recorder.write(part, timeline.endUs() + LINGER_US))) {
       Setup setup = new Setup(first, workload, timeline.endUs());

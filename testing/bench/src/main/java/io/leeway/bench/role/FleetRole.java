@@ -67,7 +67,8 @@ public record FleetRole(
     return TrafficSampler.sample(
         timeline,
         List.of(meter),
-        () -> meter.sourcesSent(fleet.sent() - meter.total(Counter.SOURCE_MESSAGES)));
+        () -> meter.sourcesSent(fleet.sent() - meter.total(Counter.SOURCE_MESSAGES)),
+        fleet::bytesSent);
   }
 
   private Offset clockOffset() throws IOException, InterruptedException {

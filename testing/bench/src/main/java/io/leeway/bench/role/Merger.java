@@ -123,7 +123,8 @@ public record Merger(Workload workload, Parts parts, RecordFolder record) {
               total(curves, TrafficRow::coordinatorMessages, atUs),
               total(curves, TrafficRow::coordinatorReports, atUs),
               total(curves, TrafficRow::coordinatorBytes, atUs),
-              total(curves, TrafficRow::allMessages, atUs)));
+              total(curves, TrafficRow::allMessages, atUs),
+              total(curves, TrafficRow::sourceBytes, atUs)));
     }
     record.traffic().write(rows);
   }

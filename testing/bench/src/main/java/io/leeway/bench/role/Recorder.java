@@ -5,13 +5,20 @@ import io.leeway.client.Answer;
 import io.leeway.client.Estimate;
 import io.leeway.client.Interval;
 import io.leeway.client.Notice;
+import io.leeway.client.Result;
 import io.leeway.client.WatchListener;
+import io.leeway.workload.Workload;
 import io.leeway.workload.files.JsonLines;
+import io.leeway.workload.record.AnswerDetails;
+import io.leeway.workload.record.AnswerDetails.Leader;
 import io.leeway.workload.record.AnswerRow;
 import io.leeway.workload.record.EstimateRow;
 import io.leeway.workload.record.NoticeRow;
 import io.leeway.workload.record.RecordFolder;
 import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +35,12 @@ final class Recorder {
 
   private final BlockingQueue<Record> backlog = new ArrayBlockingQueue<>(BACKLOG);
 
+  private final boolean keepsDetails;
+
+  Recorder(Workload workload) {
+    this.keepsDetails = workload.exporters().isPresent();
+  }
+
   WatchListener listenerFor(int client) {
     return new WatchListener() {
       @Override
@@ -42,7 +55,8 @@ final class Recorder {
                 answer.timestampUs(),
                 answer.lo(),
                 answer.hi(),
-                reportedIn(answer)));
+                reportedIn(answer),
+                keepsDetails ? detailsOf(answer) : null));
       }
 
       @Override
@@ -86,7 +100,30 @@ final class Recorder {
     }
   }
 
-  private static AnswerRow.@Nullable Reported reportedIn(Answer answer) {
+  private static AnswerDetails detailsOf(Answer answer) {
+    return detailsOf(
+        answer,
+        Map.of(),
+        answer.groups().stream().map(it -> detailsOf(it, it.labels(), List.of())).toList());
+  }
+
+  private static AnswerDetails detailsOf(
+      Result result, Map<String, String> labels, List<AnswerDetails> groups) {
+    return new AnswerDetails(
+        labels,
+        AnswerRow.Status.valueOf(result.status().name()),
+        result.lo(),
+        result.hi(),
+        reportedIn(result),
+        result.reason(),
+        Objects.toString(result.alert(), null),
+        result.ranking().stream()
+            .map(it -> new Leader(it.source(), it.lo(), it.hi(), it.bestRank(), it.worstRank()))
+            .toList(),
+        groups);
+  }
+
+  private static AnswerRow.@Nullable Reported reportedIn(Result answer) {
     Interval reported = answer.reported();
     return reported == null
         ? null

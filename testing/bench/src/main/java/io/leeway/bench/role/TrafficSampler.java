@@ -6,6 +6,7 @@ import io.leeway.network.TrafficMeter.Counter;
 import io.leeway.workload.record.TrafficRow;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /** Reads running totals through a run, at the same instants in every process. */
 final class TrafficSampler {
@@ -19,20 +20,22 @@ final class TrafficSampler {
    *
    * @param update brings the meters up to date, if they do not keep themselves so
    */
-  static List<TrafficRow> sample(Timeline timeline, List<TrafficMeter> meters, Runnable update)
+  static List<TrafficRow> sample(
+      Timeline timeline, List<TrafficMeter> meters, Runnable update, LongSupplier sourceBytes)
       throws InterruptedException {
     List<TrafficRow> rows = new ArrayList<>();
     for (long dueUs = timeline.startUs(); dueUs <= timeline.endUs(); dueUs += PERIOD_US) {
       Timeline.sleepUntil(dueUs);
       if (Timeline.nowUs() < dueUs + PERIOD_US) {
-        rows.add(totals(meters, update));
+        rows.add(totals(meters, update, sourceBytes));
       }
     }
-    rows.add(totals(meters, update));
+    rows.add(totals(meters, update, sourceBytes));
     return rows;
   }
 
-  private static TrafficRow totals(List<TrafficMeter> meters, Runnable update) {
+  private static TrafficRow totals(
+      List<TrafficMeter> meters, Runnable update, LongSupplier sourceBytes) {
     update.run();
     return new TrafficRow(
         Timeline.nowUs(),
@@ -40,7 +43,8 @@ final class TrafficSampler {
         sum(meters, Counter.COORDINATOR_MESSAGES),
         sum(meters, Counter.COORDINATOR_REPORTS),
         sum(meters, Counter.COORDINATOR_BYTES),
-        sum(meters, Counter.ALL_MESSAGES));
+        sum(meters, Counter.ALL_MESSAGES),
+        sourceBytes.getAsLong());
   }
 
   private static long sum(List<TrafficMeter> meters, Counter counter) {

@@ -72,7 +72,8 @@ final class Traffic implements Wiretap {
         coordinatorMessages,
         coordinatorMessages + carriedReports,
         coordinatorBytes,
-        allMessages);
+        allMessages,
+        0);
   }
 
   /** The totals run on, since a record has them from the start. */

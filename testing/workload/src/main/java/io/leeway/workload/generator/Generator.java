@@ -47,8 +47,9 @@ public final class Generator {
             recipe.warmupSteps(),
             IntStream.range(0, recipe.metrics())
                 .mapToObj(index -> Quantity.metric(index, recipe.profile()))
-                .toList());
-    this.fleet = Servers.make(recipe.sources(), random.split());
+                .toList(),
+            null);
+    this.fleet = Servers.make(recipe.sources(), (int) outline.stepMs(), random.split());
     this.struck = faults.stream().map(fault -> fleet.select(fault.sources())).toList();
     this.fleetScaleFactor = Signal.scaleFactor(recipe.steps(), random.split());
   }

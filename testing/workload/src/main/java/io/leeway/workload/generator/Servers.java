@@ -21,10 +21,9 @@ final class Servers {
 
   private Servers() {}
 
-  static Fleet make(int count, Distributions random) {
+  static Fleet make(int count, int stepMs, Distributions random) {
     double medianSite = Math.min(MEDIAN_SITE, (double) count / FEWEST_SITES);
     int pools = Math.max(4, count / SOURCES_PER_POOL);
-    int stepMs = 1_000 / Recipe.STEPS_PER_SECOND;
     List<Server> servers = new ArrayList<>();
     for (int site = 0; servers.size() < count; site++) {
       double size = Math.min(LARGEST_SITE, Math.ceil(medianSite * random.factor(0.7)));

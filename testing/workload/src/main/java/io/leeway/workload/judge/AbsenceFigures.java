@@ -1,6 +1,8 @@
 package io.leeway.workload.judge;
 
 import io.leeway.workload.Aggregate;
+import io.leeway.workload.Expression;
+import io.leeway.workload.Fault;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +25,8 @@ final class AbsenceFigures {
     Collection<QueryHistory> queries = history.queries.values();
     List<QueryHistory> largeSums =
         queries.stream()
-            .filter(query -> query.expression.aggregate() == Aggregate.SUM)
+            .filter(
+                query -> query.question instanceof Expression it && it.aggregate() == Aggregate.SUM)
             .filter(query -> query.members.length >= LARGE_SHARE * history.workload.fleet().size())
             .toList();
     Span measured = history.measured();
@@ -31,12 +34,17 @@ final class AbsenceFigures {
         HeldAnswers.share(Quality.IN_BOUND, queries, query -> List.of(measured)),
         HeldAnswers.share(Quality.USABLE, queries, query -> List.of(measured)),
         HeldAnswers.share(Quality.IN_BOUND, largeSums, query -> List.of(measured)),
-        HeldAnswers.share(
-            Quality.BOUNDED,
-            queries,
-            query ->
-                measured.without(query.silences.stream().map(AbsenceFigures::withReturn).toList())),
+        boundedShareUnaffected(queries, measured),
         missingWithoutCause(history));
+  }
+
+  static @Nullable Double boundedShareUnaffected(Collection<QueryHistory> queries, Span measured) {
+    return HeldAnswers.share(
+        Quality.BOUNDED,
+        queries,
+        query ->
+            measured.without(
+                query.silences.stream().map(fault -> withReturn(fault, query)).toList()));
   }
 
   /** Of the sources that were named as missing at each instant, the share that was not silenced. */
@@ -60,13 +68,15 @@ final class AbsenceFigures {
     return source >= 0
         && query.silences.stream()
             .filter(fault -> fault.sources().get(source))
-            .map(AbsenceFigures::withReturn)
+            .map(fault -> withReturn(fault, query))
             .anyMatch(
                 span ->
                     span.fromUs() <= answer.receivedUs() && answer.timestampUs() <= span.untilUs());
   }
 
-  private static Span withReturn(RecordedFault fault) {
-    return new Span(fault.span().fromUs(), fault.span().untilUs() + RETURN_US);
+  /** An agent that has restarted must also fill the query's window again. */
+  private static Span withReturn(RecordedFault fault, QueryHistory query) {
+    long refillUs = fault.kind() == Fault.Kind.RESTART_SOURCES ? query.question.windowUs() : 0;
+    return new Span(fault.span().fromUs(), fault.span().untilUs() + RETURN_US + refillUs);
   }
 }

@@ -17,7 +17,7 @@ final class Absences {
 
   /** The snapshot must be of the answer's timestamp. */
   void check(QueryHistory query, ReceivedAnswer answer, Snapshot snapshot) {
-    BitSet silenced = silencedMembers(query, answer);
+    BitSet silenced = silencedMembers(history, query, answer);
     if (answer.row().reported() != null) {
       checkReported(query, answer, silenced, snapshot);
     }
@@ -38,8 +38,8 @@ final class Absences {
     if (named.cardinality() != answer.missing().size() || others.length == 0) {
       offences.add(Offence.REPORTED, answer, "it names a stranger, one twice, or every member");
     } else if (!snapshot
-        .of(query.expression, others, /* blanksAllowed= */ true)
-        .admit(query.expression, reported.lo(), reported.hi())) {
+        .of(query.expression(), others, /* blanksAllowed= */ true)
+        .admit(query.expression(), reported.lo(), reported.hi())) {
       offences.add(Offence.REPORTED, reported, "that is not the aggregate of those who reported");
     } else if (!silenced.stream().allMatch(named::get)) {
       offences.add(Offence.ASSUMED, answer, "a member that could not be heard is not named");
@@ -49,7 +49,7 @@ final class Absences {
   /** Every aggregate is at its least and its greatest when the silenced members are. */
   private void checkAssumed(
       QueryHistory query, ReceivedAnswer answer, BitSet silenced, Snapshot snapshot) {
-    Expression expression = query.expression;
+    Expression expression = query.expression();
     PossibleValues heard =
         snapshot.of(expression, membersBut(query, silenced), /* blanksAllowed= */ true);
     int metric = history.workload.outline().metricIndex(expression.metric());
@@ -66,7 +66,7 @@ final class Absences {
   }
 
   /** Those that could not be heard from before the answer's timestamp until after it arrived. */
-  private BitSet silencedMembers(QueryHistory query, ReceivedAnswer answer) {
+  static BitSet silencedMembers(History history, QueryHistory query, ReceivedAnswer answer) {
     long slackUs = history.run.clockSlackUs();
     BitSet silenced = new BitSet();
     for (RecordedFault fault : query.silences) {

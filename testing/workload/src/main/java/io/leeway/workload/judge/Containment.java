@@ -53,13 +53,16 @@ final class Containment {
         .forEach(notice -> offences.add(Offence.FALSE_NOTICE, notice, "no member went that far"));
   }
 
+  static long latestStampUs(ReceivedAnswer answer, History history) {
+    return answer.receivedUs() + history.run.clockSlackUs() + FUTURE_GRACE_US;
+  }
+
   private boolean makesSense(ReceivedAnswer answer) {
-    long latestUs = answer.receivedUs() + history.run.clockSlackUs() + FUTURE_GRACE_US;
     if (answer.timestampUs() == ReceivedAnswer.NONE || !(answer.lo() <= answer.hi())) {
       offences.add(Offence.NONSENSE, answer, "it has no timestamp, or its interval is inverted");
     } else if (answer.bounded() && !Double.isFinite(answer.hi() - answer.lo())) {
       offences.add(Offence.NONSENSE, answer, "it is bounded but not finite");
-    } else if (answer.bounded() && answer.timestampUs() > latestUs) {
+    } else if (answer.bounded() && answer.timestampUs() > latestStampUs(answer, history)) {
       offences.add(Offence.NONSENSE, answer, "it is stamped after it arrived");
     } else {
       return true;
@@ -68,7 +71,7 @@ final class Containment {
   }
 
   private void check(QueryHistory query, ReceivedAnswer answer, Snapshot snapshot) {
-    Expression expression = query.expression;
+    Expression expression = query.expression();
     if (query.members.length == 0 && expression.aggregate() != Aggregate.SUM) {
       if (answer.bounded()) {
         offences.add(Offence.CONTAINMENT, answer, "the query has no members, and so no value");
@@ -89,11 +92,11 @@ final class Containment {
 
   private boolean hasWitness(NoticeRow notice) {
     QueryHistory query = history.queries.get(notice.query());
-    if (query == null) {
+    if (query == null || !(query.question instanceof Expression)) {
       return false;
     }
-    Aggregate aggregate = query.expression.aggregate();
-    int metric = history.workload.outline().metricIndex(query.expression.metric());
+    Aggregate aggregate = query.expression().aggregate();
+    int metric = history.workload.outline().metricIndex(query.expression().metric());
     for (int source : query.members) {
       int newest = truth.newestStep(source, notice.untilUs());
       for (int step = Math.max(0, truth.oldestStep(source, notice.fromUs()));

@@ -58,6 +58,7 @@ public record Figures(
       double coordinatorReportsPercent,
       double allMessagesPercent,
       double coordinatorBytesPerS,
+      double sourceBytesPerS,
       Peak peak) {}
 
   /** The busiest second. */

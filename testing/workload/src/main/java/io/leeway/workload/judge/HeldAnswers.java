@@ -104,10 +104,15 @@ final class HeldAnswers {
     }
   }
 
+  /** From when a new query owes bounded answers. */
+  static long settledUs(QueryHistory query) {
+    return query.firstAckUs() + query.question.windowUs() + SETTLING_US;
+  }
+
   /** When no bounded answer is owed: before a bound has settled, and after the query's end. */
   private static List<Span> excused(QueryHistory query) {
     List<Span> excused = new ArrayList<>();
-    excused.add(new Span(0, query.firstAckUs() + SETTLING_US));
+    excused.add(new Span(0, settledUs(query)));
     excused.add(new Span(query.closedUs(), Span.NEVER));
     for (Request<?> put : query.puts.subList(1, query.puts.size())) {
       excused.add(

@@ -73,8 +73,8 @@ final class History {
         if (query == null) {
           int[] picked =
               members.computeIfAbsent(
-                  put.expression().selector(), s -> workload.fleet().select(s).stream().toArray());
-          query = new QueryHistory(put.id(), put.expression(), picked);
+                  put.question().selector(), s -> workload.fleet().select(s).stream().toArray());
+          query = new QueryHistory(put.id(), put.question(), picked);
           queries.put(put.id(), query);
         }
         query.puts.add(new Request<>(put, row));

@@ -25,7 +25,12 @@ public final class Judge {
     List<NoticeRow> notices = record.notices().read();
 
     Containment containment = new Containment(history, truth, offences);
-    containment.checkAnswers();
+    SeriesFigures series = null;
+    if (workload.exporters().isPresent()) {
+      series = SeriesFigures.of(history, SeriesContainment.check(history, truth, offences));
+    } else {
+      containment.checkAnswers();
+    }
     containment.checkNotices(notices);
     Widths.check(history, offences);
     Leases.check(history, offences);
@@ -42,7 +47,8 @@ public final class Judge {
         measurer.figures(
             notices.size(),
             Tracking.measure(history, truth, record.estimates().read()),
-            worstLagUs));
+            worstLagUs),
+        series);
   }
 
   private static void checkOrder(List<ReceivedAnswer> stream, Offences offences) {

@@ -57,6 +57,7 @@ final class Measurer {
             meanPercent(TrafficRow::coordinatorReports),
             meanPercent(TrafficRow::allMessages),
             traffic.meanPerSecond(TrafficRow::coordinatorBytes, measured),
+            traffic.meanPerSecond(TrafficRow::sourceBytes, measured),
             peak(measured)),
         worstLagUs / 1e6,
         history.run.clockSlackUs() / 1e6,
@@ -101,7 +102,10 @@ final class Measurer {
     return request.acked() && request.operation().step() >= firstStep;
   }
 
-  /** For each put, the time from its ack to the first bounded answer at its revision, if any. */
+  /**
+   * For each put, the time from its ack to the first bounded answer at its revision, if any, less
+   * the window.
+   */
   private LongStream waitsForBoundedUs(QueryHistory query) {
     return query.puts.stream()
         .filter(this::isMeasured)
@@ -110,7 +114,9 @@ final class Measurer {
                 query
                     .answers()
                     .filter(answer -> answer.bounded() && answer.revision() == put.revision())
-                    .mapToLong(answer -> Math.max(0, answer.receivedUs() - put.ackedUs()))
+                    .mapToLong(
+                        answer -> answer.receivedUs() - put.ackedUs() - query.question.windowUs())
+                    .map(waitUs -> Math.max(0, waitUs))
                     .min()
                     .stream());
   }

@@ -21,6 +21,10 @@ public enum Offence {
    * A widened answer does not name a silenced member, or does not allow for all that it may hold.
    */
   ASSUMED,
+  /** An answer has a group that does not exist, or is bounded although it lacks one that does. */
+  GROUPS,
+  /** An alert is firing or clear, and its condition says otherwise. */
+  ALERT,
   /** A client saw a query's timestamps go backwards. */
   ORDER,
   /** An acknowledged put or delete was lost, or a query appeared from nowhere. */

@@ -2,6 +2,7 @@ package io.leeway.workload.judge;
 
 import io.leeway.workload.Expression;
 import io.leeway.workload.Operation;
+import io.leeway.workload.Question;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Everything that was asked and answered under one query id. */
 final class QueryHistory {
   final String id;
-  final Expression expression;
+  final Question question;
   final int[] members;
   final List<Request<Operation.Put>> puts = new ArrayList<>();
   @Nullable Request<Operation.Delete> delete;
@@ -23,10 +24,15 @@ final class QueryHistory {
 
   private final Map<Integer, List<ReceivedAnswer>> answersByClient = new HashMap<>();
 
-  QueryHistory(String id, Expression expression, int[] members) {
+  QueryHistory(String id, Question question, int[] members) {
     this.id = id;
-    this.expression = expression;
+    this.question = question;
     this.members = members;
+  }
+
+  /** It must be about a gauge. */
+  Expression expression() {
+    return (Expression) question;
   }
 
   void add(ReceivedAnswer answer) {

@@ -111,7 +111,8 @@ final class Tracking {
   }
 
   private static boolean isSteady(QueryHistory query) {
-    return query.puts.size() == 1
+    return query.question instanceof Expression
+        && query.puts.size() == 1
         && query.puts.get(0).operation().step() <= 0
         && query.delete == null
         && query.members.length > 0;
@@ -128,8 +129,8 @@ final class Tracking {
               QueryHistory query = one.query();
               double trueValue =
                   trueValues.computeIfAbsent(
-                      query.expression, first -> trueValue(query, steps, history));
-              return new Look(query.expression.aggregate(), judge(one, atUs, trueValue));
+                      query.expression(), first -> trueValue(query, steps, history));
+              return new Look(query.expression().aggregate(), judge(one, atUs, trueValue));
             });
   }
 
@@ -144,16 +145,16 @@ final class Tracking {
   }
 
   private static double trueValue(QueryHistory query, int[] steps, History history) {
-    int metric = history.workload.outline().metricIndex(query.expression.metric());
+    int metric = history.workload.outline().metricIndex(query.expression().metric());
     DoubleStream values =
         Arrays.stream(query.members)
             .mapToDouble(source -> history.workload.values().get(steps[source], source, metric));
-    return switch (query.expression.aggregate()) {
+    return switch (query.expression().aggregate()) {
       case SUM -> values.sum();
       case AVG -> values.average().orElseThrow();
       case MIN -> values.min().orElseThrow();
       case MAX -> values.max().orElseThrow();
-      case QUANTILE -> values.sorted().toArray()[query.expression.rank(query.members.length) - 1];
+      case QUANTILE -> values.sorted().toArray()[query.expression().rank(query.members.length) - 1];
     };
   }
 }

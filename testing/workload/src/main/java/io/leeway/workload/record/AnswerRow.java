@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An answer as a client received it. An unavailable one may have no timestamp. An open end of an
  * interval is written as null.
+ *
+ * @param details given in a workload of series
  */
 public record AnswerRow(
     int client,
@@ -21,7 +23,8 @@ public record AnswerRow(
     @Nullable Long timestampUs,
     @JsonInclude(ALWAYS) @Nullable Double lo,
     @JsonInclude(ALWAYS) @Nullable Double hi,
-    @Nullable Reported reported) {
+    @Nullable Reported reported,
+    @Nullable AnswerDetails details) {
   /** The aggregate over the members that reported, and the ids of all the others. */
   public record Reported(
       @JsonInclude(ALWAYS) @Nullable Double lo,
@@ -43,7 +46,21 @@ public record AnswerRow(
     hi = unlessOpen(hi);
   }
 
-  private static @Nullable Double unlessOpen(@Nullable Double end) {
+  /** Of a query about a gauge. */
+  public AnswerRow(
+      int client,
+      String query,
+      @Nullable Long revision,
+      long receivedUs,
+      Status status,
+      @Nullable Long timestampUs,
+      @Nullable Double lo,
+      @Nullable Double hi,
+      @Nullable Reported reported) {
+    this(client, query, revision, receivedUs, status, timestampUs, lo, hi, reported, null);
+  }
+
+  static @Nullable Double unlessOpen(@Nullable Double end) {
     return end == null || end.isInfinite() ? null : end;
   }
 

@@ -1,10 +1,15 @@
 package io.leeway.workload.record;
 
-/** Running totals of the traffic up to an instant. */
+/**
+ * Running totals of the traffic up to an instant.
+ *
+ * @param sourceBytes 0 if they were not counted
+ */
 public record TrafficRow(
     long atUs,
     long sourceMessages,
     long coordinatorMessages,
     long coordinatorReports,
     long coordinatorBytes,
-    long allMessages) {}
+    long allMessages,
+    long sourceBytes) {}

@@ -152,7 +152,8 @@ final class HandMadeRun {
   }
 
   Verdict judge(Path folder) throws IOException {
-    Outline outline = new Outline("story", 1_000, STEPS, 0, List.of(new Metric("m", 0, 100, 1)));
+    Outline outline =
+        new Outline("story", 1_000, STEPS, 0, List.of(new Metric("m", 0, 100, 1)), null);
     Fleet fleet =
         new Fleet(IntStream.range(0, 3).mapToObj(i -> new Server("s" + i, 0, Map.of())).toList());
     RecordFolder record = RecordFolder.create(Files.createDirectories(folder.resolve("record")));
@@ -175,10 +176,10 @@ final class HandMadeRun {
         .traffic()
         .write(
             List.of(
-                new TrafficRow(us(0), 0, 0, 0, 0, 0),
-                new TrafficRow(us(10), 3, 1, 2, 100, 4),
-                new TrafficRow(us(10.5), 6, 1, 2, 100, 8),
-                new TrafficRow(us(20), 6, 3, 4, 200, 12)));
+                new TrafficRow(us(0), 0, 0, 0, 0, 0, 0),
+                new TrafficRow(us(10), 3, 1, 2, 100, 4, 0),
+                new TrafficRow(us(10.5), 6, 1, 2, 100, 8, 0),
+                new TrafficRow(us(20), 6, 3, 4, 200, 12, 0)));
     WorkloadFolder.write(
         folder, new Workload(outline, fleet, values, List.of(), List.of(), Optional.empty()));
     if (limits != null) {

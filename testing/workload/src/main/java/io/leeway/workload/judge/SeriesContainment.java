@@ -1,0 +1,71 @@
+package io.leeway.workload.judge;
+
+import io.leeway.workload.record.AnswerDetails;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** The promise that what is said about series is true. */
+final class SeriesContainment {
+  private static final Set<String> DECISIONS = Set.of("firing", "clear");
+
+  private SeriesContainment() {}
+
+  /** Checks every answer. Returns the queries whose histograms' buckets were too wide for them. */
+  static Set<QueryHistory> check(History history, Truth truth, Offences offences) {
+    long longestWindowUs =
+        history.queries.values().stream().mapToLong(it -> it.question.windowUs()).max().orElse(0);
+    SeriesTruth series = new SeriesTruth(history.workload, truth, longestWindowUs);
+    List<SeriesQuery> queries =
+        history.queries.values().parallelStream()
+            .map(query -> new SeriesQuery(query, history, series, offences))
+            .toList();
+    claimsByInstant(history, offences)
+        .forEach(
+            (instantUs, claims) -> {
+              series.moveTo(instantUs);
+              queries.parallelStream()
+                  .forEach(it -> it.check(instantUs, claims.getOrDefault(it.query, List.of())));
+            });
+    return queries.stream()
+        .filter(SeriesQuery::hasBucketsTooWide)
+        .map(it -> it.query)
+        .collect(Collectors.toSet());
+  }
+
+  /** It has every beat since before the start, since an alert speaks of earlier beats too. */
+  private static Map<Long, Map<QueryHistory, List<ReceivedAnswer>>> claimsByInstant(
+      History history, Offences offences) {
+    TreeMap<Long, Map<QueryHistory, List<ReceivedAnswer>>> claims = new TreeMap<>();
+    for (QueryHistory query : history.queries.values()) {
+      for (ReceivedAnswer answer : query.answers().filter(SeriesContainment::claims).toList()) {
+        if (answer.timestampUs() == ReceivedAnswer.NONE
+            || answer.timestampUs() > Containment.latestStampUs(answer, history)) {
+          offences.add(Offence.NONSENSE, answer, "it has no timestamp, or one after it arrived");
+        } else {
+          claims
+              .computeIfAbsent(answer.timestampUs(), instant -> new HashMap<>())
+              .computeIfAbsent(query, first -> new ArrayList<>())
+              .add(answer);
+        }
+      }
+    }
+    long earliestUs = history.run.startUs() - AlertTruth.BEAT_US;
+    for (long stampUs : List.copyOf(claims.keySet())) {
+      for (long beatUs = stampUs; beatUs >= earliestUs; beatUs -= AlertTruth.BEAT_US) {
+        claims.putIfAbsent(beatUs, Map.of());
+      }
+    }
+    return claims;
+  }
+
+  private static boolean claims(ReceivedAnswer answer) {
+    AnswerDetails details = answer.row().details();
+    return answer.claimsAnInterval()
+        || (details != null && details.alert() != null && DECISIONS.contains(details.alert()));
+  }
+}

@@ -1,0 +1,161 @@
+package io.leeway.workload.judge;
+
+import io.leeway.workload.Bound;
+import io.leeway.workload.record.AnswerDetails.Leader;
+import io.leeway.workload.series.ClassicBucket;
+import io.leeway.workload.series.MetricName;
+import io.leeway.workload.series.SeriesQuestion;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+
+/** What a question about series comes to, over some members at one instant. */
+sealed interface TrueValue {
+  /** Whether an answer may give this interval. */
+  boolean allows(Range interval);
+
+  /** The members' windows must have filled. */
+  static TrueValue of(SeriesQuestion question, int[] members, SeriesTruth truth) {
+    if (question instanceof SeriesQuestion.Percentage ratio) {
+      Range part = truth.sum(ratio.part(), members);
+      Range whole = truth.sum(ratio.whole(), members);
+      return new Scalar(new Range(100 * part.lo() / whole.hi(), 100 * part.hi() / whole.lo()));
+    } else if (question instanceof SeriesQuestion.BitsDifference difference) {
+      Range first = truth.sum(difference.first(), members);
+      Range second = truth.sum(difference.second(), members);
+      return new Scalar(new Range(8 * (first.lo() - second.hi()), 8 * (first.hi() - second.lo())));
+    } else if (question instanceof SeriesQuestion.FullFilesystems full) {
+      return new Scalar(truth.countFullFilesystems(full.matcher(), full.threshold(), members));
+    } else if (question instanceof SeriesQuestion.TopCustomers top) {
+      return new Ranking(
+          top.k(), truth.sumBy(SeriesQuestion.TopCustomers.LABEL, top.rate(), members));
+    } else if (question instanceof SeriesQuestion.Latency latency) {
+      return latency.buckets().metric() == MetricName.REQUEST_DURATION
+          ? Quantile.ofClassic(latency.q(), truth.sumBy("le", latency.buckets(), members))
+          : Quantile.ofExponential(latency.q(), truth.sumBy("bucket", latency.buckets(), members));
+    }
+    return new Scalar(truth.mostMemoryUsed(members));
+  }
+
+  /** A number somewhere in the range. */
+  record Scalar(Range range) implements TrueValue {
+    @Override
+    public boolean allows(Range interval) {
+      return interval.overlaps(range);
+    }
+  }
+
+  /**
+   * A histogram's quantile, which may be anywhere in its bucket.
+   *
+   * @param buckets the one that it is in, or several if that is too close to call
+   */
+  record Quantile(List<Range> buckets) implements TrueValue {
+    /** A bucket, and the observations in it and in all before it. */
+    private record Cumulative(Range bucket, Range count) {}
+
+    @Override
+    public boolean allows(Range interval) {
+      return buckets.stream().anyMatch(interval::holds);
+    }
+
+    /** Whether no interval that covers the buckets can meet the bound. */
+    boolean isWiderThan(Bound bound) {
+      double lo = buckets.get(0).lo();
+      double hi = buckets.get(buckets.size() - 1).hi();
+      return hi - lo > bound.allowedWidth(lo, hi);
+    }
+
+    static Quantile ofClassic(double q, Map<String, Range> byEdge) {
+      List<Cumulative> counts = new ArrayList<>();
+      for (ClassicBucket bucket : ClassicBucket.ALL) {
+        Range count = byEdge.getOrDefault(bucket.le(), new Range(0, 0));
+        counts.add(new Cumulative(new Range(bucket.lower(), bucket.upper()), count));
+      }
+      return of(q, counts);
+    }
+
+    static Quantile ofExponential(double q, Map<String, Range> byEdges) {
+      Map<Range, Range> sorted = new TreeMap<>(Comparator.comparingDouble(Range::lo));
+      byEdges.forEach(
+          (text, count) -> {
+            String[] edges = text.split(",", -1);
+            sorted.put(Range.of(Double.valueOf(edges[0]), Double.valueOf(edges[1])), count);
+          });
+      List<Cumulative> counts = new ArrayList<>();
+      Range sum = new Range(0, 0);
+      for (Map.Entry<Range, Range> entry : sorted.entrySet()) {
+        sum = new Range(sum.lo() + entry.getValue().lo(), sum.hi() + entry.getValue().hi());
+        counts.add(new Cumulative(entry.getKey(), sum));
+      }
+      return of(q, counts);
+    }
+
+    /** It is in the first bucket by whose end that share of the observations has been counted. */
+    private static Quantile of(double q, List<Cumulative> counts) {
+      List<Range> possible = new ArrayList<>();
+      Range total = counts.isEmpty() ? new Range(0, 0) : counts.get(counts.size() - 1).count();
+      for (Cumulative cumulative : counts) {
+        if (cumulative.count().hi() >= q * total.lo()) {
+          possible.add(cumulative.bucket());
+        }
+        if (cumulative.count().lo() >= q * total.hi()) {
+          break;
+        }
+      }
+      return new Quantile(possible.isEmpty() ? List.of(Range.of(null, null)) : possible);
+    }
+  }
+
+  /** The k highest of some values. A name that is not among them has zero. */
+  record Ranking(int k, Map<String, Range> values) implements TrueValue {
+    /** The interval of a ranking holds its k-th value. */
+    @Override
+    public boolean allows(Range interval) {
+      return values.size() < k || interval.overlaps(new Range(kth(Range::lo), kth(Range::hi)));
+    }
+
+    /** Whether its value is in its interval, and its rank among those that it claims. */
+    boolean allows(Leader leader) {
+      Range own = values.getOrDefault(leader.name(), new Range(0, 0));
+      int surelyAhead = 0;
+      int perhapsAhead = 0;
+      for (Map.Entry<String, Range> other : values.entrySet()) {
+        if (!other.getKey().equals(leader.name())) {
+          surelyAhead += other.getValue().lo() > own.hi() ? 1 : 0;
+          perhapsAhead += other.getValue().hi() > own.lo() ? 1 : 0;
+        }
+      }
+      return own.overlaps(new Range(leader.lo(), leader.hi()))
+          && leader.bestRank() <= perhapsAhead + 1
+          && surelyAhead < leader.worstRank();
+    }
+
+    /** Whether there are enough leaders, and no other is above the cut-off. */
+    boolean isCompleteWith(List<Leader> leaders, Range cutOff) {
+      Set<String> listed = leaders.stream().map(Leader::name).collect(Collectors.toSet());
+      return listed.size() == leaders.size()
+          && listed.size() >= Math.min(k, values.size())
+          && values.entrySet().stream()
+              .allMatch(it -> listed.contains(it.getKey()) || it.getValue().lo() <= cutOff.hi());
+    }
+
+    private double kth(ToDoubleFunction<Range> end) {
+      return values.values().stream().mapToDouble(end).sorted().toArray()[values.size() - k];
+    }
+
+    @Override
+    public String toString() {
+      return values.entrySet().stream()
+          .sorted(Comparator.comparingDouble(it -> -it.getValue().lo()))
+          .limit(k)
+          .toList()
+          .toString();
+    }
+  }
+}

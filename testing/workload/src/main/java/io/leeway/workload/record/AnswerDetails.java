@@ -1,0 +1,38 @@
+package io.leeway.workload.record;
+
+import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_EMPTY;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.leeway.workload.record.AnswerRow.Reported;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an answer about series says, or one of its groups, in the API's words. An open end of an
+ * interval is null.
+ *
+ * @param labels those of a group
+ */
+public record AnswerDetails(
+    @JsonInclude(NON_EMPTY) Map<String, String> labels,
+    AnswerRow.Status status,
+    @Nullable Double lo,
+    @Nullable Double hi,
+    @Nullable Reported reported,
+    @Nullable String reason,
+    @Nullable String alert,
+    @JsonInclude(NON_EMPTY) List<Leader> ranking,
+    @JsonInclude(NON_EMPTY) List<AnswerDetails> groups) {
+
+  /** One entry of a ranking. */
+  public record Leader(String name, double lo, double hi, int bestRank, int worstRank) {}
+
+  public AnswerDetails {
+    labels = labels == null ? Map.of() : labels;
+    lo = AnswerRow.unlessOpen(lo);
+    hi = AnswerRow.unlessOpen(hi);
+    ranking = ranking == null ? List.of() : ranking;
+    groups = groups == null ? List.of() : groups;
+  }
+}

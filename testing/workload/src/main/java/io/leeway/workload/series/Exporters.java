@@ -1,0 +1,76 @@
+package io.leeway.workload.series;
+
+import io.leeway.workload.Fleet;
+import io.leeway.workload.Outline;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Makes each server's {@link Exporter}, alike in every process. Any thread may call. */
+public final class Exporters {
+  private static final double DEMAND_MEMORY = 0.985;
+  private static final double DEMAND_SPREAD = 0.05;
+
+  /**
+   * What the servers of a site have in common.
+   *
+   * @param demand for each step, as a multiple of the usual
+   * @param originSeconds the median time that the origin takes to answer
+   * @param firstCustomer shifts the popular customers, for the part of its traffic that is local
+   */
+  record Site(double[] demand, double originSeconds, int firstCustomer) {}
+
+  private final Fleet fleet;
+  private final Outline outline;
+  private final long seed;
+  private final Map<String, Site> sites = new ConcurrentHashMap<>();
+  private final Map<Map<String, String>, LabelSet> interned = new ConcurrentHashMap<>();
+  private final List<LabelSet> labelSets = new ArrayList<>();
+
+  public Exporters(Fleet fleet, Outline outline, long seed) {
+    this.fleet = fleet;
+    this.outline = outline;
+    this.seed = seed;
+  }
+
+  public Exporter create(int source) {
+    Site site = sites.computeIfAbsent(fleet.server(source).site(), this::newSite);
+    return new CacheServer(outline, site, this::intern, randomFor(source)).exporter();
+  }
+
+  /** Those of all the exporters that have been created. */
+  public synchronized List<LabelSet> labelSets() {
+    return List.copyOf(labelSets);
+  }
+
+  private LabelSet intern(Map<String, String> labels) {
+    return interned.computeIfAbsent(labels, this::add);
+  }
+
+  private synchronized LabelSet add(Map<String, String> labels) {
+    LabelSet added = new LabelSet(labelSets.size(), labels);
+    labelSets.add(added);
+    return added;
+  }
+
+  private Site newSite(String name) {
+    SplittableRandom random = randomFor(~(long) name.hashCode() << Integer.SIZE);
+    double[] demand = new double[outline.steps()];
+    double deviation = random.nextGaussian();
+    for (int step = 0; step < demand.length; step++) {
+      deviation *= DEMAND_MEMORY;
+      deviation += Math.sqrt(1 - DEMAND_MEMORY * DEMAND_MEMORY) * random.nextGaussian();
+      demand[step] = StrictMath.exp(DEMAND_SPREAD * deviation);
+    }
+    return new Site(
+        demand,
+        0.06 * StrictMath.exp(0.5 * random.nextGaussian()),
+        random.nextInt(CacheServer.CUSTOMERS));
+  }
+
+  private SplittableRandom randomFor(long key) {
+    return new SplittableRandom(new SplittableRandom(seed).nextLong() ^ key).split();
+  }
+}

@@ -1,0 +1,139 @@
+package io.leeway.workload.series;
+
+import static io.leeway.workload.series.Rate.selecting;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.leeway.workload.Bound;
+import io.leeway.workload.Question;
+import io.leeway.workload.Selector;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The six kinds of query about series. Each record shows the text that it stands for. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind")
+@JsonSubTypes({
+  @Type(SeriesQuestion.Percentage.class),
+  @Type(SeriesQuestion.Latency.class),
+  @Type(SeriesQuestion.TopCustomers.class),
+  @Type(SeriesQuestion.MemoryAlert.class),
+  @Type(SeriesQuestion.FullFilesystems.class),
+  @Type(SeriesQuestion.BitsDifference.class)
+})
+public sealed interface SeriesQuestion extends Question {
+  /** The servers' labels by which its answers are grouped. */
+  List<String> by();
+
+  /** One rate as a percentage of another, such as failed requests of all. */
+  record Percentage(Selector selector, List<String> by, Rate part, Rate whole)
+      implements SeriesQuestion {
+    @Override
+    public String text(Bound bound) {
+      return "%s / %s * 100 %s"
+          .formatted(sum(by, part, selector), sum(by, whole, selector), bound.text());
+    }
+
+    @Override
+    public long windowUs() {
+      return Math.max(part.windowUs(), whole.windowUs());
+    }
+  }
+
+  /** A quantile of a classic or an exponential histogram. */
+  record Latency(Selector selector, List<String> by, double q, Rate buckets)
+      implements SeriesQuestion {
+    @Override
+    public String text(Bound bound) {
+      List<String> kept = new ArrayList<>(by);
+      if (buckets.metric() == MetricName.REQUEST_DURATION) {
+        kept.add(0, "le");
+      }
+      return "histogram_quantile(%s, %s) %s"
+          .formatted(q, sum(kept, buckets, selector), bound.text());
+    }
+
+    @Override
+    public long windowUs() {
+      return buckets.windowUs();
+    }
+  }
+
+  /** The customers with the highest rates. */
+  record TopCustomers(Selector selector, int k, Rate rate) implements SeriesQuestion {
+    public static final String LABEL = "customer";
+
+    @Override
+    public List<String> by() {
+      return List.of();
+    }
+
+    @Override
+    public String text(Bound bound) {
+      return "topk(%d, %s) %s".formatted(k, sum(List.of(LABEL), rate, selector), bound.text());
+    }
+
+    @Override
+    public long windowUs() {
+      return rate.windowUs();
+    }
+  }
+
+  /** Whether the greatest share of memory in use has stayed over a threshold. */
+  record MemoryAlert(Selector selector, List<String> by, double threshold, int forSeconds)
+      implements SeriesQuestion {
+    /** What an alert has when its text gives none. */
+    public Bound defaultBound() {
+      return new Bound(0.05 * threshold, 0.05);
+    }
+
+    @Override
+    public String text(Bound bound) {
+      return "max(1 - %s / %s)%s > %s for %ds"
+          .formatted(
+              selecting(MetricName.MEMORY_AVAILABLE, List.of(), selector),
+              selecting(MetricName.MEMORY_TOTAL, List.of(), selector),
+              clause(by),
+              threshold,
+              forSeconds);
+    }
+  }
+
+  /** How many filesystems have less than a share of their space free. */
+  record FullFilesystems(Selector selector, List<String> by, Matcher matcher, double threshold)
+      implements SeriesQuestion {
+    @Override
+    public String text(Bound bound) {
+      return "count(%s / %s < %s)%s %s"
+          .formatted(
+              selecting(MetricName.FILESYSTEM_AVAILABLE, List.of(matcher), selector),
+              selecting(MetricName.FILESYSTEM_SIZE, List.of(), selector),
+              threshold,
+              clause(by),
+              bound.text());
+    }
+  }
+
+  /** One rate of bytes less another, in bits. */
+  record BitsDifference(Selector selector, List<String> by, Rate first, Rate second)
+      implements SeriesQuestion {
+    @Override
+    public String text(Bound bound) {
+      return "%s * 8 - %s * 8 %s"
+          .formatted(sum(by, first, selector), sum(by, second, selector), bound.text());
+    }
+
+    @Override
+    public long windowUs() {
+      return Math.max(first.windowUs(), second.windowUs());
+    }
+  }
+
+  private static String sum(List<String> by, Rate rate, Selector selector) {
+    return "sum%s(%s)".formatted(by.isEmpty() ? "" : clause(by) + " ", rate.text(selector));
+  }
+
+  private static String clause(List<String> by) {
+    return by.isEmpty() ? "" : " by (" + String.join(", ", by) + ")";
+  }
+}
