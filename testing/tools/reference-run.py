@@ -99,9 +99,23 @@ def report(name, figures, workload, record):
         for fault in figures["faults"]:
             print(fault["fault"], *(brief(fault[figure]) for figure in OF_A_FAULT))
         print("seconds with under 98% of answers bounded:", *poor_seconds(record))
-    else:
-        tracking = json.loads(output_of(sys.executable, "-B", SHARED / "referee/tracking.py", workload, record).stdout)
-        show(tracking, tracking)
+    show_all(SHARED / "referee/tracking.py", workload, record)
+    if name in ("kestrel", "noisy"):
+        show_all(SHARED / "referee/spikes.py", workload, record)
+    if name == "storm":
+        show_all(ROOT / "testing/tools/surge.py", workload, record)
+        show_worst_second(figures, next(fault for fault in figures["faults"] if fault["fault"] == "surge"))
+
+
+def show_all(script, workload, record):
+    figures = json.loads(output_of(sys.executable, "-B", script, workload, record).stdout)
+    show(figures, figures)
+
+
+def show_worst_second(figures, fault):
+    print(*(f"surge_worst_second_{counter}_percent="
+            + brief(100 * fault[f"peak_{counter}_per_s"] / figures["baseline_messages_per_s"])
+            for counter in ("source_messages", "coordinator_messages")))
 
 
 def poor_seconds(record):
