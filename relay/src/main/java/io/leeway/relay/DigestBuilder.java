@@ -188,7 +188,9 @@ final class DigestBuilder {
     if (was == null || now == null) {
       return was != null || now != null;
     }
-    return !was.filter().equals(now.filter()) || isMuchQuieter(was, now);
+    // Otherwise a source that is only ever reported in groups would keep an assumed noise.
+    boolean isNoiseNew = Float.isNaN(was.noise()) && !Float.isNaN(now.noise());
+    return !was.filter().equals(now.filter()) || isNoiseNew || isMuchQuieter(was, now);
   }
 
   private static boolean isMuchQuieter(Sample was, Sample now) {

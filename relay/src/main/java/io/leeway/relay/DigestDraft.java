@@ -34,6 +34,14 @@ import org.jspecify.annotations.Nullable;
  * centres. Sources must be added before groups, since a digest is applied in that order.
  */
 final class DigestDraft {
+  /**
+   * A large group's centres are moved only this share of the way. Its move is mostly given to the
+   * wrong members, which strains the small groups that they are in.
+   */
+  private static final double LARGE_GROUP_SHIFT = 0.4;
+
+  private static final int LARGE_GROUP = 8;
+
   private final PoolIndex index;
   private final InstantSamples samples;
   private final List<ScaleFactor> scaleFactors;
@@ -180,6 +188,9 @@ final class DigestDraft {
       int source = group.sources().get(i);
       Sample sample = movable.test(source) ? samples.sample(source, group.metric()) : null;
       shift += sample == null ? 0 : sample.centre() - centres.of(source, group.metric());
+    }
+    if (group.sources().size() >= LARGE_GROUP) {
+      shift = (long) (LARGE_GROUP_SHIFT * shift);
     }
     centres.shift(group, shift, movable);
     return shift;

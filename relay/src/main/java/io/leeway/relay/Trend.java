@@ -8,6 +8,9 @@ final class Trend implements SourceReport.Forecast {
   private static final int LEVEL_BEATS = 10;
   private static final int PERSISTENCE_BEATS = 20;
 
+  /** The noise is unknown until so many moves have been seen. */
+  private static final int FEWEST_MOVES = 5;
+
   /** A spike should not make a quiet gauge look noisy for the next twenty seconds. */
   private static final double OUTLIER = 4;
 
@@ -42,7 +45,7 @@ final class Trend implements SourceReport.Forecast {
 
   @Override
   public double noise() {
-    return moves < 2 ? Double.NaN : MEAN_TO_DEVIATION * meanMove;
+    return moves < FEWEST_MOVES ? Double.NaN : MEAN_TO_DEVIATION * meanMove;
   }
 
   /**

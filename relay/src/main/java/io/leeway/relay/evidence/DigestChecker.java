@@ -134,8 +134,9 @@ public final class DigestChecker {
         .shifts()
         .forEach(
             (metric, shift) -> {
-              Interval sum = samples.sum(new SourceSet(metric, group.sources()));
-              subtotals.add(new Subtotal(metric, sum, shift));
+              SourceSet summed = new SourceSet(metric, group.sources());
+              subtotals.add(
+                  new Subtotal(metric, samples.sum(summed), shift, samples.noise(summed)));
             });
     List<Extremum> extrema = new ArrayList<>();
     group

@@ -158,6 +158,16 @@ public final class InstantSamples {
     return readings[group.metric()].sumOf(group.sources());
   }
 
+  /** The typical move of the group's sum in a beat. NaN unless every member's is known. */
+  float noise(SourceSet group) {
+    double variance = 0;
+    for (int i = 0; i < group.sources().size(); i++) {
+      Sample sample = sample(group.sources().get(i), group.metric());
+      variance += sample == null ? Double.NaN : (double) sample.noise() * sample.noise();
+    }
+    return (float) Math.sqrt(variance);
+  }
+
   /** Null if the source is absent or its value unknown. */
   public @Nullable Interval reading(int source, int metric) {
     return readings[metric].get(source);

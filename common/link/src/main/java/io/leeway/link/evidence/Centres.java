@@ -74,6 +74,23 @@ public final class Centres {
     }
   }
 
+  /** Scales the members' variances so that they add up to that of the group, if it is known. */
+  void setNoise(SourceSet group, float noise) {
+    double[] ofMetric = variances[group.metric()];
+    double total = 0;
+    for (int i = 0; i < group.sources().size(); i++) {
+      total += ofMetric[group.sources().get(i)];
+    }
+    double factor = (double) noise * noise / total;
+    if (!Double.isFinite(factor)) {
+      return;
+    }
+    for (int i = 0; i < group.sources().size(); i++) {
+      int source = group.sources().get(i);
+      ofMetric[source] = ofMetric[source] == 0 ? 0 : Math.max(1, ofMetric[source] * factor);
+    }
+  }
+
   private static double varianceOf(Sample sample) {
     double noise =
         Float.isFinite(sample.noise()) ? sample.noise() : ASSUMED_NOISE_SHARE * sample.centre();

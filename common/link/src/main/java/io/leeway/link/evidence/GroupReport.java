@@ -18,15 +18,20 @@ public record GroupReport(
    * The sum of the members' readings of a metric.
    *
    * @param shift to be shared out among the members' centres
+   * @param noise the sum's typical move from beat to beat, or NaN if that is not known yet
    */
-  public record Subtotal(int metric, Interval sum, long shift) {
+  public record Subtotal(int metric, Interval sum, long shift, float noise) {
+    public Subtotal {
+      noise = Noise.rounded(noise);
+    }
+
     void write(WireWriter out) {
       sum.write(out.unsigned(metric));
-      out.signed(shift);
+      Noise.write(noise, out.signed(shift));
     }
 
     static Subtotal read(WireReader in) {
-      return new Subtotal(in.index(), Interval.read(in), in.signed());
+      return new Subtotal(in.index(), Interval.read(in), in.signed(), Noise.read(in));
     }
   }
 

@@ -22,11 +22,8 @@ public record Sample(
   private static final int NEW_FILTER = 4;
   private static final int SPIKED = 8;
 
-  /** The noise is only a guide, so it keeps just the upper half of a float's bits. */
-  private static final int NOISE_SHIFT = 16;
-
   public Sample {
-    noise = Float.intBitsToFloat(Float.floatToIntBits(noise) >>> NOISE_SHIFT << NOISE_SHIFT);
+    noise = Noise.rounded(noise);
   }
 
   /**
@@ -58,7 +55,7 @@ public record Sample(
         has(flags, NEW_FILTER) || previous == null ? readAround(reading, in) : previous.filter;
     WireReader.require(filter.contains(reading), "a reading is outside its filter");
     long centre = lo + in.signed();
-    float noise = Float.intBitsToFloat((in.octet() << Byte.SIZE | in.octet()) << NOISE_SHIFT);
+    float noise = Noise.read(in);
     return new Sample(
         reading, filter, centre, noise, has(flags, SPIKED) ? readAround(reading, in) : reading);
   }
@@ -76,8 +73,7 @@ public record Sample(
     if (has(flags, NEW_FILTER)) {
       writeAround(filter, out);
     }
-    int noiseBits = Float.floatToIntBits(noise) >>> NOISE_SHIFT;
-    out.signed(centre - reading.lo()).octet(noiseBits >>> Byte.SIZE).octet(noiseBits & 0xFF);
+    Noise.write(noise, out.signed(centre - reading.lo()));
     if (has(flags, SPIKED)) {
       writeAround(extremes, out);
     }

@@ -54,6 +54,11 @@ public final class SessionState {
     return centres.of(source, metric);
   }
 
+  /** Of a value's move from one beat to the next, in ticks. Zero if the value is unknown. */
+  public double variance(int source, int metric) {
+    return centres.variance(source, metric);
+  }
+
   /** The last one passed on, or all ticks if there is none. By itself it proves nothing. */
   public Interval filter(GroupExtreme group) {
     return filters.getOrDefault(group, Ticks.ALL);
@@ -80,6 +85,10 @@ public final class SessionState {
           .subtotals()
           .forEach(part -> centres.shift(report.groupOf(part), part.shift(), movable::get));
       report.extrema().forEach(part -> filters.put(report.groupOf(part), part.filter()));
+    }
+    // Last, since the relay chose the shifts by the variances that it had before this digest.
+    for (GroupReport report : groups) {
+      report.subtotals().forEach(part -> centres.setNoise(report.groupOf(part), part.noise()));
     }
   }
 

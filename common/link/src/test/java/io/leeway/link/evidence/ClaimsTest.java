@@ -22,7 +22,7 @@ class ClaimsTest {
     BitSet firstTwo = new BitSet();
     firstTwo.set(0, 2);
     SourceSet group = new SourceSet(0, Positions.of(firstTwo));
-    Subtotal subtotal = new Subtotal(0, VALUE, 0);
+    Subtotal subtotal = new Subtotal(0, VALUE, 0, 1);
 
     arrive(0, List.of(new GroupReport(group.sources(), List.of(subtotal), List.of(), List.of())));
     assertThat(claims.subtotal(group)).isEqualTo(subtotal);

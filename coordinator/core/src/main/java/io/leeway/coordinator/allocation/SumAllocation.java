@@ -15,6 +15,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the sums' bounds into budgets, has a policy share them, and writes down the result. */
 final class SumAllocation {
+  /**
+   * Estimates start from the middle of an answer, so a pool that is a whole sum gets only this
+   * share of its bound. The errors of several pools mostly cancel, and add up as their square root.
+   */
+  private static final double USUAL_ERROR = 0.6;
+
   private final Allocator allocator;
   private final WidthPolicy policy;
 
@@ -69,6 +75,9 @@ final class SumAllocation {
     }
     double share = claimShare(term.statistics(), units, memberShare);
     double booked = term.statistics().bookWidth(scope.slices().size());
+    if (term.hasEstimates()) {
+      booked = Math.min(booked, USUAL_ERROR * Math.sqrt(scope.slices().size()));
+    }
     WidthBudget budget = new WidthBudget(term, units, Math.max(1, width / 2 * share * booked));
     for (AllocationUnit unit : units) {
       unit.budgets.add(budget);
@@ -103,8 +112,10 @@ final class SumAllocation {
     for (AllocationUnit unit : units) {
       demand += Math.cbrt(unit.savings.noise() * unit.savings.noise());
     }
-    statistics.demand(demand);
+    // The others know only the last claim. With the new one, the shares would not add up to 1.
+    double claimed = statistics.ownDemand();
     double others = statistics.othersDemand();
-    return Double.isNaN(others) ? memberShare : demand / (demand + others);
+    statistics.demand(demand);
+    return Double.isNaN(others) || claimed == 0 ? memberShare : claimed / (claimed + others);
   }
 }

@@ -33,9 +33,6 @@ import org.jspecify.annotations.Nullable;
 public final class ZonePlanBuilder {
   private record Imposed(Ceiling ceiling, SourceSet group) {}
 
-  /** Taken as a value's noise until its relay has seen it move. */
-  private static final double ASSUMED_NOISE_SHARE = 0.02;
-
   private final OwnedZone ownedZone;
   private final RelaySession relaySession;
 
@@ -217,16 +214,11 @@ public final class ZonePlanBuilder {
     double total = 0;
     for (int i = 0; i < variances.length; i++) {
       int source = group.sources().get(i);
-      Sample sample = sample(source, group.metric());
-      if (sample != null) {
-        double centre = relaySession.centre(source, group.metric());
-        double noise =
-            Float.isFinite(sample.noise())
-                ? sample.noise()
-                : ASSUMED_NOISE_SHARE * Math.abs(centre);
+      if (sample(source, group.metric()) != null) {
+        double noise = Math.sqrt(relaySession.variance(source, group.metric()));
         noise = Math.min(Math.max(noise, leastNoise), (double) Ticks.LIMIT);
         variances[known++] = noise * noise;
-        total += centre;
+        total += (double) relaySession.centre(source, group.metric());
       }
     }
     if (known == 0) {

@@ -96,6 +96,11 @@ public final class RelaySession {
     return state.centre(source, metric);
   }
 
+  /** Of a value's move from one beat to the next, in ticks. */
+  public double variance(int source, int metric) {
+    return state.variance(source, metric);
+  }
+
   /** The last one passed on, which is evidence only for instants at which it was kept. */
   public Interval filter(GroupExtreme group) {
     return state.filter(group);

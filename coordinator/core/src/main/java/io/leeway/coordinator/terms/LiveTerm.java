@@ -39,6 +39,11 @@ public final class LiveTerm extends ResolvedTerm {
     return groups;
   }
 
+  /** Whether any of its queries is of a kind that has estimates, and has not opted out. */
+  public boolean hasEstimates() {
+    return groups.stream().anyMatch(group -> group.query().standing().query().hasEstimates());
+  }
+
   public TermStatistics statistics() {
     return statistics;
   }

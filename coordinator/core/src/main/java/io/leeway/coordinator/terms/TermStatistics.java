@@ -83,7 +83,7 @@ public final class TermStatistics {
    * so learns what no model here covers: clock error, plans not yet followed, totals that fall.
    */
   public double bookWidth(int zones) {
-    booked = trust * overbooking.factor(zones);
+    booked = trust * overbooking.nextFactor(zones);
     return booked;
   }
 

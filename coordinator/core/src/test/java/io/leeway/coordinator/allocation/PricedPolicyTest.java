@@ -41,6 +41,17 @@ class PricedPolicyTest {
   }
 
   @Test
+  void aNoisyUnitGetsSomeSlackSinceItSeldomUsesIt() {
+    AllocationUnit quiet = unit(1);
+    AllocationUnit noisy = unit(10);
+    budget(2, quiet, noisy);
+
+    share(quiet, noisy);
+
+    assertThat(noisy.slack).isGreaterThan(quiet.slack / 3);
+  }
+
+  @Test
   void everyOneOfSeveralOverlappingBudgetsIsKept() {
     AllocationUnit left = unit(3);
     AllocationUnit shared = unit(3);

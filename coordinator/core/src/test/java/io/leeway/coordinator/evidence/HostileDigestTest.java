@@ -108,7 +108,7 @@ class HostileDigestTest {
   private static GroupReport subtotal(int metric, Interval sum) {
     return new GroupReport(
         WHOLE_ZONE,
-        List.of(new GroupReport.Subtotal(metric, sum, Long.MAX_VALUE)),
+        List.of(new GroupReport.Subtotal(metric, sum, Long.MAX_VALUE, Float.MAX_VALUE)),
         List.of(),
         List.of());
   }

@@ -9,22 +9,49 @@ class OverbookingTest {
 
   @Test
   void nothingIsOverbookedUntilBeatsHaveShownThatSlackGoesUnused() {
-    assertThat(overbooking.factor(300)).isOne();
+    assertThat(settledFactor(300)).isOne();
   }
 
   @Test
   void onlyASumOverManyZonesIsOverbooked() {
     observe(0.7, 0.7);
 
-    assertThat(overbooking.factor(300)).isBetween(1.25, 1 / 0.7);
-    assertThat(overbooking.factor(4)).isOne();
+    assertThat(settledFactor(300)).isBetween(1.25, 1 / 0.7);
+    assertThat(settledFactor(3)).isOne();
   }
 
   @Test
   void aSumWhoseZonesAllReportTogetherIsNot() {
     observe(0, 1);
 
-    assertThat(overbooking.factor(300)).isOne();
+    assertThat(settledFactor(300)).isOne();
+  }
+
+  @Test
+  void aBeatThatWasAllExactChangesNothing() {
+    observe(0.7, 0.7);
+    double before = settledFactor(300);
+
+    overbooking.observe(0);
+
+    assertThat(overbooking.nextFactor(300)).isEqualTo(before);
+  }
+
+  @Test
+  void anOutlierIsForgottenWithinEightBeats() {
+    overbooking.observe(1.8);
+    for (int beat = 0; beat < 8; beat++) {
+      overbooking.observe(0.4);
+    }
+
+    assertThat(settledFactor(300)).isGreaterThan(2);
+  }
+
+  private double settledFactor(int zones) {
+    for (int plan = 0; plan < 10; plan++) {
+      overbooking.nextFactor(zones);
+    }
+    return overbooking.nextFactor(zones);
   }
 
   private void observe(double one, double other) {
