@@ -21,6 +21,7 @@ final class MoveFilter {
   private final Gauge gauge;
   private final TokenBucket allowance;
   private MoveRule rule = MoveRule.NONE;
+  private boolean isPaused;
   private long orderedAtUs;
   private double sent = Double.NaN;
   private long sentForUs = Long.MIN_VALUE;
@@ -37,6 +38,12 @@ final class MoveFilter {
     recentre(nowUs);
   }
 
+  /** Until the next beat's report. */
+  void pause(long nowUs) {
+    isPaused = true;
+    recentre(nowUs);
+  }
+
   /** A beat's report was sent. A move that was sent since the beat is newer, and stands. */
   void onReport(Reading reading, long beatUs, long nowUs) {
     if (nowUs - orderedAtUs > EstimateTimes.RULE_LIFETIME_US) {
@@ -46,6 +53,7 @@ final class MoveFilter {
       sent = reading.middle();
     }
     sentForUs = Long.MIN_VALUE;
+    isPaused = false;
     recentre(nowUs);
   }
 
@@ -62,7 +70,7 @@ final class MoveFilter {
       return OptionalDouble.empty();
     }
     checkAtUs = NEVER;
-    gauge.moveTripPoints().set(rule.lowerLimit(sent), rule.upperLimit(sent));
+    setTripPoints();
     double value = gauge.history().latest();
     if (!Double.isFinite(value) || !gauge.moveTripPoints().isOutside(value)) {
       return OptionalDouble.empty();
@@ -81,9 +89,14 @@ final class MoveFilter {
     return checkAtUs;
   }
 
+  private void setTripPoints() {
+    MoveRule inForce = isPaused ? MoveRule.NONE : rule;
+    gauge.moveTripPoints().set(inForce.lowerLimit(sent), inForce.upperLimit(sent));
+  }
+
   /** The value may be outside the new limits already, and not be set again for a long time. */
   private void recentre(long nowUs) {
-    gauge.moveTripPoints().set(rule.lowerLimit(sent), rule.upperLimit(sent));
+    setTripPoints();
     boolean isOutside = gauge.moveTripPoints().isOutside(gauge.history().latest());
     checkAtUs = isOutside ? nowUs : NEVER;
   }

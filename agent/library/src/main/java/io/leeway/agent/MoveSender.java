@@ -33,6 +33,11 @@ final class MoveSender {
     }
   }
 
+  /** Sends no moves until the next beat has been reported. */
+  void pause(long nowUs) {
+    filters.forEach(filter -> filter.pause(nowUs));
+  }
+
   /** The report of a beat has been sent. */
   void onReport(Report report, long nowUs) {
     for (int gauge = 0; gauge < filters.size(); gauge++) {

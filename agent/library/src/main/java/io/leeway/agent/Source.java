@@ -9,6 +9,7 @@ import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.datagram.Fragment;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.MoveOrder;
+import io.leeway.protocol.datagram.MovePause;
 import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Reading;
 import io.leeway.protocol.datagram.Report;
@@ -171,6 +172,8 @@ public final class Source implements StateMachine {
       expressions.obey(order);
     } else if (datagram instanceof MoveOrder order) {
       moves.obey(order, clock.monotonicUs());
+    } else if (datagram instanceof MovePause) {
+      moves.pause(clock.monotonicUs());
     } else if (datagram instanceof StandbyReply && from.equals(relay)) {
       sendHello(relays);
     }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leeway.protocol.datagram.FilterRule;
 import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.datagram.MoveOrder;
+import io.leeway.protocol.datagram.MovePause;
 import io.leeway.protocol.datagram.MoveRule;
 import io.leeway.protocol.datagram.MoveRule.Tail;
 import io.leeway.protocol.datagram.Order;
@@ -62,6 +63,16 @@ class MoveTest {
     fixture.pass(SECOND / 2);
 
     assertThat(fixture.take(Move.class)).extracting(Move::value).containsExactly(50_000.0);
+  }
+
+  @Test
+  void aPauseLastsUntilTheNextReport() {
+    fixture.deliver(RELAY, new MovePause("s1"));
+    assertThat(movesFor(fixture.load, 500)).isEmpty();
+
+    fixture.passBeat();
+
+    assertThat(movesFor(fixture.load, 510, 600)).containsExactly(600.0);
   }
 
   @Test

@@ -8,9 +8,16 @@ import java.util.List;
  * What a relay passes on between beats, for estimates. It is evidence for no answer.
  *
  * @param beatUs the beat since which sums have changed
- * @param heard how many moves the relay has received since it last said, passed on or not
+ * @param movesHeard how many the relay has received since it last said, passed on or not
+ * @param othersHeard likewise, of alarms and of reports for instants between beats
  */
-public record Moves(long session, long beatUs, int heard, List<OfSource> sources, List<OfZone> zone)
+public record Moves(
+    long session,
+    long beatUs,
+    int movesHeard,
+    int othersHeard,
+    List<OfSource> sources,
+    List<OfZone> zone)
     implements Frame {
 
   /**
@@ -48,12 +55,17 @@ public record Moves(long session, long beatUs, int heard, List<OfSource> sources
 
   @Override
   public void write(WireWriter out) {
-    out.unsigned(session).signed(beatUs).unsigned(heard);
+    out.unsigned(session).signed(beatUs).unsigned(movesHeard).unsigned(othersHeard);
     out.list(sources, OfSource::write).list(zone, OfZone::write);
   }
 
   static Moves read(WireReader in) {
     return new Moves(
-        in.unsigned(), in.signed(), in.index(), in.list(OfSource::read), in.list(OfZone::read));
+        in.unsigned(),
+        in.signed(),
+        in.index(),
+        in.index(),
+        in.list(OfSource::read),
+        in.list(OfZone::read));
   }
 }

@@ -413,6 +413,11 @@ public final class Coordinator implements StateMachine, Link.Listener {
     }
 
     @Override
+    public long longestPeerRoundTripUs() {
+      return peers.longestRoundTripUs(clock.monotonicUs());
+    }
+
+    @Override
     public void onMoves(RelaySession relaySession, Moves moves) {
       estimator.onMoves(relaySession, moves);
     }

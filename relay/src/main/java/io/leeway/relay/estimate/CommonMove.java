@@ -56,13 +56,17 @@ final class CommonMove {
     }
   }
 
+  boolean isSampled(TrackedValue value) {
+    return sample.size() >= SMALLEST_SAMPLE && sample.contains(value);
+  }
+
   double factor() {
     return factor;
   }
 
   /** How far a value may move unsent for this purpose: without limit, unless it is sampled. */
   double deadband(TrackedValue value, double noiseMultiple) {
-    if (sample.size() < SMALLEST_SAMPLE || !(value.heard() > 0) || !sample.contains(value)) {
+    if (!isSampled(value) || !(value.heard() > 0)) {
       return Double.POSITIVE_INFINITY;
     }
     double bound = tolerance * value.heard();

@@ -48,11 +48,14 @@ public final class MoveForwarder {
     orders.send(zone.sources(), zone::wantedRule, nowUs);
   }
 
-  /** Reports for instants between beats are ignored, as they are by the agent's own filter. */
+  /** Reports for instants between beats are only counted: the agent's own filter ignores them. */
   public void onReport(AgentRun agent, Report report, TimeFix now) {
-    if (zone != null
-        && report.instantUs() <= now.time().latestUs()
-        && zone.isBeat(report.instantUs())) {
+    if (zone == null) {
+      return;
+    }
+    if (!zone.isBeat(report.instantUs())) {
+      zone.countOtherMessage();
+    } else if (report.instantUs() <= now.time().latestUs()) {
       if (unread.size() >= zone.sources().size()) {
         readReports(zone);
       }
@@ -66,7 +69,7 @@ public final class MoveForwarder {
       return;
     }
     readReports(zone);
-    zone.countMove(agent);
+    orders.pause(zone.countMove(agent, now.monotonicUs()));
     TrackedValue value = zone.sources().get(agent.position()).value(agent, move.gauge());
     if (value != null && Double.isFinite(move.value())) {
       zone.onMove(value, move.value(), move.atUs(), now);
@@ -78,6 +81,7 @@ public final class MoveForwarder {
     if (zone == null) {
       return;
     }
+    zone.countOtherMessage();
     TrackedValue value = zone.sources().get(agent.position()).value(agent, alarm.gauge());
     if (value != null && Double.isFinite(alarm.value())) {
       readReports(zone);

@@ -2,6 +2,7 @@ package io.leeway.relay.estimate;
 
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.MoveOrder;
+import io.leeway.protocol.datagram.MovePause;
 import io.leeway.protocol.datagram.MoveRule;
 import io.leeway.protocol.time.EstimateTimes;
 import java.net.InetSocketAddress;
@@ -59,6 +60,15 @@ final class MoveOrders {
         .sorted(Comparator.comparingDouble(Candidate::need).reversed())
         .limit((long) (SHARE_REPLACED_PER_PLAN * sources.size()) + SPARE_ORDERS)
         .forEach(candidate -> send(candidate.address(), candidate.order(), nowUs));
+  }
+
+  void pause(List<TrackedSource> sources) {
+    for (TrackedSource source : sources) {
+      AgentRun agent = source.agent();
+      if (agent != null) {
+        port.send(agent.address(), new MovePause(source.id()));
+      }
+    }
   }
 
   private static boolean isForSameRun(MoveOrder one, MoveOrder other) {

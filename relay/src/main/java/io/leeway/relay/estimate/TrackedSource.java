@@ -24,6 +24,10 @@ final class TrackedSource {
         IntStream.range(0, metrics.size()).mapToObj(i -> new TrackedValue(position, i)).toList();
   }
 
+  String id() {
+    return id;
+  }
+
   /** Null until it has reported in this session. */
   @Nullable AgentRun agent() {
     return agent;

@@ -38,13 +38,16 @@ final class TrackedZone {
   private final Map<TrackedValue, Double> ofSources = new LinkedHashMap<>();
 
   private final List<Moves.OfZone> ofZone = new ArrayList<>();
+  private final MoveLimiter limiter;
   private TokenBucket allowance = new TokenBucket(0, 0, 0);
   private double noiseMultiple;
   private long beatUs = Long.MIN_VALUE / 2;
-  private int heard;
+  private int movesHeard;
+  private int othersHeard;
 
   TrackedZone(Assignment assignment) {
     this.assignment = assignment;
+    this.limiter = new MoveLimiter(assignment.sources().size());
     List<String> metrics = assignment.metrics().stream().map(Metric::name).toList();
     for (Assignment.Enrolled source : assignment.sources()) {
       sources.add(new TrackedSource(source.id(), sources.size(), metrics));
@@ -60,6 +63,7 @@ final class TrackedZone {
 
   void follow(MovePlan plan, long nowUs) {
     noiseMultiple = plan.noiseMultiple();
+    limiter.setShare(plan.budget(), nowUs);
     double perSecond = MOST_OF_BUDGET * plan.budget() + SPARE_MOVES;
     allowance = new TokenBucket(perSecond, perSecond, nowUs);
     commonMoves.forEach(commonMove -> commonMove.follow(plan));
@@ -95,9 +99,21 @@ final class TrackedZone {
     }
   }
 
-  void countMove(AgentRun agent) {
+  /**
+   * Returns the sources to pause, which is usually none. Those that are sampled for the common move
+   * are never paused, so sums are still followed.
+   */
+  List<TrackedSource> countMove(AgentRun agent, long nowUs) {
     sources.get(agent.position()).countMove();
-    heard++;
+    movesHeard++;
+    return limiter.onMove(beatUs, nowUs)
+        ? sources.stream().filter(source -> !isSampled(source)).toList()
+        : List.of();
+  }
+
+  /** An alarm, or a report for an instant between beats. These come first in the budget. */
+  void countOtherMessage() {
+    othersHeard++;
   }
 
   /** A move that claims to be from the future counts as of now, or it would hide later ones. */
@@ -120,17 +136,26 @@ final class TrackedZone {
 
   /** Moves that change no group still count against the budget, and so are told of at last. */
   boolean hasNews() {
-    return !ofSources.isEmpty() || !ofZone.isEmpty() || heard > sources.size() / 4 + SPARE_MOVES;
+    boolean heardMany = movesHeard + othersHeard > sources.size() / 4 + SPARE_MOVES;
+    return !ofSources.isEmpty() || !ofZone.isEmpty() || heardMany;
   }
 
   Moves takeNews() {
     List<Moves.OfSource> moves = new ArrayList<>();
     ofSources.forEach((value, change) -> moves.add(value.toMove(change)));
-    Moves news = new Moves(assignment.session(), beatUs, heard, moves, List.copyOf(ofZone));
+    Moves news =
+        new Moves(
+            assignment.session(), beatUs, movesHeard, othersHeard, moves, List.copyOf(ofZone));
     ofSources.clear();
     ofZone.clear();
-    heard = 0;
+    movesHeard = 0;
+    othersHeard = 0;
     return news;
+  }
+
+  private boolean isSampled(TrackedSource source) {
+    return source.values().stream()
+        .anyMatch(value -> commonMoves.get(value.metric()).isSampled(value));
   }
 
   private void passOn(CommonMove commonMove) {

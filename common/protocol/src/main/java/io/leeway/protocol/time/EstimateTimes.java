@@ -22,10 +22,13 @@ public final class EstimateTimes {
 
   /**
    * How long a coordinator waits after sending the others a batch of its parts. It grows with the
-   * batch and with the cluster, so that this traffic has a limit whatever happens.
+   * batch and with the cluster, so that this traffic has a limit whatever happens. It grows with
+   * distance too: there a packet also costs parity and an acknowledgement, and a wait matters less.
    */
-  public static long sharingGapUs(int coordinators, int parts) {
-    return SHARING_GAP_PER_COORDINATOR_US * coordinators + SHARING_GAP_PER_PART_US * parts;
+  public static long sharingGapUs(int coordinators, int parts, long roundTripUs) {
+    return SHARING_GAP_PER_COORDINATOR_US * coordinators
+        + SHARING_GAP_PER_PART_US * parts
+        + roundTripUs / 2;
   }
 
   /**

@@ -64,6 +64,7 @@ final class Datagrams implements ArbitrarySupplier<Datagram> {
                 rules().list().ofMaxSize(Datagram.MAX_GAUGES))
             .as(Order::new),
         id.map(StandbyReply::new),
+        id.map(MovePause::new),
         combine(id, signed, Arbitraries.integers().greaterOrEqual(0), Arbitraries.doubles(), signed)
             .as(Move::new),
         combine(id, signed, moveRules().list().ofMaxSize(Datagram.MAX_GAUGES)).as(MoveOrder::new));

@@ -17,5 +17,7 @@ public interface EstimateContext extends FailureListener {
 
   void sendToRelay(RelaySession relaySession, Frame frame);
 
+  long longestPeerRoundTripUs();
+
   void sendToPeers(Frame frame);
 }

@@ -46,7 +46,10 @@ final class PeerBatches {
   long poll(long nowUs) {
     if (hasNews() && nowUs >= sendAtUs) {
       int coordinators = context.catalog().placement().coordinators().size();
-      sendAtUs = nowUs + EstimateTimes.sharingGapUs(coordinators, waiting.size());
+      sendAtUs =
+          nowUs
+              + EstimateTimes.sharingGapUs(
+                  coordinators, waiting.size(), context.longestPeerRoundTripUs());
       context.sendToPeers(
           new PeerMoves(List.copyOf(spikes), waiting.stream().map(TermEstimate::share).toList()));
       waiting.clear();

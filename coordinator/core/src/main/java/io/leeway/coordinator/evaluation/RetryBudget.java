@@ -18,7 +18,7 @@ final class RetryBudget {
   /**
    * The share of the fleet that may be polled in a beat. Each source reports once a beat anyway.
    */
-  private static final double SHARE_PER_BEAT = 0.06;
+  private static final double SHARE_PER_BEAT = 0.04;
 
   /** In fleets. A little over one, so that savings can pay for a query over the whole fleet. */
   private static final double CAPACITY = 1.1;

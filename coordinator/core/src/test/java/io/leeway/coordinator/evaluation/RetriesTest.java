@@ -47,7 +47,7 @@ class RetriesTest implements AnswerListener {
   void howeverManyAnswersAreTooWideFewSourcesArePolled() {
     List<String> retried = beats(100, racks);
 
-    assertThat(retried.size() * RACK_SIZE / 100).isBetween(SOURCES * 5 / 100, SOURCES * 7 / 100);
+    assertThat(retried.size() * RACK_SIZE / 100).isBetween(SOURCES * 3 / 100, SOURCES * 5 / 100);
   }
 
   @Test

@@ -170,7 +170,7 @@ class HostileRelayTest {
   private Moves manyMoves(Digest digest) {
     Moves.OfSource move = new Moves.OfSource(zone().size() > 2 ? 2 : 0, 0, serial, 1);
     return new Moves(
-        digest.session(), digest.instantUs(), 0, Collections.nCopies(10_000, move), List.of());
+        digest.session(), digest.instantUs(), 0, 0, Collections.nCopies(10_000, move), List.of());
   }
 
   /** Enrols a made-up source, and retires the last one. */

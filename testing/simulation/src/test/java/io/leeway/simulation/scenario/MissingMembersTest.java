@@ -175,8 +175,10 @@ class MissingMembersTest {
   /** One coordinator hears of the query late, so its first partial has no summary for it. */
   @Test
   void aNewQueryWithADeadMemberWaitsForEveryZonesSummary() {
+    // The first coordinator takes the write, which must be committed before the beat.
     CoordinatorHost late =
         scene.world.coordinators().stream()
+            .skip(1)
             .filter(host -> host != scene.ownerOf("a"))
             .findFirst()
             .orElseThrow();

@@ -1,0 +1,52 @@
+package io.leeway.relay.estimate;
+
+import io.leeway.protocol.time.TokenBucket;
+
+/**
+ * Limits a burst of moves from a zone. The coordinator keeps to the budget by widening deadbands,
+ * which takes several beats. In a surge every source moves at once, so the relay pauses them.
+ */
+final class MoveLimiter {
+  /** Zones differ in their needs, so one may use this many times its share of the budget. */
+  private static final double MOST_OF_SHARE = 2;
+
+  /** A zone's few leaders move as often however small it is. */
+  private static final double SPARE_MOVES_PER_SECOND = 10;
+
+  /** A burst may have a move from this share of the sources, and a few seconds' spare moves. */
+  private static final double BURST_SHARE = 0.15;
+
+  private static final double SPARE_SECONDS = 3;
+
+  private final int sources;
+  private double sharePerSecond = Double.NaN;
+  private TokenBucket moves = new TokenBucket(0, 0, 0);
+  private long pausedInBeatUs = Long.MIN_VALUE;
+
+  MoveLimiter(int sources) {
+    this.sources = sources;
+  }
+
+  /** Sets the zone's share of the budget, in messages a second. */
+  void setShare(double perSecond, long nowUs) {
+    if (perSecond != sharePerSecond) {
+      sharePerSecond = perSecond;
+      moves =
+          new TokenBucket(
+              BURST_SHARE * sources + SPARE_SECONDS * SPARE_MOVES_PER_SECOND,
+              MOST_OF_SHARE * perSecond + SPARE_MOVES_PER_SECOND,
+              nowUs);
+    }
+  }
+
+  /**
+   * Counts a move, and returns whether to pause the sources now. A pause lasts to the next beat.
+   */
+  boolean onMove(long beatUs, long nowUs) {
+    if (moves.tryTake(nowUs) || pausedInBeatUs == beatUs) {
+      return false;
+    }
+    pausedInBeatUs = beatUs;
+    return true;
+  }
+}
