@@ -24,12 +24,19 @@ final class MoveOrders {
   private static final double SHARE_REPLACED_PER_PLAN = 0.1;
   private static final int SPARE_ORDERS = 4;
 
+  /** Working out rules is most of what a plan costs a relay, so quiet sources take turns. */
+  private static final double SHARE_REVIEWED_PER_PLAN = 0.25;
+
+  private static final int SPARE_REVIEWS = 20;
+
   private record Sent(MoveOrder order, long atUs) {}
 
   private record Candidate(InetSocketAddress address, MoveOrder order, double need) {}
 
   private final DatagramPort port;
   private final Map<String, Sent> sent = new HashMap<>();
+
+  private int nextToReview;
 
   MoveOrders(DatagramPort port) {
     this.port = port;
@@ -38,7 +45,7 @@ final class MoveOrders {
   void send(List<TrackedSource> sources, Function<TrackedValue, MoveRule> wanted, long nowUs) {
     sent.values().removeIf(old -> nowUs - old.atUs() > EstimateTimes.RULE_LIFETIME_US);
     List<Candidate> candidates = new ArrayList<>();
-    for (TrackedSource source : sources) {
+    for (TrackedSource source : toReview(sources)) {
       AgentRun agent = source.agent();
       if (agent == null) {
         continue;
@@ -69,6 +76,19 @@ final class MoveOrders {
         port.send(agent.address(), new MovePause(source.id()));
       }
     }
+  }
+
+  private List<TrackedSource> toReview(List<TrackedSource> sources) {
+    int turns = (int) (SHARE_REVIEWED_PER_PLAN * sources.size()) + SPARE_REVIEWS;
+    List<TrackedSource> due = new ArrayList<>();
+    for (int position = 0; position < sources.size(); position++) {
+      boolean hasTurn = Math.floorMod(position - nextToReview, sources.size()) < turns;
+      if (hasTurn || !sources.get(position).isQuiet()) {
+        due.add(sources.get(position));
+      }
+    }
+    nextToReview = (nextToReview + turns) % Math.max(1, sources.size());
+    return due;
   }
 
   private static boolean isForSameRun(MoveOrder one, MoveOrder other) {

@@ -5,6 +5,7 @@ import io.leeway.protocol.datagram.MoveRule;
 import io.leeway.protocol.datagram.Report;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ final class TrackedSource {
   private final List<String> metrics;
   private final List<TrackedValue> byMetric;
   private @Nullable AgentRun agent;
+  private @Nullable AgentRun reviewed;
   private int moves;
 
   TrackedSource(String id, int position, List<String> metrics) {
@@ -57,6 +59,11 @@ final class TrackedSource {
     moves++;
   }
 
+  /** Whether its present run has had an order worked out, and has sent no move since. */
+  boolean isQuiet() {
+    return moves == 0 && Objects.equals(agent, reviewed);
+  }
+
   /** How many moves it has sent since the last call. */
   int takeMoveCount() {
     int count = moves;
@@ -65,6 +72,7 @@ final class TrackedSource {
   }
 
   MoveOrder order(AgentRun run, Function<TrackedValue, MoveRule> wanted) {
+    reviewed = run;
     List<MoveRule> rules = new ArrayList<>();
     for (int gauge = 0; gauge < run.gauges().size(); gauge++) {
       TrackedValue value = value(run, gauge);
