@@ -284,6 +284,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     maintainedBeatUs = beatUs;
     planner.onBeatClosed(beatUs);
     sharing.onBeatClosed(beatUs, now);
+    expressionPlanner.onBeatClosed();
     if (now.time().earliestUs() - beatUs > PlanningTimes.LAST_MOVE_US) {
       return;
     }

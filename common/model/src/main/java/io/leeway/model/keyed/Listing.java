@@ -1,6 +1,8 @@
 package io.leeway.model.keyed;
 
 import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
 import java.util.Collections;
 import java.util.Set;
 import java.util.SortedSet;
@@ -18,6 +20,14 @@ public record Listing(int leaders, Set<Key> wanted) {
 
   public static Listing of(int leaders) {
     return new Listing(leaders, Set.of());
+  }
+
+  public void write(WireWriter out) {
+    out.unsigned(leaders).list(wanted, Key::write);
+  }
+
+  public static Listing read(WireReader in) {
+    return new Listing(in.index(), new TreeSet<>(in.list(Key::read)));
   }
 
   /** One that serves both. */

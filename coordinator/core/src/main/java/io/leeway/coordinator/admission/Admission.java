@@ -109,6 +109,9 @@ public final class Admission {
       return null;
     }
     String problem = replica.catalog().problemWith(put.query().expression());
+    if (problem == null) {
+      problem = budget.expressions().problemWith(put.query(), replica.catalog().rosters().latest());
+    }
     if (problem != null) {
       return problem;
     }

@@ -45,7 +45,15 @@ record Cost(long ownBytes, Map<Input, Long> inputBytes) {
 
   private static final long RANKED_MEMBERS_PER_GROUP = 300;
 
-  /** One metric of some sources. */
+  /**
+   * For a server expression with keys, whose number is not known in advance: the tallies of two
+   * beats with about 40 keys each, and the partials and results with about 100.
+   */
+  private static final long PER_OWNED_KEYED_SLICE = 4_000;
+
+  private static final long PER_KEYED_GROUP = 40_000;
+
+  /** One metric, or one server expression, of some sources. */
   record Input(String metric, Selection selection) {}
 
   static Cost of(Query query, Function<Selection, Size> sizes, Capacity capacity) {
@@ -57,6 +65,7 @@ record Cost(long ownBytes, Map<Input, Long> inputBytes) {
       own += ofTerm(query, term, size);
       long everywhere = PER_SLICE * size.slices() + PER_MEMBER * size.members();
       long owned = PER_OWNED_SLICE * size.slices() + PER_OWNED_MEMBER * size.members();
+      owned += hasKeys(term) ? PER_OWNED_KEYED_SLICE * size.slices() : 0;
       inputs.put(new Input(term.metric(), selection), everywhere + owned / capacity.owners());
     }
     return new Cost(own, Map.copyOf(inputs));
@@ -76,6 +85,13 @@ record Cost(long ownBytes, Map<Input, Long> inputBytes) {
     return bytes;
   }
 
+  private static boolean hasKeys(Term term) {
+    return !term.isOfGauge()
+        && (!term.keys().isEmpty()
+            || term.reduction() instanceof Quantile
+            || term.reduction() instanceof TopK);
+  }
+
   private static long ofTerm(Query query, Term term, Size size) {
     int labels = query.expression().by().size();
     long groups = (PER_GROUP + PER_GROUP_LABEL * labels) * size.groups();
@@ -83,6 +99,7 @@ record Cost(long ownBytes, Map<Input, Long> inputBytes) {
       groups +=
           PER_RANKED_MEMBER * Math.min(size.members(), RANKED_MEMBERS_PER_GROUP * size.groups());
     }
+    groups += hasKeys(term) ? PER_KEYED_GROUP * size.groups() : 0;
     // With "every", about twice as many instants are worked on at once.
     int copies = query.everyUs() == Query.EVERY_BEAT ? 1 : 2;
     int instructions = term.selector().matchers().stream().mapToInt(Matcher::instructions).sum();

@@ -40,6 +40,7 @@ public final class QueryBudget {
       Comparator.comparingLong((Entry entry) -> entry.cost().aloneBytes()).thenComparing(Entry::id);
 
   private final Pricing pricing;
+  private final ExpressionLimits expressions;
   private final Map<String, Entry> entries = new HashMap<>();
   private final Progress progress;
   private final Ledger registered = new Ledger();
@@ -51,6 +52,7 @@ public final class QueryBudget {
 
   public QueryBudget(Capacity capacity, RosterScanner scanner, Progress progress) {
     this.pricing = new Pricing(scanner);
+    this.expressions = new ExpressionLimits(scanner);
     this.capacity = capacity;
     this.progress = progress;
   }
@@ -78,6 +80,7 @@ public final class QueryBudget {
   public void put(StandingQuery standing) {
     remove(standing.id());
     pricing.track(standing.id(), standing.query());
+    expressions.add(standing.query());
     Entry entry = price(standing);
     entries.put(entry.id(), entry);
     registered.add(entry.owner(), entry.cost());
@@ -89,6 +92,7 @@ public final class QueryBudget {
     Entry entry = entries.remove(id);
     if (entry != null) {
       pricing.untrack(id, entry.standing().query());
+      expressions.remove(entry.standing().query());
       credit(entry);
       suspended.remove(id);
       needsReview |= !suspended.isEmpty();
@@ -133,6 +137,10 @@ public final class QueryBudget {
   /** With those that are suspended, so that a token cannot pile them up. */
   Account registeredBy(String owner) {
     return registered.of(owner);
+  }
+
+  ExpressionLimits expressions() {
+    return expressions;
   }
 
   Account servedInAll() {

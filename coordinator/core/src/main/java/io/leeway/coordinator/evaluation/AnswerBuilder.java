@@ -3,6 +3,7 @@ package io.leeway.coordinator.evaluation;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Evaluation;
+import io.leeway.coordinator.answer.SeriesResult;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.evidence.Certifier;
 import io.leeway.coordinator.terms.LiveGroup;
@@ -28,6 +29,7 @@ final class AnswerBuilder {
 
   private final Certifier.Batch batch;
   private final Map<LiveTerm, TermResult> termResults = new LinkedHashMap<>();
+  private final Map<LiveTerm, SeriesResult> seriesResults = new LinkedHashMap<>();
   private final Set<LiveTerm> tooWide = new HashSet<>();
   private final Set<LiveTerm> beyondBound = new HashSet<>();
   private final Map<LiveTerm, ProbeTarget> targets = new HashMap<>();
@@ -42,10 +44,12 @@ final class AnswerBuilder {
 
     if (!query.expression().isOfGauges()) {
       // Relays pass on server expressions as exactly as they have them, so no probe could help.
-      boolean settled =
-          groups.stream()
-              .flatMap(group -> group.terms().stream())
-              .allMatch(term -> batch.seriesResultOf(term).isSettled());
+      boolean settled = true;
+      for (LiveGroup group : groups) {
+        for (LiveTerm term : group.terms()) {
+          settled &= seriesResults.computeIfAbsent(term, batch::seriesResultOf).isSettled();
+        }
+      }
       return new Draft(answer, settled, false);
     }
     boolean settled = true;
@@ -69,6 +73,11 @@ final class AnswerBuilder {
   /** Of every term that an answer has used. */
   Map<LiveTerm, TermResult> termResults() {
     return termResults;
+  }
+
+  /** Likewise, of those over server expressions. */
+  Map<LiveTerm, SeriesResult> seriesResults() {
+    return seriesResults;
   }
 
   /** Whether a value that the term goes into had all its members, and still missed its bound. */

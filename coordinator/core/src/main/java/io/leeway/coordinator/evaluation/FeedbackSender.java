@@ -3,6 +3,7 @@ package io.leeway.coordinator.evaluation;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.evidence.PartialMerger;
 import io.leeway.coordinator.frame.Feedback;
+import io.leeway.coordinator.frame.Feedback.Leaders;
 import io.leeway.coordinator.frame.Feedback.Merged;
 import io.leeway.coordinator.frame.Feedback.Pass;
 import io.leeway.coordinator.terms.LiveGroup;
@@ -29,6 +30,7 @@ final class FeedbackSender {
   private static final class Batch {
     final Map<LiveTerm, Merged> terms = new LinkedHashMap<>();
     final List<Pass> passes = new ArrayList<>();
+    final List<Leaders> leaders = new ArrayList<>();
     long dueAtUs = NEVER;
   }
 
@@ -72,6 +74,15 @@ final class FeedbackSender {
     }
   }
 
+  void addLeaders(LiveTerm term, long nowUs) {
+    if (isSenderFor(term)) {
+      Leaders leaders = new Leaders(term.key(), term.listing());
+      for (String peer : planners(term)) {
+        batchFor(peer, nowUs + SharingTimes.FEEDBACK_BATCH_US).leaders.add(leaders);
+      }
+    }
+  }
+
   /** Sends the batches that are due, and returns when the next is. */
   long poll(Roster roster, long nowUs) {
     long nextUs = NEVER;
@@ -81,7 +92,9 @@ final class FeedbackSender {
         List<Merged> terms = List.copyOf(batch.terms.values());
         context
             .subscribers()
-            .send(peer.getKey(), new Feedback(instantUs, roster.version(), terms, batch.passes));
+            .send(
+                peer.getKey(),
+                new Feedback(instantUs, roster.version(), terms, batch.passes, batch.leaders));
       } else {
         nextUs = Math.min(nextUs, batch.dueAtUs);
       }

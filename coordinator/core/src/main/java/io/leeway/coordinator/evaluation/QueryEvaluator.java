@@ -228,6 +228,9 @@ public final class QueryEvaluator {
     // All are remembered first, since what a ratio allows one sum depends on the other.
     Map<LiveTerm, TermResult> results = builder.termResults();
     results.forEach((term, result) -> tuner.isolate(term, () -> tuner.remember(term, result)));
+    builder
+        .seriesResults()
+        .forEach((term, result) -> tuner.followLeaders(term, result, pacing.nowUs()));
     if (isConfirmed()) {
       results.forEach(
           (term, result) -> tuner.isolate(term, () -> narrow(term, result, builder, pacing)));

@@ -1,12 +1,14 @@
 package io.leeway.coordinator.evaluation;
 
 import io.leeway.coordinator.aggregation.LocalAggregator;
+import io.leeway.coordinator.answer.SeriesResult;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.evidence.Certifier;
 import io.leeway.coordinator.evidence.PartialMerger;
 import io.leeway.coordinator.frame.Feedback;
 import io.leeway.coordinator.probe.ProbePlanner;
 import io.leeway.coordinator.probe.ProbePlanner.Pacing;
+import io.leeway.coordinator.terms.LeaderTracker;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
@@ -67,6 +69,17 @@ final class TermTuner {
     }
   }
 
+  /** Has relays list the keys that are likely to lead at the next beat. */
+  void followLeaders(LiveTerm term, SeriesResult result, long nowUs) {
+    LeaderTracker leaders = term.leaders();
+    if (leaders != null
+        && queries.isBeat()
+        && result.isSettled()
+        && leaders.observe(queries.instantUs(), result.overReported())) {
+      feedback.addLeaders(term, nowUs);
+    }
+  }
+
   /**
    * Takes a result that the builder has used, once the catalog is confirmed.
    *
@@ -104,6 +117,13 @@ final class TermTuner {
       LiveTerm term = termWithKey(merged.term());
       if (term != null) {
         isolate(term, () -> learn(term, merged, batch));
+      }
+    }
+    for (Feedback.Leaders chosen : received.leaders()) {
+      LiveTerm term = registry.withKey(chosen.term());
+      LeaderTracker leaders = term == null ? null : term.leaders();
+      if (leaders != null) {
+        leaders.adopt(chosen.listing());
       }
     }
     for (Feedback.Pass pass : received.passes()) {

@@ -30,7 +30,7 @@ public final class ExpressionPlanner {
   private final BiConsumer<RelaySession, Frame> relays;
   private final Progress progress;
   private final Map<Integer, Sent> sentByZone = new HashMap<>();
-  private final BitSet newSessions = new BitSet();
+  private final BitSet toPlan = new BitSet();
   private long plannedVersion = -1;
   private long nextPlanAtUs = Long.MIN_VALUE;
 
@@ -42,7 +42,12 @@ public final class ExpressionPlanner {
   }
 
   public void onSession(RelaySession session) {
-    newSessions.set(session.zone().number());
+    toPlan.set(session.zone().number());
+  }
+
+  /** The beat's results may have changed which keys are to be listed. */
+  public void onBeatClosed() {
+    sentByZone.keySet().forEach(toPlan::set);
   }
 
   /**
@@ -55,11 +60,11 @@ public final class ExpressionPlanner {
       plannedVersion = registry.version();
       nextPlanAtUs = nowUs + PlanningTimes.EXPRESSION_PLAN_US;
       sentByZone.keySet().retainAll(sessions.keySet());
-      sessions.keySet().forEach(newSessions::set);
+      sessions.keySet().forEach(toPlan::set);
     }
-    if (!newSessions.isEmpty()) {
-      plan(newSessions, roster, sessions);
-      newSessions.clear();
+    if (!toPlan.isEmpty()) {
+      plan(toPlan, roster, sessions);
+      toPlan.clear();
     }
     return registry.version() == plannedVersion ? Long.MAX_VALUE : nextPlanAtUs;
   }

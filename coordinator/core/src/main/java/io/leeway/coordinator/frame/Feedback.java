@@ -2,6 +2,7 @@ package io.leeway.coordinator.frame;
 
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.link.Frame;
+import io.leeway.model.keyed.Listing;
 import io.leeway.model.metric.Interval;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.wire.WireReader;
@@ -12,7 +13,12 @@ import java.util.List;
  * What a query's home tells a coordinator that has some of its members. It guides that one's probes
  * and plans, and is not evidence.
  */
-public record Feedback(long instantUs, long rosterVersion, List<Merged> terms, List<Pass> passes)
+public record Feedback(
+    long instantUs,
+    long rosterVersion,
+    List<Merged> terms,
+    List<Pass> passes,
+    List<Leaders> leaders)
     implements Frame {
 
   /**
@@ -62,13 +68,29 @@ public record Feedback(long instantUs, long rosterVersion, List<Merged> terms, L
     }
   }
 
+  /** Which keys relays are to list of a term that is only ranked. */
+  public record Leaders(long term, Listing listing) {
+    void write(WireWriter out) {
+      listing.write(out.fixed64(term));
+    }
+
+    static Leaders read(WireReader in) {
+      return new Leaders(in.fixed64(), Listing.read(in));
+    }
+  }
+
   @Override
   public void write(WireWriter out) {
     out.signed(instantUs).unsigned(rosterVersion);
-    out.list(terms, Merged::write).list(passes, Pass::write);
+    out.list(terms, Merged::write).list(passes, Pass::write).list(leaders, Leaders::write);
   }
 
   static Feedback read(WireReader in) {
-    return new Feedback(in.signed(), in.unsigned(), in.list(Merged::read), in.list(Pass::read));
+    return new Feedback(
+        in.signed(),
+        in.unsigned(),
+        in.list(Merged::read),
+        in.list(Pass::read),
+        in.list(Leaders::read));
   }
 }

@@ -3,10 +3,18 @@ package io.leeway.coordinator.terms;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.evidence.MemberSetCache;
 import io.leeway.coordinator.evidence.ResolvedTerm;
+import io.leeway.model.formula.Arithmetic;
+import io.leeway.model.formula.Formula;
+import io.leeway.model.formula.Ranking;
+import io.leeway.model.keyed.Listing;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Term;
 import io.leeway.model.reduction.AllowedWidth;
+import io.leeway.model.reduction.Quantile;
+import io.leeway.model.reduction.Reduction;
+import io.leeway.model.reduction.TopK;
+import io.leeway.protocol.expression.Operator;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -23,6 +31,8 @@ public final class LiveTerm extends ResolvedTerm {
   private final long serial;
   private final List<LiveGroup> groups = new ArrayList<>(1);
   private final TermStatistics statistics = new TermStatistics();
+
+  private @Nullable LeaderTracker leaders;
 
   LiveTerm(Term term, long serial, MemberSetCache membership) {
     super(term, membership);
@@ -46,6 +56,58 @@ public final class LiveTerm extends ResolvedTerm {
 
   public TermStatistics statistics() {
     return statistics;
+  }
+
+  /** Of a term that only rankings use, relays list only the keys that may lead. */
+  @Override
+  public Listing listing() {
+    LeaderTracker tracker = leaders();
+    if (tracker != null) {
+      return tracker.listing();
+    }
+    // A key that leads by its max or min leads where it has that value too.
+    int k = leadersNeeded();
+    return k > 0 ? Listing.of(k) : super.listing();
+  }
+
+  /** Null unless it is a sum of series that only rankings of the highest use. */
+  public @Nullable LeaderTracker leaders() {
+    int k = reduction() == Reduction.SUM ? leadersNeeded() : 0;
+    if (k == 0) {
+      leaders = null;
+    } else if (leaders == null || leaders.k() != k) {
+      leaders = new LeaderTracker(k);
+    }
+    return leaders;
+  }
+
+  /** The greatest k among its queries, or 0 if any of them needs more than its leading keys. */
+  private int leadersNeeded() {
+    if (term().isOfGauge() || reduction() instanceof TopK || reduction() instanceof Quantile) {
+      return 0;
+    }
+    int direction = reduction().equals(Reduction.MIN) ? -1 : 1;
+    int most = 0;
+    for (LiveGroup group : groups) {
+      if (!(group.query().standing().query().expression().formula() instanceof Ranking ranking)
+          || ranking.direction() != direction
+          || !keepsOrder(ranking.operand())) {
+        return 0;
+      }
+      most = Math.max(most, ranking.k());
+    }
+    return most;
+  }
+
+  /** Whether it is one term, perhaps in another unit. */
+  private static boolean keepsOrder(Formula formula) {
+    if (formula instanceof Arithmetic scaled) {
+      return (scaled.operator() == Operator.MULTIPLY || scaled.operator() == Operator.DIVIDE)
+          && scaled.right() instanceof Formula.Fixed factor
+          && factor.value() > 0
+          && keepsOrder(scaled.left());
+    }
+    return formula instanceof Formula.Leaf;
   }
 
   /** What the strictest query allows if the term's value is in this interval. */

@@ -1,0 +1,125 @@
+package io.leeway.coordinator.terms;
+
+import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.model.keyed.Listing;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyedValue;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Chooses which keys relays list of a sum of which only the k highest are wanted. It follows TPUT
+ * (Cao and Wang, 2004), with the last beat's result in place of a first round.
+ *
+ * <p>Each relay lists the recent leaders, so that their sums are exact, and its own highest few of
+ * the other keys. The rest are bounded by the highest that it leaves out. That depth is halved
+ * while no other key could come near the k-th, and doubled before one can. A wrong choice widens an
+ * answer and cannot make it wrong.
+ */
+public final class LeaderTracker {
+  /** In multiples of k. At first there are no recent leaders, so the depth must find them. */
+  private static final int FIRST_DEPTH = 16;
+
+  private static final int WATCHED = 2;
+
+  // How much of the gap between the k-th and the best unwatched key the unlisted may fill.
+  private static final double DEEPEN_AT = 0.7;
+  private static final double SHALLOW_AT = 0.3;
+
+  /** Where the gap is a smaller share of the k-th than this, the ranking is too close to skimp. */
+  private static final double LEAST_GAP = 0.1;
+
+  /** A depth that was too small is not tried again for so many beats. */
+  private static final int PATIENCE = 300;
+
+  /** A zone's new owner has missed the earlier news. */
+  private static final int BEATS_BETWEEN_REPEATS = 8;
+
+  private final int k;
+  private Listing listing;
+  private long beatUs = Long.MIN_VALUE;
+  private int beats;
+  private int tooSmallDepth;
+  private int beatsToWait;
+
+  LeaderTracker(int k) {
+    this.k = k;
+    this.listing = Listing.of(FIRST_DEPTH * k);
+  }
+
+  int k() {
+    return k;
+  }
+
+  public Listing listing() {
+    return listing;
+  }
+
+  /** Takes the choice of a coordinator that sees the results. */
+  public void adopt(Listing chosen) {
+    listing = chosen;
+  }
+
+  /**
+   * Takes the result over the members that reported. Only the first of a beat counts.
+   *
+   * @return whether to tell the listing to coordinators that do not see the results
+   */
+  public boolean observe(long atUs, KeyedSummary result) {
+    if (atUs <= beatUs || result.listed().isEmpty()) {
+      return false;
+    }
+    beatUs = atUs;
+    Listing before = listing;
+    tooSmallDepth = --beatsToWait > 0 ? tooSmallDepth : 0;
+    List<KeyedValue> ranked =
+        result.listed().stream()
+            .sorted(Comparator.comparingDouble(KeyedValue::lo).reversed())
+            .toList();
+    Set<Key> watched = chooseWatched(ranked);
+    listing = new Listing(chooseDepth(ranked, watched, result), watched);
+    return ++beats % BEATS_BETWEEN_REPEATS == 0 || !listing.equals(before);
+  }
+
+  /** The set is kept while it holds the leaders and their nearest rivals, to save new plans. */
+  private Set<Key> chooseWatched(List<KeyedValue> ranked) {
+    if (listing.wanted().containsAll(keysOf(ranked, k + (k + 1) / 2))) {
+      return listing.wanted();
+    }
+    return keysOf(ranked, WATCHED * k + 1);
+  }
+
+  private int chooseDepth(List<KeyedValue> ranked, Set<Key> watched, KeyedSummary result) {
+    int depth = listing.leaders();
+    double kth = ranked.get(Math.min(k, ranked.size()) - 1).lo();
+    double rivalAtLeast = 0;
+    double rivalAtMost = result.unlisted() == null ? 0 : result.unlisted().hi();
+    for (KeyedValue value : ranked) {
+      if (!watched.contains(value.key())) {
+        rivalAtLeast = Math.max(rivalAtLeast, value.lo());
+        rivalAtMost = Math.max(rivalAtMost, value.hi());
+      }
+    }
+    double gap = kth - rivalAtLeast;
+    double filled = (rivalAtMost - rivalAtLeast) / gap;
+    if (result.unlisted() != null && !(gap > 0 && filled < DEEPEN_AT)) {
+      tooSmallDepth = Math.min(depth, ranked.size());
+      beatsToWait = PATIENCE;
+      return gap > 0 && filled < 1 ? 2 * tooSmallDepth : Listing.ALL.leaders();
+    }
+    // With few keys in all, the depth costs nothing, and is ready for more.
+    int half = Math.min(depth, Math.max(2 * FIRST_DEPTH * k, ranked.size())) / 2;
+    boolean hasRoom =
+        gap > LEAST_GAP * kth && filled < SHALLOW_AT && ranked.size() > watched.size();
+    return hasRoom && half > tooSmallDepth && half >= k ? half : depth;
+  }
+
+  private static Set<Key> keysOf(List<KeyedValue> ranked, int count) {
+    Set<Key> keys = new TreeSet<>();
+    ranked.stream().limit(count).forEach(value -> keys.add(value.key()));
+    return Collections.unmodifiableSet(keys);
+  }
+}
