@@ -13,10 +13,10 @@ final class MoveLimiter {
   /** A zone's few leaders move as often however small it is. */
   private static final double SPARE_MOVES_PER_SECOND = 10;
 
-  /** A burst may have a move from this share of the sources, and a few seconds' spare moves. */
+  /** A burst may have a move from this share of the sources, and so many more. */
   private static final double BURST_SHARE = 0.15;
 
-  private static final double SPARE_SECONDS = 3;
+  private static final int SPARE_BURST = 30;
 
   private final int sources;
   private double sharePerSecond = Double.NaN;
@@ -33,7 +33,7 @@ final class MoveLimiter {
       sharePerSecond = perSecond;
       moves =
           new TokenBucket(
-              BURST_SHARE * sources + SPARE_SECONDS * SPARE_MOVES_PER_SECOND,
+              BURST_SHARE * sources + SPARE_BURST,
               MOST_OF_SHARE * perSecond + SPARE_MOVES_PER_SECOND,
               nowUs);
     }
