@@ -72,9 +72,14 @@ final class FormulaResult {
         .evaluate(new Formula.Inputs(operands.stream().map(part).toList(), instantUs));
   }
 
-  /** Those that some member has reported. An alert also shows the values that fail it. */
+  /**
+   * Those that some member has reported. An alert also shows the values that fail it. A group of
+   * servers that are all silent stays.
+   */
   private List<Labels> listedGroups() {
-    if (expression.formula() instanceof Ranking ranking) {
+    if (expression.formula().labels().isEmpty() && isAnyBlank()) {
+      return List.of(Labels.NONE);
+    } else if (expression.formula() instanceof Ranking ranking) {
       return ranking.leaders(overReported).isEmpty() ? List.of() : List.of(Labels.NONE);
     }
     return overReported.listed().entrySet().stream()

@@ -832,7 +832,7 @@ components:
         asked. If widened, the true value is still from lo to hi. If unavailable, there are none.
         An answer with groups has no lo and hi of its own. It is bounded if every group is,
         unavailable if every group is, and otherwise widened. It is also widened if there may be
-        groups of series that it does not list. A group that a later answer lacks is gone.
+        groups of series that it does not list. A group that a bounded answer lacks is gone.
 
     Reason:
       type: string
