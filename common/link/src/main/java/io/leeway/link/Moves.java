@@ -2,7 +2,9 @@ package io.leeway.link;
 
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * What a relay passes on between beats, for estimates. It is evidence for no answer.
@@ -49,8 +51,9 @@ public record Moves(
 
   @Override
   public int reports() {
-    return (int) sources.stream().mapToInt(OfSource::position).distinct().count()
-        + Math.min(1, zone.size());
+    Set<Integer> moved = new HashSet<>();
+    sources.forEach(move -> moved.add(move.position()));
+    return moved.size() + Math.min(1, zone.size());
   }
 
   @Override
