@@ -43,7 +43,7 @@ public final class Launcher implements AutoCloseable {
     command.addAll(starvation.commandPrefix(name));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(sizing.collectorOptions(duty));
-    command.addAll(sizing.compilerOptions());
+    command.addAll(sizing.compilerOptions(duty));
     command.addAll(starvation.javaOptions(name));
     command.addAll(List.of("-Xms" + heapMegabytes + "m", "-Xmx" + heapMegabytes + "m"));
     // The JVM's statistics file is memory-mapped, and a busy disk can stall a pause on it.

@@ -4,6 +4,7 @@ import io.leeway.protocol.time.ReportTimes;
 import io.leeway.workload.Workload;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -33,6 +34,10 @@ public record Sizing(int cores, int sources, int metrics) {
 
   /** With fewer cores than this, parallel collectors and the optimising compiler only compete. */
   private static final int ROOMY_CORES = 4;
+
+  /** As the {@code leeway} script gives to every server. */
+  private static final List<String> LESS_INLINING =
+      List.of("-XX:InlineSmallCode=800", "-XX:FreqInlineSize=150", "-XX:LoopUnrollLimit=0");
 
   public static Sizing of(int sources, int metrics) {
     return new Sizing(Runtime.getRuntime().availableProcessors(), sources, metrics);
@@ -131,8 +136,13 @@ public record Sizing(int cores, int sources, int metrics) {
    * Left alone, each JVM would take a dozen threads for compiling, as if the machine were its own.
    * When all start together, those crowd out the threads that do the work.
    */
-  List<String> compilerOptions() {
-    return List.of(cores < ROOMY_CORES ? "-XX:TieredStopAtLevel=1" : "-XX:CICompilerCount=2");
+  List<String> compilerOptions(ProcessRole duty) {
+    List<String> options = new ArrayList<>();
+    options.add(cores < ROOMY_CORES ? "-XX:TieredStopAtLevel=1" : "-XX:CICompilerCount=2");
+    if (duty.isCentral()) {
+      options.addAll(LESS_INLINING);
+    }
+    return options;
   }
 
   /** For the agents; the relays get as many again. */
