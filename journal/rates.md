@@ -1,5 +1,7 @@
 # Rates of series that come and go
 
+This is about rates that are reported as gauges. For `rate()` in a query, see [series-on-agents](series-on-agents.md).
+
 ## The problem
 
 `Rate` left out any step in which a series came or went, and averaged the steps that remained. If that happened at every
