@@ -11,7 +11,15 @@ from urllib.parse import quote
 
 from ._coordinators import FAILURES, Coordinators
 from ._latest import Held, LatestAnswers, ServerTime, local_s
-from ._model import Answer, Json, MaintenanceWindow, MissingMember, Query, Unavailable
+from ._model import (
+    Answer,
+    ClusterStatus,
+    Json,
+    MaintenanceWindow,
+    MissingMember,
+    Query,
+    Unavailable,
+)
 from ._watch import Watch
 
 # A paused coordinator accepts a connection and says nothing, so each attempt has its own limit. It
@@ -119,6 +127,11 @@ class Client:
     def list_maintenance(self) -> list[MaintenanceWindow]:
         body, _ = self._request("GET", "/v1/maintenance")
         return [MaintenanceWindow.from_json(window) for window in body["windows"]]
+
+    def status(self) -> ClusterStatus:
+        """The cluster's health, and what is safe to restart."""
+        body, _ = self._request("GET", "/v1/status")
+        return ClusterStatus.from_json(body)
 
     def watch(self, ids: Iterable[str] | None = None) -> Watch:
         """Watches these queries, which need not exist yet, or by default every query."""

@@ -39,6 +39,50 @@ class Query:
 
 
 @dataclass(frozen=True)
+class ProcessStatus:
+    """A catalog member (named by its address), a coordinator, or a relay (named ZONE/ID).
+
+    `reason` says why it is not safe to restart. `expires_us` is by kind of key.
+    """
+
+    role: Literal["catalog", "coordinator", "relay"]
+    name: str
+    state: Literal["up", "standby", "starting", "unhealthy", "down", "unknown"]
+    safe_to_restart: bool
+    reason: str | None
+    zone: str | None
+    expires_us: dict[str, int] = field(hash=False)
+
+    @staticmethod
+    def from_json(body: Json) -> ProcessStatus:
+        return ProcessStatus(body["role"], body["name"], body["state"], body["safe_to_restart"],
+                             body.get("reason"), body.get("zone"), body["expires_us"])
+
+
+@dataclass(frozen=True)
+class ClusterStatus:
+    """The cluster as one coordinator sees it.
+
+    It is `healthy` if that coordinator is `ready` to serve clients and there are no `problems`,
+    such as lost redundancy. `warnings` tell of redundancy that there never was, and of keys that
+    expire soon.
+    """
+
+    coordinator: str
+    healthy: bool
+    ready: bool
+    problems: tuple[str, ...]
+    warnings: tuple[str, ...]
+    processes: tuple[ProcessStatus, ...]
+
+    @staticmethod
+    def from_json(body: Json) -> ClusterStatus:
+        return ClusterStatus(body["coordinator"], body["healthy"], body["ready"],
+                             tuple(body["problems"]), tuple(body["warnings"]),
+                             tuple(ProcessStatus.from_json(one) for one in body["processes"]))
+
+
+@dataclass(frozen=True)
 class Ranked:
     """A leader of a topk or a bottomk. Its rank is certain if the two ranks are equal.
 

@@ -6,11 +6,14 @@ import static io.leeway.protocol.time.LivenessTimes.OWNER_HEARTBEAT_US;
 import io.leeway.link.Link;
 import io.leeway.link.RelayHeartbeat;
 import io.leeway.link.RelayHeartbeat.Status;
+import io.leeway.link.RelayKeys;
 import io.leeway.link.Route;
+import io.leeway.protocol.seal.Expiry;
 import io.leeway.protocol.time.ClockTimes;
 import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.RoundTrip;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One connection from a relay to a coordinator: whether it works, and how long its path is. */
@@ -44,6 +47,7 @@ final class CoordinatorLink {
   private long waitingSinceUs;
 
   private @Nullable RelayHeartbeat lastSent;
+  private List<Expiry> keysSent = List.of();
   private int heartbeatsSent;
   private boolean heartbeatWanted;
 
@@ -124,6 +128,13 @@ final class CoordinatorLink {
         + (state == State.SUSPECT
             ? timeouts.dropAfterUs()
             : timeouts.suspectAfterUs(OWNER_HEARTBEAT_US));
+  }
+
+  void sendKeysIfNew(List<Expiry> keys) {
+    if (!keys.equals(keysSent)) {
+      keysSent = keys;
+      link.send(new RelayKeys(keys));
+    }
   }
 
   /** Has the next poll send a heartbeat. */

@@ -30,6 +30,7 @@ import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.ReportRequest;
 import io.leeway.protocol.datagram.StandbyReply;
 import io.leeway.protocol.join.Standing;
+import io.leeway.protocol.seal.Expiry;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.ClockSync;
 import io.leeway.protocol.time.Echo;
@@ -47,6 +48,7 @@ import io.leeway.relay.expression.KeyPool;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +81,7 @@ public final class Relay implements StateMachine, Link.Listener {
 
   public Relay(
       RelayConfig config,
+      Supplier<List<Expiry>> keyExpiries,
       Clock clock,
       RandomGenerator random,
       DatagramPort port,
@@ -87,7 +90,7 @@ public final class Relay implements StateMachine, Link.Listener {
     this.clock = clock;
     this.port = port;
     this.time = new ClockSync(clock, config.clockError());
-    this.uplink = new Uplink(config, dialer, random, new UplinkListener());
+    this.uplink = new Uplink(config, keyExpiries, dialer, random, new UplinkListener());
     this.collectors = new ReportCollectors(clock, port);
     this.moves = new MoveForwarder(port);
     this.rosterBatchSentAtUs = clock.monotonicUs();

@@ -8,14 +8,17 @@ import io.leeway.link.Link;
 import io.leeway.link.RelayHeartbeat.Status;
 import io.leeway.link.Route;
 import io.leeway.link.ShortAssignment;
+import io.leeway.protocol.seal.Expiry;
 import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.relay.CoordinatorLink.State;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +43,7 @@ final class Uplink {
   }
 
   private final CoordinatorLinks links;
+  private final Supplier<List<Expiry>> keys;
   private final Listener listener;
   private @Nullable CoordinatorLink assignedBy;
   private @Nullable Assignment assignment;
@@ -63,8 +67,14 @@ final class Uplink {
    */
   private final Map<CoordinatorLink, Long> ownerFailedAtUs = new HashMap<>();
 
-  Uplink(RelayConfig config, Link.Dialer dialer, RandomGenerator random, Listener listener) {
+  Uplink(
+      RelayConfig config,
+      Supplier<List<Expiry>> keys,
+      Link.Dialer dialer,
+      RandomGenerator random,
+      Listener listener) {
     this.links = new CoordinatorLinks(config, dialer, random);
+    this.keys = keys;
     this.listener = listener;
   }
 
@@ -163,6 +173,7 @@ final class Uplink {
                   new Status(isActive(), rosterHash, unreachableFor(link, nowUs)),
                   now == null,
                   nowUs));
+      link.sendKeysIfNew(keys.get());
       nextUs = Math.min(nextUs, link.timeoutAtUs());
     }
     return nextUs;

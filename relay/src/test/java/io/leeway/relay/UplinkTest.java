@@ -71,6 +71,7 @@ class UplinkTest {
   private final Uplink uplink =
       new Uplink(
           new RelayConfig("zone", "relay", List.of("a"), ClockError.UNKNOWN),
+          List::of,
           this::dial,
           new SplittableRandom(1),
           new Relay());

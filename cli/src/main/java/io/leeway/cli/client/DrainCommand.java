@@ -28,7 +28,9 @@ public final class DrainCommand implements Callable<Integer> {
   @Option(names = "--undo", description = "Let it own zones again.")
   boolean undo;
 
-  @Option(names = "--forget", description = "Remove a coordinator that is gone for good.")
+  @Option(
+      names = "--forget",
+      description = "Remove a coordinator, or a relay named as ZONE/ID, that is gone for good.")
   boolean forget;
 
   @Option(
@@ -50,7 +52,7 @@ public final class DrainCommand implements Callable<Integer> {
       client.undrain(id);
       report("active", id + " may own zones again.");
     } else if (forget) {
-      client.forgetCoordinator(id);
+      forget(client);
       report("forgotten", "Forgot " + id + ".");
     } else {
       client.drain(id);
@@ -58,6 +60,15 @@ public final class DrainCommand implements Callable<Integer> {
       report("drained", id + " owns no zones, and can be stopped.");
     }
     return Exit.OK.code();
+  }
+
+  private void forget(LeewayClient client) {
+    int slash = id.lastIndexOf('/');
+    if (slash < 0) {
+      client.forgetCoordinator(id);
+    } else {
+      client.forgetRelay(id.substring(0, slash), id.substring(slash + 1));
+    }
   }
 
   private void awaitDrained(LeewayClient client) throws InterruptedException {

@@ -1,51 +1,153 @@
 package io.leeway.cli.client;
 
+import io.leeway.cli.CommandFailure;
 import io.leeway.cli.Exit;
 import io.leeway.cli.Table;
 import io.leeway.client.ClusterStatus;
+import io.leeway.client.ClusterStatus.ProcessStatus;
+import io.leeway.client.LeewayClient;
+import io.leeway.client.LeewayException;
+import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
     name = "status",
-    description = "Show the cluster's health, and exit with 1 if no coordinator is healthy.")
+    description =
+        "Show the cluster's health and what is safe to restart. Exit with 1 if no coordinator is ready, or redundancy has been lost.",
+    footer = {
+      "%nExample:",
+      "  leeway status --safe-to-restart ams/r1 --wait 5m && systemctl restart leeway-relay"
+    })
 public final class StatusCommand implements Callable<Integer> {
-  @Option(names = "--zones", description = "List every zone, and not only those with a problem.")
+  private static final long POLL_MS = 500;
+
+  /** With more, only the relays that are not safe to restart are listed. */
+  private static final int FEW_PROCESSES = 30;
+
+  @Option(
+      names = "--zones",
+      description = "List every zone and relay, and not only those with a problem.")
   boolean allZones;
+
+  @Option(
+      names = "--safe-to-restart",
+      paramLabel = "PROCESS",
+      description =
+          "Only say whether this process is safe to restart, and exit with 1 if not: a catalog member's HOST:PORT, a coordinator's id, or a relay's ZONE/ID.")
+  @Nullable String process;
+
+  @Option(
+      names = "--wait",
+      paramLabel = "DURATION",
+      defaultValue = "0s",
+      description = "Wait this long for the cluster to be healthy, or the process to be safe.")
+  Duration wait;
 
   @Mixin ClientOptions options;
 
   @Override
-  public Integer call() {
-    ClusterStatus status = options.client().status();
+  public Integer call() throws InterruptedException {
+    boolean passed = process == null ? showCluster() : showProcess(process);
+    return (passed ? Exit.OK : Exit.FAILED).code();
+  }
+
+  private boolean showCluster() throws InterruptedException {
+    ClusterStatus status = await(ClusterStatus::healthy);
     options.print(
         status,
-        () -> summary(status) + "\n\n" + coordinators(status) + zones(status) + outOfRange(status));
-    return (status.healthy() ? Exit.OK : Exit.FAILED).code();
+        () ->
+            Stream.of(
+                    summary(status),
+                    coordinators(status),
+                    ProcessTables.restarts(listed(status.processes())),
+                    ProcessTables.expiries(status.processes()),
+                    zones(status),
+                    outOfRange(status))
+                .filter(table -> !table.isEmpty())
+                .map(Table::toString)
+                .collect(Collectors.joining("\n\n")));
+    return status.healthy();
+  }
+
+  private boolean showProcess(String name) throws InterruptedException {
+    ClusterStatus status =
+        await(seen -> find(seen, name).filter(ProcessStatus::safeToRestart).isPresent());
+    ProcessStatus found =
+        find(status, name)
+            .orElseThrow(
+                () ->
+                    new CommandFailure(
+                        Exit.NOT_FOUND,
+                        "no process is named " + name + "; 'leeway status --zones' lists them"));
+    String verdict =
+        found.safeToRestart() ? "safe to restart" : "NOT safe to restart: " + found.reason();
+    options.print(found, () -> name + " is " + verdict);
+    return found.safeToRestart();
+  }
+
+  /** Returns the last status, wanted or not. Until the wait is over, no reply is not an error. */
+  private ClusterStatus await(Predicate<ClusterStatus> wanted) throws InterruptedException {
+    LeewayClient client = options.client();
+    long startNs = System.nanoTime();
+    while (System.nanoTime() - startNs < wait.toNanos()) {
+      try {
+        ClusterStatus status = client.status();
+        if (wanted.test(status)) {
+          return status;
+        }
+      } catch (LeewayException e) {
+        if (e.kind() != LeewayException.Kind.UNAVAILABLE) {
+          throw e;
+        }
+        options.remark("no coordinator replies; still waiting");
+      }
+      Thread.sleep(POLL_MS);
+    }
+    return client.status();
+  }
+
+  private static Optional<ProcessStatus> find(ClusterStatus status, String name) {
+    return status.processes().stream().filter(one -> one.name().equals(name)).findFirst();
+  }
+
+  private List<ProcessStatus> listed(List<ProcessStatus> processes) {
+    return allZones || processes.size() <= FEW_PROCESSES
+        ? processes
+        : processes.stream().filter(one -> one.zone() == null || !one.safeToRestart()).toList();
+  }
+
+  private static String health(ClusterStatus status) {
+    if (!status.ready()) {
+      return "NOT READY: " + status.problem();
+    }
+    return status.healthy() ? "healthy" : "DEGRADED";
   }
 
   private static Table summary(ClusterStatus status) {
     ClusterStatus.AnswerCounts answers = status.answers();
-    String health = status.healthy() ? "healthy" : "NOT HEALTHY: " + status.problem();
     String hint = status.silentSources() > 0 ? " (see 'leeway source list --silent')" : "";
-    Table table =
-        new Table()
-            .row("seen by", status.coordinator() + ", " + health)
-            .row(
-                "sources",
-                "%d, of which %d silent%s"
-                    .formatted(status.sources(), status.silentSources(), hint))
-            .row(
-                "queries",
-                "%d: %d bounded, %d widened, %d unavailable"
-                    .formatted(
-                        status.queries(),
-                        answers.bounded(),
-                        answers.widened(),
-                        answers.unavailable()));
+    Table table = new Table().row("seen by", status.coordinator() + ", " + health(status));
+    status.problems().forEach(problem -> table.row("PROBLEM", problem));
+    status.warnings().forEach(warning -> table.row("warning", warning));
+    table
+        .row(
+            "sources",
+            "%d, of which %d silent%s".formatted(status.sources(), status.silentSources(), hint))
+        .row(
+            "queries",
+            "%d: %d bounded, %d widened, %d unavailable"
+                .formatted(
+                    status.queries(), answers.bounded(), answers.widened(), answers.unavailable()));
     addAbsences(table, status);
     ClusterStatus.QueryMemory memory = status.queryMemory();
     return memory == null ? table : table.row("query memory", describe(memory));
@@ -109,15 +211,15 @@ public final class StatusCommand implements Callable<Integer> {
     return coordinator.active() ? "active" : "inactive";
   }
 
-  private static String outOfRange(ClusterStatus status) {
+  private static Table outOfRange(ClusterStatus status) {
     Table table = new Table("OUTSIDE ITS DECLARED RANGE", "SOURCES", "SUCH AS");
     for (ClusterStatus.OutOfRange breach : status.outOfRange()) {
       table.row(breach.metric(), breach.sources(), String.join(", ", breach.examples()));
     }
-    return table.isEmpty() ? "" : "\n\n" + table;
+    return table;
   }
 
-  private String zones(ClusterStatus status) {
+  private Table zones(ClusterStatus status) {
     Table table = new Table("ZONE", "OWNER", "SOURCES", "SILENT");
 
     for (ClusterStatus.Zone zone : status.zones()) {
@@ -129,6 +231,6 @@ public final class StatusCommand implements Callable<Integer> {
             zone.silent());
       }
     }
-    return table.isEmpty() ? "" : "\n\n" + table;
+    return table;
   }
 }

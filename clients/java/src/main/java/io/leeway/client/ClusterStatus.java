@@ -1,12 +1,17 @@
 package io.leeway.client;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster as one coordinator sees it.
  *
- * @param problem why that coordinator is not healthy
+ * @param healthy whether that coordinator is ready, and there are no problems
+ * @param ready whether that coordinator is fit to serve clients
+ * @param problem why it is not ready
+ * @param problems redundancy that has been lost or cannot be seen, and keys that have expired
+ * @param warnings redundancy that there never was, and keys that expire soon
  * @param sources at the last beat
  * @param joiningSources how many more there will be once the enrolments so far count
  * @param unenrolledSources how many of the silent are in the inventory and have not enrolled
@@ -14,7 +19,10 @@ import org.jspecify.annotations.Nullable;
 public record ClusterStatus(
     String coordinator,
     boolean healthy,
+    boolean ready,
     @Nullable String problem,
+    List<String> problems,
+    List<String> warnings,
     long nowUs,
     int sources,
     int silentSources,
@@ -27,7 +35,27 @@ public record ClusterStatus(
     @Nullable QueryMemory queryMemory,
     List<Coordinator> coordinators,
     List<Zone> zones,
+    List<ProcessStatus> processes,
     List<OutOfRange> outOfRange) {
+  /**
+   * A catalog member, a coordinator or a relay.
+   *
+   * @param role {@code catalog}, {@code coordinator} or {@code relay}
+   * @param name a member's address, a coordinator's id, or a relay's {@code ZONE/ID}
+   * @param state {@code up}, {@code standby}, {@code starting}, {@code unhealthy}, {@code down} or
+   *     {@code unknown}
+   * @param reason why it is not safe to restart
+   * @param expiresUs by key: {@code authority}, {@code certificate} or {@code zone_key}
+   */
+  public record ProcessStatus(
+      String role,
+      String name,
+      @Nullable String zone,
+      String state,
+      boolean safeToRestart,
+      @Nullable String reason,
+      Map<String, Long> expiresUs) {}
+
   /** How many sources were last heard outside a metric's declared range, and the ids of a few. */
   public record OutOfRange(String metric, int sources, List<String> examples) {}
 

@@ -212,13 +212,16 @@ public final class LeewayClient implements AutoCloseable {
     requests.delete(path("coordinators", coordinator), Object.class);
   }
 
-  /**
-   * The cluster as a healthy coordinator sees it or, if there is none, as an unhealthy one does.
-   */
+  /** Stops missing a relay that is gone for good, and will not be replaced. */
+  public void forgetRelay(String zone, String id) {
+    requests.delete("/v1/relays?zone=" + escape(zone) + "&id=" + escape(id), Object.class);
+  }
+
+  /** The cluster as a ready coordinator sees it or, if there is none, as another does. */
   public ClusterStatus status() {
     Requests.Reply<ClusterStatus> reply = requests.get("/v1/status", ClusterStatus.class);
-    Set<URI> unhealthy = new HashSet<>();
-    while (!reply.body().healthy() && unhealthy.add(reply.coordinator())) {
+    Set<URI> asked = new HashSet<>();
+    while (!reply.body().ready() && asked.add(reply.coordinator())) {
       coordinators.failed(reply.coordinator());
       reply = requests.get("/v1/status", ClusterStatus.class);
     }

@@ -120,9 +120,9 @@ class RequestsTest {
   }
 
   @Test
-  void theStatusIsAHealthyCoordinatorsIfThereIsOne() {
-    first.replyWith(200, "{\"coordinator\":\"c1\",\"healthy\":false}");
-    second.replyWith(200, "{\"coordinator\":\"c2\",\"healthy\":true}");
+  void theStatusIsAReadyCoordinatorsIfThereIsOne() {
+    first.replyWith(200, "{\"coordinator\":\"c1\",\"ready\":false}");
+    second.replyWith(200, "{\"coordinator\":\"c2\",\"ready\":true}");
     assertThat(client.status().coordinator()).isEqualTo("c2");
 
     second.close();

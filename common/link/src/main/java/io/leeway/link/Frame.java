@@ -31,6 +31,7 @@ public interface Frame extends MessageCodec.Message {
         .with(19, Moves.class, Moves::read)
         .with(40, ExpressionPlan.class, ExpressionPlan::read)
         .with(41, ExpressionDigest.class, ExpressionDigest::read)
+        .with(45, RelayKeys.class, RelayKeys::read)
         .with(20, PeerHello.class, PeerHello::read);
   }
 

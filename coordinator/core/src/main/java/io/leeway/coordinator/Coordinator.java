@@ -43,6 +43,8 @@ import io.leeway.coordinator.frame.Refresh;
 import io.leeway.coordinator.frame.StatisticsReply;
 import io.leeway.coordinator.frame.StatisticsRequest;
 import io.leeway.coordinator.frame.Subscription;
+import io.leeway.coordinator.frame.SurveyReply;
+import io.leeway.coordinator.frame.SurveyRequest;
 import io.leeway.coordinator.notice.CatalogConfirmations;
 import io.leeway.coordinator.notice.SpikeNotifier;
 import io.leeway.coordinator.round.RoundContext;
@@ -50,6 +52,7 @@ import io.leeway.coordinator.round.Rounds;
 import io.leeway.coordinator.share.AnsweredQueries;
 import io.leeway.coordinator.share.Sharing;
 import io.leeway.coordinator.share.Subscribers;
+import io.leeway.coordinator.survey.Surveyor;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.coordinator.zone.RelayManager;
@@ -116,6 +119,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
   private final ExpressionPlanner expressionPlanner;
   private final Estimator estimator;
   private final StatisticsRequests statisticsRequests;
+  private final Surveyor surveyor;
   private final CoordinatorApi coordinatorApi;
   private long maintainedBeatUs = Long.MIN_VALUE;
 
@@ -166,6 +170,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     this.planner = new Planner(config.allocator(), registry, failures, busyHeartbeats);
     this.expressionPlanner = new ExpressionPlanner(registry, relayManager::send, busyHeartbeats);
     this.statisticsRequests = new StatisticsRequests(wiring, peers, random);
+    this.surveyor = new Surveyor(config.id(), config.keys(), replica, peers, health, relayManager);
     this.coordinatorApi =
         new CoordinatorApi(
             config.id(),
@@ -180,6 +185,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
             sharing,
             rounds,
             statisticsRequests,
+            surveyor,
             silenceRetirer);
   }
 
@@ -224,6 +230,10 @@ public final class Coordinator implements StateMachine, Link.Listener {
       statisticsRequests.onRequest(peer, request, rounds.rosterInFocus(now), now);
     } else if (frame instanceof StatisticsReply reply) {
       statisticsRequests.onReply(peer, reply);
+    } else if (frame instanceof SurveyRequest request) {
+      surveyor.onRequest(peer, request, now.monotonicUs());
+    } else if (frame instanceof SurveyReply reply) {
+      surveyor.onReply(peer, reply);
     }
     busyHeartbeats.onStep();
   }
@@ -260,6 +270,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
       nextUs = Math.min(nextUs, maintenanceTimer.poll(now));
     }
     nextUs = Math.min(nextUs, statisticsRequests.poll(now.monotonicUs()));
+    nextUs = Math.min(nextUs, surveyor.poll(now.monotonicUs()));
     return Math.min(nextUs, replica.poll(now.time().earliestUs()));
   }
 

@@ -24,6 +24,8 @@ import io.leeway.coordinator.frame.Refresh;
 import io.leeway.coordinator.round.Rounds;
 import io.leeway.coordinator.round.SilentSources;
 import io.leeway.coordinator.share.Sharing;
+import io.leeway.coordinator.survey.Survey;
+import io.leeway.coordinator.survey.Surveyor;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.coordinator.zone.RelayManager;
@@ -60,6 +62,7 @@ public final class CoordinatorApi {
   private final Sharing sharing;
   private final Rounds rounds;
   private final StatisticsRequests statisticsRequests;
+  private final Surveyor surveyor;
   private final RefreshBudget refreshBudget;
   private final SilenceRetirer silenceRetirer;
 
@@ -76,6 +79,7 @@ public final class CoordinatorApi {
       Sharing sharing,
       Rounds rounds,
       StatisticsRequests statisticsRequests,
+      Surveyor surveyor,
       SilenceRetirer silenceRetirer) {
     this.id = id;
     this.wallClock = wallClock;
@@ -89,6 +93,7 @@ public final class CoordinatorApi {
     this.sharing = sharing;
     this.rounds = rounds;
     this.statisticsRequests = statisticsRequests;
+    this.surveyor = surveyor;
     this.silenceRetirer = silenceRetirer;
     this.refreshBudget = new RefreshBudget(wallClock.read().monotonicUs());
   }
@@ -215,6 +220,16 @@ public final class CoordinatorApi {
   /** The catalog must have no problem with the query's expression. */
   public Quote quote(Query query, String owner) {
     return admission.quote(query, owner);
+  }
+
+  /** Asks every coordinator about itself and its relays, and calls back once. */
+  public void survey(Consumer<Survey> done) {
+    surveyor.survey(wallClock.read().monotonicUs(), done);
+  }
+
+  /** Has the catalog remember the relays that are connected, so that a survey can miss them. */
+  public void recordRelays() {
+    surveyor.recordRelays(wallClock.read().monotonicUs());
   }
 
   public ClusterOverview overview() {

@@ -2,8 +2,11 @@ package io.leeway.coordinator;
 
 import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.protocol.datagram.Names;
+import io.leeway.protocol.seal.Expiry;
 import io.leeway.protocol.time.ClockError;
 import io.leeway.protocol.time.ReportTimes;
+import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * A coordinator's identity and settings.
@@ -13,6 +16,7 @@ import io.leeway.protocol.time.ReportTimes;
  * @param clockError how far its wall clock is trusted to be from true time
  * @param spreadUs over how long after a beat the sources of its zones report
  * @param heapBytes the most memory that its process may use
+ * @param keys when its keys expire
  */
 public record CoordinatorConfig(
     String id,
@@ -21,7 +25,8 @@ public record CoordinatorConfig(
     ClockError clockError,
     long spreadUs,
     Allocator allocator,
-    long heapBytes) {
+    long heapBytes,
+    Supplier<List<Expiry>> keys) {
   public CoordinatorConfig {
     Names.checkText("coordinator id", id);
     if (spreadUs < ReportTimes.SPREAD_US || spreadUs > ReportTimes.WIDEST_SPREAD_US) {

@@ -108,7 +108,8 @@ final class CoordinatorFixture implements Clock, CatalogLog {
             () -> clockErrorUs,
             ReportTimes.SPREAD_US,
             Allocator.POOLED,
-            512L << 20);
+            512L << 20,
+            List::of);
     coordinator =
         new Coordinator(
             config,

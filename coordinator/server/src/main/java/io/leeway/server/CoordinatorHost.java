@@ -15,6 +15,7 @@ import io.leeway.network.TrafficMeter;
 import io.leeway.protocol.text.Notation;
 import io.leeway.protocol.time.Clock;
 import io.leeway.security.Credentials;
+import io.leeway.security.Expiries;
 import io.leeway.server.alerting.AlertingOptions;
 import io.leeway.server.alerting.Notifier;
 import io.leeway.server.http.HttpApi;
@@ -124,7 +125,7 @@ public final class CoordinatorHost implements AutoCloseable {
               runner.start(made);
               return made;
             });
-    api.serve(coordinator.coordinatorApi(), runner, meter);
+    api.serve(coordinator.coordinatorApi(), runner, log::checkMembers, meter);
     for (Notifier notifier : notifiers) {
       notifier.start(coordinator.coordinatorApi(), runner);
       closers.push(notifier::close);
@@ -132,7 +133,8 @@ public final class CoordinatorHost implements AutoCloseable {
     return identity;
   }
 
-  private static CoordinatorConfig identify(CoordinatorOptions options, int port, int httpPort) {
+  private static CoordinatorConfig identify(CoordinatorOptions options, int port, int httpPort)
+      throws IOException {
     InetSocketAddress advertised =
         options.advertise() == null
             ? InetSocketAddress.createUnresolved(options.listen().getHostString(), port)
@@ -146,6 +148,7 @@ public final class CoordinatorHost implements AutoCloseable {
         options.clockError(),
         MICROSECONDS.convert(options.spread()),
         options.allocator(),
-        Runtime.getRuntime().maxMemory());
+        Runtime.getRuntime().maxMemory(),
+        Expiries.of(options.credentials()));
   }
 }

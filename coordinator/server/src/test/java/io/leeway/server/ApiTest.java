@@ -278,6 +278,7 @@ class ApiTest {
           GET    | /v1/sources                  |                                     | 200 | ams
           DELETE | /v1/coordinators/c1/drain    |                                     | 200 | false
           GET    | /v1/status                   |                                     | 200 | c1
+          DELETE | /v1/relays?zone=ams&id=never |                                     | 404 | no such relay
           GET    | /v1/openapi.yaml             |                                     | 200 | openapi
           GET    | /                            |                                     | 200 | main.js
           GET    | /console/data/api.js         |                                     | 200 | export

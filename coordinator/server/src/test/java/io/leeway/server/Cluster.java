@@ -53,18 +53,26 @@ final class Cluster implements AutoCloseable {
     return coordinator(id, ANY_PORT);
   }
 
-  CoordinatorHost coordinator(String id, InetSocketAddress http) throws IOException {
-    return own(
-        CoordinatorHost.start(options(id, http), own(new EventLoops("coordinator", 1)), meter));
+  /** One that uses a catalog of the test's own. */
+  CoordinatorHost coordinator(String id, String members) throws IOException {
+    return start(options(id, ANY_PORT, members));
   }
 
-  private CoordinatorOptions options(String id, InetSocketAddress http) {
+  CoordinatorHost coordinator(String id, InetSocketAddress http) throws IOException {
+    return start(options(id, http, catalogConfig.connectString()));
+  }
+
+  private CoordinatorHost start(CoordinatorOptions options) throws IOException {
+    return own(CoordinatorHost.start(options, own(new EventLoops("coordinator", 1)), meter));
+  }
+
+  private CoordinatorOptions options(String id, InetSocketAddress http, String members) {
     return new CoordinatorOptions(
         id,
         ANY_PORT,
         null,
         http,
-        catalogConfig.connectString(),
+        members,
         false,
         ClockError.declared(Duration.ofMillis(1)),
         Duration.ofMillis(50),
@@ -82,7 +90,11 @@ final class Cluster implements AutoCloseable {
   }
 
   RelayHost relay(String zone, CoordinatorHost first) throws IOException {
-    RelayConfig config = new RelayConfig(zone, "r", List.of(first.address()), ClockError.UNKNOWN);
+    return relay(zone, "r", first);
+  }
+
+  RelayHost relay(String zone, String id, CoordinatorHost first) throws IOException {
+    RelayConfig config = new RelayConfig(zone, id, List.of(first.address()), ClockError.UNKNOWN);
     return own(RelayHost.start(config, ANY_PORT, null, own(new EventLoops("relay", 1)), meter));
   }
 
@@ -131,7 +143,7 @@ final class Cluster implements AutoCloseable {
     }
   }
 
-  private <T extends AutoCloseable> T own(T part) {
+  <T extends AutoCloseable> T own(T part) {
     parts.push(part);
     return part;
   }

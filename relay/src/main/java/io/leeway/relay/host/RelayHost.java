@@ -9,15 +9,18 @@ import io.leeway.network.TrafficMeter;
 import io.leeway.network.UdpPort;
 import io.leeway.protocol.join.JoinServer;
 import io.leeway.protocol.join.Standing;
+import io.leeway.protocol.seal.Expiry;
 import io.leeway.protocol.seal.KeyRing;
 import io.leeway.protocol.text.Notation;
 import io.leeway.protocol.time.Clock;
 import io.leeway.relay.Relay;
 import io.leeway.relay.RelayConfig;
 import io.leeway.security.Credentials;
+import io.leeway.security.Expiries;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -76,13 +79,14 @@ public final class RelayHost implements AutoCloseable {
       throws IOException {
     check(config, credentials);
     Supplier<KeyRing> zoneKeys = credentials == null ? null : credentials.watchZoneKeys();
+    Supplier<List<Expiry>> expiries = Expiries.of(credentials);
     MachineRunner runner = loops.newRunner();
     RelayHost host =
         new RelayHost(
             runner,
             new UdpPort(listen, zoneKeys, loops, runner, datagrams),
             new TcpLinks(Frame.relayCodec(), loops, runner, frames, credentials));
-    return runner.call(() -> host.run(config, credentials));
+    return runner.call(() -> host.run(config, credentials, expiries));
   }
 
   /** Throws {@link IllegalArgumentException} for any mistake that can be found without starting. */
@@ -109,11 +113,12 @@ public final class RelayHost implements AutoCloseable {
         });
   }
 
-  private RelayHost run(RelayConfig config, @Nullable Credentials credentials) {
+  private RelayHost run(
+      RelayConfig config, @Nullable Credentials credentials, Supplier<List<Expiry>> expiries) {
     SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
     RelaySupervisor relay =
         new RelaySupervisor(
-            config.zone(), () -> new Relay(config, Clock.SYSTEM, random, port, links));
+            config.zone(), () -> new Relay(config, expiries, Clock.SYSTEM, random, port, links));
     links.start(relay);
     port.serveJoins(new ServedZone(relay, credentials));
     port.start(relay::onDatagram);

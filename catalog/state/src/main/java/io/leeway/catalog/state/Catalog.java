@@ -8,7 +8,9 @@ import io.leeway.catalog.state.Command.DeclareMetric;
 import io.leeway.catalog.state.Command.DeleteMetric;
 import io.leeway.catalog.state.Command.DeleteQuery;
 import io.leeway.catalog.state.Command.Enrol;
+import io.leeway.catalog.state.Command.ForgetRelay;
 import io.leeway.catalog.state.Command.PutQuery;
+import io.leeway.catalog.state.Command.RecordRelays;
 import io.leeway.catalog.state.Command.Refuse;
 import io.leeway.catalog.state.Command.RestoreQueries;
 import io.leeway.catalog.state.Command.Retire;
@@ -55,6 +57,7 @@ public final class Catalog {
   private final Fleet fleet;
   private final FleetChangeHandler fleetChanges;
   private final Placement placement;
+  private final KnownRelays knownRelays = new KnownRelays();
   private Settings settings;
   private @Nullable LeaseChange leaseChange;
   private long revision;
@@ -108,6 +111,10 @@ public final class Catalog {
 
   public Placement placement() {
     return placement;
+  }
+
+  public KnownRelays knownRelays() {
+    return knownRelays;
   }
 
   public Settings settings() {
@@ -206,6 +213,10 @@ public final class Catalog {
       return fleet.retire(retire.sources(), effect);
     } else if (command instanceof Enrol enrol) {
       return fleet.enrol(enrol.zone(), enrol.members(), effect);
+    } else if (command instanceof RecordRelays seen) {
+      return knownRelays.record(seen, revision);
+    } else if (command instanceof ForgetRelay gone) {
+      return knownRelays.forget(gone, revision);
     } else if (command instanceof FleetChange change) {
       return fleetChanges.apply(change, settings.timetable(), effect);
     }
@@ -304,6 +315,7 @@ public final class Catalog {
     out.list(outcomes.entrySet(), (entry, o) -> entry.getValue().write(o.text(entry.getKey())));
     out.optional(leaseChange, LeaseChange::write);
     fleet.write(out);
+    knownRelays.write(out);
     return out.unsigned(version).toBytes();
   }
 
@@ -331,6 +343,7 @@ public final class Catalog {
     if (in.version() >= Versions.BASELINE) {
       catalog.leaseChange = in.optional(LeaseChange::read);
       catalog.fleet.read(in);
+      catalog.knownRelays.read(in);
       catalog.version = in.index();
     }
     return catalog;

@@ -17,6 +17,7 @@ import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
+import java.util.Map;
 
 /** A change to the catalog. Whether it is valid is decided when it is applied, in log order. */
 public interface Command extends MessageCodec.Message {
@@ -48,6 +49,8 @@ public interface Command extends MessageCodec.Message {
           .with(14, CompleteLeaseChange.class, in -> new CompleteLeaseChange(in.unsigned()))
           .with(15, Refuse.class, in -> new Refuse())
           .with(16, DeclareHeap.class, in -> new DeclareHeap(in.text(), in.unsigned()))
+          .with(60, RecordRelays.class, in -> new RecordRelays(KnownRelays.readByZone(in)))
+          .with(61, ForgetRelay.class, in -> new ForgetRelay(in.text(), in.text()))
           .with(30, StartMaintenance.class, StartMaintenance::read)
           .with(31, EndMaintenance.class, in -> new EndMaintenance(in.text(), in.text()))
           .with(32, ExpireMaintenance.class, in -> new ExpireMaintenance(in.signed()))
@@ -289,6 +292,22 @@ public interface Command extends MessageCodec.Message {
     @Override
     public void write(WireWriter out) {
       out.text(coordinator);
+    }
+  }
+
+  /** A coordinator tells the {@link KnownRelays} which relays of its zones are connected. */
+  record RecordRelays(Map<String, List<String>> byZone) implements Command {
+    @Override
+    public void write(WireWriter out) {
+      KnownRelays.writeByZone(byZone, out);
+    }
+  }
+
+  /** An operator says that a relay is gone for good, and will not be replaced. */
+  record ForgetRelay(String zone, String relay) implements Command {
+    @Override
+    public void write(WireWriter out) {
+      out.text(zone).text(relay);
     }
   }
 }

@@ -88,7 +88,12 @@ final class Session {
 
   /** Whether the member has left a request unanswered for so long that it may be cut off. */
   boolean isOverdue(long nowUs) {
-    return !unansweredSinceUs.isEmpty() && nowUs - unansweredSinceUs.element() > hedgeUs();
+    return waitedUs(nowUs) > hedgeUs();
+  }
+
+  /** For the oldest request that is unanswered, or zero. */
+  long waitedUs(long nowUs) {
+    return unansweredSinceUs.isEmpty() ? 0 : nowUs - unansweredSinceUs.element();
   }
 
   /** Returns at once, although saying goodbye to a member that is gone takes seconds. */

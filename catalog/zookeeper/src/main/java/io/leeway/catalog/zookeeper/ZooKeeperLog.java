@@ -4,8 +4,11 @@ import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.zookeeper.Snapshots.Snapshot;
 import io.leeway.security.Credentials;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledExecutorService;
@@ -39,7 +42,8 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
   private final Ensemble ensemble = new Ensemble(loop);
   private final HistoryCheck historyCheck = new HistoryCheck();
   private final Executor listenerThread;
-  private final List<MemberLink> links;
+  private final List<MemberLink> links = new ArrayList<>();
+  private final List<MemberCheck> checks = new ArrayList<>();
 
   private final Semaphore appendPermits = new Semaphore(MAX_APPENDS_IN_FLIGHT);
 
@@ -66,12 +70,12 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
     }
     String chroot = Objects.requireNonNullElse(parsed.getChrootPath(), "");
     this.listenerThread = listenerThread;
-    this.links =
-        parsed.getServerAddresses().stream()
-            .map(
-                member ->
-                    new MemberLink(member, chroot, settings, historyCheck, loop, new LinkEvents()))
-            .toList();
+    for (InetSocketAddress member : parsed.getServerAddresses()) {
+      MemberCheck check = new MemberCheck(member, settings.tls());
+      checks.add(check);
+      links.add(
+          new MemberLink(member, chroot, settings, historyCheck, loop, new LinkEvents(check)));
+    }
   }
 
   /** Starts to deliver the log from its beginning, as soon as a member can be reached. */
@@ -87,6 +91,23 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
             this::maybeCurrent);
     loop.execute(() -> reader = started);
     links.forEach(MemberLink::start);
+  }
+
+  /** Writes through each member, and tells which of them are serving. */
+  public CompletableFuture<List<MemberHealth>> checkMembers() {
+    CompletableFuture<List<MemberHealth>> result = new CompletableFuture<>();
+    if (loop.isShutdown()) {
+      return CompletableFuture.completedFuture(
+          checks.stream().map(MemberCheck::notServing).toList());
+    }
+    loop.execute(
+        () -> {
+          List<CompletableFuture<MemberHealth>> each =
+              checks.stream().map(MemberCheck::run).toList();
+          CompletableFuture.allOf(each.toArray(CompletableFuture[]::new))
+              .thenRun(() -> result.complete(each.stream().map(CompletableFuture::join).toList()));
+        });
+    return result;
   }
 
   @Override
@@ -156,11 +177,18 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
   }
 
   private final class LinkEvents implements MemberLink.Events {
+    private final MemberCheck check;
+
+    LinkEvents(MemberCheck check) {
+      this.check = check;
+    }
+
     @Override
     public void onOpened(Session session, long lastIndex) {
       loop.execute(
           () -> {
             session.sawEntry(lastIndex);
+            check.onOpened(session);
             confirmations.add(session);
             ensemble.add(session);
             Objects.requireNonNull(reader).advance();
@@ -185,6 +213,7 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
     public void onLost(Session session) {
       loop.execute(
           () -> {
+            check.onLost();
             confirmations.remove(session);
             ensemble.remove(session);
           });

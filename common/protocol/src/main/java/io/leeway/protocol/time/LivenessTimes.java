@@ -53,6 +53,9 @@ public record LivenessTimes(long roundTripUs) {
   /** Between the end of a challenge that was answered and the next. */
   public static final long CHALLENGE_RETRY_US = 3_000_000;
 
+  /** How long a survey of the cluster waits for a coordinator or a catalog member. */
+  public static final long SURVEY_WAIT_US = 1_500_000;
+
   /** The catalog elects a leader within this long, if its members are near each other. */
   private static final long ELECTION_US = 2_000_000;
 

@@ -3,12 +3,13 @@ package io.leeway.security.authority;
 import static java.util.stream.Collectors.joining;
 
 import io.leeway.protocol.join.JoinToken;
+import io.leeway.protocol.seal.Expiry;
 import io.leeway.protocol.seal.KeyRing;
 import io.leeway.protocol.seal.WholeFiles;
 import io.leeway.security.Access;
 import io.leeway.security.CertifiedKey;
 import io.leeway.security.Credentials;
-import io.leeway.security.Expiry;
+import io.leeway.security.Expiries;
 import io.leeway.security.Identity;
 import io.leeway.security.Pem;
 import io.leeway.security.Tokens;
@@ -103,7 +104,7 @@ public final class Authority {
   public Map<Path, List<Expiry>> expiries() throws IOException {
     Map<Path, List<Expiry>> expiries = new LinkedHashMap<>();
     for (Path holder : holders()) {
-      expiries.put(holder, Expiry.ofFolder(holder));
+      expiries.put(holder, Expiries.watch(holder).get());
     }
     return expiries;
   }

@@ -17,7 +17,9 @@ public final class CoordinatorFrames {
           .with(31, DarkZones.class, DarkZones::read)
           .with(60, Subscription.class, Subscription::read)
           .with(61, Feedback.class, Feedback::read)
-          .with(62, AnswerCounts.class, AnswerCounts::read);
+          .with(62, AnswerCounts.class, AnswerCounts::read)
+          .with(70, SurveyRequest.class, SurveyRequest::read)
+          .with(71, SurveyReply.class, SurveyReply::read);
 
   private CoordinatorFrames() {}
 }

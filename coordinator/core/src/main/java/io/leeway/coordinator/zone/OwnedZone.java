@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.cluster.Decisions;
 import io.leeway.coordinator.evidence.RelaySession;
+import io.leeway.coordinator.frame.SurveyReply.Duty;
+import io.leeway.coordinator.frame.SurveyReply.RelayReport;
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.AgentAddresses.Listing;
 import io.leeway.link.Assignment;
@@ -35,6 +37,9 @@ public final class OwnedZone {
   private static final int SPIKES_AT_ONCE = 2_000;
 
   private static final int SPIKES_PER_SECOND = 200;
+
+  /** After so many beats a relay has been sent the agents' addresses, and knows the time. */
+  private static final int BEATS_TO_START = 2;
 
   private final int number;
   private final TokenBucket spikeBudget;
@@ -93,6 +98,14 @@ public final class OwnedZone {
   /** To the active relay, as that measures it. */
   public long roundTripUs() {
     return (active == null ? LivenessTimes.UNMEASURED : active.timeouts()).roundTripUs();
+  }
+
+  /** The relays that spoke at the last beat, or have not had the chance to yet. */
+  public List<RelayReport> describeRelays(long nowUs) {
+    return relays().stream()
+        .filter(relay -> isRecent(Math.max(relay.heardAtUs(), ownedSinceUs), relay, nowUs))
+        .map(relay -> new RelayReport(relay.hello().relay(), dutyOf(relay, nowUs), relay.keys()))
+        .toList();
   }
 
   long ownedSinceUs() {
@@ -199,6 +212,20 @@ public final class OwnedZone {
   void forget(List<String> sources) {
     sources.forEach(directory::remove);
     sources.forEach(rules::remove);
+  }
+
+  private Duty dutyOf(RelayConnection relay, long nowUs) {
+    if (!isRecent(relay.heardAtUs(), relay, nowUs) || relay.status().rosterHash().isEmpty()) {
+      return Duty.STARTING;
+    } else if (relay == active) {
+      return Duty.ACTIVE;
+    }
+    boolean started = nowUs - relay.arrivedAtUs() >= BEATS_TO_START * timetable.beatUs();
+    return started ? Duty.STANDBY : Duty.STARTING;
+  }
+
+  private boolean isRecent(long atUs, RelayConnection relay, long nowUs) {
+    return nowUs - atUs <= timetable.leaseUs() + relay.timeouts().lateRelayUs();
   }
 
   private Assignment assignment(Zone zone, List<Metric> metrics, boolean isActive) {

@@ -6,9 +6,11 @@ import io.leeway.link.RelayHeartbeat;
 import io.leeway.link.RelayHeartbeat.Status;
 import io.leeway.link.RelayHello;
 import io.leeway.link.Route;
+import io.leeway.protocol.seal.Expiry;
 import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.TimeFix;
+import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ final class RelayConnection {
   private OptionalLong relayClockUs = OptionalLong.empty();
   private @Nullable RelayHeartbeat heartbeat;
   private @Nullable Route route;
+  private List<Expiry> keys = List.of();
 
   RelayConnection(Link link, RelayHello hello, long nowUs) {
     this.link = link;
@@ -76,6 +79,14 @@ final class RelayConnection {
     }
     heartbeat = next;
     onStamp(next.sentAtUs(), nowUs);
+  }
+
+  List<Expiry> keys() {
+    return keys;
+  }
+
+  void onKeys(List<Expiry> expiries) {
+    keys = expiries;
   }
 
   void onStamp(long sentAtUs, long nowUs) {

@@ -12,12 +12,14 @@ import io.leeway.coordinator.cluster.Health;
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.failure.FailureListener;
+import io.leeway.coordinator.frame.SurveyReply.RelayReport;
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.Frame;
 import io.leeway.link.Link;
 import io.leeway.link.Moves;
 import io.leeway.link.RelayHeartbeat;
 import io.leeway.link.RelayHello;
+import io.leeway.link.RelayKeys;
 import io.leeway.link.RosterRequests;
 import io.leeway.link.Route;
 import io.leeway.link.Spike;
@@ -104,6 +106,12 @@ public final class RelayManager {
     return ownedZones.values();
   }
 
+  /** Of a zone that it owns. */
+  public List<RelayReport> describeRelays(Zone zone, long nowUs) {
+    OwnedZone ownedZone = ownedZones.get(zone.name());
+    return ownedZone == null ? List.of() : ownedZone.describeRelays(nowUs);
+  }
+
   /** By zone number. */
   public Map<Integer, RelaySession> relaySessions() {
     return relaySessions;
@@ -156,6 +164,8 @@ public final class RelayManager {
       unsettled |= !connection.hasSentStatus() || !connection.status().equals(heartbeat.status());
       connection.onHeartbeat(heartbeat, nowUs);
       connection.sendHeartbeat(now, health.trustsClock());
+    } else if (frame instanceof RelayKeys keys) {
+      connection.onKeys(keys.expiries());
     } else {
       OwnedZone ownedZone = ownedZones.get(connection.hello().zone());
       if (ownedZone != null && ownedZone.relays().contains(connection)) {

@@ -1,5 +1,6 @@
 package io.leeway.server.http;
 
+import io.leeway.catalog.zookeeper.MemberHealth;
 import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.network.Addresses;
@@ -20,6 +21,7 @@ import io.leeway.server.http.console.ConsoleFiles;
 import io.leeway.server.http.gateway.AnswerFeed;
 import io.leeway.server.http.gateway.AnswersOnly;
 import io.leeway.server.http.gateway.CoordinatorGateway;
+import io.leeway.server.http.gateway.RedundancyChecks;
 import io.leeway.server.http.prometheus.Meters;
 import io.leeway.server.http.prometheus.PrometheusEndpoints;
 import io.leeway.server.http.prometheus.ScrapeEndpoints;
@@ -55,10 +57,12 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -166,9 +170,13 @@ public final class HttpApi implements AutoCloseable {
    * @param coordinatorThread runs a task as an event of the coordinator's
    */
   public void serve(
-      CoordinatorApi coordinatorApi, Executor coordinatorThread, TrafficMeter traffic) {
+      CoordinatorApi coordinatorApi,
+      Executor coordinatorThread,
+      Supplier<CompletableFuture<List<MemberHealth>>> catalogCheck,
+      TrafficMeter traffic) {
     CoordinatorGateway gateway =
         new CoordinatorGateway(coordinatorApi, coordinatorThread, vertx, loop, clock);
+    RedundancyChecks redundancy = new RedundancyChecks(gateway, catalogCheck, vertx);
     Routes table = new Routes(vertx, authorizer, connections, new FairQueue(WORKERS, loop), clock);
     new WatchEndpoints(gateway, streams, new FairQueue(1, loop), clock).addTo(table);
     QueryWarnings warnings = new QueryWarnings(gateway, table);
@@ -176,18 +184,19 @@ public final class HttpApi implements AutoCloseable {
     new ExplainEndpoints(gateway, warnings, new FairQueue(1, loop)).addTo(table);
     new AnswerEndpoints(gateway, freshReads, history, clock).addTo(table);
     new BackupEndpoints(gateway, new FairQueue(1, loop)).addTo(table);
-    new ClusterEndpoints(gateway, clock).addTo(table);
+    new ClusterEndpoints(gateway, redundancy, clock).addTo(table);
     new MaintenanceEndpoints(gateway).addTo(table);
     new InventoryEndpoints(gateway, table).addRoutes();
     new ConsoleEndpoints(gateway, traffic).addTo(table);
     ConsoleFiles.addTo(table);
-    new ScrapeEndpoints(gateway, meters, streams, clock).addTo(table);
+    new ScrapeEndpoints(gateway, redundancy, meters, streams, clock).addTo(table);
     new PrometheusEndpoints(gateway, history, clock).addTo(table);
     Reply description = description();
     table.add(HttpMethod.GET, "/v1/openapi.yaml", request -> Future.succeededFuture(description));
     routes = table;
     Heartbeats heartbeats = new Heartbeats(gateway, streams, clock);
     vertx.setPeriodic(Heartbeats.INTERVAL_MS, timer -> heartbeats.beat());
+    redundancy.startRecordingRelays();
   }
 
   /** Each endpoint that is being served, as its method and path. */

@@ -546,6 +546,25 @@ paths:
               schema: {type: object, required: [id], properties: {id: {type: string}}}
         default: {$ref: "#/components/responses/Refusal"}
 
+  /v1/relays:
+    delete:
+      operationId: forgetRelay
+      summary: Stop missing a relay that is gone for good, and will not be replaced.
+      parameters:
+        - {name: zone, in: query, required: true, schema: {type: string}}
+        - {name: id, in: query, required: true, schema: {type: string}}
+        - $ref: "#/components/parameters/IdempotencyKey"
+      responses:
+        "200":
+          description: It is forgotten, until it connects again.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [zone, id]
+                properties: {zone: {type: string}, id: {type: string}}
+        default: {$ref: "#/components/responses/Refusal"}
+
   /v1/coordinators/{id}/drain:
     parameters:
       - $ref: "#/components/parameters/Id"
@@ -1218,12 +1237,41 @@ components:
 
     ClusterStatus:
       type: object
-      required: [coordinator, healthy, now_us, sources, silent_sources, joining_sources, queries,
-                 answers, coordinators, zones, out_of_range]
+      required: [coordinator, healthy, ready, problems, warnings, now_us, sources, silent_sources,
+                 joining_sources, queries, answers, coordinators, zones, processes, out_of_range]
       properties:
         coordinator: {type: string}
-        healthy: {type: boolean}
-        problem: {type: string}
+        healthy: {type: boolean, description: "This coordinator is ready, and there are no problems."}
+        ready: {type: boolean, description: "This coordinator is fit to serve clients, as at /readyz."}
+        problem: {type: string, description: Why it is not ready.}
+        problems:
+          type: array
+          description: Redundancy that has been lost or cannot be seen, and keys that have expired.
+          items: {type: string}
+        warnings:
+          type: array
+          description: Redundancy that there never was, and keys that expire within 30 days.
+          items: {type: string}
+        processes:
+          type: array
+          description: Each catalog member, coordinator and relay, as found after the request came.
+          items:
+            type: object
+            required: [role, name, state, safe_to_restart, expires_us]
+            properties:
+              role: {type: string, enum: [catalog, coordinator, relay]}
+              name: {type: string, description: "A member's address, a coordinator's id, or a relay's ZONE/ID."}
+              zone: {type: string}
+              state: {type: string, enum: [up, standby, starting, unhealthy, down, unknown]}
+              safe_to_restart: {type: boolean, description: All answers would go on without it.}
+              reason: {type: string, description: Why it is not safe to restart.}
+              expires_us:
+                type: object
+                description: When its keys expire. Empty without security.
+                properties:
+                  authority: {type: integer, format: int64}
+                  certificate: {type: integer, format: int64}
+                  zone_key: {type: integer, format: int64}
         now_us: {type: integer, format: int64}
         sources: {type: integer}
         silent_sources: {type: integer}

@@ -288,7 +288,7 @@ public final class LocalCluster {
         launcher.check();
         try {
           ClusterStatus status = client.status();
-          if (status.healthy()) {
+          if (status.ready()) {
             return;
           }
           problem = String.valueOf(status.problem());

@@ -6,6 +6,7 @@ import io.leeway.protocol.time.StateMachine;
 import io.leeway.relay.Relay;
 import io.leeway.relay.RelayConfig;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ public final class RelayHost extends Host {
     relay =
         new Relay(
             config,
+            List::of,
             clock(),
             random,
             network.port(this, address),

@@ -80,7 +80,8 @@ public final class World {
             new ClockError.Declared(clockErrorUs),
             spreadUs,
             allocator,
-            COORDINATOR_HEAP_BYTES);
+            COORDINATOR_HEAP_BYTES,
+            List::of);
     CoordinatorHost host = new CoordinatorHost(this, config, answerListener);
     coordinators.add(host);
     return host;

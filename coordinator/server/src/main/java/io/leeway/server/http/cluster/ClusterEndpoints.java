@@ -12,6 +12,7 @@ import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Zone;
 import io.leeway.server.http.gateway.CoordinatorGateway;
+import io.leeway.server.http.gateway.RedundancyChecks;
 import io.leeway.server.http.request.ApiClock;
 import io.leeway.server.http.request.ApiException;
 import io.leeway.server.http.request.ApiRequest;
@@ -69,10 +70,12 @@ public final class ClusterEndpoints {
   record Draining(String id, boolean draining) {}
 
   private final CoordinatorGateway gateway;
+  private final RedundancyChecks redundancy;
   private final ApiClock clock;
 
-  public ClusterEndpoints(CoordinatorGateway gateway, ApiClock clock) {
+  public ClusterEndpoints(CoordinatorGateway gateway, RedundancyChecks redundancy, ApiClock clock) {
     this.gateway = gateway;
+    this.redundancy = redundancy;
     this.clock = clock;
   }
 
@@ -85,12 +88,19 @@ public final class ClusterEndpoints {
     routes.add(PUT, "/v1/coordinators/:id/drain", request -> drain(request, true));
     routes.add(DELETE, "/v1/coordinators/:id/drain", request -> drain(request, false));
     routes.add(DELETE, "/v1/coordinators/:id", this::forget);
+    routes.add(DELETE, "/v1/relays", this::forgetRelay);
     routes.add(GET, "/healthz", request -> liveness());
     routes.add(GET, "/readyz", request -> readiness());
   }
 
   private Future<Reply> status() {
-    return gateway.overview().map(overview -> Reply.json(StatusJson.of(overview, clock.nowUs())));
+    return redundancy
+        .check()
+        .compose(
+            found ->
+                gateway
+                    .overview()
+                    .map(overview -> Reply.json(StatusJson.of(overview, found, clock.nowUs()))));
   }
 
   private Future<Reply> listSources(ApiRequest request, Routes routes) {
@@ -150,6 +160,19 @@ public final class ClusterEndpoints {
   private Future<Reply> forget(ApiRequest request) {
     String id = request.id("coordinator id");
     return gateway.write(request, new Command.Forget(id)).map(Reply.json(Map.of("id", id)));
+  }
+
+  /** The names are parameters, since a relay's id is any text and is often an address. */
+  private Future<Reply> forgetRelay(ApiRequest request) {
+    request.allowing("zone", "id");
+    String zone = request.parameter("zone");
+    String id = request.parameter("id");
+    if (zone == null || id == null) {
+      throw ApiException.badRequest("give the relay's zone and id");
+    }
+    return gateway
+        .write(request, new Command.ForgetRelay(zone, id))
+        .map(Reply.json(Map.of("zone", zone, "id", id)));
   }
 
   /** Answered whenever both threads run. Restarting would cure no other trouble. */

@@ -7,15 +7,24 @@ import io.leeway.coordinator.ClusterOverview.ZoneState;
 import io.leeway.coordinator.admission.MemoryUse;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.evidence.OutlierRegistry.Breach;
+import io.leeway.protocol.seal.Expiry;
+import io.leeway.server.redundancy.ProcessStatus;
+import io.leeway.server.redundancy.Redundancy;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster as one coordinator sees it. */
 record StatusJson(
     String coordinator,
     boolean healthy,
+    boolean ready,
     @Nullable String problem,
+    List<String> problems,
+    List<String> warnings,
     long nowUs,
     int sources,
     int silentSources,
@@ -29,6 +38,7 @@ record StatusJson(
     MemoryUse queryMemory,
     List<CoordinatorJson> coordinators,
     List<ZoneJson> zones,
+    List<ProcessJson> processes,
     List<OutOfRangeJson> outOfRange) {
   record OutOfRangeJson(String metric, int sources, List<String> examples) {
     private static final int MAX_EXAMPLES = 10;
@@ -54,7 +64,33 @@ record StatusJson(
 
   record ZoneJson(String name, @Nullable String owner, int sources, int silent) {}
 
-  static StatusJson of(ClusterOverview overview, long nowUs) {
+  record ProcessJson(
+      ProcessStatus.Role role,
+      String name,
+      @Nullable String zone,
+      ProcessStatus.State state,
+      boolean safeToRestart,
+      @Nullable String reason,
+      Map<String, Long> expiresUs) {
+    static ProcessJson of(ProcessStatus process) {
+      Map<String, Long> expiresUs = new TreeMap<>();
+      for (Expiry expiry : process.keys()) {
+        expiresUs.put(
+            expiry.key().name().toLowerCase(Locale.ROOT),
+            TimeUnit.SECONDS.toMicros(expiry.at().getEpochSecond()));
+      }
+      return new ProcessJson(
+          process.role(),
+          process.name(),
+          process.zone(),
+          process.state(),
+          process.obstacle() == null,
+          process.obstacle(),
+          expiresUs);
+    }
+  }
+
+  static StatusJson of(ClusterOverview overview, Redundancy redundancy, long nowUs) {
     List<ZoneJson> zones =
         overview.zones().stream()
             .filter(state -> state.zone().size() > 0 || !state.zone().isOfUnenrolled())
@@ -63,8 +99,11 @@ record StatusJson(
     Map<Status, Integer> answers = overview.answers();
     return new StatusJson(
         overview.coordinator(),
+        overview.problem() == null && redundancy.problems().isEmpty(),
         overview.problem() == null,
         overview.problem(),
+        redundancy.problems(),
+        redundancy.warnings(),
         nowUs,
         zones.stream().mapToInt(ZoneJson::sources).sum(),
         zones.stream().mapToInt(ZoneJson::silent).sum(),
@@ -81,6 +120,7 @@ record StatusJson(
         overview.queryMemory(),
         overview.coordinators().stream().map(status -> describe(status, zones)).toList(),
         zones,
+        redundancy.processes().stream().map(ProcessJson::of).toList(),
         overview.outOfRange().stream().map(OutOfRangeJson::of).toList());
   }
 

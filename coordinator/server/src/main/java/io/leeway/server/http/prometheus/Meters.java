@@ -8,6 +8,7 @@ import io.leeway.coordinator.answer.Estimate;
 import io.leeway.coordinator.answer.Notice;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.server.http.request.ApiClock;
+import io.leeway.server.redundancy.Redundancy;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Timer;
@@ -37,6 +38,7 @@ public final class Meters implements AnswerListener {
 
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final RedundancyMeters redundancyMeters = new RedundancyMeters(registry);
   private final ApiClock clock;
   private final Map<Status, Counter> answers = new EnumMap<>(Status.class);
   private final Counter notices;
@@ -79,7 +81,8 @@ public final class Meters implements AnswerListener {
     addQueryMemoryGauges();
   }
 
-  synchronized String scrape(ClusterOverview seen, int streams) {
+  synchronized String scrape(ClusterOverview seen, Redundancy redundancy, int streams) {
+    redundancyMeters.show(redundancy);
     overview = seen;
     openStreams = streams;
     return registry.scrape();

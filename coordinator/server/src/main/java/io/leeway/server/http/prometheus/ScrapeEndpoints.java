@@ -3,12 +3,15 @@ package io.leeway.server.http.prometheus;
 import static io.vertx.core.http.HttpMethod.GET;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.leeway.coordinator.ClusterOverview;
 import io.leeway.server.http.gateway.CoordinatorGateway;
+import io.leeway.server.http.gateway.RedundancyChecks;
 import io.leeway.server.http.request.ApiClock;
 import io.leeway.server.http.request.ApiRequest;
 import io.leeway.server.http.request.Routes;
 import io.leeway.server.http.request.Routes.Reply;
 import io.leeway.server.http.watch.WatchStreams;
+import io.leeway.server.redundancy.Redundancy;
 import io.leeway.server.series.Exposition;
 import io.vertx.core.Future;
 import java.util.Set;
@@ -19,13 +22,19 @@ public final class ScrapeEndpoints {
   private static final String TEXT_FORMAT = "text/plain; version=0.0.4; charset=utf-8";
 
   private final CoordinatorGateway gateway;
+  private final RedundancyChecks redundancy;
   private final Meters meters;
   private final WatchStreams streams;
   private final ApiClock clock;
 
   public ScrapeEndpoints(
-      CoordinatorGateway gateway, Meters meters, WatchStreams streams, ApiClock clock) {
+      CoordinatorGateway gateway,
+      RedundancyChecks redundancy,
+      Meters meters,
+      WatchStreams streams,
+      ApiClock clock) {
     this.gateway = gateway;
+    this.redundancy = redundancy;
     this.meters = meters;
     this.streams = streams;
     this.clock = clock;
@@ -38,9 +47,15 @@ public final class ScrapeEndpoints {
 
   private Future<Reply> ownMetrics(ApiRequest request, Routes routes) {
     int watches = streams.count();
-    return gateway
-        .overview()
-        .compose(overview -> render(request, routes, () -> meters.scrape(overview, watches)));
+    Future<ClusterOverview> overview = gateway.overview();
+    Future<Redundancy> found = redundancy.check();
+    return Future.all(overview, found)
+        .compose(
+            both ->
+                render(
+                    request,
+                    routes,
+                    () -> meters.scrape(overview.result(), found.result(), watches)));
   }
 
   private Future<Reply> answers(ApiRequest request, Routes routes) {

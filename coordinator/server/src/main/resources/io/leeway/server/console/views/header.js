@@ -38,7 +38,7 @@ function connection(state, status) {
   } else if (state === "connecting" || !status) {
     return badge("quiet", "Connecting");
   }
-  return status.healthy
+  return status.ready
     ? badge("bounded", `Live from ${status.coordinator}`)
     : badge("widened", `${status.coordinator} is not healthy`);
 }
@@ -54,7 +54,7 @@ function lostBanner(status) {
 
 function unfitBanner(status) {
   return (
-    status?.healthy === false &&
+    status?.ready === false &&
     html(
       "p.banner.widened",
       html("strong", `${status.coordinator} is not fit to serve clients:`),

@@ -1,0 +1,74 @@
+package io.leeway.catalog.state;
+
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * The relays that each zone is known to have had, up to a pair. They tell a zone that has lost a
+ * relay from one that never had two. Nothing but the cluster's status depends on them.
+ */
+public final class KnownRelays {
+  private static final int PAIR = 2;
+
+  private final SortedMap<String, List<String>> byZone = new TreeMap<>();
+
+  KnownRelays() {}
+
+  public List<String> of(String zone) {
+    return byZone.getOrDefault(zone, List.of());
+  }
+
+  /**
+   * Whether these connected relays of a zone should be recorded. They replace the known ones only
+   * if they are at least as many, so a loss is remembered until another relay makes up for it.
+   */
+  public boolean areNews(String zone, List<String> connected) {
+    List<String> known = of(zone);
+    int count = Math.min(PAIR, connected.size());
+    return count > known.size() || (count == known.size() && !connected.containsAll(known));
+  }
+
+  Outcome record(Command.RecordRelays seen, long revision) {
+    seen.byZone()
+        .forEach(
+            (zone, connected) -> {
+              if (areNews(zone, connected)) {
+                byZone.put(zone, connected.stream().sorted().limit(PAIR).toList());
+              }
+            });
+    return Outcome.done(revision);
+  }
+
+  Outcome forget(Command.ForgetRelay gone, long revision) {
+    List<String> known = of(gone.zone());
+    if (!known.contains(gone.relay())) {
+      return Outcome.failed(Outcome.Kind.NOT_FOUND, "no such relay is known; status lists them");
+    }
+    byZone.put(gone.zone(), known.stream().filter(id -> !id.equals(gone.relay())).toList());
+    return Outcome.done(revision);
+  }
+
+  void write(WireWriter out) {
+    writeByZone(byZone, out);
+  }
+
+  void read(WireReader in) {
+    byZone.putAll(readByZone(in));
+  }
+
+  static void writeByZone(Map<String, List<String>> relays, WireWriter out) {
+    out.list(relays.entrySet(), (zone, o) -> o.text(zone.getKey()).texts(zone.getValue()));
+  }
+
+  static Map<String, List<String>> readByZone(WireReader in) {
+    Map<String, List<String>> relays = new TreeMap<>();
+    for (int left = in.length(); left > 0; left--) {
+      relays.put(in.text(), in.texts());
+    }
+    return relays;
+  }
+}

@@ -1,0 +1,13 @@
+package io.leeway.catalog.zookeeper;
+
+import io.leeway.protocol.seal.Expiry;
+import java.util.List;
+
+/**
+ * A member of the catalog, as a coordinator finds it.
+ *
+ * @param serving whether a write through it was just committed, which needs it to be up to date and
+ *     in the quorum
+ * @param keys its certificate, as last seen; empty without TLS
+ */
+public record MemberHealth(String address, boolean serving, List<Expiry> keys) {}

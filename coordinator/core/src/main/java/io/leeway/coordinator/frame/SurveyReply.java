@@ -1,0 +1,55 @@
+package io.leeway.coordinator.frame;
+
+import io.leeway.link.Frame;
+import io.leeway.protocol.seal.Expiry;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.List;
+
+/**
+ * What only one coordinator knows: its health, its keys, and the relays of the zones that it owns.
+ *
+ * @param healthy whether its clock is sound and its catalog current
+ */
+public record SurveyReply(
+    long requestId, boolean healthy, List<Expiry> keys, List<ZoneRelays> zones) implements Frame {
+  /** The relays of a zone that its owner hears from. */
+  public record ZoneRelays(String zone, List<RelayReport> relays) {
+    void write(WireWriter out) {
+      out.text(zone).list(relays, RelayReport::write);
+    }
+
+    static ZoneRelays read(WireReader in) {
+      return new ZoneRelays(in.text(), in.list(RelayReport::read));
+    }
+  }
+
+  /** A relay that is connected. */
+  public record RelayReport(String id, Duty duty, List<Expiry> keys) {
+    void write(WireWriter out) {
+      out.text(id).choice(duty).list(keys, Expiry::write);
+    }
+
+    static RelayReport read(WireReader in) {
+      return new RelayReport(in.text(), in.choice(Duty.values()), Expiry.readAll(in));
+    }
+  }
+
+  /** What a relay does for its zone. */
+  public enum Duty {
+    ACTIVE,
+    /** It could take over now. */
+    STANDBY,
+    /** It may not have the roster, the time or the agents' addresses yet. */
+    STARTING
+  }
+
+  @Override
+  public void write(WireWriter out) {
+    out.unsigned(requestId).flag(healthy).list(keys, Expiry::write).list(zones, ZoneRelays::write);
+  }
+
+  static SurveyReply read(WireReader in) {
+    return new SurveyReply(in.unsigned(), in.flag(), Expiry.readAll(in), in.list(ZoneRelays::read));
+  }
+}

@@ -1,0 +1,167 @@
+package io.leeway.coordinator.survey;
+
+import static io.leeway.protocol.time.LivenessTimes.SURVEY_WAIT_US;
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.catalog.state.Catalog;
+import io.leeway.catalog.state.CatalogReplica;
+import io.leeway.catalog.state.Command.RecordRelays;
+import io.leeway.coordinator.cluster.Health;
+import io.leeway.coordinator.cluster.Peers;
+import io.leeway.coordinator.frame.SurveyReply;
+import io.leeway.coordinator.frame.SurveyReply.RelayReport;
+import io.leeway.coordinator.frame.SurveyReply.ZoneRelays;
+import io.leeway.coordinator.frame.SurveyRequest;
+import io.leeway.coordinator.zone.RelayManager;
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.seal.Expiry;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Makes {@link Survey}s, and replies to those of the other coordinators. Only a zone's owner knows
+ * its relays, so each survey asks every coordinator. Nothing is sent until a client asks.
+ */
+public final class Surveyor {
+  /** With the longest names, this many still fit in one entry of the log. */
+  private static final int ZONES_RECORDED_AT_ONCE = 10;
+
+  private record Pending(
+      long deadlineUs, Map<String, SurveyReply> replies, Consumer<Survey> done) {}
+
+  private final String self;
+  private final Supplier<List<Expiry>> keys;
+  private final CatalogReplica replica;
+  private final Peers peers;
+  private final Health health;
+  private final RelayManager relayManager;
+  private final SortedMap<Long, Pending> pending = new TreeMap<>();
+  private long lastId;
+
+  public Surveyor(
+      String self,
+      Supplier<List<Expiry>> keys,
+      CatalogReplica replica,
+      Peers peers,
+      Health health,
+      RelayManager relayManager) {
+    this.self = self;
+    this.keys = keys;
+    this.replica = replica;
+    this.peers = peers;
+    this.health = health;
+    this.relayManager = relayManager;
+  }
+
+  /** Calls back once, from a later poll. */
+  public void survey(long nowUs, Consumer<Survey> done) {
+    SurveyRequest request = new SurveyRequest(++lastId);
+    pending.put(request.id(), new Pending(nowUs + SURVEY_WAIT_US, new HashMap<>(), done));
+    peers.broadcast(request);
+    onReply(self, replyTo(request, nowUs));
+  }
+
+  public void onRequest(String asker, SurveyRequest request, long nowUs) {
+    peers.send(asker, replyTo(request, nowUs));
+  }
+
+  public void onReply(String sender, SurveyReply reply) {
+    Pending survey = pending.get(reply.requestId());
+    if (survey != null) {
+      survey.replies().put(sender, reply);
+    }
+  }
+
+  /** Returns when to be called again. */
+  public long poll(long nowUs) {
+    while (!pending.isEmpty()) {
+      Pending oldest = requireNonNull(pending.get(pending.firstKey()));
+      if (nowUs < oldest.deadlineUs() && awaitsReply(oldest, nowUs)) {
+        return oldest.deadlineUs();
+      }
+      pending.remove(pending.firstKey());
+      oldest.done().accept(assemble(oldest.replies(), nowUs));
+    }
+    return Long.MAX_VALUE;
+  }
+
+  /** Has the catalog remember any new relays of this coordinator's zones. */
+  public void recordRelays(long nowUs) {
+    if (!health.isHealthy()) {
+      return;
+    }
+    Map<String, List<String>> news = new TreeMap<>();
+    for (ZoneRelays zone : ownRelays(nowUs)) {
+      List<String> connected = zone.relays().stream().map(RelayReport::id).toList();
+      if (replica.catalog().knownRelays().areNews(zone.zone(), connected)) {
+        news.put(zone.zone(), connected);
+      }
+      if (news.size() == ZONES_RECORDED_AT_ONCE) {
+        replica.propose(new RecordRelays(news));
+        news = new TreeMap<>();
+      }
+    }
+    if (!news.isEmpty()) {
+      replica.propose(new RecordRelays(news));
+    }
+  }
+
+  private boolean awaitsReply(Pending survey, long nowUs) {
+    return peers.ids().stream()
+        .anyMatch(id -> peers.isInTouch(id, nowUs) && !survey.replies().containsKey(id));
+  }
+
+  private SurveyReply replyTo(SurveyRequest request, long nowUs) {
+    return new SurveyReply(request.id(), health.isHealthy(), keys.get(), ownRelays(nowUs));
+  }
+
+  private List<ZoneRelays> ownRelays(long nowUs) {
+    return zones()
+        .filter(zone -> replica.catalog().placement().owns(self, zone.number()))
+        .map(zone -> new ZoneRelays(zone.name(), relayManager.describeRelays(zone, nowUs)))
+        .toList();
+  }
+
+  private Survey assemble(Map<String, SurveyReply> replies, long nowUs) {
+    Catalog catalog = replica.catalog();
+    Map<String, List<RelayReport>> connected = new HashMap<>();
+    replies.forEach(
+        (sender, reply) ->
+            reply.zones().stream()
+                .filter(zone -> owns(sender, zone.zone()))
+                .forEach(zone -> connected.put(zone.zone(), zone.relays())));
+    return new Survey(
+        self,
+        catalog.placement().coordinators().stream()
+            .map(
+                entry ->
+                    new Survey.Coordinator(
+                        entry, peers.isInTouch(entry.id(), nowUs), replies.get(entry.id())))
+            .toList(),
+        zones()
+            .map(
+                zone ->
+                    new Survey.Zone(
+                        zone.name(),
+                        zone.size(),
+                        catalog.knownRelays().of(zone.name()),
+                        connected.get(zone.name())))
+            .toList());
+  }
+
+  private boolean owns(String coordinator, String zoneName) {
+    Zone zone = replica.catalog().rosters().zoneNamed(zoneName);
+    return zone != null && replica.catalog().placement().owns(coordinator, zone.number());
+  }
+
+  private Stream<Zone> zones() {
+    return replica.catalog().rosters().latest().zones().stream()
+        .filter(zone -> !zone.isOfUnenrolled());
+  }
+}

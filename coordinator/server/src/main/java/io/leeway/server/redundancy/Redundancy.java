@@ -1,0 +1,122 @@
+package io.leeway.server.redundancy;
+
+import io.leeway.catalog.zookeeper.MemberHealth;
+import io.leeway.coordinator.survey.Survey;
+import io.leeway.protocol.seal.Expiry;
+import io.leeway.server.redundancy.ProcessStatus.State;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Every process of the cluster, and what an operator should know about them.
+ *
+ * @param problems redundancy that has been lost or cannot be seen, and keys that have expired
+ * @param warnings redundancy that there never was, and keys that expire soon
+ */
+public record Redundancy(
+    List<ProcessStatus> processes, List<String> problems, List<String> warnings) {
+  private static final Duration EXPIRY_NOTICE = Duration.ofDays(30);
+
+  /** Of each kind of finding, so that the list stays readable with thousands of zones. */
+  private static final int MAX_LISTED = 5;
+
+  public static Redundancy of(List<MemberHealth> catalog, Survey survey, Instant now) {
+    List<ProcessStatus> relays = new ArrayList<>();
+    List<String> lostRelays = new ArrayList<>();
+    List<String> singleRelays = new ArrayList<>();
+    for (Survey.Zone zone : survey.zones()) {
+      List<ProcessStatus> ofZone = RestartRules.ofRelays(zone);
+      if (zone.sources() == 0) {
+        // It may have been closed down, and then its relays are not missed.
+        ofZone.stream().filter(Redundancy::isConnected).forEach(relays::add);
+        continue;
+      }
+      relays.addAll(ofZone);
+      lostRelays.addAll(lossesOf(zone, ofZone));
+      if (ofZone.size() == 1) {
+        singleRelays.add("zone %s has only one relay".formatted(zone.name()));
+      }
+    }
+    List<ProcessStatus> processes = new ArrayList<>(RestartRules.ofCatalog(catalog));
+    processes.addAll(RestartRules.ofCoordinators(survey.coordinators(), relays));
+    List<String> problems = new ArrayList<>();
+    processes.stream()
+        .filter(one -> !one.state().isReady())
+        .forEach(one -> problems.add(one.condition()));
+    processes.addAll(relays);
+    problems.addAll(shortened(lostRelays));
+    problems.addAll(shortened(expiring(processes, Instant.MIN, now, "expired")));
+
+    List<String> warnings = singlePointsOfFailure(catalog, survey);
+    warnings.addAll(shortened(singleRelays));
+    warnings.addAll(shortened(expiring(processes, now, now.plus(EXPIRY_NOTICE), "expires")));
+    return new Redundancy(inViewOf(survey, processes), problems, warnings);
+  }
+
+  /** A coordinator that is not healthy may not know of every process, or of every zone's owner. */
+  private static List<ProcessStatus> inViewOf(Survey survey, List<ProcessStatus> processes) {
+    boolean reliable =
+        survey.coordinators().stream()
+            .filter(one -> one.entry().id().equals(survey.coordinator()))
+            .map(Survey.Coordinator::reply)
+            .anyMatch(reply -> reply != null && reply.healthy());
+    String doubt = "coordinator %s is not healthy, and cannot tell".formatted(survey.coordinator());
+    return processes.stream()
+        .map(one -> reliable || one.obstacle() != null ? one : one.withObstacle(doubt))
+        .toList();
+  }
+
+  private static List<String> lossesOf(Survey.Zone zone, List<ProcessStatus> relays) {
+    if (zone.connected() == null) {
+      return List.of("the owner of zone %s did not report its relays".formatted(zone.name()));
+    } else if (relays.isEmpty()) {
+      return List.of("zone %s has no relay".formatted(zone.name()));
+    }
+    return relays.stream()
+        .filter(relay -> !isConnected(relay))
+        .map(ProcessStatus::condition)
+        .toList();
+  }
+
+  private static boolean isConnected(ProcessStatus relay) {
+    return relay.state() != State.DOWN && relay.state() != State.UNKNOWN;
+  }
+
+  private static List<String> singlePointsOfFailure(List<MemberHealth> catalog, Survey survey) {
+    List<String> warnings = new ArrayList<>();
+    if (catalog.size() < RestartRules.REDUNDANT_CATALOG) {
+      warnings.add("the catalog has fewer than three members, and cannot bear the loss of one");
+    }
+    if (survey.coordinators().size() == 1) {
+      warnings.add("there is only one coordinator");
+    }
+    return warnings;
+  }
+
+  private static List<String> expiring(
+      List<ProcessStatus> processes, Instant after, Instant until, String verb) {
+    List<String> findings = new ArrayList<>();
+    for (ProcessStatus process : processes) {
+      for (Expiry expiry : process.keys()) {
+        if (expiry.at().isAfter(after) && !expiry.at().isAfter(until)) {
+          findings.add(
+              "the %s of %s %s at %s".formatted(expiry.key(), process.title(), verb, expiry.at()));
+        }
+      }
+    }
+    return findings;
+  }
+
+  private static List<String> shortened(List<String> findings) {
+    if (findings.size() <= MAX_LISTED) {
+      return findings;
+    }
+    List<String> first = new ArrayList<>(findings.subList(0, MAX_LISTED - 1));
+    first.add(
+        "%s, and %d more like it"
+            .formatted(findings.get(MAX_LISTED - 1), findings.size() - MAX_LISTED));
+    return first;
+  }
+}

@@ -1,0 +1,161 @@
+package io.leeway.server.redundancy;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.catalog.state.CoordinatorEntry;
+import io.leeway.catalog.zookeeper.MemberHealth;
+import io.leeway.coordinator.frame.SurveyReply;
+import io.leeway.coordinator.frame.SurveyReply.Duty;
+import io.leeway.coordinator.frame.SurveyReply.RelayReport;
+import io.leeway.coordinator.survey.Survey;
+import io.leeway.protocol.seal.Expiry;
+import io.leeway.server.redundancy.ProcessStatus.Role;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RedundancyRulesTest {
+  private static final Instant NOW = Instant.parse("2030-01-01T00:00:00Z");
+  private static final List<MemberHealth> CATALOG = catalog("up up up");
+  private static final List<Survey.Coordinator> PAIR = List.of(replying("c1"), replying("c2"));
+
+  @ParameterizedTest
+  @CsvSource({
+    "up up up, m1 m2 m3",
+    "down up up, m1",
+    "down down up, ''",
+    "down up up up up, m1",
+    "up up, ''",
+    "up, ''"
+  })
+  void aCatalogMemberIsSafeOnlyWhileAllTheOthersServe(String states, String expected) {
+    assertThat(safe(judge(catalog(states), PAIR), Role.CATALOG)).isEqualTo(expected);
+  }
+
+  @Test
+  void aSingleHostIsWarnedAndHasNoProblem() {
+    Redundancy found =
+        judge(
+            catalog("up"), List.of(replying("c1")), zone(List.of("c1"), relay("c1", Duty.ACTIVE)));
+
+    assertThat(found.problems()).isEmpty();
+    assertThat(found.warnings()).hasSize(3);
+    assertThat(found.processes()).hasSize(3).allMatch(process -> process.obstacle() != null);
+  }
+
+  @Test
+  void aRelayIsNotSafeUntilItsPartnerHasStarted() {
+    Redundancy found =
+        judge(
+            CATALOG,
+            PAIR,
+            zone(List.of("a", "b"), relay("a", Duty.ACTIVE), relay("b", Duty.STARTING)));
+
+    assertThat(safe(found, Role.RELAY)).isEqualTo("ams/b");
+  }
+
+  @Test
+  void whatACoordinatorDidNotReportIsNotSafe() {
+    Survey.Coordinator silent = new Survey.Coordinator(entry("c2"), true, null);
+    Redundancy found =
+        judge(
+            CATALOG,
+            List.of(replying("c1"), silent),
+            new Survey.Zone("ams", 1, List.of("a", "b"), null));
+
+    assertThat(safe(found, Role.RELAY)).isEmpty();
+    assertThat(safe(found, Role.COORDINATOR)).isEqualTo("c2");
+    assertThat(found.problems())
+        .containsExactly(
+            "coordinator c2 is in an unknown state",
+            "the owner of zone ams did not report its relays");
+  }
+
+  @Test
+  void aCoordinatorThatIsNotHealthyCallsNothingSafe() {
+    Survey.Coordinator self =
+        new Survey.Coordinator(entry("c1"), true, new SurveyReply(1, false, List.of(), List.of()));
+
+    assertThat(judge(CATALOG, List.of(self, replying("c2"))).processes())
+        .allMatch(process -> process.obstacle() != null);
+  }
+
+  @Test
+  void aCoordinatorIsNotSafeIfItRunsAZonesOnlyRelayOrTheOthersAreDraining() {
+    CoordinatorEntry draining = new CoordinatorEntry("c2", "", "", true, true, 0, 5);
+    List<Survey.Coordinator> oneDraining =
+        List.of(replying("c1"), new Survey.Coordinator(draining, true, replying("c2").reply()));
+
+    assertThat(
+            safe(judge(CATALOG, PAIR, zone(List.of(), relay("c1", Duty.ACTIVE))), Role.COORDINATOR))
+        .isEqualTo("c2");
+    assertThat(safe(judge(CATALOG, oneDraining), Role.COORDINATOR)).isEqualTo("c2");
+  }
+
+  @Test
+  void theRelaysOfAZoneWithNoSourcesAreNotMissed() {
+    assertThat(
+            judge(CATALOG, PAIR, new Survey.Zone("ams", 0, List.of("a", "b"), List.of()))
+                .problems())
+        .isEmpty();
+  }
+
+  @Test
+  void aKeyIsAWarningBeforeItExpiresAndAProblemAfter() {
+    List<Expiry> keys =
+        List.of(
+            new Expiry(Expiry.Key.AUTHORITY, NOW.plus(Duration.ofDays(31))),
+            new Expiry(Expiry.Key.CERTIFICATE, NOW.plus(Duration.ofDays(29))),
+            new Expiry(Expiry.Key.ZONE_KEY, NOW));
+    Redundancy found =
+        judge(
+            CATALOG,
+            PAIR,
+            zone(List.of(), new RelayReport("a", Duty.ACTIVE, keys), relay("b", Duty.STANDBY)));
+
+    assertThat(found.warnings())
+        .containsExactly("the certificate of relay ams/a expires at 2030-01-30T00:00:00Z");
+    assertThat(found.problems())
+        .containsExactly("the zone key of relay ams/a expired at 2030-01-01T00:00:00Z");
+  }
+
+  private static Redundancy judge(
+      List<MemberHealth> catalog, List<Survey.Coordinator> coordinators, Survey.Zone... zones) {
+    return Redundancy.of(catalog, new Survey("c1", coordinators, List.of(zones)), NOW);
+  }
+
+  private static String safe(Redundancy found, Role role) {
+    return found.processes().stream()
+        .filter(process -> process.role() == role && process.obstacle() == null)
+        .map(ProcessStatus::name)
+        .collect(joining(" "));
+  }
+
+  private static List<MemberHealth> catalog(String states) {
+    String[] words = states.split(" ", -1);
+    return IntStream.range(0, words.length)
+        .mapToObj(i -> new MemberHealth("m" + (i + 1), words[i].equals("up"), List.of()))
+        .toList();
+  }
+
+  private static Survey.Coordinator replying(String id) {
+    return new Survey.Coordinator(entry(id), true, new SurveyReply(1, true, List.of(), List.of()));
+  }
+
+  private static CoordinatorEntry entry(String id) {
+    return new CoordinatorEntry(id, "", "", true, false, 0, 5);
+  }
+
+  private static Survey.Zone zone(List<String> known, RelayReport... connected) {
+    return new Survey.Zone("ams", 1, known, List.of(connected));
+  }
+
+  private static RelayReport relay(String id, Duty duty) {
+    return new RelayReport(id, duty, List.of());
+  }
+}
