@@ -295,7 +295,7 @@ class ApiTest {
           POST   | /api/v1/query                | query=sum(leeway_query_hi)          | 400 | only selectors
           POST   | /api/v1/query_range          | query=a&start=0&end=99999&step=1s   | 400 | longer step
           PUT    | /v1/queries/q                | {"query":"sum(load) in 1%"}         | 400 | "column":11
-          PUT    | /v1/queries/q                | {"qeury":"sum(load) within 1%"}     | 400 | are [query]
+          PUT    | /v1/queries/q                | {"qeury":"sum(load) within 1%"}     | 400 | are [query,
           PUT    | /v1/queries/q                | {"query":7}                         | 400 | as a string
           PUT    | /v1/queries/q                | sum(load) within 1%                 | 400 | not valid JSON
           PUT    | /v1/queries/q                |                                     | 400 | send a JSON object
