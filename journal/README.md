@@ -37,6 +37,8 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [binary-ticks](binary-ticks.md) | A tick is a power of two, so whole numbers are exact. |
 | [groups-and-alerts](groups-and-alerts.md) | One answer holds all of a query's groups, and an alert is unknown if a beat was not seen. |
 | [unknown-labels](unknown-labels.md) | A selector that matches nothing is accepted with a warning. |
+| [formulas](formulas.md) | A query is terms and one formula of intervals over them, with three-valued presence of groups. |
+| [server-or-series-labels](server-or-series-labels.md) | A label is a server's if most servers have it when the query is put. |
 
 ## Time and long links
 

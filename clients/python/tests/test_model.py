@@ -24,6 +24,12 @@ class GroupsAndAlerts(unittest.TestCase):
         self.assertEqual((group.labels, group.bounded), ({"site": "ams"}, Interval(7, 8)))
         self.assertEqual(group.ranking, (Ranked("a", Interval(7, 8), 1, 2),))
 
+    def test_a_ranked_group_has_labels_and_what_was_reported(self) -> None:
+        ends = {"lo": 7, "hi": 8}
+        body = {"source": "x", "labels": {"app": "x"}, "best_rank": 1, "worst_rank": 2, **ends}
+        ranked = Ranked.from_json({**body, "reported": ends})
+        self.assertEqual((ranked.labels, ranked.reported), ({"app": "x"}, Interval(7, 8)))
+
     def test_an_expired_alert_is_unknown_and_has_no_groups(self) -> None:
         expired = grouped("clear").expired()
         self.assertEqual((expired.alert, expired.groups), ("unknown", ()))

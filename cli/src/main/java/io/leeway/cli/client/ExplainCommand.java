@@ -31,10 +31,15 @@ public final class ExplainCommand implements Runnable {
   @Override
   public void run() {
     LeewayClient client = options.client();
-    String text = queryOrId.contains("(") ? queryOrId : client.getQuery(queryOrId).query();
+    String text = isQuery(queryOrId) ? queryOrId : client.getQuery(queryOrId).query();
     Explanation explanation = QueryMistakes.pointingInto(text, client::explain);
     options.print(explanation, () -> describe(explanation));
     explanation.warnings().forEach(warning -> options.remark("warning: " + warning));
+  }
+
+  /** A query that has no brackets, such as {@code up == 0}, has a space or a comparison. */
+  private static boolean isQuery(String text) {
+    return text.chars().anyMatch(character -> "(<>= ".indexOf(character) >= 0);
   }
 
   private static String describe(Explanation explanation) {
@@ -60,6 +65,7 @@ public final class ExplainCommand implements Runnable {
                 "members",
                 "%d, of which %d were measured"
                     .formatted(explanation.members(), explanation.measured()));
+    explanation.serverExpressions().forEach(text -> table.row("agents evaluate", text));
     if (explanation.groups() != null) {
       table.row("groups", explanation.groups().toString());
     }

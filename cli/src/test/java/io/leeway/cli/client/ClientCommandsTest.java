@@ -190,6 +190,21 @@ class ClientCommandsTest {
   }
 
   @Test
+  void aRankedGroupShowsItsLabelsAndWhatWasReported() {
+    coordinator.reply(
+        "GET /v1/queries/top/answer",
+        200,
+        """
+        {"query":"top","revision":4,"status":"widened","timestamp_us":1000000,"expires_us":900000000,
+         "lo":9,"hi":"Infinity","members":5,"missing":1,"ranking":[{"source":"acme",
+         "labels":{"customer":"acme"},"lo":9,"hi":"Infinity","reported":{"lo":9,"hi":9},
+         "best_rank":1,"worst_rank":2147483647}]}""");
+
+    assertThat(coordinator.leeway("query", "get", "top").out())
+        .containsSubsequence("1 or worse", "customer=\"acme\"", "[9, Infinity]", "reported [9, 9]");
+  }
+
+  @Test
   void groupsAreATableAndAnUncertainRankIsARange() {
     coordinator.reply(
         "GET /v1/queries/top/answer",

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * What a query costs, or would, if it were the only one. It is an estimate: queries with members in
  * common share their reports, so one more usually adds less.
  *
+ * @param serverExpressions what agents evaluate, and on which servers; none for a query of gauges
  * @param measured the members whose value and noise were known; the costs are scaled up from them
  * @param groups null for a query without {@code by}
  * @param unfilteredReportsPerS if every member were passed on for every answer
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Explanation(
     String query,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> serverExpressions,
     int members,
     int measured,
     @Nullable Integer groups,

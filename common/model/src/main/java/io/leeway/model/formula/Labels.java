@@ -1,62 +1,93 @@
 package io.leeway.model.formula;
 
-import java.util.Collections;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
-/** The name of a group. As in PromQL, a label with the empty value is the same as none. */
-public record Labels(SortedMap<String, String> values) implements Comparable<Labels> {
-  public static final Labels NONE = new Labels(new TreeMap<>());
+/**
+ * The name of a group. As in PromQL, a label with the empty value is the same as none. One is made
+ * and looked up for every group at every beat, so it is a flat array that keeps its hash.
+ */
+public final class Labels implements Comparable<Labels> {
+  public static final Labels NONE = new Labels(new String[0]);
 
-  public Labels {
-    values = new TreeMap<>(values);
-    values.values().removeIf(String::isEmpty);
-    values = Collections.unmodifiableSortedMap(values);
+  /** Each name and then its value, in the order of the names. */
+  private final String[] pairs;
+
+  private final int hash;
+
+  private Labels(String[] pairs) {
+    this.pairs = pairs;
+    this.hash = Arrays.hashCode(pairs);
   }
 
-  /** Each name with the value in the same place. */
+  /** Each of these sorted names, with the value in the same place. */
   public static Labels of(List<String> names, List<String> values) {
-    SortedMap<String, String> labels = new TreeMap<>();
+    List<String> pairs = new ArrayList<>(2 * names.size());
     for (int index = 0; index < names.size(); index++) {
-      labels.put(names.get(index), values.get(index));
+      if (!values.get(index).isEmpty()) {
+        pairs.add(names.get(index));
+        pairs.add(values.get(index));
+      }
     }
-    return new Labels(labels);
+    return new Labels(pairs.toArray(String[]::new));
+  }
+
+  public static Labels of(SortedMap<String, String> labels) {
+    return of(List.copyOf(labels.keySet()), List.copyOf(labels.values()));
   }
 
   public String get(String name) {
-    return values.getOrDefault(name, "");
+    for (int index = 0; index < pairs.length; index += 2) {
+      if (pairs[index].equals(name)) {
+        return pairs[index + 1];
+      }
+    }
+    return "";
   }
 
-  /** Exactly these labels, the empty ones included. */
-  public SortedMap<String, String> spelledOut(List<String> names) {
-    SortedMap<String, String> all = new TreeMap<>();
-    names.forEach(name -> all.put(name, get(name)));
-    return all;
+  /** A new map of those that it has. */
+  public SortedMap<String, String> toMap() {
+    SortedMap<String, String> map = new TreeMap<>();
+    for (int index = 0; index < pairs.length; index += 2) {
+      map.put(pairs[index], pairs[index + 1]);
+    }
+    return map;
   }
 
+  /** The names must be sorted. */
   Labels only(List<String> names) {
-    return names.containsAll(values.keySet()) ? this : new Labels(spelledOut(names));
+    List<String> values = new ArrayList<>(names.size());
+    names.forEach(name -> values.add(get(name)));
+    return of(names, values);
   }
 
   Labels with(String name, String value) {
-    SortedMap<String, String> changed = new TreeMap<>(values);
+    SortedMap<String, String> changed = toMap();
     changed.put(name, value);
-    return new Labels(changed);
+    return of(changed);
   }
 
   @Override
   public int compareTo(Labels other) {
-    SortedSet<String> names = new TreeSet<>(values.keySet());
-    names.addAll(other.values.keySet());
-    for (String name : names) {
-      int order = get(name).compareTo(other.get(name));
-      if (order != 0) {
-        return order;
-      }
-    }
-    return 0;
+    return Arrays.compare(pairs, other.pairs);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Labels that && hash == that.hash && Arrays.equals(pairs, that.pairs);
+  }
+
+  @Override
+  public int hashCode() {
+    return hash;
+  }
+
+  @Override
+  public String toString() {
+    return toMap().toString();
   }
 }

@@ -54,7 +54,7 @@ public record Term(Reduction reduction, ServerExpression expression, Selector se
     if (!key.isEmpty()) {
       labels.put(Schema.INSTANCE, key.get(0));
     }
-    return new Labels(labels);
+    return Labels.of(labels);
   }
 
   /** The term's name between coordinators, which each can work out without asking another. */

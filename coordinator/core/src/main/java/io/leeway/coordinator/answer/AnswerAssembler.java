@@ -136,8 +136,8 @@ public final class AnswerAssembler {
     if (expression.formula().labels().isEmpty()) {
       return part.labels();
     }
-    SortedMap<String, String> labels = value.labels().spelledOut(expression.formula().labels());
-    labels.putAll(value.labels().values());
+    SortedMap<String, String> labels = value.labels().toMap();
+    expression.formula().labels().forEach(name -> labels.putIfAbsent(name, ""));
     labels.putAll(part.labels());
     return Collections.unmodifiableSortedMap(labels);
   }

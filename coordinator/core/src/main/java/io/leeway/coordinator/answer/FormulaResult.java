@@ -147,7 +147,7 @@ final class FormulaResult {
     for (Labels leader : leaders) {
       ranked.add(
           Ranked.ofGroup(
-              leader.values(),
+              leader.toMap(),
               Objects.requireNonNullElse(rangeOf(overAll.get(leader)), Range.ALL),
               coverage.isComplete() ? null : rangeOf(overReported.get(leader)),
               ranking.bestRank(overAll, leader),

@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
  * What a query costs, or would, if it were the only one. It is an estimate, and promises nothing:
  * queries with members in common share their reports, so one more usually adds less.
  *
+ * @param serverExpressions what agents evaluate, each followed by the selector of those agents;
+ *     none for a query of gauges
  * @param measured the members whose value and noise were known; the costs are scaled up from them
  * @param groups among those measured; null for a query without {@code by}
  * @param unfilteredReportsPerS if every member were passed on for every answer
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Explanation(
     String query,
+    List<String> serverExpressions,
     int members,
     int measured,
     @Nullable Integer groups,

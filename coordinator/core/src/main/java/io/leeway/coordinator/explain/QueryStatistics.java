@@ -93,6 +93,7 @@ public final class QueryStatistics {
     }
     return new Explanation(
         query.toString(),
+        terms().stream().map(QueryStatistics::describe).distinct().toList(),
         members,
         members,
         query.expression().isGrouped() ? groups.size() : null,
@@ -101,6 +102,11 @@ public final class QueryStatistics {
         List.of(new Cost(query.bound().toString(), parts * answersPerBeat * beatsPerS)),
         List.of(),
         0);
+  }
+
+  private static String describe(Term term) {
+    boolean isOfAll = term.selector().matchers().isEmpty();
+    return term.metric() + " on " + (isOfAll ? "every server" : term.selector());
   }
 
   private List<String> groupOf(Member member) {
@@ -124,6 +130,7 @@ public final class QueryStatistics {
     }
     return new Explanation(
         query.toString(),
+        List.of(),
         members,
         measured,
         query.expression().isGrouped() ? measuredGroups.size() : null,

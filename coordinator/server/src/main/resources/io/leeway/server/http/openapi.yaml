@@ -993,6 +993,10 @@ components:
                  costs, costliest, clock_share]
       properties:
         query: {type: string}
+        server_expressions:
+          type: array
+          items: {type: string}
+          description: What agents evaluate, and on which servers. Empty for a query of gauges.
         members: {type: integer}
         measured: {type: integer, description: The members from which the costs are scaled up.}
         warnings: {$ref: "#/components/schemas/Warnings"}

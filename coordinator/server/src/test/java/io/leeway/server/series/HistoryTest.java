@@ -7,6 +7,7 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.Coverage;
 import io.leeway.coordinator.answer.MissingMembers;
+import io.leeway.coordinator.answer.Ranked;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
@@ -104,6 +105,30 @@ class HistoryTest {
   @ValueSource(strings = {"", "rate(a[1m])", "a{x='1'} - a{x='2'}", "a{x=1}", "a offset 1m"})
   void refusesWhatIsNotASelector(String text) {
     assertThatThrownBy(() -> Selection.parse(text)).isInstanceOf(IllegalArgumentException.class);
+  }
+
+  @Test
+  void aRankedGroupIsExposedWithItsLabelsWhateverTheyHold() {
+    Result whole = answer("q", 1, Status.BOUNDED).result();
+    Ranked leader = new Ranked("a\nb", Map.of("app", "a\nb"), new Range(7, 8), null, 1, 1);
+    Result ranking =
+        new Result(
+            whole.status(),
+            whole.range(),
+            0,
+            whole.coverage(),
+            null,
+            null,
+            true,
+            null,
+            null,
+            List.of(leader),
+            null);
+
+    String text =
+        Exposition.of(List.of(new Answer("q", 1, SECOND, 4 * SECOND, ranking, List.of())), SECOND);
+
+    assertThat(text).contains("leeway_query_hi{app=\"a\\nb\",query=\"q\"} 8.0\n");
   }
 
   @Test

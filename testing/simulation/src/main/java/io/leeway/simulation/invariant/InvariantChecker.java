@@ -76,7 +76,7 @@ public final class InvariantChecker implements AnswerListener {
                   () -> new Violation(new CurrentRevision(), "no such revision: " + answer));
       Query query = revision.standing().query();
       List<Roster> rosters = rostersFor(answer);
-      if (!query.expression().isOfGauges()) {
+      if (!TrueValue.isModelled(query)) {
         Claim claim = new Claim(answer, revision, Map.of(), List.of());
         ofAnyAnswer.forEach(invariant -> invariant.check(claim));
         series.check(answer, query, rosters);

@@ -1,6 +1,10 @@
 package io.leeway.simulation.truth;
 
+import io.leeway.model.formula.Arithmetic;
+import io.leeway.model.formula.Formula;
 import io.leeway.model.metric.Threshold;
+import io.leeway.model.query.Aggregate;
+import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
 import io.leeway.model.reduction.Count;
@@ -9,6 +13,7 @@ import io.leeway.model.reduction.Reduction;
 import io.leeway.model.reduction.TopK;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
+import io.leeway.protocol.expression.Operator;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.Collection;
@@ -27,6 +32,17 @@ public final class TrueValue {
   private static final MathContext QUOTIENTS = new MathContext(200);
 
   private TrueValue() {}
+
+  /** Whether it is one aggregate of a gauge or a ratio of two sums, which this class works out. */
+  public static boolean isModelled(Query query) {
+    Expression expression = query.expression();
+    return expression.aggregate() != null
+        || (expression.isOfGauges()
+            && expression.formula() instanceof Arithmetic ratio
+            && ratio.operator() == Operator.DIVIDE
+            && ratio.operands().stream().allMatch(Formula.Leaf.class::isInstance)
+            && expression.uses().stream().allMatch(use -> use.aggregate() == Aggregate.SUM));
+  }
 
   /** The ids of the sources in a roster that the query ranges over. */
   public static List<String> members(Query query, Roster roster) {

@@ -14,6 +14,7 @@ import io.leeway.coordinator.answer.Notice;
 import io.leeway.model.metric.Metric;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.invariant.InvariantChecker;
+import io.leeway.simulation.truth.Page;
 import io.leeway.simulation.truth.Truth;
 import io.leeway.simulation.truth.Values;
 import io.leeway.simulation.world.Conditions;
@@ -40,6 +41,8 @@ final class Installation {
   private static final long REST_US = 1_000_000;
   private static final long MOMENT_US = 20_000;
 
+  private static final long PAGE_EVERY_US = 450_000;
+
   /** For a new source or metric to be enrolled, heard and given its filters. */
   private static final int BEATS_TO_JOIN = 5;
 
@@ -53,6 +56,7 @@ final class Installation {
   private final List<String> metrics = new ArrayList<>();
   private final Map<String, Server> servers = new HashMap<>();
   private final Map<String, Runnable> cuts = new HashMap<>();
+  private final Map<String, List<Page.Line>> pages = new HashMap<>();
   private final Set<String> notices = new TreeSet<>();
 
   Installation() {
@@ -87,11 +91,24 @@ final class Installation {
         .forEach(name -> config.limit(name, Double.parseDouble(pairs.get(name + LIMIT))));
     SourceHost host = world.addSource(id, config.build());
     servers.put(id, new Server(host, truth.values().open(id, nowUs()), new HashMap<>()));
+    if (pages.containsKey(id)) {
+      host.addInput();
+      world.timeline().every(PAGE_EVERY_US, () -> publish(id));
+    }
     host.start();
     metrics.stream()
         .filter(pairs::containsKey)
         .forEach(name -> set(id, name, Double.parseDouble(pairs.get(name))));
     runBeats(BEATS_TO_JOIN);
+  }
+
+  /** Replaces all of a server's series. The first call must come before it is enrolled. */
+  void setPage(String id, List<Page.Line> lines) {
+    pages.put(id, lines);
+  }
+
+  private void publish(String id) {
+    server(id).host().publish(new Page(id, Map.of(), requireNonNull(pages.get(id)), true));
   }
 
   void set(String id, String metric, double value) {

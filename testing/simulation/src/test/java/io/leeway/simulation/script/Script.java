@@ -8,12 +8,18 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.QuerySyntaxException;
+import io.leeway.simulation.truth.Page;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The commands of a script, each carried out on a simulated cluster. */
 final class Script {
+  private static final Pattern SERIES = Pattern.compile("(\\w+)(?:\\{(\\w+)=(.*)})?=(.+)");
+
   private final Installation cluster = new Installation();
   private String refusal = "";
 
@@ -31,6 +37,8 @@ final class Script {
                   parseDouble(words[3]),
                   parseDouble(words[4])));
       case "source" -> cluster.enrol(words[1], pairs(arguments.subList(1, arguments.size())));
+      case "page" ->
+          cluster.setPage(words[1], arguments.stream().skip(1).map(Script::seriesOf).toList());
       case "query" -> assertThat(put(words[1], rest.substring(words[1].length()))).isEmpty();
       case "set" ->
           pairs(arguments.subList(1, arguments.size()))
@@ -73,6 +81,17 @@ final class Script {
         new Facts(answer, labels).check(fact.strip());
       }
     }
+  }
+
+  /** "METRIC=X" or "METRIC{LABEL=VALUE}=X". */
+  private static Page.Line seriesOf(String word) {
+    Matcher parts = SERIES.matcher(word);
+    assertThat(parts.matches()).as("%s is a series", word).isTrue();
+    return new Page.Line(
+        parts.group(1),
+        Objects.requireNonNullElse(parts.group(2), "none"),
+        Objects.requireNonNullElse(parts.group(3), ""),
+        parseDouble(parts.group(4)));
   }
 
   private static Map<String, String> pairs(List<String> words) {

@@ -6,10 +6,10 @@ function withoutSelectors(text) {
   return text.replace(/"(\\.|[^"\\])*"/g, blank).replace(/\{.*?\}/g, blank);
 }
 
-/** The metric whose unit the value has. A count and a ratio have none. */
+/** The metric whose unit the value has. A count, a product and a ratio have none. */
 export function measuredMetric(text) {
   const bare = withoutSelectors(text);
-  const hasUnit = !bare.startsWith("count(") && !bare.includes("/");
+  const hasUnit = !bare.startsWith("count(") && !/[*/]/.test(bare);
   return hasUnit ? /\((?:[^,()]+, )?(\w+)/.exec(bare)?.[1] : undefined;
 }
 

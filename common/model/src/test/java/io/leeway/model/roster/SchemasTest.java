@@ -1,0 +1,90 @@
+package io.leeway.model.roster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.model.metric.Metric;
+import io.leeway.model.query.Expression;
+import io.leeway.model.query.Query;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SchemasTest {
+  private static final Metric LOAD = new Metric("load", "", 0, 10, 0.1);
+  private static final Metric FREE = new Metric("free", "", 0, 10, 0.1);
+
+  /** Two of its three servers have a region, and one has a device. Only load is a gauge. */
+  private final Roster roster =
+      Roster.EMPTY
+          .withMetric(1, LOAD)
+          .withMetric(2, FREE)
+          .withZone(
+              3,
+              0,
+              "ams",
+              List.of(server("a", "region"), server("b", "region"), server("c", "device")));
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '`',
+      textBlock =
+          """
+      sum(load{device="x", colour="y"})          => sum(load{colour="y", device="x"})
+      sum(bytes{region="x", device="y"})         => sum(sum(bytes{device="y"}){region="x"})
+      sum(bytes{instance="a", id="/"})           => sum(sum(bytes{id="/"}){instance="a"})
+      sum(free{id="a", mount="/"})               => sum(sum(free{mount="/"}){id="a"})
+      """)
+  void onlyALabelThatMostServersHaveIsTakenFromTheAgents(String text, String term) {
+    assertThat(resolved(text).terms().get(0)).hasToString(term);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '`',
+      textBlock =
+          """
+      sum(laod)               => laod is not declared; did you mean load?
+      sum(bytes{regoin="x"})  => no source has the label regoin, so it is read from series; did you mean region?
+      sum(bytes) by (region)  => region is read from servers, and is empty for the 1 that lack it
+      sum(job:bytes:rate5m)   => job:bytes:rate5m looks like a recording rule; if so, write its expression instead
+      """)
+  void aDoubtfulNameIsWarnedOf(String text, String warning) {
+    assertThat(warningsOf(resolved(text))).containsExactly(warning);
+  }
+
+  @Test
+  void aQueryThatWasPutBeforeTheServersCameKeepsItsMeaningAndSaysWhatToDo() {
+    Roster empty = roster.withZone(4, 0, "ams", List.of());
+
+    assertThat(warningsOf(resolved("sum(free)", empty)))
+        .containsExactly(
+            "no source has the gauge free; if it comes from an exporter, put the query again");
+    assertThat(warningsOf(resolved("sum(bytes) by (region)", empty)))
+        .containsExactly(
+            "most sources now have the label region; put the query again, and it will cost less");
+    assertThat(warningsOf(resolved("sum(bytes{mode='x'}) by (device, instance)"))).isEmpty();
+  }
+
+  private Expression resolved(String text) {
+    return resolved(text, roster);
+  }
+
+  private static Expression resolved(String text, Roster when) {
+    Query query = Query.parse(text + " within 1");
+    return query.withSchema(Schemas.of(query.expression(), when)).expression();
+  }
+
+  private List<String> warningsOf(Expression expression) {
+    return new LabelWarnings().against(roster).of(expression);
+  }
+
+  private static Member server(String id, String label) {
+    return new Member(id, new TreeMap<>(Map.of(label, "x")))
+        .withMetrics(MemberMetrics.of(List.of("load")));
+  }
+}
