@@ -121,7 +121,7 @@ public final class ExpressionRange {
     return switch (operator) {
       case ADD -> between(left.lo() + right.lo(), left.hi() + right.hi());
       case SUBTRACT -> between(left.lo() - right.hi(), left.hi() - right.lo());
-      case MULTIPLY -> narrower(corners(left, right, (a, b) -> a * b), bySigns);
+      case MULTIPLY -> corners(left, right, (a, b) -> a == 0 || b == 0 ? 0 : a * b);
       case DIVIDE ->
           right.lo() > 0 ? narrower(corners(left, right, (a, b) -> a / b), bySigns) : bySigns;
       default -> Range.ALL;

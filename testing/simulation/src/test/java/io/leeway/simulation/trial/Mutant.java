@@ -79,13 +79,22 @@ final class Mutant implements AutoCloseable {
   }
 
   /** The invariant that a seed breaks, if any. */
-  Optional<String> brokenBy(long seed) throws ReflectiveOperationException {
+  Optional<String> brokenBy(long seed, Inputs inputs) throws ReflectiveOperationException {
+    Object size = patched(ClusterSize.SMALL);
+    Object kind = patched(inputs);
     Method run =
-        loader.loadClass(Trial.class.getName()).getMethod("run", long.class, Consumer.class);
-    List<?> failures = (List<?>) field(run.invoke(null, seed, null), "failures");
+        loader
+            .loadClass(Trial.class.getName())
+            .getMethod("run", long.class, size.getClass(), kind.getClass(), Consumer.class);
+    List<?> failures = (List<?>) field(run.invoke(null, seed, size, kind, null), "failures");
     return failures.isEmpty()
         ? Optional.empty()
         : Optional.of((String) field(failures.get(0), "invariant"));
+  }
+
+  /** The same constant, as the patched classes know it. */
+  private Object patched(Enum<?> constant) throws ReflectiveOperationException {
+    return loader.loadClass(constant.getClass().getName()).getField(constant.name()).get(null);
   }
 
   /** The invariant that a script breaks, if any. */

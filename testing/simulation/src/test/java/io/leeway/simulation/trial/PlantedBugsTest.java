@@ -23,6 +23,27 @@ class PlantedBugsTest {
   private static final int MAX_SEEDS_FOR_A_POOL = 1_000;
 
   enum Bug {
+    /** A relay keeps the keys of a dictionary that its agent has emptied. */
+    KEYS_ARE_READ_FROM_AN_OLD_DICTIONARY(
+        "TrueSeries",
+        new Patch(
+            "protocol.keyed.ReadingsDecoder",
+            "keys = new ArrayList<>();\n      bytesOfNames = 0;",
+            "bytesOfNames = 0;")),
+
+    /** A server that has no value of an expression is taken to have no such series. */
+    UNKNOWN_IS_TAKEN_AS_NO_SERIES(
+        "TrueSeries",
+        new Patch("relay.evidence.GroupTallies", "if (reason == null) {", "if (source >= 0) {")),
+
+    /** A missing server is taken to add nothing to any key. */
+    A_SILENT_SERVER_HOLDS_NO_KEY(
+        "TrueSeries",
+        new Patch(
+            "coordinator.evidence.SeriesResults",
+            "new KeyedSummary(List.of(), any);",
+            "KeyedSummary.EMPTY;")),
+
     /** A source that was passed on once is taken to be in its filter until it says otherwise. */
     SILENCE_IS_TAKEN_AS_INSIDE_THE_FILTER(
         "Containment|Lease|Membership",
@@ -403,11 +424,12 @@ class PlantedBugsTest {
   void isCaught(Bug bug, @TempDir Path scratch) throws Exception {
     int maxSeeds =
         bug == Bug.A_POOL_SHRINKS_BEFORE_IT_IS_CONFIRMED ? MAX_SEEDS_FOR_A_POOL : MAX_SEEDS;
+    Inputs inputs = bug.caughtBy.equals("TrueSeries") ? Inputs.GAUGES_AND_SERIES : Inputs.GAUGES;
     try (Mutant mutant = new Mutant(bug.patch, scratch)) {
       for (long tried = 1; tried <= maxSeeds; tried++) {
         long seed = bug == Bug.AN_ESTIMATE_HIDES_A_MISSING_MEMBER ? -tried : tried;
-        if (mutant.brokenBy(seed).filter(name -> name.matches(bug.caughtBy)).isPresent()) {
-          assertThat(Trial.run(seed, null).failures())
+        if (mutant.brokenBy(seed, inputs).filter(name -> name.matches(bug.caughtBy)).isPresent()) {
+          assertThat(Trial.run(seed, ClusterSize.SMALL, inputs, null).failures())
               .as("seed %d without the bug", seed)
               .isEmpty();
           System.out.printf("%s is caught by seed %d%n", bug, seed);

@@ -15,6 +15,7 @@ class TrialTest {
 
   private static final int SEEDS_WITH_ESTIMATES = 150;
   private static final int LARGE_SEEDS = 60;
+  private static final int SERIES_SEEDS = 20;
 
   @Test
   void everyPromiseHoldsAndTheClusterRecovers() throws InterruptedException {
@@ -50,6 +51,18 @@ class TrialTest {
 
     assertThat(findings.failures())
         .as("replay one with ./leeway simulate --seed S --large --trace")
+        .isEmpty();
+  }
+
+  @Test
+  void theyHoldOfLabelledSeries() throws InterruptedException {
+    int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
+    TrialResults findings =
+        Campaign.run(
+            1, SERIES_SEEDS, ClusterSize.SMALL, Inputs.GAUGES_AND_SERIES, threads, finished -> {});
+
+    assertThat(findings.failures())
+        .as("replay one with ./leeway simulate --seed S --series --trace")
         .isEmpty();
   }
 

@@ -1,0 +1,291 @@
+package io.leeway.simulation.scenario;
+
+import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
+import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.agent.SourceConfig;
+import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.Outcome;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Ranked;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.link.evidence.ExpressionDigest;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.metric.Range;
+import io.leeway.model.query.Query;
+import io.leeway.model.roster.Positions;
+import io.leeway.protocol.datagram.Fragment;
+import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.keyed.EncodedReadings;
+import io.leeway.protocol.wire.MessageCodec.Message;
+import io.leeway.simulation.scenario.ScenarioCluster.Told;
+import io.leeway.simulation.truth.Page;
+import io.leeway.simulation.truth.Page.Line;
+import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.SourceHost;
+import io.leeway.simulation.world.Wiretap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Server expressions on their way to agents, and their values on the way back. */
+class SeriesPathTest {
+  private static final String RATE = "sum(rate(requests_total[10s])) within 1%";
+  private static final String TOP = "topk(3, sum by (customer) (sessions)) within 1%";
+  private static final List<String> SERVERS = List.of("a8", "a9", "b9", "c9");
+
+  private final ScenarioCluster scene = new ScenarioCluster();
+  private final Map<String, SourceHost> hosts = new HashMap<>();
+  private final Map<String, List<Line>> pages = new HashMap<>();
+  private final List<Message> sent = new ArrayList<>();
+
+  /** Adds servers that have series and no gauges. No metric of theirs is declared. */
+  SeriesPathTest() {
+    SERVERS.forEach(this::addServer);
+    scene
+        .world
+        .network()
+        .tap(
+            new Wiretap() {
+              @Override
+              public void onSent(Host from, Host to, Message message) {
+                sent.add(message);
+              }
+            });
+    scene.run(4 * BEAT_US);
+  }
+
+  @Test
+  void aNewQueryIsBoundedWithinFiveSecondsAndDisturbsNoOther() {
+    scene.put("rate", RATE);
+    scene.run(10 * SECOND_US + 2 * BEAT_US);
+
+    scene.put("top", TOP);
+    List<Told> told = new ArrayList<>(scene.run(5 * SECOND_US));
+    assertThat(last("top", told).status()).isEqualTo(Status.BOUNDED);
+    scene.submit(new Command.DeleteQuery("top"));
+    told.addAll(scene.run(3 * BEAT_US));
+
+    assertThat(told)
+        .map(Told::answer)
+        .filteredOn(answer -> !answer.query().equals("top"))
+        .allMatch(answer -> answer.status() == Status.BOUNDED);
+    assertHolds(last("rate", told), 4 * 7);
+  }
+
+  @Test
+  void agentsDropExpressionsThatNoQueryNeeds() {
+    scene.put("top", TOP);
+    scene.run(3 * BEAT_US);
+    assertThat(sentOf(Report.class)).anyMatch(report -> report.expressions() != null);
+
+    scene.submit(new Command.DeleteQuery("top"));
+    scene.run(BEAT_US);
+    sent.clear();
+    scene.run(BEAT_US);
+
+    assertThat(sentOf(Report.class)).isNotEmpty().allMatch(report -> report.expressions() == null);
+    assertThat(sentOf(ExpressionDigest.class)).isEmpty();
+  }
+
+  @Test
+  void aFailoverCostsSeriesNoMoreAnswersThanGaugesAndEmptiesNoWindow() {
+    scene.put("rate", RATE);
+    scene.run(10 * SECOND_US + 2 * BEAT_US);
+    scene.runPastBeat(-SECOND_US / 10);
+
+    scene.ownerOf("a").kill();
+    List<Told> told = new ArrayList<>(scene.run(4 * BEAT_US));
+    scene.world.relaysOf("b").get(0).kill();
+    told.addAll(scene.run(4 * BEAT_US));
+
+    assertThat(boundedBeats("rate", told)).containsAll(boundedBeats("all", told));
+    assertThat(told).noneMatch(one -> one.answer().reason() == Reason.WARMING_UP);
+  }
+
+  @Test
+  void aSilentServerMayHoldAnyKeyAndADeclaredRangeSharpensThat() {
+    scene.put("by", "sum by (customer) (sessions) within 1%");
+    scene.put("max", "max(sessions) within 1%");
+    scene.run(3 * BEAT_US);
+    host("b9").kill();
+    List<Told> told = scene.run(3 * BEAT_US);
+    assertThat(last("by", told).groups())
+        .isNotEmpty()
+        .allMatch(group -> requireNonNull(group.result().range()).isOpen());
+
+    scene.submit(new Command.DeclareMetric(new Metric("sessions", "", 0, 5_000, 1)));
+    told = scene.run(5 * BEAT_US);
+
+    assertThat(last("max", told).range()).isEqualTo(new Range(1_000, 5_000));
+    assertThat(last("max", told).missingSources()).containsExactly("b9");
+  }
+
+  @Test
+  void anExplosionOfLabelsCostsOnlyThatServersPartInThatExpression() {
+    scene.put("top", TOP);
+    scene.put("total", "sum(sessions) within 1%");
+    pages.put("a9", page(2_000, rank -> 1));
+    List<Told> told = scene.run(4 * BEAT_US);
+
+    assertThat(last("top", told).reason()).isEqualTo(Reason.OVER_LIMIT);
+    assertThat(last("top", told).missingSources()).containsExactly("a9");
+    assertThat(last("total", told).status()).isEqualTo(Status.BOUNDED);
+    assertThat(last("all", told).status()).isEqualTo(Status.BOUNDED);
+  }
+
+  @Test
+  void aRankingSoonListsFewKeysAndFollowsANewLeader() {
+    SERVERS.forEach(id -> pages.put(id, page(300, rank -> 1_000.0 / rank)));
+    scene.put("top", TOP);
+    scene.run(5 * SECOND_US);
+    assertThat(sentOf(Fragment.class)).isNotEmpty();
+
+    List<Told> told = scene.run(6 * BEAT_US);
+    sent.clear();
+    scene.run(BEAT_US);
+    assertThat(answers("top", told)).allMatch(answer -> answer.status() == Status.BOUNDED);
+    assertThat(sentOf(Fragment.class)).isEmpty();
+    assertThat(sentOf(ExpressionDigest.class))
+        .flatMap(ExpressionDigest::groups)
+        .flatMap(ExpressionDigest.Group::tallies)
+        .isNotEmpty()
+        .allMatch(tally -> tally.summary().listed().size() < 20);
+
+    pages.put("c9", page(300, rank -> rank == 250 ? 9_000 : 1_000.0 / rank));
+    Answer answer = last("top", scene.run(3 * BEAT_US));
+    assertThat(answer.status()).isEqualTo(Status.BOUNDED);
+    assertThat(answer.result().ranking()).map(Ranked::source).containsExactly("c250", "c1", "c2");
+  }
+
+  @Test
+  void aCloseRankingIsListedInFull() {
+    for (String id : SERVERS) {
+      int shift = 75 * SERVERS.indexOf(id);
+      pages.put(id, page(300, rank -> 1 + (rank + shift) % 300));
+    }
+    scene.put("top", TOP);
+    scene.run(3 * BEAT_US + SECOND_US);
+
+    assertThat(answers("top", scene.run(12 * BEAT_US)))
+        .allMatch(answer -> answer.status() == Status.BOUNDED);
+  }
+
+  @Test
+  void aRelayThatMiscountsItsGroupsCostsOnlyItsOwnZone() {
+    scene.put("top", TOP);
+    scene.put("elsewhere", "sum(sessions{site=\"b\"}) within 1%");
+    scene.run(3 * BEAT_US);
+    for (Host relay : scene.world.relaysOf("a")) {
+      scene
+          .world
+          .network()
+          .corrupt(
+              relay,
+              message ->
+                  List.of(message instanceof ExpressionDigest one ? withStranger(one) : message));
+    }
+    scene.run(BEAT_US);
+    List<Told> told = scene.run(4 * BEAT_US);
+
+    assertThat(answers("top", told)).noneMatch(answer -> answer.status() == Status.BOUNDED);
+    assertThat(answers("elsewhere", told)).allMatch(answer -> answer.status() == Status.BOUNDED);
+  }
+
+  @Test
+  void aQueryIsRefusedIfItsServersHaveAllTheExpressionsThatTheyMay() {
+    for (int n = 0; n < EncodedReadings.MAX_EXPRESSIONS; n++) {
+      scene.put("q" + n, "sum(m%d{site=\"a\"}) within 1".formatted(n));
+    }
+    scene.run(SECOND_US / 2);
+    scene.put("other", "sum(another{site=\"b\"}) within 1");
+    List<Outcome> outcomes = new ArrayList<>();
+    scene
+        .ownerOf("a")
+        .request(
+            api ->
+                api.submit(
+                    "more",
+                    new Command.PutQuery("more", Query.parse("sum(more) within 1")),
+                    outcomes::add));
+    scene.run(SECOND_US / 2);
+
+    assertThat(outcomes).singleElement().asString().contains("a1 already evaluates 256");
+  }
+
+  private static ExpressionDigest withStranger(ExpressionDigest digest) {
+    return new ExpressionDigest(
+        digest.session(),
+        digest.instantUs(),
+        digest.groups().stream()
+            .map(
+                one -> new ExpressionDigest.Group(one.sources(), Positions.only(99), one.tallies()))
+            .toList());
+  }
+
+  private void addServer(String id) {
+    String site = id.substring(0, 1);
+    SourceConfig.Builder config = SourceConfig.builder(id).label("site", site);
+    scene.world.relaysOf(site).forEach(relay -> config.relay(relay.address()));
+    SourceHost host = scene.world.addSource(id, config.build());
+    host.addInput();
+    host.start();
+    hosts.put(id, host);
+    pages.put(id, page(5, rank -> 1_000.0 / rank));
+    scene
+        .world
+        .timeline()
+        .every(
+            BEAT_US / 2,
+            () -> host.publish(new Page(id, Map.of(), requireNonNull(pages.get(id)), true)));
+  }
+
+  private static List<Line> page(int customers, IntToDoubleFunction sessionsByRank) {
+    List<Line> lines = new ArrayList<>(List.of(new Line("requests_total", "code", "200", 7)));
+    IntStream.rangeClosed(1, customers)
+        .mapToObj(
+            rank ->
+                new Line("sessions", "customer", "c" + rank, sessionsByRank.applyAsDouble(rank)))
+        .forEach(lines::add);
+    return lines;
+  }
+
+  private SourceHost host(String id) {
+    return requireNonNull(hosts.get(id));
+  }
+
+  private <T> List<T> sentOf(Class<T> kind) {
+    return sent.stream().filter(kind::isInstance).map(kind::cast).toList();
+  }
+
+  private static List<Answer> answers(String query, List<Told> told) {
+    List<Answer> answers =
+        told.stream().map(Told::answer).filter(answer -> answer.query().equals(query)).toList();
+    assertThat(answers).isNotEmpty();
+    return answers;
+  }
+
+  private static Answer last(String query, List<Told> told) {
+    List<Answer> answers = answers(query, told);
+    return answers.get(answers.size() - 1);
+  }
+
+  private static List<Long> boundedBeats(String query, List<Told> told) {
+    return answers(query, told).stream()
+        .filter(answer -> answer.status() == Status.BOUNDED)
+        .map(Answer::timestampUs)
+        .toList();
+  }
+
+  private static void assertHolds(Answer answer, double value) {
+    Range range = requireNonNull(answer.range());
+    assertThat(value).isBetween(range.lo() - 1e-6, range.hi() + 1e-6);
+  }
+}
