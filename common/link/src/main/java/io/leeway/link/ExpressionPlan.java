@@ -3,12 +3,9 @@ package io.leeway.link;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.roster.Positions;
-import io.leeway.protocol.keyed.Dictionary;
 import io.leeway.protocol.keyed.EncodedExpression;
-import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
-import java.util.LinkedHashSet;
 import java.util.List;
 
 /**
@@ -20,36 +17,27 @@ import java.util.List;
 public record ExpressionPlan(List<Request> requests) implements Frame {
   /** One expression of one group. */
   public record Request(
-      EncodedExpression expression, Combination combination, Positions sources, Listing listing) {}
+      EncodedExpression expression, Combination combination, Positions sources, Listing listing) {
+    void write(WireWriter out) {
+      out.shared(expression, EncodedExpression::write).choice(combination);
+      out.shared(sources, Positions::write).shared(listing, Listing::write);
+    }
 
-  /** Many requests share an expression, a group or a key, so each is spelt out once. */
+    static Request read(WireReader in) {
+      return new Request(
+          in.shared(EncodedExpression.class, EncodedExpression::read),
+          in.choice(Combination.values()),
+          in.shared(Positions.class, Positions::read),
+          in.shared(Listing.class, Listing::read));
+    }
+  }
+
   @Override
   public void write(WireWriter out) {
-    Dictionary<EncodedExpression> expressions = new Dictionary<>();
-    Dictionary<Positions> groups = new Dictionary<>();
-    Dictionary<Key> keys = new Dictionary<>();
-    WireWriter body = new WireWriter(out.version()).unsigned(requests.size());
-    for (Request request : requests) {
-      body.unsigned(expressions.numberOf(request.expression)).choice(request.combination);
-      body.unsigned(groups.numberOf(request.sources)).unsigned(request.listing.leaders());
-      body.list(request.listing.wanted(), (key, to) -> to.unsigned(keys.numberOf(key)));
-    }
-    out.list(expressions.from(0), EncodedExpression::write);
-    out.list(groups.from(0), Positions::write).list(keys.from(0), Key::write).append(body);
+    out.list(requests, Request::write);
   }
 
   static ExpressionPlan read(WireReader in) {
-    List<EncodedExpression> expressions = in.list(EncodedExpression::read);
-    List<Positions> groups = in.list(Positions::read);
-    List<Key> keys = in.list(Key::read);
-    return new ExpressionPlan(
-        in.list(
-            from ->
-                new Request(
-                    in.oneOf(expressions),
-                    in.choice(Combination.values()),
-                    in.oneOf(groups),
-                    new Listing(
-                        in.index(), new LinkedHashSet<>(in.list(same -> in.oneOf(keys)))))));
+    return new ExpressionPlan(in.list(Request::read));
   }
 }

@@ -31,6 +31,7 @@ import io.leeway.coordinator.evaluation.Retries;
 import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.RelaySession;
+import io.leeway.coordinator.evidence.Tallies;
 import io.leeway.coordinator.explain.StatisticsRequests;
 import io.leeway.coordinator.expression.ExpressionPlanner;
 import io.leeway.coordinator.failure.FailureListener;
@@ -64,7 +65,6 @@ import io.leeway.link.Moves;
 import io.leeway.link.PeerHello;
 import io.leeway.link.Spike;
 import io.leeway.link.evidence.Digest;
-import io.leeway.link.evidence.ExpressionDigest;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
@@ -414,8 +414,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
     }
 
     @Override
-    public void onExpressions(RelaySession relaySession, ExpressionDigest digest) {
-      rounds.onExpressions(relaySession, digest, wallClock.read());
+    public void onExpressions(Tallies tallies) {
+      rounds.onExpressions(tallies, wallClock.read());
     }
 
     @Override

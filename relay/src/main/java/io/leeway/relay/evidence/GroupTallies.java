@@ -5,6 +5,7 @@ import io.leeway.link.evidence.ExpressionDigest.Group;
 import io.leeway.link.evidence.ExpressionDigest.Question;
 import io.leeway.link.evidence.ExpressionDigest.Tally;
 import io.leeway.link.evidence.ExpressionDigest.Without;
+import io.leeway.link.evidence.TallyEncoder;
 import io.leeway.model.keyed.Combiner;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.roster.Positions;
@@ -92,8 +93,12 @@ public final class GroupTallies {
     drafts.add(new Draft(sources, Positions.of(absent), tallies));
   }
 
+  public boolean isEmpty() {
+    return drafts.isEmpty();
+  }
+
   /** Call it once. It goes source by source, so that only one report is decoded at a time. */
-  public ExpressionDigest digest(long session, long instantUs) {
+  public ExpressionDigest digest(TallyEncoder encoder, long instantUs) {
     bySource.forEach(this::addSource);
     int share = shareOfWeight();
     List<Group> groups = new ArrayList<>();
@@ -101,7 +106,7 @@ public final class GroupTallies {
       List<Tally> tallies = draft.tallies().stream().map(one -> one.tally(share)).toList();
       groups.add(new Group(draft.sources(), draft.absent(), tallies));
     }
-    return new ExpressionDigest(session, instantUs, groups);
+    return encoder.encode(instantUs, groups);
   }
 
   /** The most weight that any tally may have. Only the heaviest are cut, and all of them alike. */

@@ -5,6 +5,7 @@ import io.leeway.link.ExpressionPlan;
 import io.leeway.link.Frame;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.ExpressionDigest;
+import io.leeway.link.evidence.TallyEncoder;
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.ExpressionOrder;
@@ -42,6 +43,7 @@ public final class ExpressionSession {
 
   private final Assignment assignment;
   private final IntFunction<@Nullable Agent> agents;
+  private final TallyEncoder encoder;
   private final DatagramPort port;
   private final Consumer<Frame> uplink;
   private final NavigableMap<Long, Progress> byInstant = new TreeMap<>();
@@ -58,6 +60,7 @@ public final class ExpressionSession {
       DatagramPort port,
       Consumer<Frame> uplink) {
     this.assignment = assignment;
+    this.encoder = new TallyEncoder(assignment.session());
     this.agents = agents;
     this.port = port;
     this.uplink = uplink;
@@ -126,9 +129,8 @@ public final class ExpressionSession {
                 }
               }
             });
-    ExpressionDigest digest = tallies.digest(assignment.session(), instantUs);
-    if (!digest.groups().isEmpty()) {
-      uplink.accept(digest);
+    if (!tallies.isEmpty()) {
+      uplink.accept(tallies.digest(encoder, instantUs));
     }
   }
 

@@ -110,8 +110,13 @@ public final class Combiner {
   public KeyedSummary summary(Listing listing, int mostWeight) {
     int leadersLeft = listing.leaders();
     int weightLeft = Math.min(mostWeight, KeyedSummary.MAX_WEIGHT);
-    if (inOrder.size() > leadersLeft || weight > weightLeft || unlisted.possibly > 0) {
+    boolean leavesOut =
+        inOrder.size() > leadersLeft || weight > weightLeft || unlisted.possibly > 0;
+    if (leavesOut) {
       listing.wanted().forEach(this::runningOf);
+    }
+    // Rounded values are written as steps, which are short if they are in order.
+    if (leavesOut || listing.bits() < Listing.EXACT) {
       inOrder.sort(Comparator.comparingDouble(one -> combination.prefersLow() ? one.lo : -one.hi));
     }
     List<KeyedValue> listed = new ArrayList<>();
@@ -125,7 +130,8 @@ public final class Combiner {
         rest = hull(rest, running.value());
       }
     }
-    return new KeyedSummary(listed, rest);
+    KeyedSummary summary = new KeyedSummary(listed, rest);
+    return listing.bits() < Listing.EXACT ? summary.rounded(listing.bits()) : summary;
   }
 
   /** A key that is new here was unlisted in every summary so far. */

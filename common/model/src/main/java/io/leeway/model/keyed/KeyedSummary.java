@@ -1,11 +1,14 @@
 package io.leeway.model.keyed;
 
+import io.leeway.protocol.datagram.Floats;
 import io.leeway.protocol.keyed.Dictionary;
+import io.leeway.protocol.keyed.FloatGrid;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.KeyedValueCodec;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -43,16 +46,37 @@ public record KeyedSummary(List<KeyedValue> listed, @Nullable KeyedValue unliste
     return combiner.summary(Listing.ALL);
   }
 
+  /** Says less in fewer bytes: coarser values, and of each key only whether some server has it. */
+  KeyedSummary rounded(int bits) {
+    FloatGrid grid = new FloatGrid(bits);
+    int mostHolders = listed.stream().mapToInt(KeyedValue::possibly).max().orElse(0);
+    List<KeyedValue> coarse = new ArrayList<>(listed.size());
+    for (KeyedValue value : listed) {
+      coarse.add(
+          new KeyedValue(
+              value.key(),
+              grid.valueAt(grid.floor(value.lo())),
+              grid.valueAt(grid.ceiling(value.hi())),
+              Math.min(1, value.surely()),
+              value.possibly() == 0 ? 0 : mostHolders));
+    }
+    return new KeyedSummary(coarse, unlisted);
+  }
+
   /** Rounds outwards. */
   public void write(Dictionary<Key> keys, WireWriter out) {
     KeyedValueCodec.write(listed, KeyedValueCodec.FINEST_BITS, keys, out);
     out.optional(
-        unlisted, (rest, to) -> to.float64(rest.lo()).float64(rest.hi()).unsigned(rest.possibly()));
+        unlisted,
+        (rest, to) ->
+            to.float32(Floats.atMost(rest.lo()))
+                .float32(Floats.atLeast(rest.hi()))
+                .unsigned(rest.possibly()));
   }
 
   public static KeyedSummary read(WireReader in, List<Key> keysByNumber) {
     return new KeyedSummary(
         KeyedValueCodec.read(in, keysByNumber),
-        in.optional(from -> new KeyedValue(Key.NONE, in.float64(), in.float64(), 0, in.index())));
+        in.optional(from -> new KeyedValue(Key.NONE, in.float32(), in.float32(), 0, in.index())));
   }
 }

@@ -87,11 +87,12 @@ public sealed interface PartialAggregate extends MessageCodec.Message {
       Dictionary<Key> keys = new Dictionary<>();
       WireWriter values = new WireWriter(out.version());
       summary.write(keys, values);
-      out.choice(combination).list(keys.from(0), Key::write).append(values);
+      out.choice(combination).list(keys.from(0), Key::writeShared).append(values);
     }
 
     private static Keyed read(WireReader in) {
-      return new Keyed(in.choice(Combination.values()), KeyedSummary.read(in, in.list(Key::read)));
+      return new Keyed(
+          in.choice(Combination.values()), KeyedSummary.read(in, in.list(Key::readShared)));
     }
   }
 

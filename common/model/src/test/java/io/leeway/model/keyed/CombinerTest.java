@@ -45,7 +45,10 @@ class CombinerTest {
       return combiner.summary(
           random.nextInt(3) > 0
               ? Listing.ALL
-              : new Listing(random.nextInt(4), Set.of(Key.of("k" + random.nextInt(6)))));
+              : new Listing(
+                  random.nextInt(4),
+                  Set.of(Key.of("k" + random.nextInt(6))),
+                  random.nextBoolean() ? 4 : Listing.EXACT));
     }
 
     private List<KeyedValue> report(String server) {

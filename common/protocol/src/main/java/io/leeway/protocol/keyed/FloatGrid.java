@@ -4,8 +4,14 @@ import io.leeway.protocol.wire.WireReader;
 
 /** The doubles that have at most so many bits after the binary point, numbered in rising order. */
 public record FloatGrid(int bits) {
-  private static final int BITS_OF_A_DOUBLE = 52;
+  public static final int BITS_OF_A_DOUBLE = 52;
   private static final long INFINITY = Double.doubleToLongBits(Double.POSITIVE_INFINITY);
+
+  /** The fewest bits with which the value is a point of the grid. */
+  static int bitsOf(double value) {
+    long fraction = Double.doubleToLongBits(value) | 1L << BITS_OF_A_DOUBLE;
+    return BITS_OF_A_DOUBLE - Long.numberOfTrailingZeros(fraction);
+  }
 
   /** The number of the greatest point that is not above the value. */
   public long floor(double value) {

@@ -44,6 +44,15 @@ public final class Key implements Comparable<Key> {
     return new Key(in.texts());
   }
 
+  /** For a message in which the same keys come again and again. */
+  public void writeShared(WireWriter out) {
+    out.shared(this, Key::write);
+  }
+
+  public static Key readShared(WireReader in) {
+    return in.shared(Key.class, Key::read);
+  }
+
   @Override
   public int compareTo(Key other) {
     for (int i = 0; i < Math.min(values.size(), other.values.size()); i++) {

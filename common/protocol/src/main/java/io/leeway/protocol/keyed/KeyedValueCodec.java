@@ -57,13 +57,16 @@ public final class KeyedValueCodec {
       List<KeyedValue> values, int mostBits, Dictionary<Key> keys, WireWriter out) {
     List<Key> names = new ArrayList<>(values.size());
     int neededBits = COARSEST_BITS;
+    int usedBits = 0;
     for (KeyedValue value : values) {
       names.add(value.key());
       neededBits = Math.max(neededBits, bitsNeededFor(value));
+      usedBits = Math.max(usedBits, bitsUsedBy(value));
     }
     keys.write(names, out);
     if (!values.isEmpty()) {
-      KeyedValueCodec codec = new KeyedValueCodec(Math.min(neededBits, mostBits));
+      KeyedValueCodec codec =
+          new KeyedValueCodec(Math.min(Math.min(neededBits, usedBits), mostBits));
       out.octet(codec.grid.bits());
       for (KeyedValue value : values) {
         codec.write(value, codec.formOf(value, values.size()), out);
@@ -90,6 +93,12 @@ public final class KeyedValueCodec {
     return isWhole(value)
         ? 0
         : Math.getExponent(value.hi()) - Math.getExponent(value.hi() - value.lo()) + SPARE_BITS;
+  }
+
+  private static int bitsUsedBy(KeyedValue value) {
+    return isWhole(value)
+        ? 0
+        : Math.max(FloatGrid.bitsOf(value.lo()), FloatGrid.bitsOf(value.hi()));
   }
 
   private static boolean isWhole(KeyedValue value) {

@@ -33,6 +33,11 @@ public final class Bytes {
     return WireReader.decode(ByteBuffer.wrap(bytes), read);
   }
 
+  /** The same, with a limit on the elements of all its lists. */
+  public <T> T decode(int maxElements, Function<WireReader, T> read) {
+    return WireReader.decode(ByteBuffer.wrap(bytes), maxElements, read);
+  }
+
   public void write(WireWriter out) {
     out.bytes(bytes);
   }

@@ -21,6 +21,7 @@ public final class WireReader {
   private int version = Versions.SUPPORTED.oldest();
 
   private int elementsLeft;
+  private final List<Object> sharedItems = new ArrayList<>();
 
   private WireReader(ByteBuffer bytes, int maxElements) {
     this.bytes = bytes;
@@ -130,9 +131,28 @@ public final class WireReader {
   /** The length of something whose every element takes at least a byte. */
   public int length() {
     int length = lengthInBytes();
-    elementsLeft -= length;
-    require(elementsLeft >= 0, "a message has too many elements");
+    countElements(length);
     return length;
+  }
+
+  /** Counts elements that take no bytes of their own towards the message's limit. */
+  public void countElements(int count) {
+    elementsLeft -= count;
+    require(elementsLeft >= 0, "a message has too many elements");
+  }
+
+  /** Reads what {@link WireWriter#shared} wrote. */
+  public <T> T shared(Class<T> kind, Function<WireReader, T> read) {
+    int number = index();
+    if (number == 0) {
+      T item = read.apply(this);
+      sharedItems.add(item);
+      return item;
+    }
+    require(
+        number <= sharedItems.size() && kind.isInstance(sharedItems.get(number - 1)),
+        "a reference to nothing of its kind");
+    return kind.cast(sharedItems.get(number - 1));
   }
 
   public byte[] bytes() {

@@ -5,6 +5,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,7 @@ public final class WireWriter {
   private byte[] bytes = new byte[128];
   private int size;
   private final int version;
+  private @Nullable Map<Object, Integer> sharedNumbers;
 
   /** Writes the oldest supported version, so that different builds produce the same bytes. */
   public WireWriter() {
@@ -117,7 +120,22 @@ public final class WireWriter {
     return this;
   }
 
-  /** Adds all that another has written, with no length before it. */
+  /** Writes 0 and the item the first time, and after that only its number in this message. */
+  public <T> WireWriter shared(T item, BiConsumer<T, WireWriter> write) {
+    if (sharedNumbers == null) {
+      sharedNumbers = new HashMap<>();
+    }
+    Map<Object, Integer> numbers = sharedNumbers;
+    int number = numbers.getOrDefault(item, 0);
+    unsigned(number);
+    if (number == 0) {
+      write.accept(item, this);
+      numbers.put(item, numbers.size() + 1);
+    }
+    return this;
+  }
+
+  /** Adds all that another has written, which must have {@link #shared} nothing. */
   public WireWriter append(WireWriter other) {
     bytes = Arrays.copyOf(bytes, Math.max(bytes.length, size + other.size));
     System.arraycopy(other.bytes, 0, bytes, size, other.size);

@@ -6,11 +6,11 @@ import io.leeway.coordinator.evidence.LocalEvidence.Request;
 import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.RelaySession;
+import io.leeway.coordinator.evidence.Tallies;
 import io.leeway.coordinator.evidence.ZoneEvidence;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.link.evidence.Digest;
-import io.leeway.link.evidence.ExpressionDigest;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.reduction.PartialAggregate;
 import io.leeway.model.roster.Progress;
@@ -120,14 +120,15 @@ public final class LocalAggregator {
     schedule.onDigest(zone, nowUs);
   }
 
-  /** It usually comes just ahead of a digest, which then has the zone summarised. */
-  public void add(RelaySession relaySession, ExpressionDigest digest, long nowUs) {
+  /** They usually come just ahead of a digest, which then has the zone summarised. */
+  public void add(Tallies tallies, long nowUs) {
+    RelaySession relaySession = tallies.session();
     int zone = relaySession.zone().number();
     if (digestsByZone[zone] == MAX_DIGESTS_PER_ZONE) {
       return;
     }
     digestsByZone[zone]++;
-    evidence.add(relaySession, digest);
+    evidence.add(tallies);
     if (evidence.isHeard(relaySession)) {
       changedZones.set(zone);
       schedule.onChange(nowUs);

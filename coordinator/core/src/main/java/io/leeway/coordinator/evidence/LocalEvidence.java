@@ -10,7 +10,6 @@ import io.leeway.coordinator.evidence.Partial.Entry;
 import io.leeway.coordinator.evidence.ZoneTallies.Finding;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.link.evidence.Digest;
-import io.leeway.link.evidence.ExpressionDigest;
 import io.leeway.link.evidence.ExpressionDigest.Question;
 import io.leeway.link.evidence.Outliers;
 import io.leeway.link.evidence.SourceSet;
@@ -119,15 +118,16 @@ public final class LocalEvidence {
   }
 
   /** They count once the same session's digest has been taken in, whether before or after. */
-  public void add(RelaySession relaySession, ExpressionDigest digest) {
-    if (digest.instantUs() != instantUs || digest.session() != relaySession.id()) {
-      throw new IllegalArgumentException("a digest is of another instant or session");
+  public void add(Tallies decoded) {
+    if (decoded.instantUs() != instantUs) {
+      throw new IllegalArgumentException("a digest is of another instant");
     }
+    RelaySession relaySession = decoded.session();
     if (!tallies.containsKey(relaySession)) {
       int zone = relaySession.zone().number();
       tallies.keySet().removeIf(other -> other.zone().number() == zone && !isHeard(other));
     }
-    talliesOf(relaySession).add(digest);
+    talliesOf(relaySession).add(decoded.groups());
   }
 
   /** Whether the evidence of the session's zone is from that session. */

@@ -2,17 +2,20 @@ package io.leeway.coordinator.evidence;
 
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Digest.Update;
+import io.leeway.link.evidence.ExpressionDigest;
 import io.leeway.link.evidence.GroupExtreme;
 import io.leeway.link.evidence.PoolPlan;
 import io.leeway.link.evidence.Sample;
 import io.leeway.link.evidence.SessionState;
 import io.leeway.link.evidence.SourceSet;
+import io.leeway.link.evidence.TallyDecoder;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.wire.WireReader;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +38,7 @@ public final class RelaySession {
   private final NavigableMap<Long, PoolPlan> plans = new TreeMap<>(Map.of(0L, PoolPlan.NONE));
 
   private final SessionState state;
+  private final TallyDecoder tallies = new TallyDecoder();
   private final int[] escapes;
   private @Nullable PositionMap translation;
   private @Nullable Digest lastApplied;
@@ -146,6 +150,11 @@ public final class RelaySession {
         digest.present().stream().allMatch(state::hasUpdateOf),
         "a source is vouched for that was never passed on");
     lastApplied = digest;
+  }
+
+  /** Likewise, every one of these must be decoded, in order. */
+  public Tallies decode(ExpressionDigest digest, KeyPool keys) {
+    return new Tallies(this, digest.instantUs(), tallies.decode(digest, keys));
   }
 
   /** The state as a digest left it. That digest must be the last one applied. */

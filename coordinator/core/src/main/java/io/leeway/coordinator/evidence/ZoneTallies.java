@@ -37,8 +37,8 @@ final class ZoneTallies {
     this.session = session;
   }
 
-  void add(ExpressionDigest digest) {
-    for (Group group : digest.groups()) {
+  void add(List<Group> reported) {
+    for (Group group : reported) {
       check(group);
       Group earlier = groups.get(group.sources());
       int added = countValues(group) - (earlier == null ? 0 : countValues(earlier));

@@ -8,6 +8,7 @@ import io.leeway.coordinator.evaluation.RoundQueries;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.PartialMerger;
 import io.leeway.coordinator.evidence.RelaySession;
+import io.leeway.coordinator.evidence.Tallies;
 import io.leeway.coordinator.frame.DarkZones;
 import io.leeway.coordinator.frame.Feedback;
 import io.leeway.coordinator.terms.LiveQuery;
@@ -15,7 +16,6 @@ import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.link.Poll;
 import io.leeway.link.evidence.Digest;
-import io.leeway.link.evidence.ExpressionDigest;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
@@ -130,9 +130,9 @@ final class Round {
     }
   }
 
-  void onExpressions(RelaySession relaySession, ExpressionDigest digest, long nowUs) {
-    if (accepts(relaySession)) {
-      own.add(relaySession, digest, nowUs);
+  void onExpressions(Tallies tallies, long nowUs) {
+    if (accepts(tallies.session())) {
+      own.add(tallies, nowUs);
     }
   }
 

@@ -6,13 +6,13 @@ import io.leeway.coordinator.delivery.LatestAnswers;
 import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.RelaySession;
+import io.leeway.coordinator.evidence.Tallies;
 import io.leeway.coordinator.frame.DarkZones;
 import io.leeway.coordinator.frame.Feedback;
 import io.leeway.coordinator.frame.Refresh;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.link.evidence.Digest;
-import io.leeway.link.evidence.ExpressionDigest;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.TimeFix;
@@ -71,10 +71,10 @@ public final class Rounds {
     }
   }
 
-  public void onExpressions(RelaySession relaySession, ExpressionDigest digest, TimeFix now) {
-    Round round = roundOfDigest(digest.instantUs(), now);
+  public void onExpressions(Tallies tallies, TimeFix now) {
+    Round round = roundOfDigest(tallies.instantUs(), now);
     if (round != null) {
-      round.onExpressions(relaySession, digest, now.monotonicUs());
+      round.onExpressions(tallies, now.monotonicUs());
     }
   }
 

@@ -80,7 +80,7 @@ public final class LeaderTracker {
             .sorted(Comparator.comparingDouble(KeyedValue::lo).reversed())
             .toList();
     Set<Key> watched = chooseWatched(ranked);
-    listing = new Listing(chooseDepth(ranked, watched, result), watched);
+    listing = new Listing(chooseDepth(ranked, watched, result), watched, Listing.EXACT);
     return ++beats % BEATS_BETWEEN_REPEATS == 0 || !listing.equals(before);
   }
 

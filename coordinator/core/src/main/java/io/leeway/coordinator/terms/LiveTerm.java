@@ -28,6 +28,9 @@ public final class LiveTerm extends ResolvedTerm {
    */
   private static final double LEAST_SHARE_BESIDE_MISSING = 0.4;
 
+  /** Rounding at a relay and at a coordinator then takes at most half of the allowed width. */
+  private static final int SPARE_BITS = 2;
+
   private final long serial;
   private final List<LiveGroup> groups = new ArrayList<>(1);
   private final TermStatistics statistics = new TermStatistics();
@@ -63,7 +66,7 @@ public final class LiveTerm extends ResolvedTerm {
   public Listing listing() {
     LeaderTracker tracker = leaders();
     if (tracker != null) {
-      return tracker.listing();
+      return tracker.listing().withBits(bitsNeeded());
     }
     // A key that leads by its max or min leads where it has that value too.
     int k = leadersNeeded();
@@ -97,6 +100,16 @@ public final class LiveTerm extends ResolvedTerm {
       most = Math.max(most, ranking.k());
     }
     return most;
+  }
+
+  /** Of a term that is only ranked, and so has its queries' relative bounds. */
+  private int bitsNeeded() {
+    double share =
+        groups.stream()
+            .mapToDouble(group -> group.query().standing().query().bound().relative())
+            .min()
+            .orElse(0);
+    return Math.max(0, Math.min(Listing.EXACT, SPARE_BITS - Math.getExponent(share)));
   }
 
   /** Whether it is one term, perhaps in another unit. */

@@ -11,6 +11,7 @@ import io.leeway.coordinator.cluster.Decisions;
 import io.leeway.coordinator.cluster.Health;
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.evidence.RelaySession;
+import io.leeway.coordinator.evidence.Tallies;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.frame.SurveyReply.RelayReport;
 import io.leeway.link.AgentAddresses;
@@ -28,6 +29,7 @@ import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.ExpressionDigest;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.wire.MalformedMessageException;
@@ -53,7 +55,7 @@ public final class RelayManager {
     /** The session has already applied it. */
     void onDigest(RelaySession relaySession, Digest digest);
 
-    void onExpressions(RelaySession relaySession, ExpressionDigest digest);
+    void onExpressions(Tallies tallies);
 
     void onSpikes(List<Spike> spikes);
 
@@ -81,6 +83,7 @@ public final class RelayManager {
   private Roster assignedRoster = Roster.EMPTY;
   private boolean unsettled;
   private long sessions;
+  private final KeyPool keys = new KeyPool();
 
   public RelayManager(
       String self,
@@ -274,7 +277,7 @@ public final class RelayManager {
     } else if (frame instanceof ExpressionDigest digest) {
       RelaySession relaySession = ownedZone.sessionOf(connection, digest.session());
       if (relaySession != null) {
-        listener.onExpressions(relaySession, digest);
+        listener.onExpressions(relaySession.decode(digest, keys));
       }
     } else if (frame instanceof AgentAddresses directory) {
       ownedZone.onDirectory(connection, directory);

@@ -13,6 +13,8 @@ import io.leeway.coordinator.answer.Ranked;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.link.evidence.ExpressionDigest;
+import io.leeway.link.evidence.ExpressionDigest.Group;
+import io.leeway.link.evidence.TallyEncoder;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.metric.Range;
 import io.leeway.model.query.Query;
@@ -154,10 +156,8 @@ class SeriesPathTest {
     assertThat(answers("top", told)).allMatch(answer -> answer.status() == Status.BOUNDED);
     assertThat(sentOf(Fragment.class)).isEmpty();
     assertThat(sentOf(ExpressionDigest.class))
-        .flatMap(ExpressionDigest::groups)
-        .flatMap(ExpressionDigest.Group::tallies)
         .isNotEmpty()
-        .allMatch(tally -> tally.summary().listed().size() < 20);
+        .allMatch(digest -> digest.body().length() < 100);
 
     pages.put("c9", page(300, rank -> rank == 250 ? 9_000 : 1_000.0 / rank));
     Answer answer = last("top", scene.run(3 * BEAT_US));
@@ -221,13 +221,8 @@ class SeriesPathTest {
   }
 
   private static ExpressionDigest withStranger(ExpressionDigest digest) {
-    return new ExpressionDigest(
-        digest.session(),
-        digest.instantUs(),
-        digest.groups().stream()
-            .map(
-                one -> new ExpressionDigest.Group(one.sources(), Positions.only(99), one.tallies()))
-            .toList());
+    Group group = new Group(Positions.only(0), Positions.only(99), List.of());
+    return new TallyEncoder(digest.session()).encode(digest.instantUs(), List.of(group));
   }
 
   private void addServer(String id) {

@@ -1,0 +1,73 @@
+package io.leeway.link.evidence;
+
+import static io.leeway.protocol.wire.WireReader.require;
+
+import io.leeway.link.evidence.ExpressionDigest.Group;
+import io.leeway.link.evidence.ExpressionDigest.Question;
+import io.leeway.link.evidence.ExpressionDigest.Tally;
+import io.leeway.link.evidence.ExpressionDigest.Without;
+import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.model.roster.Positions;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyPool;
+import io.leeway.protocol.wire.Bytes;
+import io.leeway.protocol.wire.WireReader;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Reads what a {@link TallyEncoder} wrote. It must be given all of a session's digests, in order.
+ */
+public final class TallyDecoder {
+  /** An element can take one byte on the wire and fifty in memory. */
+  private static final int MAX_ELEMENTS = 2_000_000;
+
+  private final List<Question> questions = new ArrayList<>();
+  private final List<Positions> groups = new ArrayList<>();
+  private final List<Key> keys = new ArrayList<>();
+  private int bytesOfNames;
+
+  /** Throws {@link io.leeway.protocol.wire.MalformedMessageException}, which ends the session. */
+  public List<Group> decode(ExpressionDigest digest, KeyPool pool) {
+    List<Group> reported = digest.body().decode(MAX_ELEMENTS, in -> read(in, pool));
+    require(reported.size() == digest.groups(), "a digest miscounts its groups");
+    return reported;
+  }
+
+  private List<Group> read(WireReader in, KeyPool pool) {
+    if (in.flag()) {
+      questions.clear();
+      groups.clear();
+      keys.clear();
+      bytesOfNames = 0;
+    }
+    require(bytesOfNames <= TallyEncoder.MAX_BYTES_OF_NAMES, "a session has too many names");
+    Bytes names = Bytes.read(in);
+    bytesOfNames += names.length();
+    questions.addAll(names.decode(MAX_ELEMENTS, from -> readNames(from, pool)));
+    return in.list(this::readGroup);
+  }
+
+  /** Takes in the new groups and keys, and returns the new questions. */
+  private List<Question> readNames(WireReader in, KeyPool pool) {
+    List<Question> added = in.list(Question::read);
+    groups.addAll(in.list(Positions::read));
+    keys.addAll(in.list(from -> pool.intern(Key.read(from))));
+    return added;
+  }
+
+  private Group readGroup(WireReader in) {
+    Positions sources = in.oneOf(groups);
+    // A short number stands for many members, each of which costs the reader work.
+    in.countElements(sources.size());
+    return new Group(sources, Positions.read(in), in.list(this::readTally));
+  }
+
+  private Tally readTally(WireReader in) {
+    int head = in.index();
+    require(head / 2 < questions.size(), "an unknown question");
+    KeyedSummary summary = KeyedSummary.read(in, keys);
+    return new Tally(
+        questions.get(head / 2), summary, head % 2 == 0 ? List.of() : in.list(Without::read));
+  }
+}
