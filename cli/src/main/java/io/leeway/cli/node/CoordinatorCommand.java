@@ -2,6 +2,7 @@ package io.leeway.cli.node;
 
 import io.leeway.cli.Exit;
 import io.leeway.coordinator.allocation.Allocator;
+import io.leeway.coordinator.share.Answering;
 import io.leeway.network.EventLoops;
 import io.leeway.network.TrafficMeter;
 import io.leeway.protocol.time.ClockError;
@@ -88,6 +89,12 @@ public final class CoordinatorCommand implements Callable<Integer> {
   Duration spread;
 
   @Option(
+      names = "--answer-all",
+      description =
+          "Answer every query even in a cluster of more than five, so as to have each one's history.")
+  boolean answerAll;
+
+  @Option(
       names = "--allocator",
       defaultValue = "pooled",
       paramLabel = "NAME",
@@ -136,6 +143,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
             clockError,
             spread,
             allocator,
+            answerAll ? Answering.ALL : Answering.SHARE,
             alerting.toOptions(),
             credentials);
     Credentials forRelay = openRelayCredentials(credentials);

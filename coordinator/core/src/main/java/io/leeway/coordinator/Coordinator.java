@@ -32,6 +32,7 @@ import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.evidence.Tallies;
+import io.leeway.coordinator.evidence.Workers;
 import io.leeway.coordinator.explain.StatisticsRequests;
 import io.leeway.coordinator.expression.ExpressionPlanner;
 import io.leeway.coordinator.failure.FailureListener;
@@ -160,7 +161,13 @@ public final class Coordinator implements StateMachine, Link.Listener {
     this.latestAnswers = new LatestAnswers(estimator, clock);
     this.sharing =
         new Sharing(
-            config.id(), peers, registry, latestAnswers, answerListener, wiring::answerTimes);
+            config.id(),
+            config.answering(),
+            peers,
+            registry,
+            latestAnswers,
+            answerListener,
+            wiring::answerTimes);
     this.retries = new Retries(latestAnswers);
     this.rounds = new Rounds(wiring, registry, latestAnswers);
     this.leaseChangeTimer = new LeaseChangeTimer(replica);
@@ -462,6 +469,11 @@ public final class Coordinator implements StateMachine, Link.Listener {
     @Override
     public RosterScanner scanner() {
       return replica.scanner();
+    }
+
+    @Override
+    public Workers workers() {
+      return config.workers();
     }
 
     @Override

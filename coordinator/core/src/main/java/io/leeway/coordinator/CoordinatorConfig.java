@@ -1,6 +1,8 @@
 package io.leeway.coordinator;
 
 import io.leeway.coordinator.allocation.Allocator;
+import io.leeway.coordinator.evidence.Workers;
+import io.leeway.coordinator.share.Answering;
 import io.leeway.protocol.datagram.Names;
 import io.leeway.protocol.seal.Expiry;
 import io.leeway.protocol.time.ClockError;
@@ -25,6 +27,8 @@ public record CoordinatorConfig(
     ClockError clockError,
     long spreadUs,
     Allocator allocator,
+    Answering answering,
+    Workers workers,
     long heapBytes,
     Supplier<List<Expiry>> keys) {
   public CoordinatorConfig {

@@ -12,7 +12,9 @@ import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.answer.Notice;
+import io.leeway.coordinator.evidence.Workers;
 import io.leeway.coordinator.frame.PeerHeartbeat;
+import io.leeway.coordinator.share.Answering;
 import io.leeway.link.Frame;
 import io.leeway.link.Heartbeat;
 import io.leeway.link.Link;
@@ -108,6 +110,8 @@ final class CoordinatorFixture implements Clock, CatalogLog {
             () -> clockErrorUs,
             ReportTimes.SPREAD_US,
             Allocator.POOLED,
+            Answering.SHARE,
+            Workers.NONE,
             512L << 20,
             List::of);
     coordinator =

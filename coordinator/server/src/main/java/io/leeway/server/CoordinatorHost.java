@@ -148,6 +148,8 @@ public final class CoordinatorHost implements AutoCloseable {
         options.clockError(),
         MICROSECONDS.convert(options.spread()),
         options.allocator(),
+        options.answering(),
+        new ParallelWorkers(),
         Runtime.getRuntime().maxMemory(),
         Expiries.of(options.credentials()));
   }

@@ -1,6 +1,7 @@
 package io.leeway.server;
 
 import io.leeway.coordinator.allocation.Allocator;
+import io.leeway.coordinator.share.Answering;
 import io.leeway.protocol.time.ClockError;
 import io.leeway.security.Credentials;
 import io.leeway.server.alerting.AlertingOptions;
@@ -30,6 +31,7 @@ public record CoordinatorOptions(
     ClockError clockError,
     Duration spread,
     Allocator allocator,
+    Answering answering,
     AlertingOptions alerting,
     @Nullable Credentials credentials) {
 

@@ -7,6 +7,7 @@ import io.leeway.catalog.zookeeper.MemberConfig;
 import io.leeway.client.LeewayClient;
 import io.leeway.client.Metric;
 import io.leeway.coordinator.allocation.Allocator;
+import io.leeway.coordinator.share.Answering;
 import io.leeway.network.EventLoops;
 import io.leeway.network.TrafficMeter;
 import io.leeway.protocol.time.ClockError;
@@ -77,6 +78,7 @@ final class Cluster implements AutoCloseable {
         ClockError.declared(Duration.ofMillis(1)),
         Duration.ofMillis(50),
         Allocator.POOLED,
+        Answering.SHARE,
         alerting,
         null);
   }

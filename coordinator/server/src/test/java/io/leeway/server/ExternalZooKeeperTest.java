@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leeway.client.LeewayClient;
 import io.leeway.client.Query;
 import io.leeway.coordinator.allocation.Allocator;
+import io.leeway.coordinator.share.Answering;
 import io.leeway.network.EventLoops;
 import io.leeway.network.TrafficMeter;
 import io.leeway.protocol.time.ClockError;
@@ -75,6 +76,7 @@ class ExternalZooKeeperTest {
             ClockError.declared(Duration.ofMillis(1)),
             Duration.ofMillis(50),
             Allocator.POOLED,
+            Answering.SHARE,
             AlertingOptions.NONE,
             Credentials.open(keys.coordinator(), Role.COORDINATOR));
     try (EventLoops loops = new EventLoops("coordinator", 1);

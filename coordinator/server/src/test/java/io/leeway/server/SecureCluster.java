@@ -10,6 +10,7 @@ import io.leeway.catalog.zookeeper.CatalogMember;
 import io.leeway.catalog.zookeeper.MemberConfig;
 import io.leeway.client.LeewayClient;
 import io.leeway.coordinator.allocation.Allocator;
+import io.leeway.coordinator.share.Answering;
 import io.leeway.network.EventLoops;
 import io.leeway.network.TrafficMeter;
 import io.leeway.protocol.time.Clock;
@@ -72,6 +73,7 @@ final class SecureCluster implements AutoCloseable {
             ClockError.declared(Duration.ofMillis(1)),
             Duration.ofMillis(50),
             Allocator.POOLED,
+            Answering.SHARE,
             AlertingOptions.NONE,
             Credentials.open(keys.coordinator(), Role.COORDINATOR));
     coordinator =

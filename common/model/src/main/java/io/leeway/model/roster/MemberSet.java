@@ -11,7 +11,6 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The members of a selector in one roster, zone by zone. */
@@ -116,17 +115,23 @@ public final class MemberSet {
   }
 
   public List<Slice> slicesOutside(BitSet zones) {
-    return slicesWhere(number -> !zones.get(number));
+    List<Slice> found = new ArrayList<>();
+    for (int index = 0; index < zoneNumbers.length; index++) {
+      if (!zones.get(zoneNumbers[index])) {
+        found.add(slices.get(index));
+      }
+    }
+    return found;
   }
 
   public List<Slice> slicesIn(BitSet zones) {
-    return slicesWhere(zones::get);
-  }
-
-  private List<Slice> slicesWhere(IntPredicate zoneNumber) {
     List<Slice> found = new ArrayList<>();
-    for (int index = 0; index < zoneNumbers.length; index++) {
-      if (zoneNumber.test(zoneNumbers[index])) {
+    int first = Arrays.binarySearch(zoneNumbers, zones.nextSetBit(0));
+    int end = zones.length();
+    for (int index = first < 0 ? -first - 1 : first;
+        index < zoneNumbers.length && zoneNumbers[index] < end;
+        index++) {
+      if (zones.get(zoneNumbers[index])) {
         found.add(slices.get(index));
       }
     }

@@ -7,6 +7,7 @@ import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.evidence.Tallies;
+import io.leeway.coordinator.evidence.Workers;
 import io.leeway.coordinator.evidence.ZoneEvidence;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.terms.LiveTerm;
@@ -167,14 +168,14 @@ public final class LocalAggregator {
   }
 
   /** What has changed since the last call; null if nothing has. */
-  public @Nullable Partial amend(Collection<LiveTerm> terms, long nowUs) {
+  public @Nullable Partial amend(Collection<LiveTerm> terms, Workers workers, long nowUs) {
     List<Request> stale =
         (changedZones.isEmpty() ? singledOut() : terms)
             .stream()
                 .filter(term -> term.existsIn(roster) && isStale(term))
                 .map(this::request)
                 .toList();
-    Partial partial = evidence.amend(stale, outliers, failures, progress);
+    Partial partial = evidence.amend(stale, outliers, failures, progress, workers);
     changedZones.clear();
     addedTerms.clear();
     schedule.onPublished(nowUs);

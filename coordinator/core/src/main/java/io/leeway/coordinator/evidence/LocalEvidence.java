@@ -1,6 +1,7 @@
 package io.leeway.coordinator.evidence;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import io.leeway.coordinator.answer.Absence;
 import io.leeway.coordinator.answer.Reason;
@@ -141,11 +142,15 @@ public final class LocalEvidence {
       List<Request> requests,
       OutlierRegistry outliers,
       FailureListener failures,
-      Progress progress) {
+      Progress progress,
+      Workers workers) {
     boolean zonesChanged = describeRenewedZones(outliers);
+    DividedSummaries divided = new DividedSummaries(workers, roster, this::summariseGauge);
+    divided.summarise(requests, heardZones, progress);
     List<Entry> changed = new ArrayList<>();
     for (Request request : requests) {
-      TermSummary summary = summariseOrGiveUp(request, failures);
+      TermSummary summary =
+          requireNonNullElseGet(divided.of(request), () -> summariseOrGiveUp(request, failures));
       if (!summary.equals(summaryOf(request.term()))) {
         Entry entry = new Entry(request.term().key(), summary, request.demand());
         entries.put(entry.term(), entry);
@@ -192,7 +197,7 @@ public final class LocalEvidence {
   private TermSummary summariseOrGiveUp(Request request, FailureListener failures) {
     try {
       ResolvedTerm term = request.term();
-      return term.term().isOfGauge() ? summarise(term, request.focus()) : summariseSeries(term);
+      return term.term().isOfGauge() ? summariseGauge(request, heardZones) : summariseSeries(term);
     } catch (RuntimeException e) {
       failures.onFailure("summarising " + request.term().term(), e);
       return TermSummary.ofAbsent(
@@ -205,12 +210,14 @@ public final class LocalEvidence {
     }
   }
 
-  private TermSummary summarise(ResolvedTerm term, Interval focus) {
+  /** Over some of the heard zones. It changes nothing but their own caches. */
+  private TermSummary summariseGauge(Request request, BitSet zones) {
+    ResolvedTerm term = request.term();
     int metric = term.metricIn(roster);
     List<Readings> known = new ArrayList<>();
     int reporting = 0;
     List<Absence> absences = new ArrayList<>();
-    for (Slice slice : term.resolveMembers(roster).slicesIn(heardZones)) {
+    for (Slice slice : term.resolveMembers(roster).slicesIn(zones)) {
       ZoneEvidence zone = heard(slice.zone().number());
       GroupEvidence group = zone.of(new SourceSet(metric, zone.relaySession().positionsOf(slice)));
       for (Absence absence : group.absences()) {
@@ -224,7 +231,8 @@ public final class LocalEvidence {
     if (reporting == 0) {
       return TermSummary.ofAbsent(List.copyOf(absences));
     }
-    PartialAggregate partial = term.reduction().reduce(known, roster.metrics().get(metric), focus);
+    PartialAggregate partial =
+        term.reduction().reduce(known, roster.metrics().get(metric), request.focus());
     return new TermSummary(reporting, partial, List.copyOf(absences));
   }
 

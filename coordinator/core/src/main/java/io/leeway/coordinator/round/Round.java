@@ -200,7 +200,7 @@ final class Round {
   }
 
   private void publishChanges(long nowUs) {
-    Partial partial = own.amend(queries.terms(), nowUs);
+    Partial partial = own.amend(queries.terms(), context.workers(), nowUs);
     if (partial == null) {
       return;
     }

@@ -39,6 +39,7 @@ public final class Sharing {
 
   public Sharing(
       String self,
+      Answering answering,
       Peers peers,
       TermRegistry registry,
       LatestAnswers latestAnswers,
@@ -46,6 +47,9 @@ public final class Sharing {
       Supplier<AnswerTimes> times) {
     this.peers = peers;
     this.answered = new AnsweredQueries(self, registry, clients, times, peers::broadcast);
+    if (answering == Answering.ALL) {
+      answered.keepAnswering(Set.of(), Long.MAX_VALUE);
+    }
     this.subscribers = new Subscribers(peers);
     this.counts = new ClusterCounts(answered, latestAnswers, peers, subscribers);
     this.reads = new PendingReads(latestAnswers);

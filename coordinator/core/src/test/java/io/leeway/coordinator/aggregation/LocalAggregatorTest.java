@@ -11,6 +11,7 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.evidence.LocalEvidence;
 import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.RelaySession;
+import io.leeway.coordinator.evidence.Workers;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
@@ -29,6 +30,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LocalAggregatorTest {
   private static final long BEAT_US = 1_800_000;
@@ -87,7 +90,7 @@ class LocalAggregatorTest {
     assertThatThrownBy(() -> own.add(relaySession, unchecked, 0))
         .isInstanceOf(RuntimeException.class);
 
-    assertThat(requireNonNull(own.amend(List.of(), 0)).zones()).isEmpty();
+    assertThat(requireNonNull(own.amend(List.of(), Workers.NONE, 0)).zones()).isEmpty();
   }
 
   @Test
@@ -96,15 +99,16 @@ class LocalAggregatorTest {
         new LocalAggregator(
             BEAT_US, roster, new OutlierRegistry(), FailureListener.RETHROW, Progress.IGNORED);
     own.add(relaySession, applied(BEAT_US, true, List.of(update(100))), 0);
-    assertThat(own.amend(List.of(), 0)).isNotNull();
+    assertThat(own.amend(List.of(), Workers.NONE, 0)).isNotNull();
 
     own.add(relaySession, applied(BEAT_US, false, List.of()), 0);
 
-    assertThat(own.amend(List.of(), 0)).isNull();
+    assertThat(own.amend(List.of(), Workers.NONE, 0)).isNull();
   }
 
-  @Test
-  void aTermThatThrowsCostsOnlyItself() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aTermThatThrowsCostsOnlyItself(int jobs) {
 
     RosterScanner scanner = new RosterScanner(Progress.IGNORED);
     TermRegistry registry =
@@ -123,7 +127,8 @@ class LocalAggregatorTest {
             new LocalEvidence.Request(sound, Interval.ZERO, 0)),
         new OutlierRegistry(),
         (work, failure) -> failures.add(work),
-        Progress.IGNORED);
+        Progress.IGNORED,
+        Workers.inTurn(jobs));
 
     assertThat(own.summaryOf(failing).absences().get(0).reason()).isEqualTo(Reason.INTERNAL_ERROR);
     assertThat(own.summaryOf(sound).value()).isEqualTo(new Interval(100, 100));
@@ -138,7 +143,7 @@ class LocalAggregatorTest {
     for (int repeat = 0; repeat < 1_000; repeat++) {
       own.add(relaySession, applied(BEAT_US, true, List.of(update(repeat))), 0);
     }
-    own.amend(List.of(), 0);
+    own.amend(List.of(), Workers.NONE, 0);
 
     own.add(relaySession, applied(BEAT_US, true, List.of(update(0))), 0);
 

@@ -7,6 +7,7 @@ import io.leeway.coordinator.Fixtures;
 import io.leeway.coordinator.aggregation.LocalAggregator;
 import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.RelaySession;
+import io.leeway.coordinator.evidence.Workers;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.probe.ProbePlanner.Pacing;
 import io.leeway.coordinator.terms.LiveTerm;
@@ -98,7 +99,7 @@ class ProbePlannerTest {
 
   private long narrow(ProbePlanner planner, String query, double allowedTicks, long nowUs) {
     LiveTerm term = Fixtures.termOf(registry, query);
-    own.amend(registry.terms(), nowUs);
+    own.amend(registry.terms(), Workers.NONE, nowUs);
     Pacing pacing = new Pacing(nowUs, PASS_US, DEADLINE_US);
     long againAtUs = planner.narrow(term, own.summaryOf(term).value(), allowedTicks, pacing);
     probes.clear();
