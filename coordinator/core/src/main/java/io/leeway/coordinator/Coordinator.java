@@ -48,6 +48,7 @@ import io.leeway.coordinator.frame.Subscription;
 import io.leeway.coordinator.frame.SurveyReply;
 import io.leeway.coordinator.frame.SurveyRequest;
 import io.leeway.coordinator.notice.CatalogConfirmations;
+import io.leeway.coordinator.notice.NoticedSpike;
 import io.leeway.coordinator.notice.SpikeNotifier;
 import io.leeway.coordinator.round.RoundContext;
 import io.leeway.coordinator.round.Rounds;
@@ -224,6 +225,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
       rounds.onFeedback(feedback);
     } else if (frame instanceof Subscription subscription) {
       sharing.subscribers().onSubscription(peer, subscription, rounds::ownPartials);
+      estimator.onSubscribed(subscription.added());
     } else if (frame instanceof AnswerCounts counts) {
       sharing.counts().onCounts(peer, counts);
     } else if (frame instanceof DarkZones dark) {
@@ -334,7 +336,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
         .ifPresent(instantUs -> confirmations.onceRosterIsKnown(instantUs, action));
   }
 
-  private List<Spike> notice(List<Spike> spikes) {
+  private List<NoticedSpike> notice(List<Spike> spikes) {
     try {
       return health.isHealthy()
           ? spikeNotifier.onSpikes(spikes, replica.catalog().rosters(), clock.monotonicUs())

@@ -3,6 +3,7 @@ package io.leeway.coordinator.estimate;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.failure.FailureListener;
+import io.leeway.coordinator.share.Subscribers;
 import io.leeway.link.Frame;
 import java.util.Map;
 
@@ -19,5 +20,5 @@ public interface EstimateContext extends FailureListener {
 
   long longestPeerRoundTripUs();
 
-  void sendToPeers(Frame frame);
+  Subscribers subscribers();
 }

@@ -6,6 +6,7 @@ import io.leeway.coordinator.answer.Estimate;
 import io.leeway.coordinator.answer.Notice;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.frame.PeerMoves;
+import io.leeway.coordinator.notice.NoticedSpike;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.link.Moves;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -37,6 +39,7 @@ public final class Estimator implements AnswerListener {
   private final AnswerListener clients;
   private final MovePlanner planner;
   private final PeerBatches sharing;
+  private final EarlyParts early;
   private final ShownValues shown = new ShownValues();
   private final List<Answer> newAnswers = new ArrayList<>();
 
@@ -53,6 +56,7 @@ public final class Estimator implements AnswerListener {
     this.registry = registry;
     this.clients = clients;
     this.planner = new MovePlanner(context, registry, this::onPlanned);
+    this.early = new EarlyParts(registry);
     this.sharing = new PeerBatches(context);
   }
 
@@ -65,7 +69,7 @@ public final class Estimator implements AnswerListener {
   }
 
   /** Tells the other coordinators of the spikes that made a notice here. */
-  public void onNoticed(List<Spike> spikes) {
+  public void onNoticed(List<NoticedSpike> spikes) {
     sharing.addSpikes(spikes);
   }
 
@@ -80,10 +84,17 @@ public final class Estimator implements AnswerListener {
     }
   }
 
+  /** A peer has subscribed to the terms with these keys. */
+  public void onSubscribed(List<Long> keys) {
+    keys.stream().map(planner::term).filter(Objects::nonNull).forEach(sharing::repeat);
+  }
+
   public void onPeerMoves(String sender, PeerMoves moves, TimeFix now) {
     for (PeerMoves.Part part : moves.parts()) {
       TermEstimate term = planner.term(part.term());
-      if (term != null && term.put(sender, part, now.time().latestUs())) {
+      if (term == null) {
+        early.keep(sender, part, now.time().latestUs());
+      } else if (term.put(sender, part, now.time().latestUs())) {
         changed.add(term);
       }
     }
@@ -144,6 +155,7 @@ public final class Estimator implements AnswerListener {
   private void onPlanned(List<TermEstimate> terms) {
     terms.stream().filter(term -> !term.isSum()).forEach(moved::add);
     sharing.onPlanned(terms);
+    early.onPlanned(terms);
     if (terms.isEmpty()) {
       shown.forgetAll();
     }

@@ -1,14 +1,18 @@
 package io.leeway.coordinator.estimate;
 
 import io.leeway.coordinator.frame.PeerMoves;
-import io.leeway.link.Spike;
+import io.leeway.coordinator.frame.PeerMoves.Part;
+import io.leeway.coordinator.notice.NoticedSpike;
 import io.leeway.protocol.time.EstimateTimes;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongPredicate;
 
-/** Sends this coordinator's parts and spikes to the others, in batches. */
+/**
+ * Sends this coordinator's parts and spikes in batches, to the peers that subscribe to their terms.
+ */
 final class PeerBatches {
 
   /** Every extreme is repeated this often, for a coordinator that has restarted or lost a link. */
@@ -16,7 +20,7 @@ final class PeerBatches {
 
   private final EstimateContext context;
   private final Set<TermEstimate> waiting = new LinkedHashSet<>();
-  private final List<Spike> spikes = new ArrayList<>();
+  private final List<NoticedSpike> spikes = new ArrayList<>();
   private long sendAtUs = Long.MIN_VALUE;
   private long plans;
 
@@ -24,7 +28,7 @@ final class PeerBatches {
     this.context = context;
   }
 
-  void addSpikes(List<Spike> noticed) {
+  void addSpikes(List<NoticedSpike> noticed) {
     spikes.addAll(noticed);
   }
 
@@ -38,8 +42,14 @@ final class PeerBatches {
     plans++;
     terms.stream()
         .filter(term -> Math.floorMod(term.term().key() + plans, PLANS_PER_REPEAT) == 0)
-        .filter(term -> !term.isSum() && Double.isFinite(term.own().value()))
-        .forEach(waiting::add);
+        .forEach(this::repeat);
+  }
+
+  /** A sum's part needs no repeating, since it starts from nothing at each beat. */
+  void repeat(TermEstimate term) {
+    if (!term.isSum() && Double.isFinite(term.own().value())) {
+      waiting.add(term);
+    }
   }
 
   /** Sends a batch if one is due, and returns when to be called again. */
@@ -50,12 +60,25 @@ final class PeerBatches {
           nowUs
               + EstimateTimes.sharingGapUs(
                   coordinators, waiting.size(), context.longestPeerRoundTripUs());
-      context.sendToPeers(
-          new PeerMoves(List.copyOf(spikes), waiting.stream().map(TermEstimate::share).toList()));
+      List<Part> parts = waiting.stream().map(TermEstimate::share).toList();
+      context.subscribers().forEach((peer, wanted) -> send(peer, wanted, parts));
       waiting.clear();
       spikes.clear();
     }
     return hasNews() ? sendAtUs : Long.MAX_VALUE;
+  }
+
+  private void send(String peer, LongPredicate wanted, List<Part> parts) {
+    PeerMoves moves =
+        new PeerMoves(
+            spikes.stream()
+                .filter(noticed -> noticed.terms().stream().anyMatch(wanted::test))
+                .map(NoticedSpike::spike)
+                .toList(),
+            parts.stream().filter(part -> wanted.test(part.term())).toList());
+    if (!moves.spikes().isEmpty() || !moves.parts().isEmpty()) {
+      context.subscribers().send(peer, moves);
+    }
   }
 
   private boolean hasNews() {

@@ -43,8 +43,8 @@ public final class SpikeNotifier {
   }
 
   /** Returns the spikes that made a notice. */
-  public List<Spike> onSpikes(List<Spike> spikes, RosterHistory rosters, long nowUs) {
-    List<Spike> noticed = new ArrayList<>();
+  public List<NoticedSpike> onSpikes(List<Spike> spikes, RosterHistory rosters, long nowUs) {
+    List<NoticedSpike> noticed = new ArrayList<>();
     for (Spike spike : spikes) {
       Roster roster = rosters.at(spike.when().earliestUs());
       Zone home = rosters.zoneOf(spike.source());
@@ -56,8 +56,10 @@ public final class SpikeNotifier {
       Zone zone = roster.versionOf(home);
       int position = zone.positionOf(spike.source());
       if (position >= 0 && later.versionOf(home) == zone) {
-        if (tell(spike, termIndex(zone, roster, nowUs).watching(spike.metric(), position), nowUs)) {
-          noticed.add(spike);
+        List<Long> terms =
+            tell(spike, termIndex(zone, roster, nowUs).watching(spike.metric(), position), nowUs);
+        if (!terms.isEmpty()) {
+          noticed.add(new NoticedSpike(spike, terms));
         }
       }
     }
@@ -69,16 +71,17 @@ public final class SpikeNotifier {
     return roster.metricIndex(spike.metric()) >= 0 && Double.isFinite(spike.value());
   }
 
-  private boolean tell(Spike spike, List<LiveTerm> watching, long nowUs) {
-    boolean any = false;
+  /** Returns the keys of the terms to which it is news. */
+  private List<Long> tell(Spike spike, List<LiveTerm> watching, long nowUs) {
+    List<Long> keys = new ArrayList<>();
     for (LiveTerm term : watching) {
       if (isNews(term, spike, nowUs)) {
-        any = true;
+        keys.add(term.key());
         told.put(term, new Told(spike.value(), nowUs));
         term.groups().forEach(group -> tell(spike, group));
       }
     }
-    return any;
+    return keys;
   }
 
   /** An alert is told only of a spike that makes it fire, and a formula of none. */

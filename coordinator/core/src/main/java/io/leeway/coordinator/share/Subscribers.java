@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
@@ -65,6 +66,14 @@ public final class Subscribers {
   Partial select(String peer, Partial partial) {
     LongSet terms = termsByPeer.get(peer);
     return terms == null ? partial : partial.only(terms::contains);
+  }
+
+  /** Shows each peer, with a test of whether it wants the term that has some key. */
+  public void forEach(BiConsumer<String, LongPredicate> action) {
+    for (String peer : peers.ids()) {
+      LongSet terms = termsByPeer.get(peer);
+      action.accept(peer, term -> terms == null || terms.contains(term));
+    }
   }
 
   /** Whether some peer answers only a share of the queries, and so needs feedback. */
