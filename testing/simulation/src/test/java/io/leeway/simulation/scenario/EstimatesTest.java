@@ -28,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -75,6 +76,28 @@ class EstimatesTest {
 
     set("b3", 100);
     expect("max", 200);
+  }
+
+  @Test
+  void aCoordinatorOfALargeClusterFollowsAMaxThatItHasOnlyJustBeenAskedFor() {
+    for (int i = 0; i < 6; i++) {
+      world.addCoordinator(1_000, Allocator.POOLED, this::listenTo).start();
+    }
+    passBeats(4);
+    put("new", "max(load{site=~\"a|b\"}) within 5");
+    passBeats(12);
+    set("a0", 300);
+    passBeats(1);
+    CoordinatorHost asked = world.coordinators().get(7);
+    asked.request(coordinatorApi -> coordinatorApi.keepAnswering(Set.of("new")));
+    passBeats(3);
+
+    set("b3", 500);
+    pass(MOMENT_US);
+    set("b3", 100);
+    pass(2 * MOMENT_US);
+
+    assertThat(requireNonNull(estimates.get("new")).get(asked)).isCloseTo(300, within(5.0));
   }
 
   @Test

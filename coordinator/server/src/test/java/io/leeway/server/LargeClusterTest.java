@@ -1,0 +1,55 @@
+package io.leeway.server;
+
+import static io.leeway.server.Cluster.await;
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.client.ClusterStatus;
+import io.leeway.client.LeewayClient;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Six coordinators share the queries, and still any of them serves any client. */
+@Timeout(180)
+class LargeClusterTest {
+  private static final int COORDINATORS = 6;
+
+  @TempDir Path dir;
+
+  @Test
+  void coordinatorsThatAreNotAQuerysHomeServeItWhenAsked() throws Exception {
+    try (Cluster cluster = new Cluster(dir)) {
+      List<CoordinatorHost> hosts = new ArrayList<>();
+      for (int number = 0; number < COORDINATORS; number++) {
+        hosts.add(cluster.coordinator("c" + number));
+      }
+      LeewayClient client = cluster.client(hosts.get(0));
+      client.putMetric(Cluster.LOAD);
+      cluster.agent("s1", cluster.relay("ams", hosts.get(0)).address(), 10);
+      ClusterStatus status =
+          await(
+              client::status,
+              seen -> seen.sources() == 1 && seen.coordinators().size() == COORDINATORS);
+      String home = requireNonNull(status.zones().get(0).owner());
+      hosts.remove(Integer.parseInt(home.substring(1)));
+
+      try (RawWatch early = new RawWatch(hosts.get(0).httpAddress(), "?query=total", 0)) {
+        client.putQuery("total", "sum(load) within 1");
+        await(() -> early.next("answer"), seen -> seen.get("status").asText().equals("bounded"));
+      }
+      await(cluster.client(hosts.get(1))::status, seen -> seen.answers().bounded() == 1);
+      awaitReply(hosts.get(1), "/v1/queries/total/answer", "\"bounded\"");
+      awaitReply(hosts.get(2), "/v1/queries/total/history", "\"bounded\"");
+      awaitReply(hosts.get(3), "/metrics/queries", "leeway_query_hi{query=\"total\"");
+      awaitReply(hosts.get(4), "/api/v1/query?query=leeway_query_hi", "\"total\"");
+    }
+  }
+
+  private static void awaitReply(CoordinatorHost host, String path, String text) throws Exception {
+    Http http = new Http(host.httpAddress());
+    await(() -> http.get(path).text(), body -> body.contains(text));
+  }
+}

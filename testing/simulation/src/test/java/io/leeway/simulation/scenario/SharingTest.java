@@ -1,0 +1,171 @@
+package io.leeway.simulation.scenario;
+
+import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
+import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.coordinator.frame.PeerHeartbeat;
+import io.leeway.protocol.time.SharingTimes;
+import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.wire.MessageCodec;
+import io.leeway.simulation.scenario.ScenarioCluster.Told;
+import io.leeway.simulation.world.CoordinatorHost;
+import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.Wiretap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Twelve coordinators, which share the queries. No client is watching any. */
+class SharingTest {
+  private static final int COORDINATORS = 12;
+
+  private final ScenarioCluster scene = new ScenarioCluster();
+
+  @BeforeEach
+  void grow() {
+    IntStream.range(scene.world.coordinators().size(), COORDINATORS)
+        .forEach(unused -> scene.addCoordinator());
+    scene.run(15 * BEAT_US);
+  }
+
+  @Test
+  void eachQueryIsAnsweredOnceByAnOwnerOfItsMembers() {
+    List<Told> told = scene.run(BEAT_US);
+
+    assertThat(told)
+        .extracting(one -> one.answer().query())
+        .containsExactlyInAnyOrder("all", "a", "b", "c", "d");
+    assertThat(told).allMatch(one -> one.answer().status() == Status.BOUNDED);
+    assertThat(answerers(told, "a")).containsExactly(scene.ownerOf("a"));
+  }
+
+  @Test
+  void anyCoordinatorGivesTheLatestAnswerAtOnce() {
+    CoordinatorHost idle = withoutAnswers();
+    List<Answer> read = new ArrayList<>();
+
+    idle.request(api -> api.whenAnswered(Set.of("all"), () -> read.add(scene.read(idle, "all"))));
+    scene.run(20_000);
+
+    assertThat(read).extracting(Answer::status).containsExactly(Status.BOUNDED);
+    assertThat(read.get(0).timestampUs())
+        .isEqualTo(Timetable.DEFAULT.beatAtOrBefore(scene.nowUs()));
+  }
+
+  @Test
+  void aQueryThatWasReadIsAnsweredThereForSomeMinutes() {
+    CoordinatorHost idle = withoutAnswers();
+    idle.request(api -> api.keepAnswering(Set.of("all")));
+
+    scene.run(SharingTimes.KEEP_READ_US - 2 * BEAT_US);
+    assertThat(answerers(scene.run(BEAT_US), "all")).contains(idle);
+    scene.run(3 * BEAT_US);
+    assertThat(answerers(scene.run(BEAT_US), "all")).doesNotContain(idle);
+  }
+
+  @Test
+  void aReaderBlamesNoSourceOfACoordinatorThatDiedBeforeItCouldBeAsked() {
+    CoordinatorHost idle = withoutAnswers();
+    scene.ownerOf("a").kill();
+
+    idle.request(api -> api.keepAnswering(Set.of("all")));
+
+    assertThat(scene.run(2 * BEAT_US))
+        .filteredOn(one -> one.by() == idle)
+        .isNotEmpty()
+        .allMatch(one -> one.answer().status() == Status.BOUNDED);
+  }
+
+  @Test
+  void theHomeHasTheOthersProbeForATighterBound() {
+    for (String site : List.of("a", "b", "c", "d")) {
+      IntStream.range(0, 4).forEach(number -> scene.startRun(site + "-steady" + number, site, 1));
+    }
+    scene.put("steady", "sum(load{run='r1'}) within 50%");
+    scene.run(10 * BEAT_US);
+    scene.runPastBeat(BEAT_US - 50_000);
+
+    scene.put("steady", "sum(load{run='r1'}) within 0.1%");
+
+    assertThat(scene.run(SECOND_US))
+        .filteredOn(one -> one.answer().query().equals("steady"))
+        .extracting(one -> one.answer().status())
+        .containsExactly(Status.BOUNDED);
+  }
+
+  @Test
+  void aHomeFailsOverWithItsZone() {
+    scene.ownerOf("a").kill();
+
+    List<Told> told = scene.run(BEAT_US);
+
+    assertThat(answerers(told, "a")).containsExactly(scene.ownerOf("a"));
+    assertThat(told).allMatch(one -> one.answer().status() == Status.BOUNDED);
+  }
+
+  @Test
+  void everyCoordinatorFollowsAnAlert() {
+    scene.put("high", "max(load) > 50 for 4s within 1");
+    scene.run(2 * BEAT_US);
+
+    assertThat(answerers(scene.run(BEAT_US), "high")).hasSize(COORDINATORS);
+  }
+
+  @Test
+  void everyCoordinatorCountsAllTheAnswers() {
+    scene.source("a1").kill();
+    scene.run(2 * BEAT_US);
+
+    assertThat(withoutAnswers().coordinatorApi().overview().answers())
+        .containsEntry(Status.BOUNDED, 3)
+        .containsEntry(Status.WIDENED, 2)
+        .containsEntry(Status.UNAVAILABLE, 0);
+  }
+
+  @Test
+  void heartbeatsTakeTurnsAndAPausedCoordinatorIsStillEvictedInASecond() {
+    List<PeerHeartbeat> heartbeats = new ArrayList<>();
+    scene
+        .world
+        .network()
+        .tap(
+            new Wiretap() {
+              @Override
+              public void onReceived(Host from, Host to, MessageCodec.Message message) {
+                if (message instanceof PeerHeartbeat heartbeat) {
+                  heartbeats.add(heartbeat);
+                }
+              }
+            });
+    scene.run(BEAT_US);
+    assertThat(heartbeats).hasSize(3 * COORDINATORS * (COORDINATORS - 1));
+
+    CoordinatorHost paused = scene.ownerOf("a");
+    paused.pause();
+    scene.run(SECOND_US);
+
+    assertThat(scene.catalog().placement().isActive(paused.config().id())).isFalse();
+  }
+
+  private CoordinatorHost withoutAnswers() {
+    List<Host> busy = scene.run(BEAT_US).stream().map(Told::by).toList();
+    return scene.world.coordinators().stream()
+        .filter(host -> !busy.contains(host))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static List<Host> answerers(List<Told> told, String query) {
+    return told.stream()
+        .filter(one -> one.answer().query().equals(query))
+        .map(Told::by)
+        .distinct()
+        .toList();
+  }
+}
