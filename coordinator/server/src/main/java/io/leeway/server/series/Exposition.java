@@ -20,16 +20,34 @@ public final class Exposition {
         answers.stream().flatMap(answer -> Series.samplesOf(answer).stream()).toList();
     StringBuilder text = new StringBuilder();
     for (Series series : Series.values()) {
-      String name = series.metricName();
-      text.append("# HELP " + name + " " + series.help() + "\n# TYPE " + name + " gauge\n");
+      appendHeader(text, series);
       for (Sample sample : samples) {
         Double value = series.valueAt(nowUs, sample.point());
         if (value != null) {
-          text.append(name).append(format(sample.track())).append(' ').append(value).append('\n');
+          appendSample(text, series, sample.track(), value);
         }
       }
     }
+    List<RankSeries.Entry> entries =
+        answers.stream()
+            .filter(answer -> nowUs < answer.expiresUs())
+            .flatMap(answer -> RankSeries.entriesOf(answer).stream())
+            .toList();
+    for (RankSeries series : RankSeries.values()) {
+      appendHeader(text, series);
+      entries.forEach(entry -> appendSample(text, series, entry.track(), series.read(entry)));
+    }
     return text.toString();
+  }
+
+  private static void appendHeader(StringBuilder text, MetricFamily family) {
+    String name = family.metricName();
+    text.append("# HELP " + name + " " + family.help() + "\n# TYPE " + name + " gauge\n");
+  }
+
+  private static void appendSample(
+      StringBuilder text, MetricFamily family, Map<String, String> labels, double value) {
+    text.append(family.metricName()).append(format(labels)).append(' ').append(value).append('\n');
   }
 
   private static String format(Map<String, String> labels) {

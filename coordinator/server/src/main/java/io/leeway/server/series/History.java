@@ -34,6 +34,7 @@ public final class History implements AnswerListener {
   private static final int POINTS_PER_LABEL = 4;
 
   private final int capacity;
+  private final RecentRankings rankings = new RecentRankings();
   private final List<Page> pages = new ArrayList<>();
   private final Map<Map<String, String>, Track> tracks = new HashMap<>();
 
@@ -56,6 +57,7 @@ public final class History implements AnswerListener {
   public synchronized void onAnswers(List<Answer> answers) {
     for (Answer answer : answers) {
       Series.samplesOf(answer).forEach(sample -> add(sample.track(), sample.point()));
+      rankings.add(answer);
     }
   }
 
@@ -64,6 +66,7 @@ public final class History implements AnswerListener {
 
   @Override
   public synchronized void onDeleted(String query) {
+    rankings.remove(query);
     Track track = tracks.get(Series.trackOf(query));
     if (track != null) {
       track.deleted = true;
@@ -88,6 +91,10 @@ public final class History implements AnswerListener {
 
   synchronized List<Map<String, String>> tracks() {
     return List.copyOf(tracks.keySet());
+  }
+
+  synchronized List<RecentRankings.Shown> rankings() {
+    return rankings.all();
   }
 
   synchronized boolean isDeleted(Map<String, String> labels) {

@@ -1,5 +1,6 @@
 package io.leeway.server.series;
 
+import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
@@ -9,11 +10,12 @@ import org.jspecify.annotations.Nullable;
 /** A run of the history's points, in arrays so that millions of them are no work to collect. */
 final class Page {
   static final int POINTS = 4_096;
-  static final int BYTES_PER_POINT = 6 * Long.BYTES + 5 * Integer.BYTES + 4 * Byte.BYTES;
+  static final int BYTES_PER_POINT = 6 * Long.BYTES + 6 * Integer.BYTES + 5 * Byte.BYTES;
 
   private static final Status[] STATUSES = Status.values();
   private static final Reason[] REASONS = Reason.values();
   private static final Basis[] BASES = Basis.values();
+  private static final AlertState[] ALERT_STATES = AlertState.values();
   private static final byte NONE = -1;
 
   /** Each point's track. */
@@ -31,10 +33,12 @@ final class Page {
   private final byte[] reasons = new byte[POINTS];
   private final int[] members = new int[POINTS];
   private final int[] missing = new int[POINTS];
+  private final int[] excluded = new int[POINTS];
   private final double[] reportedLos = new double[POINTS];
   private final double[] reportedHis = new double[POINTS];
   private final boolean[] withinBound = new boolean[POINTS];
   private final byte[] actOn = new byte[POINTS];
+  private final byte[] alerts = new byte[POINTS];
 
   void set(int slot, Point point) {
     timestampsUs[slot] = point.timestampUs();
@@ -46,10 +50,12 @@ final class Page {
     reasons[slot] = point.reason() == null ? NONE : (byte) point.reason().ordinal();
     members[slot] = point.members();
     missing[slot] = point.missing();
+    excluded[slot] = point.excluded();
     reportedLos[slot] = point.reported() == null ? Double.NaN : point.reported().lo();
     reportedHis[slot] = point.reported() == null ? Double.NaN : point.reported().hi();
     withinBound[slot] = point.withinBound();
     actOn[slot] = point.actOn() == null ? NONE : (byte) point.actOn().ordinal();
+    alerts[slot] = point.alert() == null ? NONE : (byte) point.alert().ordinal();
   }
 
   History.Track removeTrack(int slot) {
@@ -69,10 +75,12 @@ final class Page {
         reasons[slot] == NONE ? null : REASONS[reasons[slot]],
         members[slot],
         missing[slot],
+        excluded[slot],
         Double.isNaN(reportedLos[slot])
             ? null
             : new Point.Ends(reportedLos[slot], reportedHis[slot]),
         withinBound[slot],
-        actOn[slot] == NONE ? null : BASES[actOn[slot]]);
+        actOn[slot] == NONE ? null : BASES[actOn[slot]],
+        alerts[slot] == NONE ? null : ALERT_STATES[alerts[slot]]);
   }
 }

@@ -1,6 +1,7 @@
 package io.leeway.server.series;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
@@ -17,9 +18,11 @@ public record Point(
     @Nullable Reason reason,
     int members,
     int missing,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int excluded,
     @Nullable Ends reported,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withinBound,
-    @Nullable Basis actOn) {
+    @Nullable Basis actOn,
+    @Nullable AlertState alert) {
   /** An interval. */
   public record Ends(double lo, double hi) {}
 
@@ -45,8 +48,10 @@ public record Point(
             Reason.NO_CURRENT_ANSWER,
             0,
             0,
+            0,
             null,
             false,
-            null);
+            null,
+            alert == null ? null : AlertState.UNKNOWN);
   }
 }

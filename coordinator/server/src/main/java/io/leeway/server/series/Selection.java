@@ -2,15 +2,22 @@ package io.leeway.server.series;
 
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Selector;
+import io.leeway.server.series.RecentRankings.Shown;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.ObjDoubleConsumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 
 /**
  * A PromQL selector, and its value over the history. Functions and operators are left out on
@@ -25,7 +32,7 @@ public final class Selection {
   private static final long LOOKBACK_US = 300_000_000;
 
   /** One series that is selected. */
-  public record Match(Series series, Map<String, String> track) {
+  public record Match(MetricFamily series, Map<String, String> track) {
     public SortedMap<String, String> labels() {
       SortedMap<String, String> labels = new TreeMap<>(track);
       labels.put(Series.NAME_LABEL, series.metricName());
@@ -68,36 +75,80 @@ public final class Selection {
   }
 
   public List<Match> matches(History history) {
-    List<Match> matches = new ArrayList<>();
-    for (Map<String, String> track : history.tracks()) {
-      for (Series series : Series.values()) {
-        Match match = new Match(series, track);
-        if (matchers.stream().allMatch(match::passes)) {
-          matches.add(match);
-        }
-      }
+    Set<Match> matches = new LinkedHashSet<>();
+    forEachTracked(history, (series, match) -> matches.add(match));
+    for (Shown shown : history.rankings()) {
+      forEachRanked(shown, (match, value) -> matches.add(match));
     }
-    return matches;
+    return List.copyOf(matches);
   }
 
   public List<Result> evaluate(History history, Steps steps) {
-    List<Result> results = new ArrayList<>();
-    int total = 0;
-    for (Match match : matches(history)) {
-      Sampler sampler = new Sampler(match.series(), steps, history.isDeleted(match.track()));
-      history.walkBack(match.track(), sampler);
-      total += sampler.values.size();
-      if (total > MAX_VALUES) {
+    Results results = new Results();
+    forEachTracked(
+        history,
+        (series, match) -> {
+          Sampler sampler = new Sampler(series, steps, history.isDeleted(match.track()));
+          history.walkBack(match.track(), sampler);
+          Collections.reverse(sampler.values);
+          sampler.values.forEach(value -> results.add(match, value));
+        });
+    for (Shown shown : history.rankings()) {
+      long[] instantsUs = steps.between(shown.answer().timestampUs(), shown.untilUs());
+      forEachRanked(
+          shown,
+          (match, value) ->
+              LongStream.of(instantsUs)
+                  .forEach(atUs -> results.add(match, new Value(atUs, value))));
+    }
+    return results.sorted();
+  }
+
+  private void forEachTracked(History history, BiConsumer<Series, Match> action) {
+    for (Map<String, String> track : history.tracks()) {
+      for (Series series : Series.values()) {
+        Match match = new Match(series, track);
+        if (selects(match)) {
+          action.accept(series, match);
+        }
+      }
+    }
+  }
+
+  private void forEachRanked(Shown shown, ObjDoubleConsumer<Match> action) {
+    for (RankSeries.Entry entry : RankSeries.entriesOf(shown.answer())) {
+      for (RankSeries series : RankSeries.values()) {
+        Match match = new Match(series, entry.track());
+        if (selects(match)) {
+          action.accept(match, series.read(entry));
+        }
+      }
+    }
+  }
+
+  private boolean selects(Match match) {
+    return matchers.stream().allMatch(match::passes);
+  }
+
+  /** Collects values by series, and refuses too many. */
+  private static final class Results {
+    private final Map<Match, List<Value>> bySeries = new LinkedHashMap<>();
+    private int total;
+
+    void add(Match match, Value value) {
+      if (++total > MAX_VALUES) {
         throw new IllegalArgumentException(
             "that is over " + MAX_VALUES + " values; select fewer queries, or give a longer step");
       }
-      if (!sampler.values.isEmpty()) {
-        Collections.reverse(sampler.values);
-        results.add(new Result(match, sampler.values));
-      }
+      bySeries.computeIfAbsent(match, first -> new ArrayList<>()).add(value);
     }
-    results.sort(Comparator.comparing(result -> result.match().track().toString()));
-    return results;
+
+    List<Result> sorted() {
+      return bySeries.entrySet().stream()
+          .map(series -> new Result(series.getKey(), series.getValue()))
+          .sorted(Comparator.comparing(result -> result.match().track().toString()))
+          .toList();
+    }
   }
 
   /** Goes back through the steps as it is shown older and older points. */

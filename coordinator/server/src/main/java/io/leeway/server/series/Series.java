@@ -2,6 +2,7 @@ package io.leeway.server.series;
 
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Ranked;
 import io.leeway.coordinator.answer.Result;
@@ -19,13 +20,15 @@ import org.jspecify.annotations.Nullable;
  * The one mapping from answers to series. An answer gives a point to each of its tracks, a track
  * being a set of labels; and each track has one series of each kind.
  */
-public enum Series {
+public enum Series implements MetricFamily {
   LO("The true value is at least this. Absent while the answer is unavailable."),
   HI("The true value is at most this. Absent while the answer is unavailable."),
   STATUS("2 if the answer is bounded, 1 if it is widened, 0 if it is unavailable or has expired."),
   TIMESTAMP_SECONDS("The instant that lo and hi speak of, in Unix time."),
   MEMBERS("How many sources the query selects."),
   MISSING("How many of them gave no evidence for the instant."),
+  EXCLUDED("How many more it selects that are in maintenance, or do not have the metric."),
+  ALERT_STATE("2 if the alert is firing, 1 if it is unknown or has expired, 0 if it is clear."),
   WITHIN_BOUND("1 if lo to hi meets the bound, with members missing or not, and otherwise 0."),
   REPORTED_LO(
       "The aggregate of the members that reported is at least this. Absent unless lo and hi allow for others."),
@@ -48,10 +51,12 @@ public enum Series {
     this.help = help;
   }
 
+  @Override
   public String metricName() {
     return metricName;
   }
 
+  @Override
   public String help() {
     return help;
   }
@@ -116,7 +121,7 @@ public enum Series {
   }
 
   /** Adds a prefix until the name is free, as Prometheus does when labels clash. */
-  private static String freeName(String name, Set<String> taken) {
+  static String freeName(String name, Set<String> taken) {
     String free = name.replace(':', '_');
     while (!isExportable(free) || taken.contains(free)) {
       free = "exported_" + free;
@@ -130,6 +135,17 @@ public enum Series {
       return NO_VALUE;
     }
     return value.startsWith(NO_VALUE) ? value + "_" : value;
+  }
+
+  private static @Nullable Double valueOf(@Nullable AlertState alert) {
+    if (alert == null) {
+      return null;
+    }
+    return switch (alert) {
+      case FIRING -> 2.0;
+      case UNKNOWN -> 1.0;
+      case CLEAR -> 0.0;
+    };
   }
 
   private static Double oneIf(boolean condition) {
@@ -152,9 +168,11 @@ public enum Series {
         result.reason(),
         result.members(),
         result.missing(),
+        result.coverage().excluded(),
         reported == null ? null : new Point.Ends(reported.lo(), reported.hi()),
         result.withinBound(),
-        result.actOn());
+        result.actOn(),
+        result.alert());
   }
 
   /** This series' value at an instant, from the latest point until then. Null if it has none. */
@@ -168,6 +186,8 @@ public enum Series {
       case TIMESTAMP_SECONDS -> point.lo() == null ? null : point.timestampUs() / 1e6;
       case MEMBERS -> point.members() == 0 ? null : (double) point.members();
       case MISSING -> point.members() == 0 ? null : (double) point.missing();
+      case EXCLUDED -> point.members() + point.excluded() == 0 ? null : (double) point.excluded();
+      case ALERT_STATE -> valueOf(point.alert());
       case WITHIN_BOUND -> point.status() == Status.UNAVAILABLE ? null : oneIf(point.withinBound());
       case REPORTED_LO -> reported == null ? null : reported.lo();
       case REPORTED_HI -> reported == null ? null : reported.hi();

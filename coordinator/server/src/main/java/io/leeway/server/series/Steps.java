@@ -1,5 +1,7 @@
 package io.leeway.server.series;
 
+import java.util.stream.LongStream;
+
 /** Evenly spaced instants, from the start to no later than the end. */
 public record Steps(long startUs, long endUs, long stepUs) {
   /** Prometheus's own limit, which Grafana keeps to. */
@@ -22,5 +24,14 @@ public record Steps(long startUs, long endUs, long stepUs) {
 
   long lastUs() {
     return endUs - (endUs - startUs) % stepUs;
+  }
+
+  /** Its instants from one time, and before another. */
+  long[] between(long fromUs, long untilUs) {
+    long stepsBefore = -Math.floorDiv(-Math.max(0, fromUs - startUs), stepUs);
+    long lastUs = Math.min(lastUs(), untilUs - 1);
+    return LongStream.iterate(
+            startUs + stepsBefore * stepUs, atUs -> atUs <= lastUs, atUs -> atUs + stepUs)
+        .toArray();
   }
 }

@@ -1047,9 +1047,11 @@ components:
         reason: {$ref: "#/components/schemas/Reason"}
         members: {type: integer}
         missing: {type: integer}
+        excluded: {type: integer}
         reported: {$ref: "#/components/schemas/Reported"}
         within_bound: {$ref: "#/components/schemas/WithinBound"}
         act_on: {$ref: "#/components/schemas/ActOn"}
+        alert: {type: string, enum: [firing, clear, unknown]}
 
     End:
       description: An end of an interval. Only a widened answer can have one that is open.

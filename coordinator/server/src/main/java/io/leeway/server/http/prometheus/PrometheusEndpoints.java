@@ -9,15 +9,14 @@ import io.leeway.server.http.request.ApiRequest;
 import io.leeway.server.http.request.Routes;
 import io.leeway.server.http.request.Routes.Reply;
 import io.leeway.server.series.History;
+import io.leeway.server.series.MetricFamily;
 import io.leeway.server.series.Selection;
 import io.leeway.server.series.Selection.Match;
 import io.leeway.server.series.Selection.Result;
 import io.leeway.server.series.Selection.Value;
-import io.leeway.server.series.Series;
 import io.leeway.server.series.Steps;
 import io.vertx.core.Future;
 import java.math.BigDecimal;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -156,10 +155,10 @@ public final class PrometheusEndpoints {
   }
 
   private static Object metadata() {
-    return Arrays.stream(Series.values())
+    return MetricFamily.all().stream()
         .collect(
             Collectors.toMap(
-                Series::metricName,
+                MetricFamily::metricName,
                 series -> List.of(Map.of("type", "gauge", "help", series.help(), "unit", ""))));
   }
 
