@@ -163,6 +163,20 @@ public final class Relay implements StateMachine, Link.Listener {
     return new Standing(now.time().latestUs(), isActive(), enrolled, reporting);
   }
 
+  public RelayState state() {
+    List<SourceState> roster = sourceTable.roster();
+    int reporting = 0;
+    if (assignment != null && assignment.active()) {
+      long sinceUs = clock.monotonicUs() - assignment.timetable().leaseUs();
+      reporting =
+          (int)
+              roster.stream()
+                  .filter(source -> source.incarnation() != null && source.heardAtUs() >= sinceUs)
+                  .count();
+    }
+    return new RelayState(assignedOnThisLink, isActive(), roster.size(), reporting);
+  }
+
   /** Hangs up on every coordinator. The relay must not be used afterwards. */
   public void closeLinks() {
     uplink.closeLinks();

@@ -9,6 +9,7 @@ import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.TokenBucket;
 import java.io.IOException;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +32,8 @@ final class Collector {
   private final TokenBucket warnings =
       new TokenBucket(WARNINGS_IN_A_BURST, WARNINGS_PER_SECOND, Clock.SYSTEM.monotonicUs());
   private String loggedProblem = "";
+  private volatile boolean working;
+  private volatile long sampledAtUs;
 
   private Collector(Input input, Agent agent, Sampling sampling) {
     this.input = input;
@@ -44,6 +47,16 @@ final class Collector {
     collector.thread.setDaemon(true);
     collector.thread.start();
     return collector;
+  }
+
+  String inputName() {
+    return input.name();
+  }
+
+  /** Whether its last sample was whole, and still stands. Any thread may ask. */
+  boolean isWorking() {
+    long ageUs = Clock.SYSTEM.monotonicUs() - sampledAtUs;
+    return working && ageUs <= TimeUnit.MICROSECONDS.convert(sampling.maxAge());
   }
 
   /** Does not wait, since the input may be hung. */
@@ -90,7 +103,9 @@ final class Collector {
     if (stale && problem.isEmpty()) {
       problem = "reading it takes longer than the interval";
     }
+    working = problem.isEmpty();
     logChange(problem, nowUs);
+    sampledAtUs = nowUs;
     return stale ? new Sample(nowUs) : sample;
   }
 

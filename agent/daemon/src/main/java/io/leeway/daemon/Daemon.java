@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +42,17 @@ public final class Daemon implements AutoCloseable {
       config.inputs().forEach(Input::close);
       throw e;
     }
+  }
+
+  public Agent.Statistics statistics() {
+    return agent.statistics();
+  }
+
+  /** Whether each input is working, by its name. */
+  public Map<String, Boolean> workingInputs() {
+    Map<String, Boolean> working = new TreeMap<>();
+    collectors.forEach(one -> working.merge(one.inputName(), one.isWorking(), Boolean::logicalAnd));
+    return working;
   }
 
   /** Stops as planned: after retiring, if the config asks for that. */

@@ -71,7 +71,9 @@ class DaemonTest {
             .maxAge(sampling.maxAge())
             .build();
     try (Daemon ignored =
-        Daemon.start(new DaemonConfig(source, sampling, List.of(input), false, Optional.empty()))) {
+        Daemon.start(
+            new DaemonConfig(
+                source, sampling, List.of(input), false, Optional.empty(), Optional.empty()))) {
       relay.await(report -> value(report, 0) == 1);
       input.stuck = true;
       relay.await(report -> Double.isNaN(value(report, 0)));

@@ -29,6 +29,15 @@ import org.jspecify.annotations.Nullable;
  * }</pre>
  */
 public final class Agent implements AutoCloseable {
+  /**
+   * How the agent is doing. The counts are since it started.
+   *
+   * @param connected whether it is enrolled, and a relay answers it
+   * @param refusedDatagrams those received that were malformed, forged or replayed
+   */
+  public record Statistics(
+      boolean connected, long sentDatagrams, long sentBytes, long refusedDatagrams) {}
+
   private static final long RETIREMENT_CHECK_MS = 20;
 
   private final AgentLoop loop;
@@ -97,6 +106,10 @@ public final class Agent implements AutoCloseable {
   /** Whether the server counts towards answers, as far as it has been told. */
   public boolean isEnrolled() {
     return source.isEnrolled();
+  }
+
+  public Statistics statistics() {
+    return new Statistics(source.isConnected(), loop.sent(), loop.bytesSent(), loop.refused());
   }
 
   /**

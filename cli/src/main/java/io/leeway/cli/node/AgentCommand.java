@@ -1,5 +1,6 @@
 package io.leeway.cli.node;
 
+import io.leeway.agent.Agent;
 import io.leeway.agent.JoinClient;
 import io.leeway.agent.JoinClient.Finding;
 import io.leeway.cli.Exit;
@@ -8,12 +9,11 @@ import io.leeway.daemon.Daemon;
 import io.leeway.daemon.config.ConfigFile;
 import io.leeway.daemon.config.DaemonConfig;
 import io.leeway.daemon.input.Input;
-import io.leeway.network.EventLoops;
+import io.leeway.network.Addresses;
 import io.leeway.network.TrafficMeter;
 import io.leeway.protocol.join.JoinExchange.Purpose;
 import io.leeway.protocol.join.Verdict;
 import io.leeway.relay.RelayConfig;
-import io.leeway.relay.host.RelayHost;
 import io.leeway.security.Credentials;
 import io.leeway.security.Role;
 import java.io.IOException;
@@ -25,6 +25,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -66,21 +67,52 @@ public final class AgentCommand implements Callable<Integer> {
       describe(config);
       return askRelays(config).code();
     }
-    if (relay.isPresent()) {
-      startRelay(relay.get(), config);
-    }
+    RunningRelay ownRelay = relay.isPresent() ? startRelay(relay.get(), config) : null;
     ConfigReloader<Daemon> reloader =
         new ConfigReloader<>(file, text -> starter(text, config), Daemon::closeForReload);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> reloader.finish().close(), "stop"));
+    if (config.metricsListen().isPresent()) {
+      MetricsServer metrics =
+          new MetricsServer(
+              config.metricsListen().get(),
+              page -> writeMetrics(page, reloader.running(), ownRelay));
+      LoggerFactory.getLogger(AgentCommand.class)
+          .info("Metrics on http://{}/metrics", Addresses.format(metrics.address()));
+    }
     reloader.run();
     return Exit.OK.code();
+  }
+
+  static void writeMetrics(MetricsPage page, Daemon daemon, @Nullable RunningRelay relay) {
+    Agent.Statistics agent = daemon.statistics();
+    page.flag(
+            "leeway_agent_connected",
+            "1 if it is enrolled and a relay answers it.",
+            agent.connected())
+        .flags(
+            "leeway_agent_input_up",
+            "1 if an input's last sample was whole.",
+            "input",
+            daemon.workingInputs())
+        .counter("leeway_agent_sent_datagrams_total", "Datagrams sent.", agent.sentDatagrams())
+        .counter("leeway_agent_sent_bytes_total", "Bytes in those datagrams.", agent.sentBytes())
+        .counter(
+            "leeway_agent_refused_datagrams_total",
+            "Datagrams that were malformed, forged or replayed.",
+            agent.refusedDatagrams());
+    if (relay != null) {
+      relay.writeMetrics(page);
+    }
   }
 
   private ConfigReloader.Starter<Daemon> starter(String text, DaemonConfig first) {
     DaemonConfig next = ConfigFile.read(file, text);
     next.source().checkSecurity();
-    if (!next.source().id().equals(first.source().id()) || !next.relay().equals(first.relay())) {
-      throw new IllegalArgumentException(file + ": a change to id or [relay] needs a restart");
+    if (!next.source().id().equals(first.source().id())
+        || !next.metricsListen().equals(first.metricsListen())
+        || !next.relay().equals(first.relay())) {
+      throw new IllegalArgumentException(
+          file + ": a change to id, metrics_listen or [relay] needs a restart");
     }
     // Read afresh, because a config's inputs serve only one daemon.
     return () -> Daemon.start(ConfigFile.read(file, text));
@@ -101,11 +133,11 @@ public final class AgentCommand implements Callable<Integer> {
   }
 
   /** It has nothing to save, and must outlast the agent's retirement, so it is never closed. */
-  private static void startRelay(RelayConfig identity, DaemonConfig config) throws IOException {
+  private static RunningRelay startRelay(RelayConfig identity, DaemonConfig config)
+      throws IOException {
     DaemonConfig.Relay relay = config.relay().orElseThrow();
     Credentials credentials = credentialsOf(relay, config.source().insecureNetwork());
-    RelayHost.start(
-        identity, relay.listen(), credentials, new EventLoops("relay", 1), TrafficMeter.inMemory());
+    return RunningRelay.start(identity, relay.listen(), credentials, TrafficMeter.inMemory());
   }
 
   private static @Nullable Credentials credentialsOf(

@@ -55,6 +55,11 @@ final class ConfigReloader<S> {
     }
   }
 
+  /** Any thread may call. It waits for a reload that is under way. */
+  synchronized S running() {
+    return running;
+  }
+
   /** Ends reloading, and returns the service for the caller to stop. Any thread may call. */
   synchronized S finish() {
     finished = true;

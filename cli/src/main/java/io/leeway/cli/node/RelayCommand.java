@@ -3,7 +3,6 @@ package io.leeway.cli.node;
 import io.leeway.cli.Exit;
 import io.leeway.cli.Leeway;
 import io.leeway.network.Addresses;
-import io.leeway.network.EventLoops;
 import io.leeway.network.TrafficMeter;
 import io.leeway.protocol.time.ClockError;
 import io.leeway.relay.RelayConfig;
@@ -39,7 +38,8 @@ public final class RelayCommand implements Callable<Integer> {
   @Option(
       names = "--id",
       paramLabel = "NAME",
-      description = "This relay's name in logs. Default: its address.")
+      description =
+          "This relay's name, which must differ from its partner's. Default: its address.")
   @Nullable String id;
 
   @Option(
@@ -66,16 +66,23 @@ public final class RelayCommand implements Callable<Integer> {
               + " round trip.")
   ClockError clockError = ClockError.UNKNOWN;
 
+  @Option(
+      names = "--metrics-listen",
+      paramLabel = "HOST:PORT",
+      description = "Serve the relay's own metrics here at /metrics, in plain HTTP and to anyone.")
+  @Nullable InetSocketAddress metricsListen;
+
   @Mixin ConfigOption configFile;
   @Mixin SecurityOptions security;
   @Mixin TrafficOption traffic;
   @Spec CommandSpec spec;
 
-  /** Its loops are its own, because a port is free only once its loop has let go of it. */
-  private record Running(RelayHost host, EventLoops loops) {
+  private record Running(RunningRelay relay, @Nullable MetricsServer metrics) {
     void close() {
-      host.close();
-      loops.close();
+      if (metrics != null) {
+        metrics.close();
+      }
+      relay.close();
     }
   }
 
@@ -118,14 +125,15 @@ public final class RelayCommand implements Callable<Integer> {
     Credentials credentials = security.credentials(Role.RELAY, List.of(listen));
     RelayHost.check(config, credentials);
     return () -> {
-      EventLoops loops = new EventLoops("relay", 1);
+      RunningRelay relay = RunningRelay.start(config, listen, credentials, meter);
       try {
-        RelayHost host = RelayHost.start(config, listen, credentials, loops, meter);
+        MetricsServer metrics =
+            metricsListen == null ? null : new MetricsServer(metricsListen, relay::writeMetrics);
         LoggerFactory.getLogger(RelayCommand.class)
-            .info("Zone {}: agents on udp://{}", zone, Addresses.format(host.address()));
-        return new Running(host, loops);
-      } catch (IOException | RuntimeException e) {
-        loops.close();
+            .info("Zone {}: agents on udp://{}", zone, Addresses.format(relay.host().address()));
+        return new Running(relay, metrics);
+      } catch (IOException e) {
+        relay.close();
         throw e;
       }
     };

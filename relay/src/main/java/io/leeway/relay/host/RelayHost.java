@@ -15,6 +15,7 @@ import io.leeway.protocol.text.Notation;
 import io.leeway.protocol.time.Clock;
 import io.leeway.relay.Relay;
 import io.leeway.relay.RelayConfig;
+import io.leeway.relay.RelayState;
 import io.leeway.security.Credentials;
 import io.leeway.security.Expiries;
 import java.io.IOException;
@@ -22,6 +23,7 @@ import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
@@ -32,6 +34,9 @@ public final class RelayHost implements AutoCloseable {
   private final MachineRunner runner;
   private final UdpPort port;
   private final TcpLinks links;
+
+  /** Null only until it runs. It belongs to the loop. */
+  private @Nullable RelaySupervisor supervisor;
 
   /** When the relay last asked to be polled. It belongs to the loop. */
   private long dueUs = Long.MIN_VALUE;
@@ -103,6 +108,11 @@ public final class RelayHost implements AutoCloseable {
     return port.address();
   }
 
+  /** Waits for the relay's loop, so call it on another thread, and before closing. */
+  public RelayState state() {
+    return runner.call(() -> Objects.requireNonNull(supervisor).state());
+  }
+
   /** Stops without a word to anyone, as a crash would. */
   @Override
   public void close() {
@@ -119,6 +129,7 @@ public final class RelayHost implements AutoCloseable {
     RelaySupervisor relay =
         new RelaySupervisor(
             config.zone(), () -> new Relay(config, expiries, Clock.SYSTEM, random, port, links));
+    supervisor = relay;
     links.start(relay);
     port.serveJoins(new ServedZone(relay, credentials));
     port.start(relay::onDatagram);

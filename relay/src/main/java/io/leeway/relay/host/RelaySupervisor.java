@@ -9,6 +9,7 @@ import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.StateMachine;
 import io.leeway.protocol.wire.MalformedMessageException;
 import io.leeway.relay.Relay;
+import io.leeway.relay.RelayState;
 import java.net.InetSocketAddress;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -42,6 +43,10 @@ final class RelaySupervisor implements StateMachine, Link.Listener {
 
   @Nullable Standing standingOf(String source) {
     return relay == null ? null : relay.standingOf(source);
+  }
+
+  RelayState state() {
+    return relay == null ? RelayState.STOPPED : relay.state();
   }
 
   @Override

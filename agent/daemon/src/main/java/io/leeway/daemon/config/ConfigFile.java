@@ -71,6 +71,7 @@ public final class ConfigFile {
         "limits",
         "clock_error",
         "retire_on_stop",
+        "metrics_listen",
         "interval",
         "window",
         "host",
@@ -89,6 +90,7 @@ public final class ConfigFile {
         sampling,
         inputs,
         root.flag("retire_on_stop"),
+        root.optional("metrics_listen", this::address),
         root.section("relay").map(this::relay));
   }
 

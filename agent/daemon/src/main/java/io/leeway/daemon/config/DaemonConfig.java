@@ -12,6 +12,7 @@ import java.util.Optional;
  * All that a config file says.
  *
  * @param inputs not yet opened, and good for one daemon
+ * @param metricsListen where to serve the agent's own metrics
  * @param relay one of the zone's relays, to run in the same process
  */
 public record DaemonConfig(
@@ -19,6 +20,7 @@ public record DaemonConfig(
     Sampling sampling,
     List<Input> inputs,
     boolean retireOnStop,
+    Optional<InetSocketAddress> metricsListen,
     Optional<Relay> relay) {
 
   /** The same as the options of {@code leeway relay}. */
