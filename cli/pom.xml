@@ -240,6 +240,11 @@
                       <excludes>relay.toml</excludes>
                       <mapper><type>perm</type><prefix>/usr/share/doc/leeway-server/examples</prefix></mapper>
                     </data>
+                    <data>
+                      <src>${project.basedir}/../packaging/monitoring</src>
+                      <type>directory</type>
+                      <mapper><type>perm</type><prefix>/usr/share/leeway/monitoring</prefix></mapper>
+                    </data>
                   </dataSet>
                 </configuration>
               </execution>

@@ -30,6 +30,7 @@
       <includes>
         <include>config/*</include>
         <include>systemd/*</include>
+        <include>monitoring/*</include>
       </includes>
     </fileSet>
     <fileSet>

@@ -51,6 +51,10 @@ final class SecureCluster implements AutoCloseable {
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
 
   SecureCluster(Path dir) throws IOException {
+    this(dir, AlertingOptions.NONE);
+  }
+
+  SecureCluster(Path dir, AlertingOptions alerting) throws IOException {
     keys = new KeyFolder(dir.resolve("keys"));
     authority = Authority.initialise(keys, List.of("127.0.0.1"));
     authority.issueRelay(ZONE, List.of(new Pin("site", ZONE)));
@@ -74,7 +78,7 @@ final class SecureCluster implements AutoCloseable {
             Duration.ofMillis(50),
             Allocator.POOLED,
             Answering.SHARE,
-            AlertingOptions.NONE,
+            alerting,
             Credentials.open(keys.coordinator(), Role.COORDINATOR));
     coordinator =
         own(
