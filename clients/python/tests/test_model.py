@@ -1,6 +1,6 @@
 import unittest
 
-from leeway import Answer, Interval, Query, Ranked
+from leeway import Answer, ClusterStatus, Interval, Query, Ranked
 from leeway._latest import Held, LatestAnswers
 
 
@@ -16,6 +16,16 @@ class Queries(unittest.TestCase):
         body = {"id": "q", "query": "sum(m) within 1", "revision": 1}
         self.assertEqual(Query.from_json(body).warnings, ())
         self.assertEqual(Query.from_json({**body, "warnings": ["typo"]}).warnings, ("typo",))
+
+
+class Cluster(unittest.TestCase):
+    def test_a_process_says_why_it_is_not_safe_to_restart(self) -> None:
+        relay = {"role": "relay", "name": "ams/a", "zone": "ams", "state": "up", "reason": "alone",
+                 "safe_to_restart": False, "expires_us": {"zone_key": 7}}
+        status = ClusterStatus.from_json({"coordinator": "c1", "healthy": True, "ready": True,
+                                          "problems": [], "warnings": [], "processes": [relay]})
+        (process,) = status.processes
+        self.assertEqual((process.safe_to_restart, process.reason), (False, "alone"))
 
 
 class GroupsAndAlerts(unittest.TestCase):

@@ -157,6 +157,34 @@ class ClientCommandsTest {
   }
 
   @Test
+  void theStatusFailsWhenRedundancyIsLostAndSaysWhatIsSafeToRestart() {
+    coordinator.reply(
+        "GET /v1/status",
+        200,
+        """
+        {"coordinator":"c1","healthy":false,"ready":true,"problems":["relay ams/b is down"],
+         "warnings":[],"answers":{},"coordinators":[],"zones":[],"out_of_range":[],"processes":[
+         {"role":"relay","name":"ams/a","zone":"ams","state":"up","safe_to_restart":false,
+          "reason":"relay ams/b is down","expires_us":{"zone_key":86400000000}},
+         {"role":"relay","name":"ams/b","zone":"ams","state":"down","safe_to_restart":true,
+          "expires_us":{}}]}
+        """);
+    coordinator.reply("DELETE /v1/relays?zone=ams&id=b", 200, "{}");
+
+    Run status = coordinator.leeway("status");
+    assertThat(status.exit()).isEqualTo(1);
+    assertThat(status.out())
+        .contains("DEGRADED", "no: relay ams/b is down", "1970-01-02")
+        .doesNotContain("healthy");
+    assertThat(coordinator.leeway("status", "--safe-to-restart", "ams/a", "--wait", "1ms").exit())
+        .isEqualTo(1);
+    assertThat(coordinator.leeway("status", "--safe-to-restart", "ams/b", "--wait", "1h").exit())
+        .isZero();
+    assertThat(coordinator.leeway("status", "--safe-to-restart", "ams/c").exit()).isEqualTo(3);
+    assertThat(coordinator.leeway("drain", "ams/b", "--forget").exit()).isZero();
+  }
+
+  @Test
   void aWatchPrintsALineForEachAnswer() {
     coordinator.reply(
         "POST /v1/watch",
