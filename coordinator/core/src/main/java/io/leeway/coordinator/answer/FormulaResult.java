@@ -13,6 +13,7 @@ import io.leeway.model.metric.Range;
 import io.leeway.model.query.Alert;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
+import io.leeway.model.reduction.TopK;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -81,6 +82,10 @@ final class FormulaResult {
       return List.of(Labels.NONE);
     } else if (expression.formula() instanceof Ranking ranking) {
       return ranking.leaders(overReported).isEmpty() ? List.of() : List.of(Labels.NONE);
+    } else if (expression.terms().get(0).reduction() instanceof TopK top
+        && overReported.listed().size() > top.k()) {
+      // Each zone lists its own foremost series, which together may be too many.
+      return new Ranking(top.k(), top.direction(), expression.formula()).leaders(overReported);
     }
     return overReported.listed().entrySet().stream()
         .filter(
