@@ -123,7 +123,7 @@ A replay of 8,000 sources and `./leeway simulate --seeds 100` print the same bef
 
     ./leeway bench --workload kestrel --estimate-budget 4
 
-Most of the added cost remains. Three leads, none of them tried:
+Most of the added cost remains. [A later entry](processor-time.md) follows up these three leads:
 
 - Each digest, even one that answers a probe of one group, makes the relay and then the coordinator check every pool and band of the zone again.
   Checking only the groups that it touches would need care, since both checks are in the trusted core.

@@ -9,7 +9,7 @@ probe, a widened answer or an eviction, and just when there is least time for on
 ## What was chosen
 
 - A timer does not poll its state machine directly. It puts the poll after the loop's next turn of reading.
-- A relay also drains its own UDP socket just before each poll, because hundreds of relays share a loop, and the polls of
+- A relay also drains its own UDP socket just before each poll at which a wait has ended, because hundreds of relays share a loop, and the polls of
   the others come between that turn and its own.
 
 A Netty datagram channel cannot be read on demand, so the relay's socket is a JDK channel on Netty's selector. That rules
