@@ -21,6 +21,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [quantiles](quantiles.md) | Partials count interval ends on a grid, and only members near the quantile get narrow filters. |
 | [sharing-between-coordinators](sharing-between-coordinators.md) | Every coordinator gets every partial, and they share a sum's width by their noise. |
 | [estimates](estimates.md) | Estimates follow the truth between beats, within a budget of messages. |
+| [series-through-the-cluster](series-through-the-cluster.md) | Relays combine server expressions for each group at every beat, with no filters, and list only the keys that may lead a ranking. |
 | [rivals](rivals.md) | Rival algorithms and Prometheus are compared only after being tuned in their favour. |
 
 ## What an answer means

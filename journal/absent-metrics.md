@@ -25,14 +25,13 @@ again at every beat.
 
 ## When agents report expressions on demand
 
-There are two different statements, and this design makes only the first:
+There are two different statements, and a term over a gauge makes only the first:
 
 1. *This source cannot have it.* That is durable, and holds while the source is silent.
 2. *At T it had no such series.* That is evidence, and holds only for a source that reported for T.
 
-An agent that takes whole pages cannot make the first. It has `MemberMetrics.ANY`, as a source known only from the inventory
-does: it is a member of every term, and missing while it is silent. The second is then a third kind of reading, beside a value
-and unknown. The rule above carries over: an agent says "no series" only of an input that it has read since it started, and
-"unknown" until then.
+A term over series makes only the second. Every selected source is a member, and is missing while it is silent. "No such series" is a third kind
+of reading, beside a value and unknown. The rule above carries over: an agent says "no series" only of an input that it has read since it started, and
+"unknown" until then. [series-through-the-cluster](series-through-the-cluster.md) has the rest.
 
 `MetricRetention` and `Membership` check the claims, each with a planted bug.

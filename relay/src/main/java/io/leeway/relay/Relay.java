@@ -238,7 +238,7 @@ public final class Relay implements StateMachine, Link.Listener {
       order(source, assigned, now);
     }
     if (expressions != null && source.position() >= 0) {
-      expressions.onReport(source.position(), nowUs);
+      expressions.onReport(source.position(), report, nowUs);
     }
     AgentRun agent = source.trustedRun(nowUs);
     if (collected && agent != null) {
@@ -339,13 +339,14 @@ public final class Relay implements StateMachine, Link.Listener {
     TimeFix now = time.read();
     if (frame instanceof PoolPlan plan) {
       current.digestBuilder().follow(plan);
-    } else if (frame instanceof ExpressionPlan plan && expressions != null) {
-      expressions.onPlan(plan, clock.monotonicUs());
+    } else if (frame instanceof ExpressionPlan plan) {
+      requireNonNull(expressions).onPlan(plan, clock.monotonicUs());
     } else if (frame instanceof MovePlan plan) {
       moves.onPlan(current.assignment(), plan, clock.monotonicUs());
     } else if (frame instanceof Probe probe) {
       collectors.onProbe(probe, this::sendDigest);
     } else if (frame instanceof Poll poll && now != null) {
+      requireNonNull(expressions).onPoll(poll);
       collectors.onPoll(poll, now);
     } else if (frame instanceof FilterRules rules) {
       for (ForSource one : rules.sources()) {

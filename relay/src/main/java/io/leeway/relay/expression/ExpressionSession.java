@@ -3,20 +3,24 @@ package io.leeway.relay.expression;
 import io.leeway.link.Assignment;
 import io.leeway.link.ExpressionPlan;
 import io.leeway.link.Frame;
+import io.leeway.link.Poll;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.ExpressionDigest;
 import io.leeway.link.evidence.TallyEncoder;
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.ExpressionOrder;
+import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.ExpressionReading;
 import io.leeway.relay.evidence.GroupTallies;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -36,6 +40,9 @@ public final class ExpressionSession {
   private static final class Progress {
     BitSet present = new BitSet();
     BitSet settled = new BitSet();
+
+    /** Between beats, only these groups are passed on. */
+    final Set<Positions> polled = new HashSet<>();
 
     /** For each group that has been passed on, how many of its members were present. */
     final Map<Positions, Integer> passedOn = new HashMap<>();
@@ -78,24 +85,33 @@ public final class ExpressionSession {
       if (previous != null && !previous.expressionsOf(source).equals(index.expressionsOf(source))) {
         order(index, source, nowUs);
       } else {
-        onReport(source, nowUs);
+        orderUnlessJustOrdered(source, nowUs);
       }
     }
   }
 
   /** Orders the source's agent anew if its last report shows other expressions than the plan. */
-  public void onReport(int source, long nowUs) {
+  public void onReport(int source, Report report, long nowUs) {
+    if (report.expressions() != null || (plan != null && !plan.groups().isEmpty())) {
+      orderUnlessJustOrdered(source, nowUs);
+    }
+  }
+
+  private void orderUnlessJustOrdered(int source, long nowUs) {
     Agent agent = plan == null ? null : agents.apply(source);
     if (plan != null && agent != null && agent.expressions().mayBeOrdered(nowUs)) {
       order(plan, source, nowUs);
     }
   }
 
+  public void onPoll(Poll poll) {
+    progressOf(poll.instantUs()).polled.addAll(poll.groups());
+  }
+
   /** Call it just before the digest is sent. */
   public void beforeDigest(Digest digest) {
     long instantUs = digest.instantUs();
-    byInstant.headMap(instantUs - assignment.timetable().leaseUs()).clear();
-    Progress progress = byInstant.computeIfAbsent(instantUs, first -> new Progress());
+    Progress progress = progressOf(instantUs);
     progress.present = digest.present();
     progress.settled = (BitSet) digest.present().clone();
     if (digest.complete()) {
@@ -105,6 +121,11 @@ public final class ExpressionSession {
     if (plan != null) {
       passOn(plan, instantUs, progress);
     }
+  }
+
+  private Progress progressOf(long instantUs) {
+    byInstant.headMap(instantUs - assignment.timetable().leaseUs()).clear();
+    return byInstant.computeIfAbsent(instantUs, first -> new Progress());
   }
 
   private void order(PlanIndex index, int source, long nowUs) {
@@ -117,12 +138,14 @@ public final class ExpressionSession {
   }
 
   private void passOn(PlanIndex index, long instantUs, Progress progress) {
+    boolean isBeat = assignment.timetable().isBeat(instantUs);
     GroupTallies tallies = new GroupTallies(new Reports(index, instantUs, progress.present));
     index
         .groups()
         .forEach(
             (sources, questions) -> {
-              if (sources.allIn(progress.settled)) {
+              if ((isBeat || progress.polled.contains(sources))
+                  && sources.allIn(progress.settled)) {
                 Integer present = sources.within(progress.present).size();
                 if (!present.equals(progress.passedOn.put(sources, present))) {
                   tallies.addGroup(sources, questions);

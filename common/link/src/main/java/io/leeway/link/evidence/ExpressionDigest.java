@@ -12,10 +12,9 @@ import java.util.List;
 
 /**
  * A relay's evidence about server expressions at one instant. Unlike a {@link Digest} it depends on
- * no plan and no earlier value: it names each expression by its hash, and each group by its
- * members.
+ * no plan: it names each expression by its hash, and each group by its members.
  *
- * @param groups how many the body has
+ * @param groups how many of its groups are given with values, and not only as unchanged
  * @param body as the session's {@link TallyEncoder} wrote it
  */
 public record ExpressionDigest(long session, long instantUs, int groups, Bytes body)

@@ -1,6 +1,7 @@
 package io.leeway.link.evidence;
 
 import static io.leeway.protocol.wire.WireReader.require;
+import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.evidence.ExpressionDigest.Group;
 import io.leeway.link.evidence.ExpressionDigest.Question;
@@ -13,7 +14,9 @@ import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.WireReader;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Reads what a {@link TallyEncoder} wrote. It must be given all of a session's digests, in order.
@@ -25,12 +28,15 @@ public final class TallyDecoder {
   private final List<Question> questions = new ArrayList<>();
   private final List<Positions> groups = new ArrayList<>();
   private final List<Key> keys = new ArrayList<>();
+  private final Map<Positions, Group> lastRead = new HashMap<>();
   private int bytesOfNames;
+  private int groupsWithValues;
 
   /** Throws {@link io.leeway.protocol.wire.MalformedMessageException}, which ends the session. */
   public List<Group> decode(ExpressionDigest digest, KeyPool pool) {
+    groupsWithValues = 0;
     List<Group> reported = digest.body().decode(MAX_ELEMENTS, in -> read(in, pool));
-    require(reported.size() == digest.groups(), "a digest miscounts its groups");
+    require(groupsWithValues == digest.groups(), "a digest miscounts its groups");
     return reported;
   }
 
@@ -39,9 +45,11 @@ public final class TallyDecoder {
       questions.clear();
       groups.clear();
       keys.clear();
+      lastRead.clear();
       bytesOfNames = 0;
     }
     require(bytesOfNames <= TallyEncoder.MAX_BYTES_OF_NAMES, "a session has too many names");
+    require(groups.size() <= TallyEncoder.MAX_GROUPS, "a session has too many groups");
     Bytes names = Bytes.read(in);
     bytesOfNames += names.length();
     questions.addAll(names.decode(MAX_ELEMENTS, from -> readNames(from, pool)));
@@ -57,10 +65,20 @@ public final class TallyDecoder {
   }
 
   private Group readGroup(WireReader in) {
-    Positions sources = in.oneOf(groups);
+    int head = in.index();
+    require(head / 2 < groups.size(), "an unknown group");
+    Positions sources = groups.get(head / 2);
     // A short number stands for many members, each of which costs the reader work.
     in.countElements(sources.size());
-    return new Group(sources, Positions.read(in), in.list(this::readTally));
+    if (head % 2 == 1) {
+      Group last = lastRead.get(sources);
+      require(last != null, "a group is unchanged that was never sent");
+      return requireNonNull(last);
+    }
+    Group group = new Group(sources, Positions.read(in), in.list(this::readTally));
+    TallyEncoder.remember(group, lastRead);
+    groupsWithValues++;
+    return group;
   }
 
   private Tally readTally(WireReader in) {

@@ -197,7 +197,7 @@ public final class ZoneEvidence {
   }
 
   /** Between beats, the poll for a source may still have been on its way to the relay. */
-  boolean mayYetReport(BitSet sources) {
+  private boolean mayYetReport(BitSet sources) {
     return !latest.complete() || latest.unasked().intersects(sources);
   }
 

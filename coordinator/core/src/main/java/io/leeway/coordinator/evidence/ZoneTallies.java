@@ -63,9 +63,8 @@ final class ZoneTallies {
         }
       }
     }
-    // A session's first digest can come before its relay has a plan, and so before any tally.
-    boolean awaited = groups.isEmpty() || zone.mayYetReport(setOf(sources));
-    Absence all = new Absence(session.zone().number(), sources, Reason.WARMING_UP, awaited);
+    // The relay is waiting for a member, or a plan or a poll is still on its way to the relay.
+    Absence all = new Absence(session.zone().number(), sources, Reason.WARMING_UP, true);
     return new Finding(0, KeyedSummary.EMPTY, List.of(all));
   }
 

@@ -17,12 +17,14 @@ import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.link.Poll;
 import io.leeway.link.evidence.Digest;
 import io.leeway.model.roster.MemberSet.Slice;
+import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -297,20 +299,24 @@ final class Round {
 
   private void poll(
       Collection<LiveTerm> terms, Map<Integer, RelaySession> relaySessions, long nowUs) {
-    Map<RelaySession, BitSet> polls = new LinkedHashMap<>();
+    Map<RelaySession, Poll> polls = new LinkedHashMap<>();
     for (LiveTerm term : terms) {
       for (Slice slice : term.resolveMembers(roster()).slices()) {
         RelaySession relaySession = relaySessions.get(slice.zone().number());
         if (relaySession != null && accepts(relaySession)) {
-          relaySession
-              .positionsOf(slice)
-              .addTo(polls.computeIfAbsent(relaySession, absent -> new BitSet()));
+          Positions members = relaySession.positionsOf(slice);
+          Poll poll =
+              polls.computeIfAbsent(
+                  relaySession, absent -> new Poll(instantUs, new BitSet(), new ArrayList<>()));
+          members.addTo(poll.sources());
+          if (!term.term().isOfGauge()) {
+            poll.groups().add(members);
+          }
           own.await(slice.zone().number(), context.roundTripUs(relaySession), nowUs);
         }
       }
     }
-    polls.forEach(
-        (relaySession, sources) -> context.sendToRelay(relaySession, new Poll(instantUs, sources)));
+    polls.forEach(context::sendToRelay);
   }
 
   private Timetable timetable() {

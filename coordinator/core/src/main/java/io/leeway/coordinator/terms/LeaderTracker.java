@@ -15,9 +15,9 @@ import java.util.TreeSet;
  * (Cao and Wang, 2004), with the last beat's result in place of a first round.
  *
  * <p>Each relay lists the recent leaders, so that their sums are exact, and its own highest few of
- * the other keys. The rest are bounded by the highest that it leaves out. That depth is halved
- * while no other key could come near the k-th, and doubled before one can. A wrong choice widens an
- * answer and cannot make it wrong.
+ * the other keys. The rest are bounded by the highest that it leaves out. That depth is cut while
+ * no other key could come near the k-th, and raised before one can. A wrong choice widens an answer
+ * and cannot make it wrong.
  */
 public final class LeaderTracker {
   /** In multiples of k. At first there are no recent leaders, so the depth must find them. */
@@ -26,8 +26,10 @@ public final class LeaderTracker {
   private static final int WATCHED = 2;
 
   // How much of the gap between the k-th and the best unwatched key the unlisted may fill.
-  private static final double DEEPEN_AT = 0.7;
-  private static final double SHALLOW_AT = 0.3;
+  private static final double DEEPEN_AT = 0.8;
+  private static final double SHALLOW_AT = 0.5;
+
+  private static final double STEP = 0.7;
 
   /** Where the gap is a smaller share of the k-th than this, the ranking is too close to skimp. */
   private static final double LEAST_GAP = 0.1;
@@ -108,13 +110,13 @@ public final class LeaderTracker {
     if (result.unlisted() != null && !(gap > 0 && filled < DEEPEN_AT)) {
       tooSmallDepth = Math.min(depth, ranked.size());
       beatsToWait = PATIENCE;
-      return gap > 0 && filled < 1 ? 2 * tooSmallDepth : Listing.ALL.leaders();
+      return gap > 0 && filled < 1 ? (int) Math.ceil(tooSmallDepth / STEP) : Listing.ALL.leaders();
     }
     // With few keys in all, the depth costs nothing, and is ready for more.
-    int half = Math.min(depth, Math.max(2 * FIRST_DEPTH * k, ranked.size())) / 2;
+    int less = (int) (STEP * Math.min(depth, Math.max(2 * FIRST_DEPTH * k, ranked.size())));
     boolean hasRoom =
         gap > LEAST_GAP * kth && filled < SHALLOW_AT && ranked.size() > watched.size();
-    return hasRoom && half > tooSmallDepth && half >= k ? half : depth;
+    return hasRoom && less > tooSmallDepth && less >= k ? less : depth;
   }
 
   private static Set<Key> keysOf(List<KeyedValue> ranked, int count) {

@@ -98,6 +98,22 @@ class SeriesPathTest {
   }
 
   @Test
+  void betweenBeatsOnlyTheGroupsOfQueriesThatAskAreReported() {
+    scene.put("slow", "max(sessions{site=\"b\"}) within 1%");
+    scene.put("often", "sum(sessions{site=\"a\"}) within 1% every 450ms");
+    scene.put("gauge", "sum(load) within 1% every 450ms");
+    scene.run(3 * BEAT_US);
+    sent.clear();
+    List<Told> told = scene.run(2 * BEAT_US);
+
+    assertThat(boundedBeats("often", told).stream().distinct()).hasSize(8);
+    assertThat(sentOf(ExpressionDigest.class))
+        .as("values that stay the same are not sent again")
+        .hasSize(8 + 2)
+        .allMatch(digest -> digest.reports() == 0);
+  }
+
+  @Test
   void aFailoverCostsSeriesNoMoreAnswersThanGaugesAndEmptiesNoWindow() {
     scene.put("rate", RATE);
     scene.run(10 * SECOND_US + 2 * BEAT_US);
