@@ -2,10 +2,13 @@ package io.leeway.protocol.datagram;
 
 import static net.jqwik.api.Combinators.combine;
 
+import io.leeway.protocol.expression.SeriesSelector;
+import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.wire.Bytes;
 import java.util.TreeMap;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
@@ -64,6 +67,20 @@ final class Datagrams implements ArbitrarySupplier<Datagram> {
                 rules().list().ofMaxSize(Datagram.MAX_GAUGES))
             .as(Order::new),
         id.map(StandbyReply::new),
+        combine(
+                id,
+                signed,
+                signed.list().ofMaxSize(9),
+                name.map(SeriesSelector::of).map(EncodedExpression::of).list().ofMaxSize(9))
+            .as(ExpressionOrder::new),
+        combine(
+                id,
+                signed,
+                unsigned,
+                Arbitraries.integers().between(0, 2),
+                Arbitraries.just(3),
+                Arbitraries.bytes().array(byte[].class).map(Bytes::of))
+            .as(Fragment::new),
         id.map(MovePause::new),
         combine(id, signed, Arbitraries.integers().greaterOrEqual(0), Arbitraries.doubles(), signed)
             .as(Move::new),

@@ -10,8 +10,10 @@ import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Distribution;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.metric.Range;
+import io.leeway.model.query.Term;
 import io.leeway.model.reduction.PartialAggregate.Keyed;
 import io.leeway.model.reduction.Quantile;
+import io.leeway.model.reduction.TopK;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.LabelChoice;
@@ -84,6 +86,7 @@ final class SeriesResults {
             ? new KeyedSummary(List.of(any), null)
             : new KeyedSummary(List.of(), any);
     return inOrder(
+        term.term(),
         missing == 0 ? reported : reported.with(times(one, missing, combination), combination));
   }
 
@@ -98,13 +101,19 @@ final class SeriesResults {
   }
 
   /**
-   * A key that no member has is worth listing only where it would otherwise be among the unlisted,
-   * and leaving it out then only says less.
+   * Leaves out the keys that no member has. Keys of the wrong length are left out too: only a liar
+   * sends them, and it could as well have sent none.
    */
-  private static KeyedSummary inOrder(KeyedSummary summary) {
+  private static KeyedSummary inOrder(Term term, KeyedSummary summary) {
+    boolean hasAnyLength =
+        term.reduction() instanceof TopK
+            || !(term.expression() instanceof Aggregation root
+                && root.by().mode() == LabelChoice.Mode.ONLY);
+    int length = term.keys().size();
     return new KeyedSummary(
         summary.listed().stream()
             .filter(value -> value.possibly() > 0)
+            .filter(value -> hasAnyLength || value.key().values().size() == length)
             .sorted(Comparator.comparing(KeyedValue::key))
             .toList(),
         summary.unlisted());

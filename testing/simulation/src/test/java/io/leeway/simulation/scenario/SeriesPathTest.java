@@ -22,6 +22,8 @@ import io.leeway.model.roster.Positions;
 import io.leeway.protocol.datagram.Fragment;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.keyed.EncodedReadings;
+import io.leeway.protocol.keyed.EncodedReadings.NewNames;
+import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.wire.MessageCodec.Message;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.truth.Page;
@@ -30,6 +32,7 @@ import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
 import io.leeway.simulation.world.Wiretap;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -195,6 +198,19 @@ class SeriesPathTest {
   }
 
   @Test
+  void anAgentThatMakesUpKeysOfTheWrongShapeCostsOnlyItsOwnValues() {
+    scene
+        .world
+        .network()
+        .corrupt(
+            host("a9"),
+            message -> List.of(message instanceof Report report ? withBlankKeys(report) : message));
+    scene.put("by", "sum by (customer) (sessions) within 1%");
+
+    assertThat(last("by", scene.run(4 * BEAT_US)).groups()).hasSize(5);
+  }
+
+  @Test
   void aRelayThatMiscountsItsGroupsCostsOnlyItsOwnZone() {
     scene.put("top", TOP);
     scene.put("elsewhere", "sum(sessions{site=\"b\"}) within 1%");
@@ -234,6 +250,26 @@ class SeriesPathTest {
     scene.run(SECOND_US / 2);
 
     assertThat(outcomes).singleElement().asString().contains("a1 already evaluates 256");
+  }
+
+  private static Report withBlankKeys(Report report) {
+    EncodedReadings honest = report.expressions();
+    if (honest == null) {
+      return report;
+    }
+    NewNames<Key> blank =
+        new NewNames<>(
+            honest.keys().first(), Collections.nCopies(honest.keys().names().size(), Key.NONE));
+    return new Report(
+        report.source(),
+        report.incarnation(),
+        report.sentAtUs(),
+        report.instantUs(),
+        report.orderId(),
+        report.wantsTime(),
+        report.leaving(),
+        report.readings(),
+        new EncodedReadings(honest.edition(), honest.expressions(), blank, honest.body()));
   }
 
   private static ExpressionDigest withStranger(ExpressionDigest digest) {
