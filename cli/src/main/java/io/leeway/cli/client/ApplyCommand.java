@@ -1,12 +1,12 @@
 package io.leeway.cli.client;
 
-import io.leeway.catalog.state.Metadata;
 import io.leeway.cli.CommandFailure;
 import io.leeway.cli.Exit;
 import io.leeway.client.LeewayClient;
 import io.leeway.client.LeewayException;
 import io.leeway.client.Metric;
 import io.leeway.client.Query;
+import io.leeway.model.query.Metadata;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

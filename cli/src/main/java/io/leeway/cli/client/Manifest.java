@@ -2,9 +2,9 @@ package io.leeway.cli.client;
 
 import static java.util.function.Function.identity;
 
-import io.leeway.catalog.state.Metadata;
 import io.leeway.client.Metric;
 import io.leeway.daemon.config.Section;
+import io.leeway.model.query.Metadata;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.QuerySyntaxException;
 import io.leeway.protocol.datagram.Names;

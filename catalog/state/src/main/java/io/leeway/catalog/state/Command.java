@@ -9,6 +9,7 @@ import io.leeway.catalog.state.FleetChange.RetireSilent;
 import io.leeway.catalog.state.FleetChange.StartMaintenance;
 import io.leeway.catalog.state.FleetChange.StopExpecting;
 import io.leeway.model.metric.Metric;
+import io.leeway.model.query.Metadata;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.datagram.Names;

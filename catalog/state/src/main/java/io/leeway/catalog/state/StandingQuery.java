@@ -1,5 +1,6 @@
 package io.leeway.catalog.state;
 
+import io.leeway.model.query.Metadata;
 import io.leeway.model.query.Query;
 import io.leeway.protocol.datagram.Names;
 import io.leeway.protocol.wire.WireReader;

@@ -1,7 +1,7 @@
 package io.leeway.coordinator.admission;
 
-import io.leeway.catalog.state.Metadata;
 import io.leeway.model.query.Matcher;
+import io.leeway.model.query.Metadata;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
 import io.leeway.model.reduction.Quantile;

@@ -1,6 +1,6 @@
 package io.leeway.server.alerting;
 
-import io.leeway.catalog.state.Metadata;
+import io.leeway.model.query.Metadata;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;

@@ -3,12 +3,12 @@ package io.leeway.server.alerting;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.leeway.catalog.state.Command;
-import io.leeway.catalog.state.Metadata;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Ranked;
 import io.leeway.coordinator.answer.Result;
+import io.leeway.model.query.Metadata;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Schema;
 import io.leeway.model.query.ServerRanking;

@@ -2,7 +2,6 @@ package io.leeway.server.alerting;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leeway.catalog.state.Metadata;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.AlertState;
@@ -14,6 +13,7 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.model.metric.Range;
+import io.leeway.model.query.Metadata;
 import io.leeway.model.query.Query;
 import java.time.Duration;
 import java.time.Instant;

@@ -1,4 +1,4 @@
-package io.leeway.catalog.state;
+package io.leeway.model.query;
 
 import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
@@ -43,11 +43,11 @@ public record Metadata(SortedMap<String, String> labels, SortedMap<String, Strin
     return characters(labels, annotations);
   }
 
-  void write(WireWriter out) {
+  public void write(WireWriter out) {
     out.labels(labels).labels(annotations);
   }
 
-  static Metadata read(WireReader in) {
+  public static Metadata read(WireReader in) {
     return in.version() >= Versions.BASELINE ? new Metadata(in.labels(), in.labels()) : NONE;
   }
 
