@@ -18,6 +18,7 @@ import io.leeway.server.http.request.ApiException;
 import io.leeway.server.http.request.ApiRequest;
 import io.leeway.server.http.request.Routes;
 import io.leeway.server.http.request.Routes.Reply;
+import io.leeway.server.redundancy.Redundancy;
 import io.vertx.core.Future;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,7 +81,7 @@ public final class ClusterEndpoints {
   }
 
   public void addTo(Routes routes) {
-    routes.add(GET, "/v1/status", request -> status());
+    routes.add(GET, "/v1/status", request -> status(request, routes));
     routes.add(GET, "/v1/sources", request -> listSources(request, routes));
     routes.add(DELETE, "/v1/sources/:id", this::retire);
     routes.add(GET, "/v1/retirements", request -> listRetirements());
@@ -93,14 +94,17 @@ public final class ClusterEndpoints {
     routes.add(GET, "/readyz", request -> readiness());
   }
 
-  private Future<Reply> status() {
-    return redundancy
-        .check()
+  private Future<Reply> status(ApiRequest request, Routes routes) {
+    return redundancy.check().compose(found -> status(request, routes, found));
+  }
+
+  private Future<Reply> status(ApiRequest request, Routes routes, Redundancy found) {
+    return gateway
+        .overview()
         .compose(
-            found ->
-                gateway
-                    .overview()
-                    .map(overview -> Reply.json(StatusJson.of(overview, found, clock.nowUs()))));
+            seen ->
+                routes.offLoop(
+                    request, () -> Reply.json(StatusJson.of(seen, found, clock.nowUs()))));
   }
 
   private Future<Reply> listSources(ApiRequest request, Routes routes) {

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RedundancyChecks {
   private static final long PAUSE_MS = 200;
+  private static final long SCRAPE_REUSE_MS = 10_000;
   private static final long RECORD_RELAYS_MS = 1_000;
 
   private final CoordinatorGateway gateway;
@@ -31,6 +32,7 @@ public final class RedundancyChecks {
   /** The callers that wait for the next check to begin. */
   private @Nullable Promise<Redundancy> next;
 
+  private @Nullable Future<Redundancy> forScrapes;
   private boolean busy;
 
   public RedundancyChecks(
@@ -52,6 +54,15 @@ public final class RedundancyChecks {
                   coordinatorApi.recordRelays();
                   return true;
                 }));
+  }
+
+  /** For scrapes, which come to every coordinator and may come often. It can be 10 s old. */
+  public Future<Redundancy> recent() {
+    if (forScrapes == null || forScrapes.failed()) {
+      forScrapes = check();
+      vertx.setTimer(SCRAPE_REUSE_MS, timer -> forScrapes = null);
+    }
+    return forScrapes;
   }
 
   public Future<Redundancy> check() {

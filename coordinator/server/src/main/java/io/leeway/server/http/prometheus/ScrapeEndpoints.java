@@ -48,7 +48,7 @@ public final class ScrapeEndpoints {
   private Future<Reply> ownMetrics(ApiRequest request, Routes routes) {
     int watches = streams.count();
     Future<ClusterOverview> overview = gateway.overview();
-    Future<Redundancy> found = redundancy.check();
+    Future<Redundancy> found = redundancy.recent();
     return Future.all(overview, found)
         .compose(
             both ->
