@@ -96,6 +96,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [near-clients](near-clients.md) | Clients prefer the nearest coordinator, and wait by its round trip. |
 | [client-memory](client-memory.md) | Clients forget old notices and TLS sessions. |
 | [console](console.md) | The console redraws from its data five times a second, so it cannot show an expired answer. |
+| [lost-redundancy](lost-redundancy.md) | The status surveys the cluster when it is asked, and the catalog remembers each zone's pair of relays. |
 | [alertmanager](alertmanager.md) | Every coordinator reconciles with Alertmanager, which is the only memory of what is firing. |
 | [explain](explain.md) | A query's cost is predicted from its members' values and noise. |
 
