@@ -23,12 +23,22 @@ import java.util.OptionalInt;
 record RealRun(Workload workload, RecordFolder record, Verdict verdict) {
   static final int SOURCES = 300;
 
+  /** Fills a workload's folder. */
+  interface Writer {
+    Workload write(Path folder) throws IOException;
+  }
+
   static RealRun of(String name, Recipe recipe, List<Fault> faults, int catalogMembers)
+      throws IOException, InterruptedException {
+    return of(name, folder -> Generator.write(recipe, faults, folder), catalogMembers);
+  }
+
+  static RealRun of(String name, Writer writer, int catalogMembers)
       throws IOException, InterruptedException {
     Path folder = Path.of("target", "runs", name);
     Folders.delete(folder);
     Path workloadFolder = folder.resolve("workload");
-    Workload workload = Generator.write(recipe, faults, workloadFolder);
+    Workload workload = writer.write(workloadFolder);
     LocalCluster.Shape shape =
         new LocalCluster.Shape(
             catalogMembers,
