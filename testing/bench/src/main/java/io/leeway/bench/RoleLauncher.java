@@ -34,7 +34,7 @@ record RoleLauncher(
                 .withLayout(arguments("fleet"))
                 .with("--shard", shard)
                 .with("--threads", group.sizing().threadsPerFleetProcess());
-        int heap = group.sizing().heapMegabytes(shard.sources(fleet).length);
+        int heap = group.sizing().fleetHeapMegabytes(shard.sources(fleet).length);
         String name = "fleet-" + shard.name();
         roles.add(launcher.start(ProcessRole.FLEET, name, group.host(), heap, arguments));
       }

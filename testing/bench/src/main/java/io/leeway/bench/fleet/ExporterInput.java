@@ -9,6 +9,7 @@ import io.leeway.workload.series.Exporter;
 import io.leeway.workload.series.Family;
 import io.leeway.workload.series.LabelSet;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Hands an exporter's series to an agent, as the daemon does once it has parsed a page. */
 final class ExporterInput {
-  /** The daemon's default. */
-  private static final Duration MAX_AGE = Duration.ofSeconds(2);
+  /** A reading stands for as many intervals as in the daemon. */
+  private static final int STEPS_OF_AGE = 2;
 
   /** The series of a metric that are present. The list is kept for as long as they are the same. */
   private final class Page {
@@ -76,7 +77,7 @@ final class ExporterInput {
   }
 
   void connect(SeriesStore store) {
-    feed = store.addFeed(FeedConfig.of(MAX_AGE));
+    feed = store.addFeed(FeedConfig.of(Duration.of(STEPS_OF_AGE * stepUs, ChronoUnit.MICROS)));
   }
 
   void disconnect() {

@@ -262,7 +262,7 @@ public final class LocalCluster {
             .with("--traffic-file", newTrafficFile(name));
     int held = relays().seatsOfHost(host).stream().mapToInt(s -> s.zone().sources().size()).sum();
     return launcher.start(
-        ProcessRole.RELAYS, name, group.host(), sizing.heapMegabytes(held), arguments);
+        ProcessRole.RELAYS, name, group.host(), sizing.relayHeapMegabytes(held), arguments);
   }
 
   /** The coordinators must be healthy. */

@@ -2,6 +2,7 @@ package io.leeway.bench.local;
 
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.workload.Workload;
+import io.leeway.workload.series.Exporters;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -10,8 +11,11 @@ import java.util.List;
 /**
  * How many processes and threads a fleet gets on this machine. The load is all just after each
  * beat, so these follow from that burst and not from the mean.
+ *
+ * @param metrics the gauges of each source
+ * @param series its labelled series, most of which some query asks about
  */
-public record Sizing(int cores, int sources, int metrics) {
+public record Sizing(int cores, int sources, int metrics, int series) {
   /** What one thread can send, or take in, within the burst. */
   private static final int SOURCES_PER_THREAD = 4_000;
 
@@ -29,8 +33,12 @@ public record Sizing(int cores, int sources, int metrics) {
 
   private static final int READING_US = 4;
 
-  /** A server with the built-in series takes about the memory of one with this many gauges. */
-  private static final int METRICS_FOR_SERIES = 16;
+  private static final double SERIES_US = 1.5;
+
+  /** Twice what was found live for each series: windows at its agent, and reports at a relay. */
+  private static final int SERIES_BYTES_AT_AGENT = 2_500;
+
+  private static final int SERIES_BYTES_AT_RELAY = 250;
 
   /** With fewer cores than this, parallel collectors and the optimising compiler only compete. */
   private static final int ROOMY_CORES = 4;
@@ -40,22 +48,24 @@ public record Sizing(int cores, int sources, int metrics) {
       List.of("-XX:InlineSmallCode=800", "-XX:FreqInlineSize=150", "-XX:LoopUnrollLimit=0");
 
   public static Sizing of(int sources, int metrics) {
-    return new Sizing(Runtime.getRuntime().availableProcessors(), sources, metrics);
+    return new Sizing(Runtime.getRuntime().availableProcessors(), sources, metrics, 0);
   }
 
   public static Sizing of(Workload workload) {
-    int metrics =
-        workload.exporters().isPresent() ? METRICS_FOR_SERIES : workload.outline().metrics().size();
-    return of(workload.fleet().size(), metrics);
+    return new Sizing(
+        Runtime.getRuntime().availableProcessors(),
+        workload.fleet().size(),
+        workload.outline().metrics().size(),
+        workload.exporters().isPresent() ? Exporters.SERIES_EACH : 0);
   }
 
   /** For a part of the fleet that has processes of its own. */
   Sizing forSources(int count) {
-    return new Sizing(cores, count, metrics);
+    return new Sizing(cores, count, metrics, series);
   }
 
   public int fleetProcesses() {
-    int toFeed = divideUp(sources * (2 + metrics), FEEDS_PER_PROCESS);
+    int toFeed = divideUp(sources * (2 + metrics + series), FEEDS_PER_PROCESS);
     return Math.min(threads(), Math.max(toFeed, divideUp(threads(), THREADS_PER_PROCESS)));
   }
 
@@ -64,7 +74,7 @@ public record Sizing(int cores, int sources, int metrics) {
    * time, they are given longer, since reports that queue come in no steady order and lose leases.
    */
   Duration spread() {
-    long burstUs = (long) sources * (REPORT_US + metrics * READING_US) / cores;
+    long burstUs = (long) (sources * (REPORT_US + metrics * READING_US + series * SERIES_US)) / cores;
     return Duration.of(
         burstUs < 2 * ReportTimes.SPREAD_US
             ? ReportTimes.SPREAD_US
@@ -86,15 +96,18 @@ public record Sizing(int cores, int sources, int metrics) {
     return Math.min(cores, divideUp(2 * threads(), relayProcesses()));
   }
 
-  /** The heap of a process that holds so many sources, as agents or in relays. */
-  public int heapMegabytes(int sourcesHeld) {
-    return (int) (256 + (long) sourcesHeld * (20 + 10L * metrics) / 1_024);
+  public int fleetHeapMegabytes(int agents) {
+    return heapMegabytes(agents, SERIES_BYTES_AT_AGENT);
+  }
+
+  int relayHeapMegabytes(int sourcesHeld) {
+    return heapMegabytes(sourcesHeld, SERIES_BYTES_AT_RELAY);
   }
 
   /** Four times what was found live: the whole roster, a share of the values, and every query. */
   int coordinatorHeapMegabytes(int coordinators, int queries) {
     long liveBytes =
-        30_000_000 + 600L * sources + 800L * sources * metrics / coordinators + 3_000L * queries;
+        30_000_000 + 600L * sources + 800L * sources * metrics / coordinators + (3_000L + 150L * series) * queries;
     return (int) Math.max(512, 4 * liveBytes >> 20);
   }
 
@@ -147,7 +160,13 @@ public record Sizing(int cores, int sources, int metrics) {
 
   /** For the agents; the relays get as many again. */
   private int threads() {
-    return Math.max(1, Math.min(cores / 2, divideUp(sources, SOURCES_PER_THREAD)));
+    int load = (int) (sources * (1 + series * SERIES_US / REPORT_US));
+    return Math.max(1, Math.min(cores / 2, divideUp(load, SOURCES_PER_THREAD)));
+  }
+
+  private int heapMegabytes(int sourcesHeld, long bytesPerSeries) {
+    long kilobytesEach = 20 + 10L * metrics + series * bytesPerSeries / 1_024;
+    return (int) (256 + sourcesHeld * kilobytesEach / 1_024);
   }
 
   private static int divideUp(int amount, int by) {

@@ -18,8 +18,8 @@ import java.util.stream.Stream;
 
 /** Writes a workload of labelled series. Of a recipe it takes the sizes, the times and the seed. */
 public final class SeriesGenerator {
-  /** How often an agent reads its inputs by default. */
-  private static final int STEP_MS = 900;
+  /** Agents read their inputs once a beat. The default of twice would send nothing more. */
+  private static final int STEP_MS = 1_800;
 
   private static final int LONGEST_WARMUP_SECONDS = 40;
 

@@ -60,7 +60,7 @@ final class SeriesQueries {
     this.fleet = fleet;
     this.outline = outline;
     this.random = random;
-    this.longSeconds = (int) Math.min(LONGEST_WINDOW_SECONDS, outline.warmupUs() * 0.8e-6);
+    this.longSeconds = even((int) Math.min(LONGEST_WINDOW_SECONDS, outline.warmupUs() * 0.8e-6));
   }
 
   /** So many from the start, and some more during the run. */
@@ -72,7 +72,7 @@ final class SeriesQueries {
     for (int number = count; number < count + Math.max(6, LATE_SHARE * count); number++) {
       // Half have a window that no agent has been asked for yet, so nothing is there to share.
       List<Integer> windows =
-          random.chance(0.5) ? List.of(longSeconds / 3 + 2) : usualWindows(number);
+          random.chance(0.5) ? List.of(shortSeconds() + 2) : usualWindows(number);
       Draft draft = draft(number, windows);
       long lastUs = outline.durationUs() - draft.question().windowUs() - WATCHED_US;
       int steps = Math.max(1, (int) (lastUs / outline.stepUs()) - outline.warmupSteps());
@@ -87,7 +87,7 @@ final class SeriesQueries {
   }
 
   private List<Integer> usualWindows(int number) {
-    int shortSeconds = Math.max(2, longSeconds / 3);
+    int shortSeconds = shortSeconds();
     return number % 6 == 1
         ? List.of(longSeconds, longSeconds, longSeconds, shortSeconds)
         : List.of(shortSeconds, shortSeconds, shortSeconds, longSeconds);
@@ -110,6 +110,15 @@ final class SeriesQueries {
       case 4 -> filesystems(selector, by);
       default -> offload(selector, by, seconds);
     };
+  }
+
+  private int shortSeconds() {
+    return even(longSeconds / 3);
+  }
+
+  /** Such a window never begins halfway between two samples, where either might be the nearest. */
+  private static int even(int seconds) {
+    return Math.max(2, seconds - seconds % 2);
   }
 
   private Scope scope() {
@@ -175,7 +184,7 @@ final class SeriesQueries {
             selector,
             by,
             random.oneOf(List.of(0.8, 0.85, 0.9, 0.9, 0.95)),
-            random.oneOf(List.of(longSeconds, longSeconds, Math.max(2, longSeconds / 3))));
+            random.oneOf(List.of(longSeconds, longSeconds, shortSeconds())));
     return new Draft(alert, alert.defaultBound());
   }
 

@@ -10,7 +10,10 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Makes each server's {@link Exporter}, alike in every process. Any thread may call. */
 public final class Exporters {
-  private static final double DEMAND_MEMORY = 0.985;
+  /** On average. */
+  public static final int SERIES_EACH = 200;
+
+  private static final double DEMAND_MEMORY = 0.97;
   private static final double DEMAND_SPREAD = 0.05;
 
   /**
