@@ -25,7 +25,7 @@ public sealed interface Operation {
       if (question instanceof Expression expression) {
         return expression;
       }
-      throw new IllegalArgumentException(id + " is about series, which only the bench can replay");
+      throw new IllegalArgumentException(id + " is about series, and not about a gauge");
     }
   }
 

@@ -38,6 +38,7 @@ final class Clients {
   private static final long PATIENCE_US = 800_000;
 
   private final World world;
+  private final boolean keepsDetails;
   private final Map<String, Integer> clientByQuery;
   private final Map<String, Answer> shown = new HashMap<>();
   private final List<AnswerRow> answers = new ArrayList<>();
@@ -48,6 +49,7 @@ final class Clients {
 
   Clients(World world, Workload workload) {
     this.world = world;
+    this.keepsDetails = workload.exporters().isPresent();
     this.clientByQuery = workload.clientByQuery();
   }
 
@@ -154,18 +156,10 @@ final class Clients {
             answer.timestampUs(),
             range == null ? null : range.lo(),
             range == null ? null : range.hi(),
-            reportedIn(answer)));
+            Details.reportedIn(answer.result()), keepsDetails ? Details.of(answer) : null));
     if (range != null) {
       world.timeline().at(answer.expiresUs(), () -> expire(answer));
     }
-  }
-
-  private static AnswerRow.@Nullable Reported reportedIn(Answer answer) {
-    Range reported = answer.reported();
-    return reported == null
-        ? null
-        : AnswerRow.Reported.of(
-            reported.lo(), reported.hi(), answer.missing(), answer.missingSources());
   }
 
   private void expire(Answer answer) {

@@ -1,5 +1,6 @@
 package io.leeway.simulation.replay;
 
+import java.util.Optional;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Settings;
 import io.leeway.coordinator.allocation.Allocator;
@@ -63,12 +64,14 @@ public final class Replay {
   private final Outline outline;
   private final Clients clients;
   private final Deployment deployment;
+  private final Optional<SeriesInputs> series;
 
   private Replay(Workload workload, Setup setup) {
     this.workload = workload;
     this.outline = workload.outline();
     this.clients = new Clients(world, workload);
     this.deployment = new Deployment(world, workload, setup, clients);
+    this.series = workload.exporters().map(all -> new SeriesInputs(workload, all, deployment));
     world.network().lengthenUplinks(setup.roundTripUs());
     world.network().tap(traffic);
   }
@@ -89,7 +92,7 @@ public final class Replay {
     replay.enrolFleet(setup.settings());
     replay.play(record);
     Outline outline = workload.outline();
-    double streamed = (double) workload.fleet().size() * (outline.steps() - outline.warmupSteps());
+    double streamed = workload.streamingMessagesPerSecond() * (outline.durationUs() - outline.warmupUs()) / SECOND_US;
     return new Result(
         Judge.judge(workload, record),
         replay.traffic.messagesPercent(streamed),
@@ -164,6 +167,7 @@ public final class Replay {
         timeline.runUntil(startUs + workload.dueUs(step, source));
         long atUs = timeline.nowUs() - startUs;
         applied.set(step, source, atUs, atUs);
+        series.ifPresent(inputs -> inputs.publishNextStep(source));
         for (int metric = 0; metric < metrics; metric++) {
           deployment.source(source).set(metric, workload.values().get(step, source, metric));
         }

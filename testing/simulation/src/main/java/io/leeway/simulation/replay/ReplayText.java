@@ -1,5 +1,6 @@
 package io.leeway.simulation.replay;
 
+import io.leeway.workload.judge.SeriesFigures;
 import io.leeway.workload.judge.Figures;
 import io.leeway.workload.judge.Verdict;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ public final class ReplayText {
     text.add("%s, in percent of streaming", verdict.workload());
     text.addTraffic(result);
     text.addAnswers(verdict.figures());
+    text.addSeries(verdict.series());
     verdict.figures().faults().forEach(text::addFault);
     text.add("%-24s %8s", "offences", verdict.offences().isEmpty() ? "none" : verdict.offences());
     verdict.examples().forEach(example -> text.add("  %s", example));
@@ -34,6 +36,7 @@ public final class ReplayText {
     addFigure("all_messages", traffic.allMessagesPercent());
     result.messagesPercent().forEach((kind, percent) -> addFigure("  " + kind, percent));
     add("%-24s %8.0f", "coordinator_bytes_per_s", traffic.coordinatorBytesPerS());
+    add("%-24s %8.0f", "source_bytes_per_s", traffic.sourceBytesPerS());
   }
 
   private void addAnswers(Figures figures) {
@@ -55,6 +58,19 @@ public final class ReplayText {
     addDelays("age_s", figures.age());
     addDelays("put_to_bounded_s", figures.putToBounded());
     add("%-24s %8d", "operations_unacked", figures.operationsUnacked());
+  }
+
+  private void addSeries(@Nullable SeriesFigures series) {
+    if (series != null) {
+      add(
+          "buckets too wide: %,d of %,d queries of histograms, %s",
+          series.withBucketsTooWide(), series.histogramQueries(), series.reasonsWithBucketsTooWide());
+      addFigure("bounded_share_others", series.boundedShare());
+      addFigure("  no member silenced", series.boundedShareUnaffected());
+      series.boundedShareByKind().forEach((kind, share) -> addFigure("  " + kind, share));
+      add("%-24s %s", "  not bounded", series.reasons());
+      add("%-24s %d of %d", "  new, never bounded", series.newQueriesNeverBounded(), series.newQueries());
+    }
   }
 
   private void addFault(Figures.OfFault fault) {

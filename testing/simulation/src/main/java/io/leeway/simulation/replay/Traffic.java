@@ -24,6 +24,7 @@ final class Traffic implements Wiretap {
   private final Map<Class<?>, long[]> sentByKind = new HashMap<>();
   private final Map<String, Long> reportsByKind = new TreeMap<>();
   private long sourceMessages;
+  private long sourceBytes;
   private long coordinatorMessages;
   private long carriedReports;
   private long coordinatorBytes;
@@ -35,6 +36,7 @@ final class Traffic implements Wiretap {
     allMessages += count;
     if (from instanceof SourceHost) {
       sourceMessages += count;
+      sourceBytes += bytes;
     }
     sentByKind.computeIfAbsent(message.getClass(), kind -> new long[1])[0] += count;
   }
@@ -72,8 +74,7 @@ final class Traffic implements Wiretap {
         coordinatorMessages,
         coordinatorMessages + carriedReports,
         coordinatorBytes,
-        allMessages,
-        0);
+        allMessages, sourceBytes);
   }
 
   /** The totals run on, since a record has them from the start. */

@@ -75,8 +75,12 @@ public final class SourceHost extends Host {
           Labels.of(line.label(), line.labelValue()),
           line.isCounter() ? line.value() * seconds : line.value());
     }
+    publish(scrape.build());
+  }
+
+  public void publish(Scrape scrape) {
     if (feed != null) {
-      feed.publish(scrape.build(), nowUs);
+      feed.publish(scrape, timeline.nowUs());
     }
   }
 

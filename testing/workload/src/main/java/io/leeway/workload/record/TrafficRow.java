@@ -1,10 +1,6 @@
 package io.leeway.workload.record;
 
-/**
- * Running totals of the traffic up to an instant.
- *
- * @param sourceBytes 0 if they were not counted
- */
+/** Running totals of the traffic up to an instant. */
 public record TrafficRow(
     long atUs,
     long sourceMessages,

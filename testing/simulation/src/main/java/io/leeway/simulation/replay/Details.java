@@ -1,0 +1,58 @@
+package io.leeway.simulation.replay;
+
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Ranked;
+import io.leeway.coordinator.answer.Result;
+import io.leeway.model.metric.Range;
+import io.leeway.workload.record.AnswerDetails;
+import io.leeway.workload.record.AnswerDetails.Leader;
+import io.leeway.workload.record.AnswerRow;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Writes down the parts of an answer as a client would have been given them. */
+final class Details {
+  private Details() {}
+
+  static AnswerDetails of(Answer answer) {
+    return of(
+        answer.result(),
+        Map.of(),
+        answer.groups().stream().map(it -> of(it.result(), it.labels(), List.of())).toList());
+  }
+
+  static AnswerRow.@Nullable Reported reportedIn(Result result) {
+    Range reported = result.reported();
+    return reported == null
+        ? null
+        : AnswerRow.Reported.of(
+            reported.lo(), reported.hi(), result.missing(), result.missingSources());
+  }
+
+  private static AnswerDetails of(
+      Result result, Map<String, String> labels, List<AnswerDetails> groups) {
+    Range range = result.range();
+    return new AnswerDetails(
+        labels,
+        AnswerRow.Status.valueOf(result.status().name()),
+        range == null ? null : range.lo(),
+        range == null ? null : range.hi(),
+        reportedIn(result),
+        wordFor(result.reason()),
+        wordFor(result.alert()),
+        result.ranking().stream().map(Details::leaderOf).toList(),
+        groups);
+  }
+
+  private static Leader leaderOf(Ranked ranked) {
+    Range range = ranked.range();
+    return new Leader(
+        ranked.source(), range.lo(), range.hi(), ranked.bestRank(), ranked.worstRank());
+  }
+
+  private static @Nullable String wordFor(@Nullable Enum<?> constant) {
+    return constant == null ? null : constant.name().toLowerCase(Locale.ROOT);
+  }
+}

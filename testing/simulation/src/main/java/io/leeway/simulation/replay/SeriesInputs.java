@@ -1,0 +1,41 @@
+package io.leeway.simulation.replay;
+
+import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.Scrape;
+import io.leeway.workload.Workload;
+import io.leeway.workload.series.ExporterPage;
+import io.leeway.workload.series.Exporters;
+import io.leeway.workload.series.LabelSet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Hands each server's labelled series to its agent. Make it before the agents start. */
+final class SeriesInputs {
+  private final Deployment deployment;
+  private final List<ExporterPage<Scrape.Family>> pages = new ArrayList<>();
+  private final Map<LabelSet, Labels> sharedLabels = new HashMap<>();
+
+  SeriesInputs(Workload workload, Exporters exporters, Deployment deployment) {
+    this.deployment = deployment;
+    for (int source = 0; source < workload.fleet().size(); source++) {
+      pages.add(new ExporterPage<>(exporters.create(source), this::familyOf));
+      deployment.source(source).addInput();
+    }
+  }
+
+  void publishNextStep(int source) {
+    ExporterPage<Scrape.Family> page = pages.get(source);
+    page.advance();
+    deployment.source(source).publish(new Scrape(page.metrics()));
+  }
+
+  private Scrape.Family familyOf(List<LabelSet> series, double[] values) {
+    List<Labels> labels =
+        series.stream()
+            .map(set -> sharedLabels.computeIfAbsent(set, first -> Labels.of(set.labels())))
+            .toList();
+    return Scrape.Family.of(List.copyOf(labels), values);
+  }
+}

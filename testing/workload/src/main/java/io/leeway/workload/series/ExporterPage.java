@@ -1,0 +1,79 @@
+package io.leeway.workload.series;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+
+/**
+ * The series that an exporter shows at its present step, in the form that a reader wants.
+ *
+ * @param <F> the reader's type for the series of one metric. One is kept for as long as the same
+ *     series are present, and its array of values is overwritten at each step
+ */
+public final class ExporterPage<F> {
+  private final class Section {
+    final Family family;
+    final boolean[] present;
+    double[] shown = {};
+
+    Section(Family family) {
+      this.family = family;
+      this.present = new boolean[family.series().size()];
+    }
+
+    void read() {
+      double[] values = family.values();
+      boolean changed = false;
+      for (int i = 0; i < values.length; i++) {
+        changed |= present[i] == Double.isNaN(values[i]);
+        present[i] = !Double.isNaN(values[i]);
+      }
+      if (changed) {
+        listSeries();
+      }
+      for (int i = 0, next = 0; i < values.length; i++) {
+        if (present[i]) {
+          shown[next++] = values[i];
+        }
+      }
+    }
+
+    private void listSeries() {
+      List<LabelSet> series = new ArrayList<>();
+      for (int i = 0; i < present.length; i++) {
+        if (present[i]) {
+          series.add(family.series().get(i));
+        }
+      }
+      shown = new double[series.size()];
+      metrics.put(family.metric().text(), form.apply(series, shown));
+    }
+  }
+
+  private final Exporter exporter;
+  private final BiFunction<List<LabelSet>, double[], F> form;
+  private final List<Section> sections;
+  private final Map<String, F> metrics = new HashMap<>();
+
+  public ExporterPage(Exporter exporter, BiFunction<List<LabelSet>, double[], F> form) {
+    this.exporter = exporter;
+    this.form = form;
+    this.sections = exporter.families().stream().map(Section::new).toList();
+  }
+
+  public void advance() {
+    exporter.advance();
+    sections.forEach(Section::read);
+  }
+
+  public int step() {
+    return exporter.step();
+  }
+
+  /** By name. */
+  public Map<String, F> metrics() {
+    return metrics;
+  }
+}
