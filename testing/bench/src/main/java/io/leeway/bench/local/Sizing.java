@@ -26,6 +26,9 @@ public record Sizing(int cores, int sources, int metrics, int series) {
    */
   private static final int FEEDS_PER_PROCESS = 150_000;
 
+  /** Series are handed over less often than gauges. */
+  private static final int SERIES_PER_FEED = 8;
+
   /**
    * The processor time that an agent and its relay spend on a report, and on each of its values.
    */
@@ -65,7 +68,7 @@ public record Sizing(int cores, int sources, int metrics, int series) {
   }
 
   public int fleetProcesses() {
-    int toFeed = divideUp(sources * (2 + metrics + series), FEEDS_PER_PROCESS);
+    int toFeed = divideUp(sources * (2 + metrics + series / SERIES_PER_FEED), FEEDS_PER_PROCESS);
     return Math.min(threads(), Math.max(toFeed, divideUp(threads(), THREADS_PER_PROCESS)));
   }
 
@@ -74,7 +77,8 @@ public record Sizing(int cores, int sources, int metrics, int series) {
    * time, they are given longer, since reports that queue come in no steady order and lose leases.
    */
   Duration spread() {
-    long burstUs = (long) (sources * (REPORT_US + metrics * READING_US + series * SERIES_US)) / cores;
+    long burstUs =
+        (long) (sources * (REPORT_US + metrics * READING_US + series * SERIES_US)) / cores;
     return Duration.of(
         burstUs < 2 * ReportTimes.SPREAD_US
             ? ReportTimes.SPREAD_US
@@ -107,7 +111,10 @@ public record Sizing(int cores, int sources, int metrics, int series) {
   /** Four times what was found live: the whole roster, a share of the values, and every query. */
   int coordinatorHeapMegabytes(int coordinators, int queries) {
     long liveBytes =
-        30_000_000 + 600L * sources + 800L * sources * metrics / coordinators + (3_000L + 150L * series) * queries;
+        30_000_000
+            + 600L * sources
+            + 800L * sources * metrics / coordinators
+            + (3_000L + 150L * series) * queries;
     return (int) Math.max(512, 4 * liveBytes >> 20);
   }
 
@@ -123,7 +130,8 @@ public record Sizing(int cores, int sources, int metrics, int series) {
 
   /** How long the fleet needs to start and enrol, and the first queries to be put. */
   public long leadUs(long firstPuts) {
-    return 8_000_000 + sources * 1_000_000L / Math.min(6_000, 500 * cores) + firstPuts * 700;
+    long putUs = series == 0 ? 700 : 10_000;
+    return 8_000_000 + sources * 1_000_000L / Math.min(6_000, 500 * cores) + firstPuts * putUs;
   }
 
   /**

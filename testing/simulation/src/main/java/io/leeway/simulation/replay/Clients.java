@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The workload's clients. Like the real one, each leaves a coordinator that is not healthy, drops
@@ -156,7 +155,8 @@ final class Clients {
             answer.timestampUs(),
             range == null ? null : range.lo(),
             range == null ? null : range.hi(),
-            Details.reportedIn(answer.result()), keepsDetails ? Details.of(answer) : null));
+            Details.reportedIn(answer.result()),
+            keepsDetails ? Details.of(answer) : null));
     if (range != null) {
       world.timeline().at(answer.expiresUs(), () -> expire(answer));
     }

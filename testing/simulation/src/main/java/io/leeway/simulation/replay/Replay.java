@@ -1,6 +1,5 @@
 package io.leeway.simulation.replay;
 
-import java.util.Optional;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Settings;
 import io.leeway.coordinator.allocation.Allocator;
@@ -27,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** One run of a workload on a simulated cluster. */
 public final class Replay {
@@ -92,7 +92,10 @@ public final class Replay {
     replay.enrolFleet(setup.settings());
     replay.play(record);
     Outline outline = workload.outline();
-    double streamed = workload.streamingMessagesPerSecond() * (outline.durationUs() - outline.warmupUs()) / SECOND_US;
+    double streamed =
+        workload.streamingMessagesPerSecond()
+            * (outline.durationUs() - outline.warmupUs())
+            / SECOND_US;
     return new Result(
         Judge.judge(workload, record),
         replay.traffic.messagesPercent(streamed),

@@ -1,7 +1,7 @@
 package io.leeway.simulation.replay;
 
-import io.leeway.workload.judge.SeriesFigures;
 import io.leeway.workload.judge.Figures;
+import io.leeway.workload.judge.SeriesFigures;
 import io.leeway.workload.judge.Verdict;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,12 +64,16 @@ public final class ReplayText {
     if (series != null) {
       add(
           "buckets too wide: %,d of %,d queries of histograms, %s",
-          series.withBucketsTooWide(), series.histogramQueries(), series.reasonsWithBucketsTooWide());
+          series.withBucketsTooWide(),
+          series.histogramQueries(),
+          series.reasonsWithBucketsTooWide());
       addFigure("bounded_share_others", series.boundedShare());
       addFigure("  no member silenced", series.boundedShareUnaffected());
       series.boundedShareByKind().forEach((kind, share) -> addFigure("  " + kind, share));
       add("%-24s %s", "  not bounded", series.reasons());
-      add("%-24s %d of %d", "  new, never bounded", series.newQueriesNeverBounded(), series.newQueries());
+      add(
+          "%-24s %d of %d",
+          "  new, never bounded", series.newQueriesNeverBounded(), series.newQueries());
     }
   }
 

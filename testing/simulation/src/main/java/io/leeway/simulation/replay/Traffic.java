@@ -74,7 +74,8 @@ final class Traffic implements Wiretap {
         coordinatorMessages,
         coordinatorMessages + carriedReports,
         coordinatorBytes,
-        allMessages, sourceBytes);
+        allMessages,
+        sourceBytes);
   }
 
   /** The totals run on, since a record has them from the start. */

@@ -64,7 +64,8 @@ class SeriesJudgeTest {
     Rate sent = rate(MetricName.TRANSMITTED, new Matcher("device", "!=", "lo"));
     HandMadeSeriesRun run =
         new HandMadeSeriesRun(
-            new SeriesQuestion.BitsDifference(FIRST, List.of(), sent, rate(MetricName.ORIGIN_BYTES)),
+            new SeriesQuestion.BitsDifference(
+                FIRST, List.of(), sent, rate(MetricName.ORIGIN_BYTES)),
             ONE_PERCENT);
     double origin = rateOf(0, STEP, MetricName.ORIGIN_BYTES, ALL);
     double cards = rateOf(0, STEP, sent.metric(), it -> it.get("device").startsWith("eth"));
