@@ -1,9 +1,9 @@
 package io.leeway.agent;
 
 import io.leeway.agent.series.SeriesStore;
+import io.leeway.agent.series.SeriesStore.Reader;
 import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.expression.ServerExpression;
-import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.keyed.ExpressionReading;
@@ -22,6 +22,8 @@ final class ExpressionReporter {
   /** By id. Empty for one that this build cannot read, which is then reported as unknown. */
   private final Map<Long, Optional<ServerExpression>> expressions = new LinkedHashMap<>();
 
+  private final Map<Long, Reader> readers = new LinkedHashMap<>();
+
   ExpressionReporter(SeriesStore store) {
     this.store = store;
   }
@@ -34,6 +36,10 @@ final class ExpressionReporter {
       }
     }
     store.setExpressions(expressions.values().stream().flatMap(Optional::stream).toList());
+    readers.clear();
+    expressions.forEach(
+        (id, expression) ->
+            readers.put(id, expression.map(store::readerOf).orElse(Reader.NOT_EVALUATED)));
   }
 
   /** The relay lacks names that earlier reports spelt out. */
@@ -47,13 +53,7 @@ final class ExpressionReporter {
       return null;
     }
     Map<Long, ExpressionReading> readings = new LinkedHashMap<>();
-    expressions.forEach(
-        (id, expression) ->
-            readings.put(
-                id,
-                expression.isPresent()
-                    ? store.read(expression.get(), fromUs, untilUs)
-                    : ExpressionReading.unknown(Unknown.NOT_EVALUATED)));
+    readers.forEach((id, reader) -> readings.put(id, reader.between(fromUs, untilUs)));
     return encoder.encode(readings);
   }
 

@@ -82,7 +82,7 @@ public final class ExpressionSession {
       byInstant.forEach((instantUs, progress) -> passOn(index, instantUs, progress));
     }
     for (int source = 0; source < assignment.sources().size(); source++) {
-      if (previous != null && !previous.expressionsOf(source).equals(index.expressionsOf(source))) {
+      if (previous != null && !index.givesTheSameAs(previous, source)) {
         order(index, source, nowUs);
       } else {
         orderUnlessJustOrdered(source, nowUs);

@@ -39,6 +39,13 @@ final class PlanIndex {
     return bySource[source].stream().mapToObj(expressions::get).toList();
   }
 
+  /** Most new plans change only which keys are listed, and so concern no agent. */
+  boolean givesTheSameAs(PlanIndex other, int source) {
+    return expressions.equals(other.expressions)
+        ? bySource[source].equals(other.bySource[source])
+        : expressionsOf(source).equals(other.expressionsOf(source));
+  }
+
   int countOf(int source) {
     return bySource[source].cardinality();
   }

@@ -15,6 +15,13 @@ import java.util.Map;
  * never waits for an evaluation.
  */
 public final class SeriesStore {
+  /** Reads one expression, as {@link #read} does. */
+  public interface Reader {
+    Reader NOT_EVALUATED = (fromUs, untilUs) -> ExpressionReading.unknown(Unknown.NOT_EVALUATED);
+
+    ExpressionReading between(long fromUs, long untilUs);
+  }
+
   private final Clock clock;
   private final Evaluator evaluator;
   private Map<ServerExpression, ResultLog> logs = Map.of();
@@ -65,9 +72,14 @@ public final class SeriesStore {
 
   /** All that the expression can have been at an instant between two monotonic times. */
   public ExpressionReading read(ServerExpression expression, long fromUs, long untilUs) {
+    return readerOf(expression).between(fromUs, untilUs);
+  }
+
+  /**
+   * Saves looking the expression up for each reading. It is good until the expression is dropped.
+   */
+  public Reader readerOf(ServerExpression expression) {
     ResultLog log = logs.get(expression);
-    return log == null
-        ? ExpressionReading.unknown(Unknown.NOT_EVALUATED)
-        : log.between(fromUs, untilUs);
+    return log == null ? Reader.NOT_EVALUATED : log::between;
   }
 }

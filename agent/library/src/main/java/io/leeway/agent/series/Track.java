@@ -30,6 +30,7 @@ final class Track {
   private final Selection selection;
   private final Feed feed;
   private final long reachUs;
+  private final int cellsPerSeries;
   private Stage[] stages;
 
   /** All the metric's series at the last scrape; null if they must be looked through again. */
@@ -55,6 +56,7 @@ final class Track {
     this.feed = feed;
     this.reachUs = selection.reachUs();
     this.stages = selection.newStages(feed.config());
+    this.cellsPerSeries = Arrays.stream(stages).mapToInt(Stage::cellsPerSeries).sum();
   }
 
   Change take(Family family, long atUs) {
@@ -117,7 +119,7 @@ final class Track {
   }
 
   int cellsPerSeries() {
-    return Arrays.stream(stages).mapToInt(Stage::cellsPerSeries).sum();
+    return cellsPerSeries;
   }
 
   private boolean continuesAt(long atUs) {

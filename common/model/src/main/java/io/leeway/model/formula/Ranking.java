@@ -84,8 +84,13 @@ public record Ranking(int k, int direction, Formula operand) implements Formula 
       return UNBOUNDED;
     }
     int rank = 1;
-    for (Sample other : possibleBesides(groups, Set.of(leader))) {
-      rank += upwards(other).hi() > least ? 1 : 0;
+    for (Map.Entry<Labels, Sample> other : groups.listed().entrySet()) {
+      Sample sample = other.getValue();
+      if (upwards(sample).hi() > least
+          && sample.presence() != Truth.FALSE
+          && !other.getKey().equals(leader)) {
+        rank++;
+      }
     }
     return rank;
   }

@@ -5,8 +5,10 @@ import io.leeway.protocol.keyed.KeyedValue;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,8 +123,10 @@ public final class Combiner {
     }
     List<KeyedValue> listed = new ArrayList<>();
     KeyedValue rest = unlistedSoFar();
+    // A listing's own set is sorted, and slow to search.
+    Set<Key> wanted = leavesOut ? new HashSet<>(listing.wanted()) : Set.of();
     for (Running running : inOrder) {
-      boolean chosen = listing.wanted().contains(running.key) || leadersLeft-- > 0;
+      boolean chosen = wanted.contains(running.key) || leadersLeft-- > 0;
       if (chosen && KeyedSummary.weightOf(running.key) <= weightLeft) {
         weightLeft -= KeyedSummary.weightOf(running.key);
         listed.add(running.value());

@@ -106,6 +106,11 @@ public final class MissingMembers {
   /** Those that any lacks, of so many members in all. Any that is not listed may count twice. */
   static MissingMembers ofOverlapping(List<MissingMembers> all, int members) {
     MissingMembers both = ofDisjoint(all);
+    int most = all.stream().mapToInt(MissingMembers::count).max().orElse(0);
+    if (most == both.count || most >= members) {
+      // One lacks all that any does, as when a query is new, so nobody need be looked at.
+      return new MissingMembers(Math.min(members, most), both.gravest, both.parts);
+    }
     Map<Zone, BitSet> distinct = new IdentityHashMap<>();
     int listed = 0;
     for (Part part : both.parts()) {
