@@ -15,7 +15,7 @@ class SeriesIT {
     RealRun.Writer workload =
         folder ->
             SeriesGenerator.write(
-                SeriesGenerator.recipe(60, 14).withWarmup(5).withQueries(36, 1, false),
+                SeriesGenerator.recipe(60, 11).withWarmup(5).withQueries(36, 1, false),
                 List.of(),
                 folder);
 
