@@ -64,8 +64,12 @@ public final class MoveForwarder {
     }
   }
 
+  /**
+   * Agents keep their rules through a failover, when their moves are of no use until a plan comes.
+   */
   public void onMove(AgentRun agent, Move move, TimeFix now) {
     if (zone == null) {
+      orders.pause(agent, move.source());
       return;
     }
     readReports(zone);

@@ -73,9 +73,13 @@ final class MoveOrders {
     for (TrackedSource source : sources) {
       AgentRun agent = source.agent();
       if (agent != null) {
-        port.send(agent.address(), new MovePause(source.id()));
+        pause(agent, source.id());
       }
     }
+  }
+
+  void pause(AgentRun agent, String source) {
+    port.send(agent.address(), new MovePause(source));
   }
 
   private List<TrackedSource> toReview(List<TrackedSource> sources) {

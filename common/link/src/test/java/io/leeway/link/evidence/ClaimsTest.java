@@ -35,6 +35,20 @@ class ClaimsTest {
   }
 
   @Test
+  void aSubtotalsNoiseIsSharedAmongItsMembers() {
+    Sample quiet = new Sample(VALUE, VALUE, VALUE.lo(), 3, VALUE);
+    Sample noisy = new Sample(VALUE, VALUE, VALUE.lo(), 4, VALUE);
+    present.set(0, 2);
+    state.apply(present, List.of(), List.of(update(0, quiet), update(1, noisy)), List.of());
+    List<Subtotal> doubled = List.of(new Subtotal(0, new Interval(10, 10), 0, 10));
+    GroupReport report = new GroupReport(Positions.of(present), doubled, List.of(), List.of());
+
+    state.apply(present, List.of(), List.of(), List.of(report));
+
+    assertThat(List.of(state.variance(0, 0), state.variance(1, 0))).containsExactly(36.0, 64.0);
+  }
+
+  @Test
   void oneProbedReadingSharpensTheRanksOfItsGroup() {
     Interval filter = new Interval(0, 100);
     Sample wide = new Sample(VALUE, filter, VALUE.lo(), 0, VALUE);

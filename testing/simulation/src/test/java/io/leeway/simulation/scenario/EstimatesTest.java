@@ -14,7 +14,9 @@ import io.leeway.coordinator.answer.Estimate;
 import io.leeway.coordinator.answer.Notice;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
+import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.invariant.InvariantChecker;
 import io.leeway.simulation.truth.Truth;
 import io.leeway.simulation.truth.Values;
@@ -22,8 +24,10 @@ import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.RelayHost;
 import io.leeway.simulation.world.SourceHost;
+import io.leeway.simulation.world.Wiretap;
 import io.leeway.simulation.world.World;
 import io.leeway.simulation.world.Writes;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -127,6 +131,29 @@ class EstimatesTest {
   }
 
   @Test
+  void aZoneWhoseSourcesAllKeepMovingIsPausedAndItsSumIsStillFollowed() {
+    List<Move> moves = recordMoves();
+
+    surgeInSixSteps();
+
+    assertThat(moves).hasSizeLessThan(5 * SITE_SIZE);
+    assertThat(requireNonNull(estimates.get("sum")).values())
+        .isNotEmpty()
+        .allMatch(sum -> sum > 9_000);
+  }
+
+  @Test
+  void aRelayWithoutAPlanPausesEachSourceThatMoves() {
+    world.coordinators().forEach(Host::kill);
+    pass(MOMENT_US);
+    List<Move> moves = recordMoves();
+
+    surgeInSixSteps();
+
+    assertThat(moves).hasSize(SITE_SIZE);
+  }
+
+  @Test
   void aQueryCanOptOut() {
     set("b3", 500);
     expect("max", 500);
@@ -160,6 +187,32 @@ class EstimatesTest {
     assertThat(requireNonNull(estimates.get(query)).values())
         .hasSize(2)
         .allSatisfy(estimate -> assertThat(estimate).isCloseTo(value, within(value / 100)));
+  }
+
+  /** Takes site b's sources from 100 to 400. */
+  private void surgeInSixSteps() {
+    for (int value = 150; value <= 400; value += 50) {
+      for (int i = 0; i < SITE_SIZE; i++) {
+        set("b" + i, value);
+      }
+      pass(MOMENT_US);
+    }
+  }
+
+  private List<Move> recordMoves() {
+    List<Move> moves = new ArrayList<>();
+    world
+        .network()
+        .tap(
+            new Wiretap() {
+              @Override
+              public void onSent(Host from, Host to, MessageCodec.Message message) {
+                if (message instanceof Move move) {
+                  moves.add(move);
+                }
+              }
+            });
+    return moves;
   }
 
   private void addSite(String site) {
