@@ -11,7 +11,10 @@ public final class EstimateTimes {
   /** A relay looks through a beat's reports once they have paused this long, after its digest. */
   public static final long REVIEW_LULL_US = 20_000;
 
-  /** While a coordinator is giving answers, it puts off estimates by this long at a time. */
+  /**
+   * While a coordinator is giving answers, it puts off plans and the estimates of sums by this long
+   * at a time.
+   */
   public static final long ANSWERS_FIRST_US = 1_000;
 
   private static final long SHARING_GAP_PER_COORDINATOR_US = 10_000;

@@ -11,15 +11,18 @@ import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.link.Moves;
 import io.leeway.link.Spike;
+import io.leeway.model.query.Aggregate;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.EstimateTimes;
 import io.leeway.protocol.time.TimeFix;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -42,6 +45,9 @@ public final class Estimator implements AnswerListener {
   private final EarlyParts early;
   private final ShownValues shown = new ShownValues();
   private final List<Answer> newAnswers = new ArrayList<>();
+
+  /** By query, the answers of sums that are put off until the beat's other answers are out. */
+  private final Map<String, Answer> putOff = new LinkedHashMap<>();
 
   /** The terms whose own parts may have changed, and those of which any part has. */
   private final Set<TermEstimate> moved = new LinkedHashSet<>();
@@ -102,19 +108,20 @@ public final class Estimator implements AnswerListener {
 
   /** Gives out estimates, plans and shares as is due, and returns when to be called again. */
   public long poll(TimeFix now, Roster roster) {
-    if (isAnswering) {
-      isAnswering = false;
-      return now.monotonicUs() + EstimateTimes.ANSWERS_FIRST_US;
-    }
     try {
-      long nextUs = planner.poll(now, roster);
+      long nextUs =
+          isAnswering
+              ? now.monotonicUs() + EstimateTimes.ANSWERS_FIRST_US
+              : planner.poll(now, roster);
       tellClients(now.time().latestUs());
       return Math.min(nextUs, sharing.poll(now.monotonicUs()));
     } catch (RuntimeException e) {
       context.onFailure("making estimates", e);
       shown.forgetAll();
+      putOff.clear();
       return Long.MAX_VALUE;
     } finally {
+      isAnswering = false;
       newAnswers.clear();
       moved.clear();
       changed.clear();
@@ -148,6 +155,7 @@ public final class Estimator implements AnswerListener {
   @Override
   public void onDeleted(String query) {
     shown.forget(query);
+    putOff.remove(query);
     newAnswers.removeIf(answer -> answer.query().equals(query));
     clients.onDeleted(query);
   }
@@ -172,13 +180,30 @@ public final class Estimator implements AnswerListener {
     for (int i = newAnswers.size() - 1; i >= 0; i--) {
       // Only a query's newest answer can have estimates.
       if (noted.add(newAnswers.get(i).query())) {
-        note(newAnswers.get(i), nowUs);
+        noteOrPutOff(newAnswers.get(i), nowUs);
       }
+    }
+    if (!isAnswering) {
+      putOff.values().forEach(answer -> note(answer, nowUs));
+      putOff.clear();
     }
     changed.forEach(term -> shown.onChanged(term, nowUs));
     List<Estimate> news = shown.takeNews();
     if (!news.isEmpty()) {
       clients.onEstimates(news);
+    }
+  }
+
+  /** A max or a min is soon out of date, so its estimates do not wait. */
+  private void noteOrPutOff(Answer answer, long nowUs) {
+    LiveQuery query = registry.query(answer.query());
+    Aggregate aggregate = query == null ? null : query.standing().query().aggregate();
+    if (aggregate == Aggregate.MAX || aggregate == Aggregate.MIN) {
+      putOff.remove(answer.query());
+      note(answer, nowUs);
+    } else {
+      shown.forget(answer.query());
+      putOff.put(answer.query(), answer);
     }
   }
 
