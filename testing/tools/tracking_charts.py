@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from sweep import chart, leeway
 
-BUDGETS = [0, 0.5, 1, 2, 4, 8]
+BUDGETS = [0, 0.5, 1, 2, 3.3, 8]
 OFF = "off the truth of the moment by more than the bound (%)"
 
 

@@ -38,7 +38,7 @@ final class DigestDraft {
    * A large group's centres are moved only this share of the way. Its move is mostly given to the
    * wrong members, which strains the small groups that they are in.
    */
-  private static final double LARGE_GROUP_SHIFT = 0.4;
+  private static final double LARGE_GROUP_SHIFT = 0.25;
 
   private static final int LARGE_GROUP = 8;
 

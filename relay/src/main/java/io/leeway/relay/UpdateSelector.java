@@ -10,7 +10,7 @@ import java.util.List;
  */
 final class UpdateSelector {
   /** A source is passed on in place of a group if that does as much as mending so many pools. */
-  private static final double WORTHWHILE = 1.5;
+  private static final double WORTHWHILE = 2.2;
 
   private UpdateSelector() {}
 

@@ -13,7 +13,7 @@ final class MoveRules {
   private static final double EXTREME_DEADBAND = 0.9;
 
   /** A member matters to a max once it is this share of the bound above the group's level. */
-  private static final double THRESHOLD = 1.0;
+  private static final double THRESHOLD = 1.3;
 
   private MoveRules() {}
 

@@ -16,7 +16,7 @@ final class TrackedValue {
   private static final double LEAST_NOISE = 0.05;
 
   /** A max that is not followed goes wrong far more often than a sum, so sums are widened first. */
-  private static final double EXTREME_WEIGHT = 0.1;
+  private static final double EXTREME_WEIGHT = 0.06;
 
   private final int position;
   private final int metric;

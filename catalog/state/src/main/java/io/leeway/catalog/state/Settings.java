@@ -13,7 +13,7 @@ import io.leeway.protocol.wire.WireWriter;
  *     0 for no estimates
  */
 public record Settings(Timetable timetable, long retireAfterUs, double estimateBudget) {
-  public static final double DEFAULT_ESTIMATE_BUDGET = 3.6;
+  public static final double DEFAULT_ESTIMATE_BUDGET = 3.3;
 
   public static final Settings DEFAULT = new Settings(Timetable.DEFAULT, 0);
 

@@ -19,7 +19,7 @@ final class SumAllocation {
    * Estimates start from the middle of an answer, so a pool that is a whole sum gets only this
    * share of its bound. The errors of several pools mostly cancel, and add up as their square root.
    */
-  private static final double USUAL_ERROR = 0.6;
+  private static final double USUAL_ERROR = 0.4;
 
   private final Allocator allocator;
   private final WidthPolicy policy;

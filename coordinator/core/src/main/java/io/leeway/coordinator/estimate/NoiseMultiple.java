@@ -8,7 +8,7 @@ import io.leeway.link.Moves;
  * first: they send the most, and what they send is soonest out of date.
  */
 final class NoiseMultiple {
-  private static final double LEAST = 3;
+  private static final double LEAST = 2.5;
   private static final double MOST = 1_000;
   private static final double FIRST = 6;
 
