@@ -22,6 +22,8 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [sharing-between-coordinators](sharing-between-coordinators.md) | Every coordinator gets every partial, and they share a sum's width by their noise. |
 | [estimates](estimates.md) | Estimates follow the truth between beats, within a budget of messages. |
 | [series-through-the-cluster](series-through-the-cluster.md) | Relays combine server expressions for each group at every beat, with no filters, and list only the keys that may lead a ranking. |
+| [one-budget](one-budget.md) | Moves, alarms and polls share one budget, a relay pauses a burst, and estimates are on by default. |
+| [slack-that-is-used](slack-that-is-used.md) | A pool is charged only for the slack that it is expected to use, and groups report their noise. |
 | [rivals](rivals.md) | Rival algorithms and Prometheus are compared only after being tuned in their favour. |
 
 ## What an answer means

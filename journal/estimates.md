@@ -56,7 +56,7 @@ Replays of 9,600 sources, with the budget out of the way unless it is named. Cos
 | no moves for sums | 6.8 | 5.4 | 1.43 | 12.51 |
 | budget 3.6, met by widening sums and maxes alike | 15.2 | 7.6 | 1.18 | 12.31 |
 | budget 3.6, met by raising noisy sources' thresholds | 31.2 | 13.1 | 1.12 | 11.94 |
-| **budget 3.6, met by widening sums first** (by 3 times as much; now 5) | 9.0 | 5.9 | 1.34 | 12.32 |
+| **budget 3.6, met by widening sums first** (by 3 times as much; now 17) | 9.0 | 5.9 | 1.34 | 12.32 |
 
 Nearly every way of saving on a max costs about 10 points of its off for 1 of reports. Giving up sums is far cheaper, so the
 budget does that first. Replacing a source's rule only when it is out by 45%, not 20%, cut orders from 0.61 to 0.14 for 0.1 point.
@@ -85,15 +85,11 @@ Alarms and notices keep their own path from agent to coordinator. A notice is ce
 query that opts out. They share what they can: an alarm counts as a move, so no value is sent twice, and spikes now travel between
 coordinators in the same batches as estimates. That saved 0.15 on noisy.
 
-## Why the budget is 0 by default
+## Why the budget was 0 by default
 
-A budget of 4 meets the targets for off and for source_messages, but not those for coordinator_reports:
-[2.05 against 1.8 on kestrel, and 4.97 against 4.7 on noisy](../docs/benchmarks.md#following-the-truth).
+A budget of 4 met the targets for off and for source_messages, but not those for coordinator_reports: 2.05 against 1.8 on kestrel, and
+4.97 against 4.7 on noisy.
 
-We turned it on all the same (`8582d001`), because in a real run of kestrel it took the share that is off from about 7.5% to 1.3%, for
-0.3 points of reports and 0.6 of a core. We guessed that `planet` had room for it, and that was wrong. With seed 301, sources sent
-12.49% (limit 12), messages were 1.15% (1) and reports 3.70% (3.5). On long links the retries for uncertain clocks already use half a
-point of the sources' messages. So the default went back to 0. It can become 4 once retries and estimates draw on one budget.
-
-Not tried: telling the relay
-the middle of each answer, so that it can correct a rack's or a site's sum. We guess that it is worth 0.3 points on kestrel.
+We turned it on all the same (`8582d001`), because in a real run of kestrel it took the share that is off from about 7.5% to 1.3%. We guessed
+that `planet` had room for it, and that was wrong. With seed 301, sources sent 12.49% (limit 12), messages were 1.15% (1) and reports
+3.70% (3.5). So the default went back to 0, until [one budget](one-budget.md) and [cheaper beats](slack-that-is-used.md) made room.

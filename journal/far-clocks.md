@@ -39,7 +39,7 @@ widened answer back until the beat's deadline, so clients keep a bounded answer 
 
 - **One fixed instant**, so that queries share the polls. One spike usually spoils its rack's, its site's and its pool's queries
   together. It is more than the longest round trip after the beat, so the same jump cannot spoil both instants.
-- **One budget for the cluster**, of 6% of the fleet a beat. Every coordinator charges its copy for every retry. Equal shares would go
+- **One budget for the cluster**, of 6% of the fleet a beat ([now 4%](one-budget.md)). Every coordinator charges its copy for every retry. Equal shares would go
   unused at coordinators that own no distant zone.
 - **Cheap retries first.** In a variant of the model, at this budget, serving any retry that could be paid for gave 99.43, 99.63 and
   99.75%. Limiting each to 5% of the savings for each query helped gave 99.55, 99.67 and 99.78%, and 10% did about as well. We took 7%.

@@ -45,6 +45,8 @@ and was not built.
 kestrel and 53% on noisy. `Overbooking` gives the rest out again, keeping a margin of 2.5 deviations. On slices, whose sums span
 few zones, it took kestrel from 2.75 to 2.67 and noisy from 5.34 to 5.12. A margin of 1.5 doubled what probes cost.
 
+The cost model, the threshold for passing on a source and overbooking have [since changed](slack-that-is-used.md).
+
 ## Max and min
 
 With sums mended, a slice of white noise still cost 10.1. Filters and peaks of single sources were 7 of that. So the relay now keeps
