@@ -28,6 +28,8 @@ Adding up `le` over servers with different buckets undercounts, so a bucket that
 
 - The first property test asked that the result of exact terms lie inside that of vague ones. It failed once in some 40,000 tries: the exact result is itself rounded outwards, and an
   average of groups in doubt is their hull, which is not. It now asks that they overlap, and passed 400,000 tries. Five planted mistakes, tried together, made all four properties fail.
+- Seed 9022 of `simulate --series` found a ranking that said `no_series` when its only series had just appeared, and so was in doubt. It now says `too_wide`.
+- `simulate --series --seed 9000 --seeds 300` overflowed a coordinator's stack. The choice of probes shrank a divisor around zero until its ends crossed, and division then changed its sign for ever.
 - Seed 343 of the simulation failed after this change, for an older reason. A notice did not wait for its beat's roster to be confirmed.
 
 **Not done.** Subqueries, `stddev` over servers, `without (instance)` over labels that are not known, a quantile of groups, and a ranking inside other arithmetic are refused with advice.

@@ -47,7 +47,7 @@ public record Arithmetic(Operator operator, Formula left, Formula right) impleme
     if (unlisted == null) {
       return new Vector(joined, null);
     }
-    Sample anyMatch = Sample.anyOf(one.samples());
+    Sample anyMatch = one.anyGroup();
     return new Vector(joined, anyMatch == null ? null : combine.apply(unlisted, anyMatch));
   }
 

@@ -30,6 +30,11 @@ public record Vector(Map<Labels, Sample> listed, @Nullable Sample unlisted) {
     return sample == null ? unlisted : sample;
   }
 
+  /** Stands for any one of its groups, or for none. Null if it has none. */
+  public @Nullable Sample anyGroup() {
+    return Sample.anyOf(samples());
+  }
+
   /** Whether some group certainly has series behind it. */
   public boolean hasSeries() {
     return listed.values().stream().anyMatch(sample -> sample.exists() == Truth.TRUE);

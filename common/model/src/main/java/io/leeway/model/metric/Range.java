@@ -55,9 +55,9 @@ public record Range(double lo, double hi) {
 
   /** Null if the divisor may be zero. */
   public @Nullable Range dividedBy(Range divisor) {
-    if (divisor.hi < 0) {
+    if (divisor.lo < 0 && divisor.hi < 0) {
       return negated().dividedBy(divisor.negated());
-    } else if (divisor.lo <= 0) {
+    } else if (divisor.lo <= 0 || divisor.hi <= 0) {
       return null;
     }
     return new Range(

@@ -40,6 +40,12 @@ class RangeTest {
     assertThat(Range.exactly(0).times(Range.ALL).width()).isZero();
   }
 
+  /** Such a divisor once overflowed the stack, which no coordinator survives. */
+  @Test
+  void aDivisorWhoseEndsHaveCrossedAtZeroGivesNoQuotient() {
+    assertThat(Range.exactly(1).dividedBy(new Range(1e-9, -1e-9))).isNull();
+  }
+
   /** That the range, times a positive scale, holds the value. */
   private static void assertHolds(Range range, BigDecimal scale, BigDecimal value) {
     if (range.lo() != -INFINITY) {

@@ -80,8 +80,10 @@ final class FormulaResult {
   private List<Labels> listedGroups() {
     if (expression.formula().labels().isEmpty() && isAnyBlank()) {
       return List.of(Labels.NONE);
-    } else if (expression.formula() instanceof Ranking ranking) {
-      return ranking.leaders(overReported).isEmpty() ? List.of() : List.of(Labels.NONE);
+    } else if (expression.formula() instanceof Ranking) {
+      return Sample.presenceOf(overReported.anyGroup()) == Truth.FALSE
+          ? List.of()
+          : List.of(Labels.NONE);
     } else if (expression.terms().get(0).reduction() instanceof TopK top
         && overReported.listed().size() > top.k()) {
       // Each zone lists its own foremost series, which together may be too many.
@@ -146,7 +148,7 @@ final class FormulaResult {
   private Result rank(Ranking ranking) {
     List<Labels> leaders = ranking.leaders(overReported);
     if (leaders.isEmpty()) {
-      return Result.unavailable(whyNoValue(null), coverage);
+      return Result.unavailable(whyNoValue(overReported.anyGroup()), coverage);
     }
     List<Ranked> ranked = new ArrayList<>();
     for (Labels leader : leaders) {

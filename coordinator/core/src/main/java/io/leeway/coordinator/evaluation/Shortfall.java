@@ -123,9 +123,11 @@ enum Shortfall {
     if (whole == null || reported == null || whole.range() == null || reported.range() == null) {
       return term.overAll();
     }
-    double half = Math.min(reported.range().width(), whole.range().width()) / 2;
-    return Double.isFinite(half)
-        ? Vector.of(Sample.certain(new Range(whole.range().lo() + half, whole.range().hi() - half)))
-        : term.overAll();
+    if (whole.range().isOpen()) {
+      return term.overAll();
+    }
+    double middle = whole.range().middle();
+    double reach = Math.max(0, whole.range().width() - reported.range().width()) / 2;
+    return Vector.of(Sample.certain(new Range(middle - reach, middle + reach)));
   }
 }
