@@ -234,13 +234,12 @@ public final class CoordinatorApi {
 
   public ClusterOverview overview() {
     Placement placement = catalog().placement();
-    Collection<StandingQuery> queries = catalog().queries().values();
-    AnswerCounts counts = sharing.counts().total(queries, wallClock.read());
+    AnswerCounts counts = sharing.counts().total(catalog(), wallClock.read());
     Map<Status, Integer> answers = new EnumMap<>(Status.class);
     answers.put(Status.BOUNDED, counts.bounded());
     answers.put(Status.WIDENED, counts.widened());
     answers.put(
-        Status.UNAVAILABLE, Math.max(0, queries.size() - counts.bounded() - counts.widened()));
+        Status.UNAVAILABLE, catalog().queries().size() - counts.bounded() - counts.widened());
     List<CoordinatorStatus> coordinatorStatuses =
         placement.coordinators().stream()
             .map(

@@ -26,6 +26,16 @@ public record AnswerCounts(int bounded, int widened, int usable) implements Fram
         bounded + other.bounded, widened + other.widened, usable + other.usable);
   }
 
+  /**
+   * While a query changes its home, or after it is deleted, the sum of the homes' counts can be too
+   * high.
+   */
+  public AnswerCounts atMost(int queries) {
+    int fewerBounded = Math.min(bounded, queries);
+    return new AnswerCounts(
+        fewerBounded, Math.min(widened, queries - fewerBounded), Math.min(usable, queries));
+  }
+
   @Override
   public void write(WireWriter out) {
     out.unsigned(bounded).unsigned(widened).unsigned(usable);

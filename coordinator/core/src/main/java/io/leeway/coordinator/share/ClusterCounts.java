@@ -1,12 +1,12 @@
 package io.leeway.coordinator.share;
 
+import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.delivery.LatestAnswers;
 import io.leeway.coordinator.frame.AnswerCounts;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.protocol.time.TimeFix;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -52,15 +52,17 @@ public final class ClusterCounts {
     }
   }
 
-  /** The queries of a home that is out of touch are in none of the counts. */
-  public AnswerCounts total(Collection<StandingQuery> queries, TimeFix now) {
+  /** A peer that is out of touch or evicted is left out, since its queries get other homes. */
+  public AnswerCounts total(Catalog catalog, TimeFix now) {
     if (answered.areAll()) {
-      return count(queries.stream(), now);
+      return count(catalog.queries().values().stream(), now);
     }
     return byPeer.entrySet().stream()
+        .filter(peer -> catalog.placement().isActive(peer.getKey()))
         .filter(peer -> peers.isInTouch(peer.getKey(), now.monotonicUs()))
         .map(Map.Entry::getValue)
-        .reduce(own, AnswerCounts::plus);
+        .reduce(own, AnswerCounts::plus)
+        .atMost(catalog.queries().size());
   }
 
   private AnswerCounts count(Stream<StandingQuery> queries, TimeFix now) {

@@ -4,6 +4,7 @@ import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.catalog.state.Command;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.frame.PeerHeartbeat;
@@ -126,6 +127,16 @@ class SharingTest {
         .containsEntry(Status.BOUNDED, 3)
         .containsEntry(Status.WIDENED, 2)
         .containsEntry(Status.UNAVAILABLE, 0);
+  }
+
+  @Test
+  void theCountsNeverAddUpToMoreThanTheQueries() {
+    CoordinatorHost idle = withoutAnswers();
+
+    scene.submit(new Command.DeleteQuery("a"));
+    scene.run(100_000);
+
+    assertThat(idle.coordinatorApi().overview().answers()).containsEntry(Status.BOUNDED, 4);
   }
 
   @Test
