@@ -19,7 +19,8 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [group-reports](group-reports.md) | A relay can report a group's subtotal, max or min as one value. |
 | [ceilings](ceilings.md) | A max sets its ceilings by the lowest of its last six answers. *Relays have since taken over these filters from agents.* |
 | [quantiles](quantiles.md) | Partials count interval ends on a grid, and only members near the quantile get narrow filters. |
-| [sharing-between-coordinators](sharing-between-coordinators.md) | Every coordinator gets every partial, and they share a sum's width by their noise. |
+| [sharing-between-coordinators](sharing-between-coordinators.md) | In a small cluster every coordinator gets every partial. They share a sum's width by their noise. |
+| [sharing-the-queries](sharing-the-queries.md) | In a large cluster a coordinator answers its share and what its clients want, with no extra hop. |
 | [estimates](estimates.md) | Estimates follow the truth between beats, within a budget of messages. |
 | [series-through-the-cluster](series-through-the-cluster.md) | Relays combine server expressions for each group at every beat, with no filters, and list only the keys that may lead a ranking. |
 | [one-budget](one-budget.md) | Moves, alarms and polls share one budget, a relay pauses a burst, and estimates are on by default. |

@@ -15,7 +15,7 @@ The starting design sends partials only to coordinators that have a subscriber. 
 - Each knows the levels that ceilings are set by, so the successor of a dead coordinator does not start from nothing.
 
 The price is traffic that grows with the square of the coordinators: 0.08% of streaming with four. It is the first
-thing to change if a cluster needs dozens.
+thing to change if a cluster needs dozens, and [clusters of more than five have since changed it](sharing-the-queries.md).
 
 ## Splitting the width
 
