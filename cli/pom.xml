@@ -108,7 +108,7 @@
           leeway-server-*, leeway-coordinator-*, leeway-catalog-*, zookeeper-*, audience-*, snappy-*,
           metrics-core-*, commons-io-*, vertx-*, micrometer-*, prometheus-*, HdrHistogram-*, bc*-jdk18on-*,
           netty-tcnative-*, netty-*-http*, netty-*-dns-*, netty-*-quic-*, netty-*-socks-*,
-          netty-*-compression-*, netty-*-proxy-*, netty-*-epoll-*
+          netty-*-compression-*, netty-*-proxy-*, netty-*-epoll-*, uplot-*
         </server.jars>
       </properties>
       <build>

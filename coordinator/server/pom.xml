@@ -44,6 +44,13 @@
       <artifactId>slf4j-api</artifactId>
     </dependency>
     <dependency>
+      <!-- The console's charts. ConsoleFiles names this version too. -->
+      <groupId>org.webjars.npm</groupId>
+      <artifactId>uplot</artifactId>
+      <version>1.6.30</version>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
       <groupId>io.leeway</groupId>
       <artifactId>leeway-agent</artifactId>
       <scope>test</scope>

@@ -282,6 +282,8 @@ class ApiTest {
           GET    | /v1/openapi.yaml             |                                     | 200 | openapi
           GET    | /                            |                                     | 200 | main.js
           GET    | /console/data/api.js         |                                     | 200 | export
+          GET    | /console/lib/uplot.js        |                                     | 200 | uPlot
+          GET    | /v1/alerts?limit=5           |                                     | 200 | firing
           GET    | /console/none.js             |                                     | 404 | no such file
           GET    | /console/..%2Fhttp%2Fopenapi.yaml |                                | 404 | not_found
           GET    | /v1/queries/never/filters    |                                     | 404 | register it

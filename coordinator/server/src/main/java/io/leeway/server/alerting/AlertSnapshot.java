@@ -17,16 +17,16 @@ import org.jspecify.annotations.Nullable;
  * @param alerts by query id
  * @param rankings the queries that {@link ServerRankings} has registered, by their own ids
  */
-record AlertSnapshot(
+public record AlertSnapshot(
     String coordinator,
     @Nullable String problem,
     Instant now,
     Map<String, Entry> alerts,
     Map<String, Entry> rankings) {
 
-  record Entry(StandingQuery query, Answer answer) {}
+  public record Entry(StandingQuery query, Answer answer) {}
 
-  static AlertSnapshot take(CoordinatorApi api) {
+  public static AlertSnapshot take(CoordinatorApi api) {
     Map<String, Entry> alerts = new HashMap<>();
     Map<String, Entry> rankings = new HashMap<>();
     for (StandingQuery query : api.catalog().queries().values()) {

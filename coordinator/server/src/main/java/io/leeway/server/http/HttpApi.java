@@ -7,6 +7,7 @@ import io.leeway.network.Addresses;
 import io.leeway.network.TrafficMeter;
 import io.leeway.protocol.time.Clock;
 import io.leeway.security.Credentials;
+import io.leeway.server.alerting.AlertOnsets;
 import io.leeway.server.http.answers.AnswerEndpoints;
 import io.leeway.server.http.answers.FreshReads;
 import io.leeway.server.http.catalog.BackupEndpoints;
@@ -101,6 +102,7 @@ public final class HttpApi implements AutoCloseable {
   private final WatchStreams streams = new WatchStreams();
   private final FreshReads freshReads = new FreshReads(vertx);
   private final History history = new History(HISTORY_BYTES);
+  private final AlertOnsets onsets = new AlertOnsets();
   private final ExecutorService historian =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("history", true));
   private final Connections connections = new Connections(HELD_BYTES);
@@ -119,7 +121,9 @@ public final class HttpApi implements AutoCloseable {
     // On the loop, writing one batch into the history would hold up sending the next.
     AnswerListener toHistory =
         new AnswersOnly(new AnswerFeed(historian, List.of(history), () -> {}));
-    feed = new AnswerFeed(loop, List.of(streams, freshReads, toHistory, meters), streams::closeAll);
+    feed =
+        new AnswerFeed(
+            loop, List.of(streams, freshReads, toHistory, onsets, meters), streams::closeAll);
   }
 
   /** Binds a port and returns its number. Requests are turned away until {@link #serve}. */
@@ -187,7 +191,7 @@ public final class HttpApi implements AutoCloseable {
     new ClusterEndpoints(gateway, redundancy, clock).addTo(table);
     new MaintenanceEndpoints(gateway).addTo(table);
     new InventoryEndpoints(gateway, table).addRoutes();
-    new ConsoleEndpoints(gateway, traffic).addTo(table);
+    new ConsoleEndpoints(gateway, traffic, onsets).addTo(table);
     ConsoleFiles.addTo(table);
     new ScrapeEndpoints(gateway, redundancy, meters, streams, clock).addTo(table);
     new PrometheusEndpoints(gateway, history, clock).addTo(table);

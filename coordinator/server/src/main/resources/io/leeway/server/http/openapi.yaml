@@ -178,6 +178,27 @@ paths:
               schema: {$ref: "#/components/schemas/FilterSurvey"}
         default: {$ref: "#/components/responses/Refusal"}
 
+  /v1/alerts:
+    get:
+      operationId: listAlerts
+      summary: List the alerts that are firing or unknown at this coordinator. Each group is one.
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, default: 100, maximum: 1000}}
+      responses:
+        "200":
+          description: Those that fire first, and then the newest first. The counts are of all.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rules, firing, unknown, alerts]
+                properties:
+                  rules: {type: integer, description: How many queries are alerts.}
+                  firing: {type: integer}
+                  unknown: {type: integer}
+                  alerts: {type: array, items: {$ref: "#/components/schemas/ActiveAlert"}}
+        default: {$ref: "#/components/responses/Refusal"}
+
   /v1/unbounded:
     get:
       operationId: listUnbounded
@@ -986,6 +1007,30 @@ components:
       description: >-
         Only for an alert. Firing and clear are certain over the members that alert_on says,
         whatever the status. With groups, it is firing if any group is, and clear if all are.
+
+    ActiveAlert:
+      type: object
+      required: [query, group, state, timestamp_us, labels, annotations, servers]
+      properties:
+        query: {type: string}
+        group: {type: object, additionalProperties: {type: string}, description: Its labels.}
+        state: {$ref: "#/components/schemas/Alert"}
+        timestamp_us: {type: integer, format: int64, description: Of the answer that this is from.}
+        firing_since_us:
+          type: integer
+          format: int64
+          description: >-
+            When this coordinator first found it firing. Being unknown for a while does not end that.
+        unknown_since_us: {type: integer, format: int64, description: Absent if there is no answer at all.}
+        labels: {$ref: "#/components/schemas/AlertLabels"}
+        annotations:
+          type: object
+          additionalProperties: {type: string}
+          description: The query's, with their templates filled in. Empty unless it is firing.
+        servers:
+          type: array
+          items: {type: string}
+          description: Those at fault, the worst first, if there is a ranking of them.
 
     Explanation:
       type: object

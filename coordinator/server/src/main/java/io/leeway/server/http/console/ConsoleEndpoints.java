@@ -9,6 +9,9 @@ import io.leeway.coordinator.answer.Status;
 import io.leeway.model.roster.Zone;
 import io.leeway.network.TrafficMeter;
 import io.leeway.network.TrafficMeter.Counter;
+import io.leeway.server.alerting.ActiveAlerts;
+import io.leeway.server.alerting.AlertOnsets;
+import io.leeway.server.alerting.AlertSnapshot;
 import io.leeway.server.http.gateway.CoordinatorGateway;
 import io.leeway.server.http.request.ApiException;
 import io.leeway.server.http.request.ApiRequest;
@@ -20,6 +23,9 @@ import java.util.Set;
 
 /** What the console needs beyond answers and status. All of it is one coordinator's view. */
 public final class ConsoleEndpoints {
+  private static final int DEFAULT_ALERTS = 100;
+  private static final int MAX_ALERTS = 1_000;
+
   record Unbounded(List<String> widened, List<String> unavailable) {
     static Unbounded among(List<Answer> answers) {
       return new Unbounded(idsOf(answers, Status.WIDENED), idsOf(answers, Status.UNAVAILABLE));
@@ -32,17 +38,30 @@ public final class ConsoleEndpoints {
 
   private final CoordinatorGateway gateway;
   private final TrafficMeter meter;
+  private final AlertOnsets onsets;
 
-  public ConsoleEndpoints(CoordinatorGateway gateway, TrafficMeter meter) {
+  public ConsoleEndpoints(CoordinatorGateway gateway, TrafficMeter meter, AlertOnsets onsets) {
     this.gateway = gateway;
     this.meter = meter;
+    this.onsets = onsets;
   }
 
   public void addTo(Routes routes) {
+    routes.add(GET, "/v1/alerts", request -> alerts(request, routes));
     routes.add(GET, "/v1/unbounded", request -> unbounded(request, routes));
     routes.add(
         GET, "/v1/traffic", request -> gateway.askCostly(request, this::traffic).map(Reply::json));
     routes.add(GET, "/v1/queries/:id/filters", this::filters);
+  }
+
+  private Future<Reply> alerts(ApiRequest request, Routes routes) {
+    long limit = Math.min(request.allowing("limit").whole("limit", DEFAULT_ALERTS), MAX_ALERTS);
+    return gateway
+        .askCostly(request, AlertSnapshot::take)
+        .compose(
+            snapshot ->
+                routes.offLoop(
+                    request, () -> Reply.json(ActiveAlerts.of(snapshot, onsets, limit))));
   }
 
   private Future<Reply> unbounded(ApiRequest request, Routes routes) {

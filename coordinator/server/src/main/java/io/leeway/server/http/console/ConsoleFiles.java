@@ -18,6 +18,12 @@ import java.util.regex.Pattern;
 public final class ConsoleFiles {
   private static final String FOLDER = "/io/leeway/server/console/";
 
+  /** The chart library's files are in its WebJar, whose version is also in pom.xml. */
+  private static final String UPLOT = "/META-INF/resources/webjars/uplot/1.6.30/dist/";
+
+  private static final Map<String, String> LIBRARIES =
+      Map.of("lib/uplot.js", UPLOT + "uPlot.esm.js", "lib/uplot.css", UPLOT + "uPlot.min.css");
+
   /** With no dot but the extension's, a name cannot lead out of the folder. */
   private static final Pattern NAME = Pattern.compile("(?:[a-z]+/)?[a-z-]+\\.(html|js|css|svg)");
 
@@ -57,8 +63,9 @@ public final class ConsoleFiles {
 
   private static Reply read(String name) throws IOException {
     Matcher parts = NAME.matcher(name);
+    String resource = LIBRARIES.getOrDefault(name, FOLDER + name);
     try (InputStream file =
-        parts.matches() ? ConsoleFiles.class.getResourceAsStream(FOLDER + name) : null) {
+        parts.matches() ? ConsoleFiles.class.getResourceAsStream(resource) : null) {
       if (file == null) {
         throw new ApiException(Code.NOT_FOUND, "the console has no such file; it starts at /");
       }

@@ -1,0 +1,97 @@
+package io.leeway.server.alerting;
+
+import static io.leeway.coordinator.answer.AlertState.CLEAR;
+import static io.leeway.coordinator.answer.AlertState.FIRING;
+import static io.leeway.coordinator.answer.AlertState.UNKNOWN;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.leeway.catalog.state.Metadata;
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.answer.AlertDecision;
+import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Basis;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Result;
+import io.leeway.model.query.Query;
+import io.leeway.server.alerting.ActiveAlerts.Item;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class ActiveAlertsTest {
+  private static final StandingQuery QUERY =
+      new StandingQuery(
+          "Hot",
+          Query.parse("max(load) by (site) > 9"),
+          1,
+          0,
+          "",
+          Metadata.of(Map.of("severity", "page"), Map.of("summary", "{{ $labels.site }} is hot")));
+
+  private final AlertOnsets onsets = new AlertOnsets();
+
+  @Test
+  void eachGroupThatIsNotClearIsListedWithWhenItBegan() {
+    see(answer(1, UNKNOWN, CLEAR));
+    see(answer(2, UNKNOWN, FIRING));
+
+    assertThat(see(answer(3, UNKNOWN, FIRING)).alerts())
+        .extracting(Item::group, Item::firingSinceUs, Item::unknownSinceUs, Item::annotations)
+        .containsExactly(
+            tuple(Map.of("site", "fra"), 2L, null, Map.of("summary", "fra is hot")),
+            tuple(Map.of("site", "ams"), null, 1L, Map.of()));
+  }
+
+  @Test
+  void beingUnknownDoesNotRestartAnAlertButBeingClearDoes() {
+    see(answer(1, FIRING, FIRING));
+    see(answer(2, UNKNOWN, CLEAR));
+    ActiveAlerts unavailable =
+        see(Answer.unavailable(QUERY, 3, Long.MAX_VALUE, Reason.ZONE_SILENT));
+
+    assertThat(unavailable.alerts())
+        .extracting(Item::group, Item::state)
+        .containsExactly(tuple(Map.of(), UNKNOWN));
+    assertThat(see(answer(4, FIRING, FIRING)).alerts())
+        .extracting(item -> item.group().get("site"), Item::firingSinceUs)
+        .containsExactly(tuple("fra", 4L), tuple("ams", 1L));
+  }
+
+  @Test
+  void thoseBeyondTheLimitAreStillCounted() {
+    ActiveAlerts first = ActiveAlerts.of(snapshot(answer(1, UNKNOWN, FIRING)), onsets, 1);
+
+    assertThat(first.unknown()).isEqualTo(1);
+    assertThat(first.alerts()).extracting(Item::state).containsExactly(FIRING);
+  }
+
+  private ActiveAlerts see(Answer answer) {
+    onsets.onAnswers(List.of(answer));
+    return ActiveAlerts.of(snapshot(answer), onsets, 10);
+  }
+
+  private static AlertSnapshot snapshot(Answer answer) {
+    Map<String, AlertSnapshot.Entry> alerts = Map.of("Hot", new AlertSnapshot.Entry(QUERY, answer));
+    return new AlertSnapshot("c1", null, Instant.EPOCH, alerts, Map.of());
+  }
+
+  private static Answer answer(long timestampUs, AlertState ams, AlertState fra) {
+    Result whole = result(ams == FIRING || fra == FIRING ? FIRING : UNKNOWN);
+    List<Answer.Group> groups = List.of(group("ams", ams), group("fra", fra));
+    return new Answer("Hot", 1, timestampUs, Long.MAX_VALUE, whole, groups);
+  }
+
+  private static Answer.Group group(String site, AlertState state) {
+    return new Answer.Group(new TreeMap<>(Map.of("site", site)), result(state));
+  }
+
+  /** Only its alert's state matters here. */
+  private static Result result(AlertState state) {
+    return Result.unavailable(Reason.SOURCE_SILENT)
+        .withAlert(new AlertDecision(state, state == UNKNOWN ? null : Basis.ALL));
+  }
+}
