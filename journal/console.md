@@ -23,6 +23,41 @@ Measured once, in headless Chromium on a busy machine, with 5,005 queries on 6,0
 screen 1.3 s after asking for the page, the page's thread was 7% busy at rest with a 7 MB heap, and scrolling 300 px a
 frame took 17 ms a frame at the median and 26 ms at the 99th percentile.
 
+## Alerts: a list that is asked for, and states that are streamed
+
+The page must know which of thousands of alerts are not clear, and since when. Two simpler ways fail:
+
+- **Watch every alert and remember in the page.** A tab that was just opened would not know since when, and would get every clear answer too.
+- **Only ask `/v1/alerts`.** An answer expires 3 s after its timestamp, and the next is for 1.8 s later and takes some tenths of a second to make.
+  Asking once a second would leave the page blank for part of each beat, or showing expired values.
+
+So the coordinator remembers when each group began to fire (`AlertOnsets`), the page asks for the list once a second, and it watches
+the queries that are listed. State and value come from the stream, under the same rule as everywhere. Annotations and servers come from the list. They are
+shown only while the stream agrees on the state, and with their own time.
+
+## Charts are uPlot's
+
+The hand-made charts could not draw groups together, and had no way to grow. uPlot draws on a canvas, has no dependencies, and sets no markup
+or inline style sheet, so the content security policy is unchanged. It comes as a WebJar, so there is still no build step and no copy in the repository.
+One custom element takes a plain model and owns the plot. Views therefore stay functions of the data, and even sparklines are the same chart.
+
+It saved no code: the wrapper and its axes are longer than the frame and scales that they replace. A canvas also has no elements for a test to find,
+so the tests look for each mark's colour in a screenshot.
+
+At most eight groups are drawn, since more colours cannot be told apart and each costs a request for its history. A group keeps its colour while it is drawn.
+
+Measured once each, for 6 s, in headless Chromium on an overloaded machine. The cluster was `./leeway up --sources 1200` with 5,014 queries, of which 504 were alerts and about
+350 fired. "Busy" is the CPU time of the page's thread, from Chromium's `Performance.getMetrics`.
+
+| page | queries watched | first answer after | busy |
+| --- | --- | --- | --- |
+| the list, with the hand-made charts | 16 | 0.9 s | 8% |
+| the list, with uPlot | 16 | 1.3 s | 10% |
+| alerts, 100 listed | 100 | 1.0 s | 18% |
+| a board of 24 | 24 | 1.1 s | 15% |
+
+The last three rows had their files served by the test driver, so the times to the first answer do not compare exactly.
+
 ## What it does not do
 
 - **Fail over.** That needs cross-origin requests, and a policy that names every coordinator. It links to the others.
@@ -35,4 +70,8 @@ frame took 17 ms a frame at the median and 26 ms at the 99th percentile.
   Answers are now shown to a hundredth of their bound.
 - The traffic chart began linear. With reports at 0.35% and the floor at 11% of streaming, two lines lay on the axis.
 - A bug in one view left the rest of the page standing with old answers on it. A drawing that fails now hides them all.
+- Alerts were first listed newest first, 100 in all. With 350 firing, the top of the page was alerts that came and went with each beat, and no unknown one
+  was listed. Now the oldest come first, the limit is for each state, and there is a search.
+- A chart's scale fitted every interval over the servers that reported. One beat with most zones missing flattened two minutes of answers.
+- uPlot silently draws nothing on a scale that spans less than 1e-16. The test with a noise of 1e-30 caught it.
 - A server that never moves is never passed on again, so the coordinator never learns its noise. It gets no dot.

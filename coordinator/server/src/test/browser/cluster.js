@@ -10,6 +10,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
+import { startNeighbours } from "./neighbours.js";
 
 const LEEWAY = fileURLToPath(new URL("../../../../../leeway", import.meta.url));
 const PATIENCE_MS = 120_000;
@@ -23,6 +24,7 @@ export class Cluster {
   #statsdPorts = new Map();
   #statsd = createSocket("udp4");
   #firstPort;
+  #neighbours;
 
   get url() {
     return `http://${this.#address("http")}`;
@@ -46,7 +48,11 @@ export class Cluster {
   async start(loads) {
     this.#firstPort = await freePorts(PORT.count);
     this.#runCatalog();
-    this.#runCoordinator(`--relay-listen=${this.#address("relay")}`);
+    this.#neighbours = await startNeighbours();
+    this.#runCoordinator(
+      `--relay-listen=${this.#address("relay")}`,
+      `--alertmanager=${this.#neighboursUrl()}`,
+    );
     await this.put("metrics/load", { unit: "jobs", min: 0, max: 1000, resolution: 0.1 });
     Object.keys(loads).forEach((id) => this.#runAgent(id));
     await this.put("queries/total", { query: "sum(load) within 1" });
@@ -78,6 +84,7 @@ export class Cluster {
   stop() {
     this.#processes.forEach((child) => child.kill("SIGKILL"));
     this.#statsd.close();
+    this.#neighbours?.close();
     rmSync(this.#folder, { recursive: true, maxRetries: 5 });
   }
 
@@ -109,6 +116,10 @@ export class Cluster {
       `statsd.listen = "127.0.0.1:${port}"`,
       `statsd.max_silence = "900s"`,
       `statsd.gauges.load = "load"`,
+      `statsd.job = "queue"`,
+      `[[prometheus]]`,
+      `job = "web"`,
+      `url = "${this.#neighboursUrl()}/metrics"`,
     ];
     writeFileSync(file, settings.join("\n"));
     this.#statsdPorts.set(id, port);
@@ -121,6 +132,10 @@ export class Cluster {
       name,
       spawn(LEEWAY, words, { env, stdio: ["ignore", "ignore", "inherit"] }),
     );
+  }
+
+  #neighboursUrl() {
+    return `http://127.0.0.1:${this.#neighbours.address().port}`;
   }
 
   #address(use) {

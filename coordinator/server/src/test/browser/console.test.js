@@ -5,6 +5,8 @@ import { after, afterEach, before, beforeEach, test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { chromium } from "playwright-core";
 import { Cluster } from "./cluster.js";
+import { findInk, INK } from "./ink.js";
+import { HOSTILE } from "./neighbours.js";
 import { Proxy } from "./proxy.js";
 
 const SCREENSHOTS = fileURLToPath(new URL("../../../target/console/", import.meta.url));
@@ -57,30 +59,23 @@ const visit = (route) => page.goto(`${origin}/#/${route}`);
 const press = (name) => page.getByRole("button", { name, exact: true }).last().click();
 const see = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
 
-/**
- * Waits until a mark shows in a picture of its chart. An exact answer makes a band of no height,
- * which is drawn as a line, but which `see` would call hidden.
- */
-async function seeInk(chart, mark) {
-  const allElse = `${chart} :not(${mark}, ${mark} *, :has(${mark}))`;
-  const inked = async () =>
-    !(await pictureOf(chart, allElse)).equals(await pictureOf(chart, `${chart} *`));
+/** Waits until some ink shows in a picture of a chart, and resolves to where it is. */
+async function seeInk(chart, name) {
   const deadlineMs = Date.now() + PATIENCE_MS;
-  while (!(await inked())) {
-    assert.ok(Date.now() < deadlineMs, `no ${mark} can be seen in ${chart}`);
+  for (;;) {
+    const found = await findInk(page, chart, INK[name]);
+    if (found) {
+      return found;
+    }
+    assert.ok(Date.now() < deadlineMs, `no ${name} can be seen in ${chart}`);
   }
 }
 
-/** The page's security policy forbids a style element, but not a sheet that a script makes. */
-async function pictureOf(chart, hidden) {
-  await page.evaluate((selector) => {
-    document.adoptedStyleSheets = [new CSSStyleSheet()];
-    document.adoptedStyleSheets[0].replaceSync(`${selector} { display: none }`);
-  }, hidden);
-  const clip = await page.locator(chart).boundingBox();
-  const picture = await page.screenshot({ clip });
-  await page.evaluate(() => (document.adoptedStyleSheets = []));
-  return picture;
+/** Registers a query until the test ends. */
+async function putForNow(t, id, query, more) {
+  const path = `queries/${encodeURIComponent(id)}`;
+  await cluster.put(path, { query, ...more });
+  t.after(() => fetch(`${cluster.url}/v1/${path}`, { method: "DELETE" }));
 }
 
 /** Changes an agent's value until the test ends, and then gives it that of the first tick. */
@@ -102,7 +97,7 @@ test("a bounded answer holds the true value and is drawn as a band", async () =>
 
   assert.ok(lo <= 60 + 1e-9 && hi >= 60 - 1e-9 && shown.endsWith(" jobs"), shown);
   assert.match(response.headers()["content-security-policy"], /default-src 'none'/);
-  await seeInk("#band", ".band.bounded");
+  await seeInk("#band", "bounded");
 });
 
 test("the filter chart says when values are steady", async () => {
@@ -117,15 +112,21 @@ test("the filter chart's labels stay inside it, however small the noise", async 
   const pools = [{ zone: "ams", members: 3, noise: 1e-30, width: 2 }];
   const json = { coordinator: "c1", unit: "", members: 3, owned_members: 3, sources: [], pools };
   await page.route("**/filters", (route) => route.fulfill({ json }));
-  await visit("queries/total");
-  await see("#filters-chart .dot");
-
-  const overhangPx = await page.evaluate(() => {
-    const left = (element) => element.getBoundingClientRect().left;
-    const chart = document.querySelector("#filters-chart");
-    return left(chart) - Math.min(...[...chart.querySelectorAll("text")].map(left));
+  await page.addInitScript(() => {
+    const { fillText } = CanvasRenderingContext2D.prototype;
+    window.overhangsPx = [];
+    CanvasRenderingContext2D.prototype.fillText = function (text, x, y) {
+      if (this.canvas.closest("#filters-chart") && this.textAlign === "right") {
+        window.overhangsPx.push(this.measureText(text).width - x);
+      }
+      fillText.call(this, text, x, y);
+    };
   });
-  assert.ok(overhangPx <= 0, `a label sticks out by ${overhangPx} px`);
+  await visit("queries/total");
+  await seeInk("#filters-chart", "bounded");
+
+  const overhangsPx = await page.evaluate(() => window.overhangsPx);
+  assert.ok(overhangsPx.length > 0 && Math.max(...overhangsPx) <= 0, `${overhangsPx}`);
 });
 
 test("a sum shows its pool, and the filter of a server that has been seen to move", async (t) => {
@@ -134,7 +135,15 @@ test("a sum shows its pool, and the filter of a server that has been seen to mov
 
   await see("#filters-foot", /pool.*3 of 3 servers/);
   await press("Servers");
-  await see("#filters-chart .dot", /^s2: .* jobs wide, moves about [1-9]/);
+  await see("#filters-foot", /server's own filter/);
+  // The dot moves as the noise is learned, so it is followed until the pointer is on it.
+  const deadlineMs = Date.now() + PATIENCE_MS;
+  while (!/^s2: .* jobs wide, moves about [1-9]/.test(await page.textContent("#filters-foot"))) {
+    assert.ok(Date.now() < deadlineMs, "s2's dot is not named");
+    const { x, y } = await seeInk("#filters-chart", "bounded");
+    await page.mouse.move(x, y + 1);
+    await page.evaluate(() => new Promise(requestAnimationFrame));
+  }
 });
 
 test("an expired answer is not shown, though heartbeats go on and the clock is slow", async () => {
@@ -175,7 +184,7 @@ test("a silent source is named, its stretch is marked, and its query is found by
   t.after(() => cluster.signal("s2", "SIGCONT"));
 
   await see(".explanation", /Source silent.*Missings2.*Check its agent/);
-  await see("#band .stretch.widened");
+  await seeInk("#band", "widenedShade");
   await press("Widened");
   await see("#status-filter", "1 query");
   assert.deepEqual(await page.locator(".query > strong").allTextContents(), ["total"]);
@@ -245,7 +254,7 @@ test("a spike is marked", async (t) => {
   keepSetting(t, "s1", (tick) => (tick % 10 === 9 ? 500 : 10));
 
   await see("#events li", /Spike to at least (499|500).*by s1/);
-  await see("#band circle.spike");
+  await seeInk("#band", "spike");
 });
 
 test("an estimate is shown beside the answer", async (t) => {
@@ -257,7 +266,7 @@ test("an estimate is shown beside the answer", async (t) => {
   keepSetting(t, "s1", (tick) => (tick % 20 < 13 ? 10 : 80));
 
   await see(".headline", /bounded.*Estimate since/);
-  await see("#band circle.estimate");
+  await seeInk("#band", "estimate");
 });
 
 test("traffic gives reports beside messages, and the sources' floor", async () => {
@@ -284,17 +293,22 @@ test("a secured coordinator is signed in to with a token, and a wrong one is ref
   await press("Sign in");
   await see("#connection", "Live from c1");
   await see("#no-queries", "No queries yet");
+  await visit("cluster");
+  await see(".processes tr", /^c1.* expires in [\d,]+ days/);
 });
 
-test("a query with groups lists them, and draws the one that is chosen", async () => {
+test("a query with groups draws them together, and then the one that is chosen", async () => {
   await cluster.put("queries/each", { query: "sum by (id) (load) within 1" });
+  const history = page.waitForResponse(/history\?label=id%3Ds3/);
   await visit("queries/each");
   await see(".query[aria-current]", "3 groups");
-  await see(".headline", /bounded.*id=s1/);
-  const history = page.waitForResponse(/history\?label=id%3Ds3/);
-  await press("id=s3");
+  for (const group of ["firstGroup", "secondGroup", "thirdGroup"]) {
+    await seeInk("#band", group);
+  }
+  await page.getByRole("link", { name: "id=s3" }).click();
 
-  await see(".headline", /^(30|29)\b.*id=s3/);
+  await see(".headline", /^(30|29)\b.*bounded.*id=s3/);
+  assert.ok(page.url().endsWith("#/queries/each/id%3Ds3"));
   const { lo, hi } = (await (await history).json()).answers.at(-1);
   assert.ok(lo <= 30 && 30 <= hi, `${lo} to ${hi}`);
 });
@@ -307,7 +321,127 @@ test("a ranking names its servers, and an alert shows its state and threshold", 
 
   await page.locator(".query", { hasText: /^overload.*firing/ }).click();
   await see(".headline", "firing");
-  await see("#band .threshold text");
+  await seeInk("#band", "threshold");
+});
+
+test("groups of series are ranked, and a histogram's quantile says why it is wide", async (t) => {
+  await putForNow(t, "customers", 'topk(3, sum by (customer) (sessions{job="web"})) within 1%');
+  await putForNow(
+    t,
+    "median",
+    'histogram_quantile(0.5, sum by (le) (wait_bucket{job="web"})) within 1%',
+  );
+  await visit("queries/customers");
+  await see("#ranking tbody", /^1customer=acme(299|300).*2customer=bolt.*3customer=<img/);
+  await seeInk("#band", "thirdGroup");
+  await page.screenshot({ path: `${SCREENSHOTS}ranking.png` });
+
+  await visit("queries/median");
+  await see(".headline", /^0\.(099|100) to 0\.50[01]widened/);
+  await see(".explanation", /^Buckets too wide.*finer buckets/);
+});
+
+test("a firing alert is listed with its words, its servers and its start, and keeps them", async (t) => {
+  const annotations = { summary: `{{ $labels.site }} ${HOSTILE}`, runbook: "javascript:alert(1)" };
+  const labels = { severity: "page" };
+  await putForNow(t, "hot", "max by (site) (load) > 25", { labels, annotations });
+  await visit("alerts");
+
+  await see(
+    ".alert.firing",
+    /^hotsite=amsseverity=page.*firing.*since \d\d:.*Servers at faults3det/,
+  );
+  await see(".alert.firing dd", `ams ${HOSTILE}`);
+  assert.equal(await page.locator(".alert img, .alert dd a").count(), 0);
+  await page.screenshot({ path: `${SCREENSHOTS}alerts.png` });
+
+  await page.getByRole("link", { name: "hot", exact: true }).click();
+  await see(".headline", /firing.*site=ams/);
+  await press("Change bound");
+  await page.keyboard.type("2\n");
+  await see("#detail-head code", /within 2$/);
+  assert.deepEqual((await (await fetch(`${cluster.url}/v1/queries/hot`)).json()).labels, labels);
+});
+
+test("an alert that a silent server leaves unknown is listed, and names it", async (t) => {
+  await putForNow(t, "high", "max(load) > 900");
+  await visit("alerts");
+  cluster.signal("s2", "SIGSTOP");
+  t.after(() => cluster.signal("s2", "SIGCONT"));
+
+  await see(".alert.unknown", /^high.*unknown.*since \d\d:.*Missings2.*Source silent/);
+  cluster.signal("s2", "SIGCONT");
+  await page.locator(".alert", { hasText: /^high/ }).waitFor({ state: "detached" });
+});
+
+test("a board is kept in its address, and only its queries are watched", async (t) => {
+  await putForNow(t, "a/b #1", "min(load) within 1");
+  await visit("board/total/none");
+  await see(".tile", "No query is named none");
+  await page.getByLabel("Query to add").fill("a/b #1");
+  await press("Add");
+  await page.getByRole("link", { name: "Remove none" }).click();
+  await page.waitForURL("**/#/board/total/a%2Fb%20%231");
+  await page.reload();
+
+  await see(".tile", /^a\/b #1.*bounded/);
+  await seeInk(".tile:first-child", "bounded");
+  assert.deepEqual(proxy.watched, ["total", "a/b #1"]);
+});
+
+for (const [route, item] of [
+  ["board/overload/each", ".tile"],
+  ["alerts", ".alert"],
+]) {
+  test(`no expired value or state stays on the page at ${route}`, async () => {
+    await visit(route);
+    await see(`${item} .badge.firing`);
+    await page
+      .locator(item, { hasText: "no current answer" })
+      .first()
+      .waitFor({ state: "detached" });
+    proxy.dropsAnswers = true;
+
+    const whenLiveAndExpired = await page.waitForFunction((selector) => {
+      const all = (part) => [...document.querySelectorAll(part)].map((one) => one.textContent);
+      const items = all(selector);
+      const expired = items.length > 0 && items.every((text) => text.includes("no current answer"));
+      const left = all(`${selector} :is(.value, .badge:not(.quiet), dd)`);
+      return expired && all("#connection")[0] === "Live from c1" && [...new Set(left)];
+    }, item);
+    assert.deepEqual(await whenLiveAndExpired.jsonValue(), ["–"]);
+  });
+}
+
+test("health says what is safe to restart, and shows a lost relay on every page", async () => {
+  await visit("cluster");
+  await see(".health", /healthy.*fewer than three members/);
+  await see(".processes tr", /^127\.0\.0\.1:\d+upnot safe.*no majority/);
+
+  const status = await (await fetch(`${cluster.url}/v1/status`)).json();
+  const relay = { role: "relay", name: "default/r2", zone: "default", state: "down" };
+  status.processes.push({ ...relay, safe_to_restart: true, expires_us: { zone_key: 1 } });
+  const json = { ...status, healthy: false, problems: ["the relay default/r2 is down"] };
+  await page.route("**/v1/status", (route) => route.fulfill({ json }));
+  await see(".health", /at risk.*the relay default\/r2 is down/);
+  await see(".processes tr", "default/r2downsafezone key has expired");
+  await see(".zone", "short of a relay");
+  await see("#pages a", "Clusterat risk");
+});
+
+test("a unit and a threshold are read only from a query that surely has one", async () => {
+  await visit("queries");
+  const read = await page.evaluate(async () => {
+    const { measuredMetric, thresholdOf } = await import("/console/data/language.js");
+    return [
+      'quantile(0.9, load{a=") > 1"}) by (site) > 5 for 3s within 1',
+      "sum(load) * 8 < -2 within 1",
+      "count(rate(hits[5s]) > 100) within 0",
+      "max(load) > 500 and sum(load) > 200 within 5%",
+    ].map((text) => `${measuredMetric(text)} ${thresholdOf(text)}`);
+  });
+
+  assert.deepEqual(read, ["load 5", "undefined -2", "undefined undefined", "undefined undefined"]);
 });
 
 test("what is written of an interval holds all of it", async () => {
@@ -318,6 +452,7 @@ test("what is written of an interval holds all of it", async () => {
       span({ lo: 0.12349, hi: 0.56701 }),
       span({ lo: -1234.5, hi: -0.5 }),
       span({ lo: 7, hi: 7 }),
+      span({ lo: 0.25, hi: Infinity }),
       middleAndMargin({ lo: 0.71151, hi: 0.81049, allowed_width: 0.1 }),
       middleAndMargin({ lo: 1000.4, hi: 1400.6, allowed_width: 500 }),
       claimOf({ lo: 5.0159 }),
@@ -329,6 +464,7 @@ test("what is written of an interval holds all of it", async () => {
     "0.123 to 0.568",
     "-1,235 to 0",
     "7",
+    "0.2500 to ∞",
     { middle: "0.7610", margin: "0.0495" },
     { middle: "1,201", margin: "201" },
     "at least 5.015",

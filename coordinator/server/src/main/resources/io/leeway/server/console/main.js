@@ -6,7 +6,9 @@ import { Cluster } from "./data/cluster.js";
 import { Watch } from "./data/watch.js";
 import { byId } from "./ui/dom.js";
 import { currentRoute } from "./ui/route.js";
+import { AlertsPage } from "./views/alerts-page.js";
 import { DRAW_EVERY_MS } from "./views/answer.js";
+import { BoardPage } from "./views/board-page.js";
 import { ClusterPage } from "./views/cluster-page.js";
 import { drawBug, drawHeader } from "./views/header.js";
 import { QueriesPage } from "./views/queries-page.js";
@@ -21,9 +23,11 @@ const data = { catalog, cluster, watch };
 
 const signIn = new SignIn();
 
-/** Each has `draw(subject)`, which returns the ids of the queries that it showed. */
+/** Each has `draw(...subjects)`, which returns the ids of the queries that it showed. */
 const pages = {
   queries: new QueriesPage(data),
+  alerts: new AlertsPage(data),
+  board: new BoardPage(data),
   traffic: new TrafficPage(data),
   cluster: new ClusterPage(data),
 };
@@ -42,7 +46,7 @@ function draw() {
 }
 
 function drawAll() {
-  const { page, subject } = currentRoute();
+  const { page, subjects } = currentRoute();
   for (const name of Object.keys(pages)) {
     byId(`${name}-page`).hidden = name !== page;
   }
@@ -50,7 +54,7 @@ function drawAll() {
   signIn.draw();
   drawHeader(data, page);
   drawSummary(data);
-  watch.follow(pages[page].draw(subject));
+  watch.follow(pages[page].draw(...subjects));
 }
 
 let frame;
@@ -66,5 +70,5 @@ for (const event of ["hashchange", "resize", "click", "input", "scroll", "pointe
 // A hidden tab gets no frames, and must not come back showing the answers that it left with.
 document.addEventListener("visibilitychange", draw);
 setInterval(drawSoon, DRAW_EVERY_MS);
-cluster.sampleForEver();
+cluster.start();
 draw();

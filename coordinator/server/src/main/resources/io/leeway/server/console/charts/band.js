@@ -1,125 +1,9 @@
-// A query's answers as a band over time, large or small.
+// Answers as bands over time: of one query, large or small, or of several groups together.
 
-import { svg } from "../ui/dom.js";
-import { points } from "./frame.js";
-import { linear, padded, time } from "./scale.js";
+import { linearAxis, timeAxis } from "./axes.js";
+import { chart } from "./chart.js";
 
-const SPARKLINE = { width: 84, height: 30 };
-
-/** A widened interval can reach a million times further than the plot does. */
-const OVERSHOOT_PX = 4;
-
-/** `shown` is what `recent` returns, and maybe a `threshold`. */
-export function bandChart(frame, shown, pointedAt) {
-  const x = time(shown.fromUs, shown.untilUs, 0, frame.width);
-  const y = linear(...extent(shown), frame.height, 0);
-  const cursorX = pointedAt && x(pointedAt.timestamp_us);
-  return frame.draw(
-    "The query's answers over time",
-    x,
-    y,
-    marks(shown, x, y, frame.height),
-    svg(
-      "g",
-      shown.estimates.map((estimate) => dot(estimate, x, y)),
-    ),
-    shown.threshold !== undefined && threshold(y(shown.threshold), frame.width),
-    pointedAt && svg("line.cursor", { x1: cursorX, x2: cursorX, y2: frame.height }),
-  );
-}
-
-export function sparkline(shown) {
-  const x = time(shown.fromUs, shown.untilUs, 0, SPARKLINE.width);
-  const y = linear(...extent(shown), SPARKLINE.height, 0);
-  const attributes = { ...SPARKLINE, "aria-hidden": true };
-  return svg("svg.sparkline", attributes, marks(shown, x, y, SPARKLINE.height));
-}
-
-/** An interval that misses its bound would flatten the others, so it sets the scale only if alone. */
-function extent({ stretches, spikes, estimates, threshold: level = [] }) {
-  const answers = stretches.flatMap((stretch) => stretch.answers);
-  const endsOf = (intervals) => intervals.flatMap(({ lo, hi }) => [lo, hi]).filter(Number.isFinite);
-  const sharp = endsOf(
-    answers.flatMap((answer) => (answer.within_bound ? answer : (answer.reported ?? []))),
-  );
-  const between = [...spikes.map(levelOf), ...estimates.map(({ value }) => value)];
-  return padded([...(sharp.length > 0 ? sharp : endsOf(answers)), ...between].concat(level));
-}
-
-function marks({ stretches, spikes }, x, y, heightPx) {
-  const nearY = (value) => Math.min(Math.max(y(value), -OVERSHOOT_PX), heightPx + OVERSHOOT_PX);
-  const shade = (stretch) =>
-    svg(`rect.stretch.${stretch.usable ? "usable" : stretch.status}`, {
-      ...across(stretch, x),
-      height: heightPx,
-    });
-  // A query with groups has a status, but no interval of its own.
-  const strip = (stretch) =>
-    svg(`rect.strip.${stretch.status}`, { ...across(stretch, x), y: heightPx / 2 - 1, height: 2 });
-  const answered = stretches.filter(({ status }) => status === "bounded" || status === "widened");
-  const hasRange = ({ answers }) => answers.every((one) => "lo" in one);
-  return [
-    svg("g", stretches.filter(({ status }) => status !== "bounded").map(shade)),
-    svg(
-      "g",
-      answered.map((stretch) => (hasRange(stretch) ? band(stretch, x, nearY) : strip(stretch))),
-    ),
-    svg(
-      "g",
-      answered.filter(hasReported).map((stretch) => band(overReported(stretch), x, nearY)),
-    ),
-    svg(
-      "g",
-      spikes.map((notice) => spike(notice, x, y)),
-    ),
-  ];
-}
-
-function hasReported({ answers }) {
-  return answers.every((answer) => answer.reported);
-}
-
-function overReported({ answers, untilUs }) {
-  const intervals = answers.map(({ timestamp_us, reported }) => ({ timestamp_us, ...reported }));
-  return { status: "reported", answers: intervals, untilUs };
-}
-
-function across({ fromUs, untilUs }, x) {
-  return { x: x(fromUs), width: Math.max(1, x(untilUs) - x(fromUs)) };
-}
-
-/** The last answer is held to the stretch's end, or a stretch of one answer could not be seen. */
-function band({ status, usable, answers, untilUs }, x, y) {
-  const held = [...answers, { ...answers.at(-1), timestamp_us: untilUs }];
-  const edge = (end) => held.map((answer) => [x(answer.timestamp_us), y(answer[end])]);
-  return svg(
-    `g.band.${status}${usable ? ".usable" : ""}`,
-    svg("polygon", { points: points([...edge("hi"), ...edge("lo").reverse()]) }),
-    svg("polyline", { points: points(edge("hi")) }),
-    svg("polyline", { points: points(edge("lo")) }),
-  );
-}
-
-function threshold(y, widthPx) {
-  return svg(
-    "g.threshold",
-    svg("line", { x2: widthPx, y1: y, y2: y }),
-    svg("text", { x: 4, y: y - 5 }, "threshold"),
-  );
-}
-
-function spike(notice, x, y) {
-  const transform = `translate(${x(notice.from_us)} ${y(levelOf(notice))})`;
-  return svg("circle.spike", { transform, r: 3.5 });
-}
-
-function dot({ at_us, value }, x, y) {
-  return svg("circle.estimate", { cx: x(at_us), cy: y(value), r: 2 });
-}
-
-function levelOf(notice) {
-  return notice.lo ?? notice.hi;
-}
+const SHADES = { widened: "amber-fill", unavailable: "red", gap: "muted" };
 
 /** What a timeline has to show for so long before now. */
 export function recent(timeline, lengthUs, nowUs) {
@@ -131,4 +15,132 @@ export function recent(timeline, lengthUs, nowUs) {
     spikes: timeline.spikes.filter((notice) => notice.from_us >= fromUs),
     estimates: timeline.estimates.filter((estimate) => estimate.at_us >= fromUs),
   };
+}
+
+/** `shown` is what `recent` returns. Only an alert has a threshold. */
+export function bandChart(shown, threshold) {
+  const estimates = shown.estimates.map(({ at_us: x, value: y }) => ({
+    colour: "text",
+    radius: 2,
+    hollow: true,
+    x,
+    y,
+  }));
+  const dots = [...estimates, ...spikesOf(shown, 4)];
+  return chart("The query's answers over time", statusModel(shown, dots, threshold));
+}
+
+/** A query with groups has a status but no interval of its own, and is drawn as a level line. */
+export function sparkline(shown) {
+  const level = (answer) =>
+    answer.status === "unavailable" ? answer : { lo: 1, hi: 1, ...answer };
+  const stretches = shown.stretches.map((one) => ({ ...one, answers: one.answers.map(level) }));
+  const model = statusModel({ ...shown, stretches }, spikesOf(shown, 2));
+  return chart("Recent answers", { ...model, small: true });
+}
+
+/** Each group has a `colour`, and `stretches` of its own. A colour is a group, so widened is dashed. */
+export function groupsChart(whole, groups, threshold) {
+  const ends = groups.flatMap(({ stretches }) => endsToFit(stretches));
+  const model = frame(whole, ends, threshold);
+  const bandsOf = ({ colour, stretches: own }) => [
+    { colour, opacity: 0.25, points: pointsOf(withStatus(own, "bounded"), model.y) },
+    {
+      colour,
+      opacity: 0.1,
+      dashed: true,
+      points: pointsOf(withStatus(own, "widened"), model.y, sharpest),
+    },
+  ];
+  return chart("The answers of several groups over time", {
+    ...model,
+    shades: shadesOf(whole.stretches.filter(({ status }) => status !== "widened")),
+    bands: groups.flatMap(bandsOf),
+  });
+}
+
+/** A tolerated absence is ordinary, so there the band over those that reported is what stands out. */
+function statusModel(shown, dots, threshold) {
+  const { stretches } = shown;
+  const model = frame(shown, [...endsToFit(stretches), ...dots.map(({ y }) => y)], threshold);
+  const widened = withStatus(stretches, "widened");
+  const usable = widened.filter((stretch) => stretch.usable);
+  const unusable = widened.filter((stretch) => !stretch.usable);
+  const bands = [
+    { colour: "teal", opacity: 0.24, points: pointsOf(withStatus(stretches, "bounded"), model.y) },
+    { colour: "amber-fill", opacity: 0.24, points: pointsOf(unusable, model.y) },
+    { colour: "amber-fill", opacity: 0.1, faint: true, points: pointsOf(usable, model.y) },
+    { colour: "blue", opacity: 0.3, points: pointsOf(widened, model.y, (one) => one.reported) },
+  ];
+  return { ...model, bands, dots, shades: shadesOf(stretches) };
+}
+
+function frame({ fromUs, untilUs }, values, threshold) {
+  const levels = threshold === undefined ? [] : [threshold];
+  const line = (level) => ({
+    colour: "red",
+    dashed: true,
+    points: [fromUs, untilUs].map((timeUs) => [timeUs, level]),
+  });
+  return {
+    x: timeAxis(fromUs, untilUs),
+    y: linearAxis([...values, ...levels]),
+    lines: levels.map(line),
+  };
+}
+
+function withStatus(stretches, wanted) {
+  return stretches.filter(({ status }) => status === wanted);
+}
+
+function sharpest(answer) {
+  return answer.within_bound ? answer : (answer.reported ?? answer);
+}
+
+/**
+ * One beat with a zone missing would flatten the rest of the chart. So the scale fits the usable
+ * answers and the latest stretch, and the others only if there is nothing else.
+ */
+function endsToFit(stretches) {
+  const endsOf = (some) =>
+    some
+      .flatMap((stretch) => stretch.answers.map(sharpest))
+      .flatMap(({ lo, hi }) => [lo, hi])
+      .filter(Number.isFinite);
+  const usable = stretches.filter((stretch) => stretch.status === "bounded" || stretch.usable);
+  return endsOf(usable.length > 0 ? [...usable, stretches.at(-1)] : stretches);
+}
+
+/**
+ * A stretch's last answer is held to its end, or a stretch of one answer could not be seen. An end
+ * that is open or far away is brought to just outside the plot.
+ */
+function pointsOf(stretches, { range: [least, greatest] }, intervalOf = (answer) => answer) {
+  const outside = (greatest - least) / 10;
+  const near = (value) => Math.min(Math.max(value, least - outside), greatest + outside);
+  const point = (timeUs, answer) => {
+    const interval = intervalOf(answer);
+    return interval?.lo === undefined ? [timeUs] : [timeUs, near(interval.lo), near(interval.hi)];
+  };
+  return stretches.flatMap(({ answers, untilUs }) => [
+    ...answers.map((answer) => point(answer.timestamp_us, answer)),
+    point(untilUs - 2, answers.at(-1)),
+    [untilUs - 1],
+  ]);
+}
+
+function shadesOf(stretches) {
+  return stretches
+    .filter(({ status, usable }) => status !== "bounded" && !usable)
+    .map(({ status, fromUs, untilUs }) => ({
+      colour: SHADES[status],
+      from: fromUs,
+      until: untilUs,
+    }));
+}
+
+function spikesOf({ spikes }, radius) {
+  return spikes
+    .map((notice) => ({ colour: "violet", radius, x: notice.from_us, y: notice.lo ?? notice.hi }))
+    .filter(({ y }) => Number.isFinite(y));
 }

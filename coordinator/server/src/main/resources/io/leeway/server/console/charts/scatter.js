@@ -1,33 +1,43 @@
 // Widths against noise, both on logarithmic scales.
 
-import { svg } from "../ui/dom.js";
-import { logarithmic } from "./scale.js";
+import { logAxis } from "./axes.js";
+import { chart, pointerIn } from "./chart.js";
 
 const FEW_DOTS = 40;
+const REACH_PX = 12;
 
 /** Of the median noise. A narrower filter is as good as exact, and would squash all the others. */
 const NARROWEST_SHARE = 0.1;
 
-/** Each dot has `noise`, `width` and `title`. */
-export function scatterChart(frame, dots) {
-  const noises = dots.map((dot) => dot.noise).sort((a, b) => a - b);
-  const medianNoise = noises[noises.length >> 1];
-  const drawn = (width) => Math.max(width, NARROWEST_SHARE * medianNoise);
-  const widths = dots.map((dot) => drawn(dot.width));
-  const x = logarithmic(noises, 0, frame.width);
+/** Each filter has `noise`, `width` and `title`. */
+export function scatterChart(filters) {
+  const dots = dotsOf(filters);
+  const x = { ...logAxis(dots.map((dot) => dot.x)), label: "typical move in a beat" };
   // Reaching to the median noise keeps the diagonal in view.
-  const y = logarithmic([...widths, medianNoise], frame.height, 0);
-  const [least, most] = x.ends;
-  const r = dots.length <= FEW_DOTS ? 5 : 2.5;
-  const circle = ({ noise, width, title }) =>
-    svg("circle.dot", { cx: x(noise), cy: y(drawn(width)), r }, svg("title", title));
-  return frame.draw(
-    "Width against noise",
-    x,
-    y,
-    svg("line.diagonal", { x1: x(least), y1: y(least), x2: x(most), y2: y(most) }),
-    svg("text", { x: 4, y: 11 }, "↑ width"),
-    svg("text.up", { x: frame.width, y: frame.height - 5 }, "typical move in a beat →"),
-    dots.map(circle),
-  );
+  const y = { ...logAxis([...dots.map((dot) => dot.y), medianNoise(filters)]), label: "width" };
+  const diagonal = { colour: "muted", dashed: true, points: x.range.map((end) => [end, end]) };
+  return chart("Width against noise", { x, y, dots, lines: [diagonal] });
+}
+
+/** The title of the dot under the pointer, if there is one. */
+export function pointedTitle(container, filters) {
+  const pointer = pointerIn(container);
+  const near = pointer ? dotsOf(filters).filter((dot) => pointer.distancePx(dot) < REACH_PX) : [];
+  return near.sort((a, b) => pointer.distancePx(a) - pointer.distancePx(b))[0]?.title;
+}
+
+function dotsOf(filters) {
+  const narrowest = NARROWEST_SHARE * medianNoise(filters);
+  const radius = filters.length <= FEW_DOTS ? 5 : 3;
+  return filters.map(({ noise, width, title }) => ({
+    colour: "teal",
+    radius,
+    x: noise,
+    y: Math.max(width, narrowest),
+    title,
+  }));
+}
+
+function medianNoise(filters) {
+  return filters.map(({ noise }) => noise).sort((a, b) => a - b)[filters.length >> 1];
 }

@@ -40,8 +40,10 @@ export class Catalog {
     }
   }
 
+  /** An alert keeps its labels and annotations, which the console does not edit. */
   async put(id, query) {
-    const saved = await call("PUT", queryPath(id), { query });
+    const { labels, annotations } = this.query(id) ?? {};
+    const saved = await call("PUT", queryPath(id), { query, labels, annotations });
     this.#writes++;
     this.#replace([...this.#without(id), saved]);
   }

@@ -1,9 +1,13 @@
-// The cluster's status and the coordinator's traffic, sampled once a beat.
+// The cluster's status and the coordinator's traffic, each read again and again.
 
 import { get } from "./api.js";
 import { nowUs, sleep } from "./clock.js";
 
 const RETRY_MS = 1000;
+
+/** Each reading has the coordinator survey its peers. */
+const STATUS_EVERY_MS = 2000;
+
 const SAMPLES_KEPT = 500;
 
 /** Traffic comes in a burst after each beat. Samples taken this long after it hold whole bursts. */
@@ -15,6 +19,13 @@ const BEATS_IN_RATE = 3;
 /** The messages a second that leases alone cost the sources: one each for every beat. */
 export function floorOf(rate) {
   return (rate.sources * 1e6) / rate.beatUs;
+}
+
+/** The task resolves to the wait before it is run again. */
+async function repeat(task) {
+  for (;;) {
+    await sleep(await task());
+  }
 }
 
 export class Cluster {
@@ -35,10 +46,9 @@ export class Cluster {
 
   #totals = [];
 
-  async sampleForEver() {
-    for (;;) {
-      await sleep(await this.#sample());
-    }
+  start() {
+    repeat(() => this.#readStatus());
+    repeat(() => this.#sampleTraffic());
   }
 
   /** What streaming would send each second in place of this traffic. */
@@ -46,15 +56,19 @@ export class Cluster {
     return rate.sources * this.changesPerSecond;
   }
 
-  /** Resolves to the wait until the next sample. */
-  async #sample() {
+  async #readStatus() {
+    this.status = await get("v1/status").catch(() => null);
+    this.lastStatus = this.status ?? this.lastStatus;
+    return this.status ? STATUS_EVERY_MS : RETRY_MS;
+  }
+
+  async #sampleTraffic() {
     try {
-      const [status, totals] = await Promise.all([get("v1/status"), get("v1/traffic")]);
-      this.status = this.lastStatus = status;
+      const totals = await get("v1/traffic");
       this.#addTotals(totals);
       return (totals.beat_us - ((nowUs() - QUIET_US) % totals.beat_us)) / 1000;
     } catch {
-      this.status = this.rate = null;
+      this.rate = null;
       this.#totals = [];
       return RETRY_MS;
     }

@@ -6,26 +6,31 @@ function withoutSelectors(text) {
   return text.replace(/"(\\.|[^"\\])*"/g, blank).replace(/\{.*?\}/g, blank);
 }
 
-/** The metric whose unit the value has. A count, a product and a ratio have none. */
+const ONE_AGGREGATE =
+  /^(?:sum|avg|min|max|quantile|topk|bottomk)\((?:[^,()]+, )?(\w+) *\)(?: by \([^()]*\))?(?: [<>]=? \S+)? (?:for|within|width) /;
+
+/** The metric whose unit the value has. Only one aggregate of it, and not a count, is sure to. */
 export function measuredMetric(text) {
-  const bare = withoutSelectors(text);
-  const hasUnit = !bare.startsWith("count(") && !/[*/]/.test(bare);
-  return hasUnit ? /\((?:[^,()]+, )?(\w+)/.exec(bare)?.[1] : undefined;
+  return ONE_AGGREGATE.exec(withoutSelectors(text))?.[1];
 }
 
-export function isGrouped(text) {
-  return withoutSelectors(text).includes(") by (");
-}
-
-/** The level at which an alert fires. Undefined for any other query. */
+/** The level at which an alert fires. Undefined unless it compares one value with a number. */
 export function thresholdOf(text) {
-  const found = /\) [<>]=? (\S+)/.exec(withoutSelectors(text));
-  return found ? Number(found[1]) : undefined;
+  const [condition] = outsideBrackets(withoutSelectors(text)).split(/ (?:for|within|width) /);
+  const found = /^[^<>=]* [<>]=? (-?[\d.]\S*)$/.exec(condition);
+  return found && !/ (?:and|or|unless) /.test(condition) ? Number(found[1]) : undefined;
+}
+
+function outsideBrackets(text) {
+  const shorter = text.replace(/\([^()]*\)/g, "_");
+  return shorter === text ? text : outsideBrackets(shorter);
 }
 
 /** Where the amounts after "within" begin and end. */
 export function boundPosition(text) {
-  const found = /(?<= within )[\d.].*?(?= tolerate | every |$)/.exec(withoutSelectors(text));
+  const found = /(?<= within )[\d.].*?(?= tolerate | every | without |$)/.exec(
+    withoutSelectors(text),
+  );
   return found ? [found.index, found.index + found[0].length] : [text.length, text.length];
 }
 

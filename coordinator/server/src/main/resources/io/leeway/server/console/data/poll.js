@@ -3,6 +3,9 @@
 import { describe, get } from "./api.js";
 import { elapsedMs, moment } from "./clock.js";
 
+/** A reply is dropped after this many intervals, whether the next is slow or was not asked for. */
+const INTERVALS_KEPT = 3;
+
 export class Poll {
   /** Why the last request failed, or null. */
   problem = null;
@@ -11,16 +14,19 @@ export class Poll {
   #path = null;
   #reply = null;
   #askedAt = null;
+  #repliedAt = null;
   #waiting = false;
 
   constructor(everyMs) {
     this.#everyMs = everyMs;
   }
 
-  /** The last reply from this path, or null if there is none yet or the last request failed. */
+  /** The last reply from this path, or null if there is no recent one or the last request failed. */
   read(path) {
-    const idle = this.#askedAt && !this.#waiting && elapsedMs(this.#askedAt) > 3 * this.#everyMs;
-    if (path !== this.#path || idle) {
+    if (this.#repliedAt && elapsedMs(this.#repliedAt) > INTERVALS_KEPT * this.#everyMs) {
+      this.#reply = null;
+    }
+    if (path !== this.#path) {
       this.#path = path;
       this.#reply = this.#askedAt = this.problem = null;
     }
@@ -40,6 +46,7 @@ export class Poll {
     this.#waiting = false;
     if (path === this.#path) {
       this.#reply = reply;
+      this.#repliedAt = moment();
       this.problem = problem;
     }
   }

@@ -74,7 +74,7 @@ export class Timeline {
 
 function extend(stretches, answer, untilUs) {
   const { status, reason } = answer;
-  const usable = status === "widened" && "act_on" in answer;
+  const usable = status === "widened" && Boolean(answer.act_on);
   const last = stretches.at(-1);
   if (last?.status !== status || last.reason !== reason || last.usable !== usable) {
     stretches.push({ status, reason, usable, fromUs: answer.timestamp_us, answers: [] });

@@ -1,7 +1,7 @@
 // The console's one stream of answers, which carries only the queries that are on the screen.
 
 import { get, open, queryPath } from "./api.js";
-import { elapsedMs, moment, nowUs } from "./clock.js";
+import { elapsedMs, moment, nowUs, sleep } from "./clock.js";
 import { eventsOf } from "./events.js";
 import { Timeline } from "./timeline.js";
 
@@ -51,6 +51,14 @@ export class Watch {
     return this.#timelines.get(id) ?? new Timeline();
   }
 
+  /** The timeline, to which the answers from before it was watched are soon added. */
+  withHistory(id) {
+    if (this.state === "live" && this.#timelines.has(id) && !this.#withHistory.has(id)) {
+      this.#fetchHistory(id);
+    }
+    return this.timeline(id);
+  }
+
   /** The answer that may be shown for the next `forMs`, or null. */
   current(timeline, forMs) {
     return this.state === "live" ? timeline.current(nowUs() + forMs * 1000) : null;
@@ -97,7 +105,6 @@ export class Watch {
     const ids = [...this.#timelines.keys()];
     const queries = ids.length > 0 ? ids : [NO_QUERY];
     const response = await open("POST", "v1/watch", { queries }, signal);
-    ids.filter((id) => !this.#withHistory.has(id)).forEach((id) => this.#fetchHistory(id));
     for await (const { name, data } of eventsOf(response)) {
       this.#onEvent(name, data);
     }
@@ -108,6 +115,7 @@ export class Watch {
     try {
       this.timeline(id).addHistory((await get(queryPath(id, "/history?stale=true"))).answers);
     } catch {
+      await sleep(RETRY_MS);
       this.#withHistory.delete(id);
     }
   }

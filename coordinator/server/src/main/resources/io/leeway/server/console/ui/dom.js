@@ -1,15 +1,27 @@
 // Views build fresh elements from the data, and `show` makes the page match them. Nothing is ever
 // parsed as HTML, so an id or a label cannot carry markup.
 
-const SVG = "http://www.w3.org/2000/svg";
-
-/** `html("p.note", { title: "x" }, "text")`. Attributes are optional, and false ones left out. */
+/**
+ * `html("p.note", { title: "x" }, "text")`. Attributes are optional, and false ones left out. An
+ * element that is given a `model` draws its own content from that.
+ */
 export function html(name, ...content) {
-  return build((tag) => document.createElement(tag), name, content);
-}
-
-export function svg(name, ...content) {
-  return build((tag) => document.createElementNS(SVG, tag), name, content);
+  const [tag, ...classes] = name.split(".");
+  const element = document.createElement(tag);
+  const hasAttributes = content[0]?.constructor === Object;
+  const { onclick = null, model, ...attributes } = hasAttributes ? content[0] : {};
+  if (classes.length > 0) {
+    attributes.class = classes.join(" ");
+  }
+  for (const [attribute, value] of Object.entries(attributes)) {
+    if (value !== false && value !== undefined) {
+      element.setAttribute(attribute, value);
+    }
+  }
+  element.onclick = onclick;
+  element.model = model;
+  element.append(...nodesOf(content.slice(hasAttributes ? 1 : 0)));
+  return element;
 }
 
 export function byId(id) {
@@ -52,25 +64,11 @@ function update(existing, wanted) {
       existing.setAttribute(name, value);
     }
   }
-  show(existing, [...wanted.childNodes]);
-}
-
-function build(create, name, content) {
-  const [tag, ...classes] = name.split(".");
-  const element = create(tag);
-  const hasAttributes = content[0]?.constructor === Object;
-  const { onclick = null, ...attributes } = hasAttributes ? content[0] : {};
-  if (classes.length > 0) {
-    attributes.class = classes.join(" ");
+  if (wanted.model) {
+    existing.model = wanted.model;
+  } else {
+    show(existing, [...wanted.childNodes]);
   }
-  for (const [attribute, value] of Object.entries(attributes)) {
-    if (value !== false && value !== undefined) {
-      element.setAttribute(attribute, value);
-    }
-  }
-  element.onclick = onclick;
-  element.append(...nodesOf(content.slice(hasAttributes ? 1 : 0)));
-  return element;
 }
 
 function nodesOf(children) {

@@ -5,6 +5,13 @@ const MAX_DECIMALS = 15;
 /** A value that has no bound of its own, such as a spike's, is written as if it had this one. */
 const USUAL_SHARE = 0.05;
 
+const UNITS = [
+  ["days", 86_400],
+  ["h", 3600],
+  ["min", 60],
+  ["s", 1],
+];
+
 const formats = new Map();
 
 /** Making a format is slow, and the page shows hundreds of numbers several times a second. */
@@ -63,8 +70,10 @@ export function middleAndMargin(interval) {
  * about a hundredth of the bound, so that rounding hardly widens an answer.
  */
 function outwards({ lo, hi, allowed_width: allowed = 0 }) {
-  const scale = Math.max((hi - lo) / 2, allowed / 2 || USUAL_SHARE * Math.abs(lo));
-  const exact = scale === Infinity || (Number.isInteger(lo) && Number.isInteger(hi));
+  const ends = [lo, hi].filter(Number.isFinite);
+  const halfWidth = ends.length === 2 ? (hi - lo) / 2 : 0;
+  const scale = Math.max(halfWidth, allowed / 2 || USUAL_SHARE * Math.abs(ends[0]));
+  const exact = ends.every(Number.isInteger);
   const wanted = exact ? 0 : 2 - Math.floor(Math.log10(scale));
   const decimals = Math.min(Math.max(wanted, 0), MAX_DECIMALS);
   const steps = 10 ** decimals;
@@ -94,5 +103,6 @@ export function duration(lengthUs) {
   if (seconds < 10) {
     return `${fixed(seconds, 1)} s`;
   }
-  return seconds < 120 ? `${fixed(seconds)} s` : `${fixed(seconds / 60)} min`;
+  const [name, unitS] = UNITS.find(([, size]) => seconds >= 2 * size);
+  return `${fixed(seconds / unitS)} ${name}`;
 }

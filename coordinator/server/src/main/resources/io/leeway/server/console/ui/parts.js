@@ -20,9 +20,14 @@ export function empty(title, advice) {
   return html("div.empty", html("strong", title), html("p", advice));
 }
 
+/** `kind` is a class of parts.css, such as a group's colour. Without one it only takes up room. */
+export function swatch(kind = "blank") {
+  return html(`i.swatch.${kind}`);
+}
+
 /** `keys` maps the class of each swatch to what it stands for. */
 export function legend(keys) {
-  const item = ([name, meaning]) => html("li", html(`i.swatch.${name}`), meaning);
+  const item = ([name, meaning]) => html("li", swatch(name), meaning);
   return html("ul.legend", Object.entries(keys).map(item));
 }
 
@@ -50,17 +55,17 @@ export function table(headings, rows) {
   return html("table", html("thead", html("tr", head)), html("tbody", rows.map(row)));
 }
 
-const TOKEN = /("(?:\\.|[^"\\])*"|\b(?:within|width)\b.*$|^\w+)/;
+const TOKEN = /("(?:\\.|[^"\\])*"|\b(?:within|width) [\d.].*$|\w+(?=\())/;
 
-/** A query's text, with its aggregate, strings and bound picked out. */
+/** A query's text, with its functions, strings and bound picked out. */
 export function expression(text) {
-  const kindOf = (token, index) => {
+  const kindOf = (token) => {
     if (token.startsWith('"')) {
       return "string";
     }
-    return index === 1 ? "aggregate" : "bound";
+    return /^(within|width) /.test(token) ? "bound" : "aggregate";
   };
-  const piece = (token, index) => (index % 2 ? html(`span.${kindOf(token, index)}`, token) : token);
+  const piece = (token, index) => (index % 2 ? html(`span.${kindOf(token)}`, token) : token);
   return html("code.expression", text.split(TOKEN).map(piece));
 }
 

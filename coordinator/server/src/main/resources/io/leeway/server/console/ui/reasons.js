@@ -8,12 +8,14 @@ const REASONS = {
   },
   buckets_too_wide: {
     title: "Buckets too wide",
-    meaning: "The quantile is somewhere in a bucket that is wider than the bound allows.",
+    meaning:
+      "A histogram tells only which bucket holds the quantile, and that bucket is wider than the bound allows. Nothing is interpolated.",
     advice: "Loosen the bound, or give the histogram finer buckets.",
   },
   no_series: {
     title: "No such series",
-    meaning: "No server that reported has the series: they do not exist yet, or a name is misspelt.",
+    meaning:
+      "No server that reported has the series: they do not exist yet, or a name is misspelt.",
     advice: "Check the names. If no series should count as zero, add: or vector(0)",
   },
   division_by_zero: {
@@ -55,14 +57,15 @@ const REASONS = {
   not_enrolled: {
     title: "Not enrolled",
     meaning: "The inventory lists a server whose agent has not enrolled.",
-    advice: "Start its agent, with the id that the inventory gives, or take it out of the inventory.",
+    advice:
+      "Start its agent, with the id that the inventory gives, or take it out of the inventory.",
   },
   source_silent: {
     title: "Source silent",
     meaning:
       "A server that did not report may be anywhere in the metric's range, up to its own limit.",
     advice:
-      "Check its agent and its network. If it is gone for good, retire it on the Cluster page. ",
+      "Check its agent and its network. If it is gone for good, retire it on the Cluster page.",
   },
   duplicate_source: {
     title: "Duplicate source",

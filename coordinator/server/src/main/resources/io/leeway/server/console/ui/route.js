@@ -1,19 +1,25 @@
-// What is shown is in the address, as #/page/subject, so that it can be bookmarked and passed on.
+// What is shown is in the address, as #/page/subject/..., so that it can be bookmarked and passed on.
 
-export const PAGES = { queries: "Queries", traffic: "Traffic", cluster: "Cluster" };
+export const PAGES = {
+  queries: "Queries",
+  alerts: "Alerts",
+  board: "Board",
+  traffic: "Traffic",
+  cluster: "Cluster",
+};
 
 export function currentRoute() {
-  const [, page, subject = ""] = location.hash.split("/");
+  const [, page, ...subjects] = location.hash.split("/");
   try {
     return {
       page: Object.hasOwn(PAGES, page) ? page : "queries",
-      subject: decodeURIComponent(subject),
+      subjects: subjects.filter(Boolean).map(decodeURIComponent),
     };
   } catch {
-    return { page: "queries", subject: "" };
+    return { page: "queries", subjects: [] };
   }
 }
 
-export function linkTo(page, subject = "") {
-  return subject ? `#/${page}/${encodeURIComponent(subject)}` : `#/${page}`;
+export function linkTo(page, ...subjects) {
+  return ["#", page, ...subjects.filter(Boolean).map(encodeURIComponent)].join("/");
 }

@@ -1,7 +1,8 @@
 // How one answer, or one group of it, is put into words, in the list and in the detail alike.
 
+import { groupsOf } from "../data/group-timelines.js";
 import { html } from "../ui/dom.js";
-import { counted, fixed, middleAndMargin, span } from "../ui/format.js";
+import { counted, fixed, labelsText, middleAndMargin, span } from "../ui/format.js";
 import { badge } from "../ui/parts.js";
 
 export const DRAW_EVERY_MS = 200;
@@ -9,8 +10,20 @@ export const DRAW_EVERY_MS = 200;
 /** The answer that will still be current when the page is next drawn, or null. */
 export function currentAnswer(watch, timeline) {
   const answer = watch.current(timeline, DRAW_EVERY_MS);
+  return answer && afterSpikes(answer, timeline.spikes);
+}
+
+/** The groups of that answer, or none. */
+export function currentGroups(watch, timeline) {
+  const spikesOf = ({ name }) => timeline.spikes.filter((notice) => labelsText(notice) === name);
+  return groupsOf(currentAnswer(watch, timeline)).map((group) =>
+    group.alert ? afterSpikes(group, spikesOf(group)) : group,
+  );
+}
+
+function afterSpikes(answer, spikes) {
   const fires = (notice) => notice.alert && notice.from_us > answer.timestamp_us;
-  return answer?.alert && timeline.spikes.some(fires) ? { ...answer, alert: "firing" } : answer;
+  return answer.alert && spikes.some(fires) ? { ...answer, alert: "firing" } : answer;
 }
 
 export function statusOf(answer) {
@@ -41,6 +54,8 @@ export function valueOf(answer, unit) {
   const unitText = unit && html("small", unit === "%" ? unit : ` ${unit}`);
   if (answer?.groups) {
     return html("span.value", counted(answer.groups.length, "group"));
+  } else if (answer?.ranking) {
+    return html("span.value", answer.ranking[0].source, html("small", " listed first"));
   } else if (answer?.lo === undefined) {
     return html("span.value", "–");
   } else if (answer.reported && (answer.act_on === "reported" || answer.lo === -Infinity)) {

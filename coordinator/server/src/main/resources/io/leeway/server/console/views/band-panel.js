@@ -1,19 +1,13 @@
-// The large band, with its legend, its choice of window, and a readout under the pointer.
+// The large chart, with its legend, its choice of window, and a readout under the pointer.
 
-import { bandChart, recent } from "../charts/band.js";
-import { Frame } from "../charts/frame.js";
-import { nowUs } from "../data/clock.js";
+import { pointerIn } from "../charts/chart.js";
 import { byId, html, show } from "../ui/dom.js";
 import { span, timeOfDay, withUnit } from "../ui/format.js";
-import { choice, legend } from "../ui/parts.js";
+import { legend, swatch } from "../ui/parts.js";
 import { explain } from "../ui/reasons.js";
-import { coverageOf, statusOf } from "./answer.js";
+import { coverageOf, statusOf, valueOf } from "./answer.js";
+import { windowChoice } from "./query-chart.js";
 
-const WINDOWS = [
-  [120e6, "2 min"],
-  [300e6, "5 min"],
-  [900e6, "15 min"],
-];
 const KEYS = {
   bounded: "Bounded",
   widened: "Widened",
@@ -23,41 +17,30 @@ const KEYS = {
   spike: "Spike",
   estimate: "Estimate",
 };
+const GROUP_KEYS = {
+  solid: "Bounded",
+  dashed: "Widened: all, or those that reported",
+  unavailable: "Unavailable",
+  gap: "No answer",
+};
 
-export class BandPanel {
-  #chart = byId("band");
-  #windowUs = WINDOWS[0][0];
-  #pointerX = null;
+/** `drawn` is what `QueryChart.draw` returns. */
+export function drawBandPanel({ chart, shown, groups, threshold }, unit) {
+  const timeUs = pointerIn(byId("band"))?.x;
+  const pointedAt = answerAt(shown, timeUs);
+  const keys = {
+    ...(groups.length > 0 ? GROUP_KEYS : KEYS),
+    ...(threshold !== undefined && { threshold: "Threshold" }),
+  };
+  const readoutOf = (answer) =>
+    groups.length > 0 ? groupsReadout(answer, groups, unit) : readout(answer, unit);
+  show(byId("band"), chart);
+  show(byId("band-foot"), pointedAt ? readoutOf(pointedAt) : legend(keys), windowChoice());
+}
 
-  constructor() {
-    this.#chart.addEventListener("pointerleave", () => (this.#pointerX = null));
-    this.#chart.addEventListener("pointermove", (event) => {
-      this.#pointerX = event.clientX - this.#chart.getBoundingClientRect().left;
-    });
-  }
-
-  /** Returns the part of the timeline that was drawn. Only an alert has a threshold. */
-  draw(timeline, unit, threshold) {
-    const shown = { ...recent(timeline, this.#windowUs, nowUs()), threshold };
-    const frame = new Frame(this.#chart);
-    const pointedAt = this.#pointedAt(frame, shown);
-    show(this.#chart, timeline.answers.length > 0 && bandChart(frame, shown, pointedAt));
-    show(
-      byId("band-foot"),
-      pointedAt ? readout(pointedAt, unit) : legend(KEYS),
-      choice(WINDOWS, this.#windowUs, (windowUs) => (this.#windowUs = windowUs)),
-    );
-    return shown;
-  }
-
-  #pointedAt(frame, { fromUs, untilUs, stretches }) {
-    if (this.#pointerX === null) {
-      return null;
-    }
-    const timeUs = fromUs + (frame.plotX(this.#pointerX) / frame.width) * (untilUs - fromUs);
-    const stretch = stretches.find((one) => one.fromUs <= timeUs && timeUs < one.untilUs);
-    return stretch?.answers.findLast((answer) => answer.timestamp_us <= timeUs);
-  }
+function answerAt({ stretches }, timeUs) {
+  const stretch = stretches.find((one) => one.fromUs <= timeUs && timeUs < one.untilUs);
+  return stretch?.answers.findLast((answer) => answer.timestamp_us <= timeUs);
 }
 
 function readout(answer, unit) {
@@ -70,4 +53,10 @@ function readout(answer, unit) {
     answer.missing > 0 && html("span", coverageOf(answer)),
     answer.reason && html("span", explain(answer.reason).title),
   );
+}
+
+function groupsReadout({ timestamp_us: timeUs }, groups, unit) {
+  const item = (group) =>
+    html("span", swatch(group.colour), " ", valueOf(answerAt(group, timeUs), unit));
+  return html("p.readout", html("strong", timeOfDay(timeUs)), groups.map(item));
 }

@@ -1,39 +1,40 @@
-// The groups of a query with "by", and the servers of a topk or a bottomk.
+// The groups of a query with "by", and the leaders of a topk or a bottomk.
 
 import { html } from "../ui/dom.js";
 import { compareNames, fixed, labelsText, span, withUnit } from "../ui/format.js";
-import { table } from "../ui/parts.js";
+import { swatch, table } from "../ui/parts.js";
+import { explain } from "../ui/reasons.js";
+import { linkTo } from "../ui/route.js";
 import { coverageOf, statusOf, valueOf } from "./answer.js";
 
 const GROUPS_SHOWN = 100;
+const ANY_RANK = 2147483647;
 
-/** Those that need attention come first. */
-export function groupsTable(groups, unit, chosenName, onChoose) {
-  const urgency = ({ alert, status }) => 2 * (alert === "firing") + (status !== "bounded");
-  const ordered = groups
-    .map((group) => ({ group, name: labelsText(group) }))
-    .sort((a, b) => urgency(b.group) - urgency(a.group) || compareNames(a.name, b.name));
-  const row = ({ group, name }) => [
+/** Those that fire come first, then those that are `drawn`, then those that are not bounded. */
+export function groupsTable(id, groups, unit, drawn) {
+  const urgency = ({ alert, status, name }) =>
+    4 * (alert === "firing") + 2 * Boolean(colourOf(name, drawn)) + (status !== "bounded");
+  const ordered = groups.toSorted(
+    (a, b) => urgency(b) - urgency(a) || compareNames(a.name, b.name),
+  );
+  const row = (group) => [
     html(
-      "button.link",
-      {
-        type: "button",
-        "aria-pressed": String(name === chosenName),
-        onclick: () => onChoose(group),
-      },
-      name,
+      "a.group",
+      { href: linkTo("queries", id, group.name) },
+      swatch(colourOf(group.name, drawn)),
+      group.name,
     ),
-    statusOf(group),
+    [statusOf(group), group.reason && html("span.note", " ", explain(group.reason).title)],
     valueOf(group, unit),
     coverageOf(group),
   ];
-  const cut = groups.length > GROUPS_SHOWN && ` The first ${GROUPS_SHOWN} are listed.`;
+  const notes = [
+    drawn.length > 0 && drawn.length < groups.length && `${drawn.length} are drawn. `,
+    "Choose one to see it alone.",
+    groups.length > GROUPS_SHOWN && ` The first ${GROUPS_SHOWN} are listed.`,
+  ];
   return [
-    html(
-      "div.toolbar",
-      html("h2", "Groups"),
-      html("span.note", "Choose one to draw it above.", cut),
-    ),
+    html("div.toolbar", html("h2", "Groups"), html("span.note", notes)),
     html(
       "div.scrolling",
       table(["Group", "Status", "#Value", "#Coverage"], ordered.slice(0, GROUPS_SHOWN).map(row)),
@@ -41,22 +42,38 @@ export function groupsTable(groups, unit, chosenName, onChoose) {
   ];
 }
 
-const ANY_RANK = 2147483647;
-
-function rankOf({ best_rank: best, worst_rank: worst }) {
-  if (worst === ANY_RANK) return `${fixed(best)} or worse`;
-  return best === worst ? fixed(best) : `${fixed(best)} to ${fixed(worst)}`;
+/** A leader is a server or, if it has labels, a group or a series. */
+export function rankingTable(ranking, unit, drawn) {
+  const row = (leader) => [
+    rankOf(leader),
+    html("span.group", drawn.length > 0 && swatch(colourOf(nameOf(leader), drawn)), nameOf(leader)),
+    [
+      withUnit(span(leader), unit),
+      leader.reported && html("span.note", `; reported ${span(leader.reported)}`),
+    ],
+  ];
+  const notes = [
+    drawn.length === 0 && "The band is the cut-off. ",
+    "A range of ranks means that the order is not certain.",
+  ];
+  const headings = ["Rank", ranking[0].labels ? "Group" : "Server", "#Value"];
+  return [
+    html("div.toolbar", html("h2", "Ranking"), html("span.note", notes)),
+    html("div.scrolling", table(headings, ranking.map(row))),
+  ];
 }
 
-export function rankingTable(ranking, unit) {
-  const row = (one) => [
-    rankOf(one),
-    html("strong", one.source),
-    withUnit(span(one), unit),
-  ];
-  const note = "The band is the cut-off. A range of ranks means that the order is not certain.";
-  return [
-    html("div.toolbar", html("h2", "Ranking"), html("span.note", note)),
-    html("div.scrolling", table(["Rank", "Server", "#Value"], ranking.map(row))),
-  ];
+function colourOf(name, drawn) {
+  return drawn.find((group) => group.name === name)?.colour;
+}
+
+function nameOf(leader) {
+  return leader.labels ? labelsText(leader) : leader.source;
+}
+
+function rankOf({ best_rank: best, worst_rank: worst }) {
+  if (worst === ANY_RANK) {
+    return `${fixed(best)} or worse`;
+  }
+  return best === worst ? fixed(best) : `${fixed(best)} to ${fixed(worst)}`;
 }

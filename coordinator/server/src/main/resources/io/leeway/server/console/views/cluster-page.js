@@ -1,13 +1,20 @@
-// Coordinators, zones and sources.
+// The cluster's health, and its zones and sources.
 
 import { call } from "../data/api.js";
 import { Poll } from "../data/poll.js";
 import { byId, html, show } from "../ui/dom.js";
 import { compareNames, fixed, labelsText } from "../ui/format.js";
-import { badge, consoleLink, empty, legend, table } from "../ui/parts.js";
+import { badge, empty, legend, table } from "../ui/parts.js";
 import { linkTo } from "../ui/route.js";
 import { absences } from "./absences.js";
 import { confirm } from "./confirmation.js";
+import {
+  catalogCard,
+  coordinatorsCard,
+  healthCard,
+  relaysCard,
+  zonesShortOfRelays,
+} from "./health.js";
 
 const SOURCES_EVERY_MS = 2000;
 const SOURCES_SHOWN = 100;
@@ -28,7 +35,9 @@ export class ClusterPage {
       byId("cluster-page"),
       status
         ? [
-            html("div.pair", coordinators(status), this.#sourcesCard(zone)),
+            healthCard(status),
+            html("div.pair", catalogCard(status), coordinatorsCard(status)),
+            html("div.pair", relaysCard(status, zone), this.#sourcesCard(zone)),
             absences(status, this.#windows(status)),
             zones(status, zone),
           ]
@@ -63,30 +72,6 @@ export class ClusterPage {
       page ? sources(page.sources, zone) : html("p.note", this.#sources.problem ?? "Loading"),
     );
   }
-}
-
-function coordinators(status) {
-  const row = (one) => [
-    html("strong", one.id === status.coordinator ? `${one.id} (this one)` : consoleLink(one)),
-    stateOf(one),
-    html("code", one.http),
-    fixed(one.zones),
-    fixed(one.sources),
-  ];
-  return html(
-    "section.card",
-    html("div.toolbar", html("h2", "Coordinators")),
-    table(["Id", "State", "Address", "#Zones", "#Sources"], status.coordinators.map(row)),
-  );
-}
-
-function stateOf({ active, draining, reachable }) {
-  if (!reachable) {
-    return badge("unavailable", "unreachable");
-  } else if (draining) {
-    return badge("widened", "draining");
-  }
-  return active ? badge("bounded", "serving") : badge("quiet", "joining");
 }
 
 function sources(list, zone) {
@@ -131,6 +116,7 @@ function zones(status, chosen) {
   const ordered = status.zones.toSorted(
     (a, b) => silentShare(b) - silentShare(a) || compareNames(a.name, b.name),
   );
+  const short = zonesShortOfRelays(status);
   const tile = (zone) =>
     html(
       `a.zone.${toneOf(zone)}`,
@@ -142,6 +128,7 @@ function zones(status, chosen) {
         zone.silent > 0 && `${fixed(zone.silent)} silent of `,
         fixed(zone.sources),
         " sources",
+        short.has(zone.name) && html("span.unsafe", "; short of a relay"),
       ),
     );
   return html(

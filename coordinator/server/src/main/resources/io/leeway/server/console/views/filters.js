@@ -1,7 +1,6 @@
 // How a query's width is spent: the leeway that each pool or server has, against how much it moves.
 
-import { Frame } from "../charts/frame.js";
-import { scatterChart } from "../charts/scatter.js";
+import { pointedTitle, scatterChart } from "../charts/scatter.js";
 import { queryPath } from "../data/api.js";
 import { Poll } from "../data/poll.js";
 import { byId, html, show } from "../ui/dom.js";
@@ -33,8 +32,11 @@ export class Filters {
       ),
     );
     const chart = byId("filters-chart");
-    show(chart, dots.length > 0 ? scatterChart(new Frame(chart), dots) : this.#whyEmpty(reply));
-    show(byId("filters-foot"), dots.length > 0 && html("p.note", caption(reply, level, pooled)));
+    show(chart, dots.length > 0 ? scatterChart(dots) : this.#whyEmpty(reply));
+    show(
+      byId("filters-foot"),
+      dots.length > 0 && html("p.note", pointedTitle(chart, dots) ?? caption(reply, level, pooled)),
+    );
   }
 
   #whyEmpty(reply) {
@@ -43,7 +45,10 @@ export class Filters {
     }
     return reply.owned_members > 0
       ? empty("Steady", "No server has been seen to move lately, so there is no noise to show.")
-      : empty("None here", `${reply.coordinator} owns none of this query's servers.`);
+      : empty(
+          "None here",
+          `${reply.coordinator} owns none of its servers, or it is a query of series, which have no filters.`,
+        );
   }
 }
 

@@ -1,13 +1,23 @@
 // The top bar, and the banner that appears when the page cannot be trusted to be live.
 
 import { token } from "../data/api.js";
+import { board } from "../data/board.js";
+import { Poll } from "../data/poll.js";
 import { byId, html, show } from "../ui/dom.js";
 import { badge, consoleLink } from "../ui/parts.js";
 import { linkTo, PAGES } from "../ui/route.js";
+import { alertCounts } from "./alerts-page.js";
+
+const COUNTS_EVERY_MS = 1800;
+
+const alerts = new Poll(COUNTS_EVERY_MS);
 
 export function drawHeader({ cluster, watch }, page) {
-  const tab = ([name, label]) =>
-    html("a", { href: linkTo(name), "aria-current": name === page && "page" }, label);
+  const counts = watch.state === "live" ? countsOfTabs(cluster.status) : {};
+  const tab = ([name, label]) => {
+    const href = name === "board" ? board.link() : linkTo(name);
+    return html("a", { href, "aria-current": name === page && "page" }, label, counts[name]);
+  };
   const lost = watch.state === "lost" && !token.refused;
   document.body.classList.toggle("lost", lost);
   show(byId("pages"), Object.entries(PAGES).map(tab));
@@ -28,6 +38,14 @@ export function drawBug(bug) {
       ` Please report it: ${bug}`,
     ),
   );
+}
+
+function countsOfTabs(status) {
+  const reply = alerts.read("v1/alerts?limit=0");
+  return {
+    alerts: reply && alertCounts(reply),
+    cluster: status?.problems.length > 0 && badge("unavailable", "at risk"),
+  };
 }
 
 function connection(state, status) {

@@ -2,7 +2,7 @@
 
 import { html } from "../ui/dom.js";
 import { claimOf, duration, fixed, timeOfDay, withUnit } from "../ui/format.js";
-import { empty } from "../ui/parts.js";
+import { empty, swatch } from "../ui/parts.js";
 import { explain } from "../ui/reasons.js";
 
 const MOST_SHOWN = 30;
@@ -36,7 +36,7 @@ function item({ kind, fromUs, title, note, advice }) {
   return html(
     "li",
     { title: advice },
-    html(`i.swatch.${kind}`),
+    swatch(kind),
     html("strong", title),
     html("time", timeOfDay(fromUs)),
     html("p.note", note),

@@ -21,12 +21,12 @@ export class QueriesPage {
   }
 
   /** With no id, the first query is chosen. */
-  draw(id) {
+  draw(id, groupName) {
     const chosen = id ? this.#catalog.query(id) : this.#catalog.queries?.[0];
     byId("detail").hidden = !chosen;
     byId("no-detail").hidden = Boolean(chosen);
     if (chosen) {
-      this.#detail.draw(chosen);
+      this.#detail.draw(chosen, groupName);
     } else {
       show(byId("no-detail"), this.#catalog.queries && nothingChosen(id));
     }

@@ -1,18 +1,18 @@
 // One query: its answer, its band over time, what has happened to it, and its filters.
 
-import { ChosenGroup } from "../data/chosen-group.js";
-import { isGrouped, thresholdOf } from "../data/language.js";
+import { board } from "../data/board.js";
 import { byId, html, show } from "../ui/dom.js";
 import { brief, counted, labelsText, span, timeOfDay, withUnit } from "../ui/format.js";
 import { expression, labelWarnings } from "../ui/parts.js";
 import { explain } from "../ui/reasons.js";
 import { linkTo } from "../ui/route.js";
-import { coverageOf, currentAnswer, statusOf, valueOf } from "./answer.js";
-import { BandPanel } from "./band-panel.js";
+import { coverageOf, currentAnswer, currentGroups, statusOf, valueOf } from "./answer.js";
+import { drawBandPanel } from "./band-panel.js";
 import { groupsTable, rankingTable } from "./breakdown.js";
 import { confirm } from "./confirmation.js";
 import { Filters } from "./filters.js";
 import { incidents, whoIsMissing } from "./incidents.js";
+import { QueryChart } from "./query-chart.js";
 
 const ACT_ON = {
   all: "The whole interval. The query tolerates those missing, and it meets the bound.",
@@ -24,31 +24,35 @@ const ACT_ON = {
 export class QueryDetail {
   #data;
   #editor;
-  #band = new BandPanel();
   #filters = new Filters();
-  #group = new ChosenGroup();
+  #chart = null;
 
   constructor(data, editor) {
     this.#data = data;
     this.#editor = editor;
   }
 
-  /** Of a query with groups, all but the table of groups and the filters is about one of them. */
-  draw(query) {
+  /** If a group is named, all but the table of groups and the filters is about that one. */
+  draw(query, groupName) {
     const { catalog, watch } = this.#data;
+    if (this.#chart?.id !== query.id) {
+      this.#chart = new QueryChart(query.id);
+    }
     const unit = catalog.unitOf(query);
-    const whole = watch.timeline(query.id);
-    const timeline = isGrouped(query.query) ? this.#group.follow(query.id, whole) : whole;
-    const answer = currentAnswer(watch, timeline);
-    const estimate = answer?.status === "bounded" && timeline.estimateAfter(answer);
-    const groups = currentAnswer(watch, whole)?.groups;
-    const choose = (group) => this.#group.choose(query.id, group);
-    show(byId("detail-head"), this.#title(query), headline(query, answer, estimate, unit));
-    const shown = this.#band.draw(timeline, unit, thresholdOf(query.query));
+    const whole = watch.withHistory(query.id);
+    const drawn = this.#chart.draw(query, whole, groupName);
+    const wholeAnswer = currentAnswer(watch, whole);
+    const groups = wholeAnswer?.groups && currentGroups(watch, whole);
+    const answer = groups?.find(({ name }) => name === groupName) ?? wholeAnswer;
+    const estimate =
+      answer?.status === "bounded" && !answer.groups && drawn.timeline.estimateAfter(answer);
+    const choice = groupName && groupChoice(query.id, groupName, answer);
+    show(byId("detail-head"), this.#title(query), choice, headline(query, answer, estimate, unit));
+    drawBandPanel(drawn, unit);
     show(byId("detail-more"), labelWarnings(query), answer?.reason && explanation(answer, unit));
-    show(byId("ranking"), answer?.ranking && rankingTable(answer.ranking, unit));
-    show(byId("groups"), groups && groupsTable(groups, unit, this.#group.name, choose));
-    show(byId("events"), incidents(shown, unit));
+    show(byId("ranking"), answer?.ranking && rankingTable(answer.ranking, unit, drawn.groups));
+    show(byId("groups"), groups && groupsTable(query.id, groups, unit, drawn.groups));
+    show(byId("events"), incidents(drawn.shown, unit));
     this.#filters.draw(query);
   }
 
@@ -60,12 +64,14 @@ export class QueryDetail {
         "Delete",
         () => this.#data.catalog.delete(query.id).then(() => location.assign(linkTo("queries"))),
       );
+    const pin = () => location.assign(board.linkWith(query.id));
     const edit = () => this.#editor.openExisting(query);
     return html(
       "div.toolbar",
       html("div", html("h1", query.id), expression(query.query)),
       html(
         "div.actions",
+        html("button", { type: "button", onclick: pin }, "Add to board"),
         html("button", { type: "button", onclick: edit }, "Change bound"),
         html("button", { type: "button", onclick: remove }, "Delete"),
       ),
@@ -73,10 +79,17 @@ export class QueryDetail {
   }
 }
 
+function groupChoice(id, name, answer) {
+  return answer && !answer.labels
+    ? html("p.note", `The answer has no group ${name}, so this is the whole query.`)
+    : html("p.note", html("a", { href: linkTo("queries", id) }, "← All groups"));
+}
+
 function headline(query, answer, estimate, unit) {
   const fact = (name, text) => html("div", html("dt", name), html("dd", text));
   const known = answer && [
     answer.labels && fact("Group", labelsText(answer)),
+    answer.ranking && "lo" in answer && fact("Cut-off", withUnit(span(answer), unit)),
     "allowed_width" in answer && fact("Allowed", `± ${brief(answer.allowed_width / 2)}`),
     "peak" in answer && fact("Known peak", brief(answer.peak, 4)),
     answer.members > 0 && fact("Coverage", coverageOf(answer)),
@@ -102,7 +115,7 @@ function explanation(answer, unit) {
         " The interval still holds the true value.",
     ),
     html(
-      "dl",
+      "dl.facts",
       line("Missing", whoIsMissing(answer)),
       line("All servers", answer.reported && answer.missing > 0 && wholeInterval(answer, unit)),
       line(

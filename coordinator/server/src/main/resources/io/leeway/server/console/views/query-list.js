@@ -71,7 +71,7 @@ export class QueryList {
 
   #row(query, isChosen) {
     const { catalog, watch } = this.#data;
-    const timeline = watch.timeline(query.id);
+    const timeline = watch.withHistory(query.id);
     const answer = currentAnswer(watch, timeline);
     return html(
       "a.query",
@@ -80,7 +80,7 @@ export class QueryList {
       valueOf(answer, catalog.unitOf(query)),
       html("code", { title: query.query }, query.query),
       statusOf(answer),
-      sparkline(recent(timeline, SPARKLINE_US, nowUs())),
+      timeline.answers.length > 0 && sparkline(recent(timeline, SPARKLINE_US, nowUs())),
     );
   }
 }

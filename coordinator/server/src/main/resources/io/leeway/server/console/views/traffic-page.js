@@ -1,6 +1,5 @@
 // What this coordinator receives, against what it would if its sources streamed every change.
 
-import { Frame } from "../charts/frame.js";
 import { percentChart } from "../charts/lines.js";
 import { nowUs } from "../data/clock.js";
 import { floorOf } from "../data/cluster.js";
@@ -49,13 +48,13 @@ export class TrafficPage {
 
   #chart(rates) {
     const share = (perSecond, rate) => (100 * perSecond) / this.#data.cluster.streaming(rate);
-    const series = {
-      streaming: () => 100,
-      floor: (rate) => share(floorOf(rate), rate),
-      reports: (rate) => share(rate.reports, rate),
-      messages: (rate) => share(rate.messages, rate),
-    };
-    return percentChart(new Frame(byId("traffic-chart")), rates, series, nowUs());
+    const series = [
+      { colour: "text", percentAt: () => 100 },
+      { colour: "muted", dashed: true, percentAt: (rate) => share(floorOf(rate), rate) },
+      { colour: "teal", percentAt: (rate) => share(rate.reports, rate) },
+      { colour: "blue", percentAt: (rate) => share(rate.messages, rate) },
+    ];
+    return percentChart(rates, series, nowUs());
   }
 
   #figures(rate, name) {
