@@ -355,6 +355,8 @@ test("a firing alert is listed with its words, its servers and its start, and ke
   assert.equal(await page.locator(".alert img, .alert dd a").count(), 0);
   await page.screenshot({ path: `${SCREENSHOTS}alerts.png` });
 
+  await page.getByLabel("Search alerts").fill("severity=page");
+  await see("#alerts h2", "Firing: 1");
   await page.getByRole("link", { name: "hot", exact: true }).click();
   await see(".headline", /firing.*site=ams/);
   await press("Change bound");

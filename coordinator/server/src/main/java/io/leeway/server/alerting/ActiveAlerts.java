@@ -8,24 +8,25 @@ import io.leeway.coordinator.answer.Answer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The alerts that are firing or unknown at one coordinator, for people to read. Each group is one.
  *
  * @param rules how many queries are alerts
- * @param alerts those that fire first, and then the newest first. They may not be all
+ * @param alerts those that fire and then the unknown, each the oldest first. They may not be all
  */
 public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts) {
   private static final AlertMessages MESSAGES = new AlertMessages(Map.of());
 
+  /** The newest last, so that alerts which come and go do not move the others. */
   private static final Comparator<Found> ORDER =
-      Comparator.comparing((Found found) -> found.state() != AlertState.FIRING)
-          .thenComparing(Found::sinceUs, Comparator.reverseOrder())
-          .thenComparing(found -> found.entry().query().id());
+      Comparator.comparingLong(Found::sinceUs).thenComparing(found -> found.entry().query().id());
 
   /**
    * One group of one alert.
@@ -51,22 +52,43 @@ public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts
 
     long sinceUs() {
       Long sinceUs = state() == AlertState.FIRING ? onset.firingUs() : onset.unknownUs();
-      return Objects.requireNonNullElse(sinceUs, 0L);
+      return Objects.requireNonNullElse(sinceUs, Long.MAX_VALUE);
+    }
+
+    boolean mentions(List<String> words) {
+      StandingQuery query = entry.query();
+      String text = query.id() + group.labels() + query.metadata().labels();
+      return words.stream().allMatch(text.toLowerCase(Locale.ROOT)::contains);
     }
   }
 
-  /** Counts them all, and lists at most {@code limit}. */
-  public static ActiveAlerts of(AlertSnapshot snapshot, AlertOnsets onsets, long limit) {
+  /**
+   * Counts those that have each word of the search in their id or their labels.
+   *
+   * @param limit the most that are listed of each state
+   */
+  public static ActiveAlerts of(
+      AlertSnapshot snapshot, AlertOnsets onsets, String search, long limit) {
     List<Found> all = new ArrayList<>();
     for (AlertSnapshot.Entry entry : snapshot.alerts().values()) {
       for (Answer.Group group : AlertOnsets.groupsNotClear(entry.answer())) {
         all.add(new Found(entry, group, onsets.of(entry.query().id(), group.labels())));
       }
     }
-    int firing = (int) all.stream().filter(found -> found.state() == AlertState.FIRING).count();
+    List<String> words = List.of(search.toLowerCase(Locale.ROOT).split(" "));
+    all.removeIf(found -> !found.mentions(words));
+    all.sort(ORDER);
+    List<Found> firing = withState(all, AlertState.FIRING);
+    List<Found> unknown = withState(all, AlertState.UNKNOWN);
     List<Item> listed =
-        all.stream().sorted(ORDER).limit(limit).map(found -> itemOf(found, snapshot)).toList();
-    return new ActiveAlerts(snapshot.alerts().size(), firing, all.size() - firing, listed);
+        Stream.concat(firing.stream().limit(limit), unknown.stream().limit(limit))
+            .map(found -> itemOf(found, snapshot))
+            .toList();
+    return new ActiveAlerts(snapshot.alerts().size(), firing.size(), unknown.size(), listed);
+  }
+
+  private static List<Found> withState(List<Found> all, AlertState state) {
+    return all.stream().filter(found -> found.state() == state).toList();
   }
 
   /** Annotations describe a condition that holds, so an unknown alert has none. */

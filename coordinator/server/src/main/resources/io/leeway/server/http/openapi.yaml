@@ -183,10 +183,17 @@ paths:
       operationId: listAlerts
       summary: List the alerts that are firing or unknown at this coordinator. Each group is one.
       parameters:
-        - {name: limit, in: query, schema: {type: integer, default: 100, maximum: 1000}}
+        - name: search
+          in: query
+          description: Words that must each be in an alert's id, its group or its labels.
+          schema: {type: string, maxLength: 200}
+        - name: limit
+          in: query
+          description: For each state. The counts are not limited.
+          schema: {type: integer, default: 100, maximum: 1000}
       responses:
         "200":
-          description: Those that fire first, and then the newest first. The counts are of all.
+          description: Those that fire and then the unknown, each the oldest first.
           content:
             application/json:
               schema:

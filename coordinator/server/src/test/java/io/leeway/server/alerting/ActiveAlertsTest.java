@@ -6,7 +6,6 @@ import static io.leeway.coordinator.answer.AlertState.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import io.leeway.catalog.state.Metadata;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.AlertState;
@@ -14,6 +13,7 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
+import io.leeway.model.query.Metadata;
 import io.leeway.model.query.Query;
 import io.leeway.server.alerting.ActiveAlerts.Item;
 import java.time.Instant;
@@ -58,20 +58,31 @@ class ActiveAlertsTest {
         .containsExactly(tuple(Map.of(), UNKNOWN));
     assertThat(see(answer(4, FIRING, FIRING)).alerts())
         .extracting(item -> item.group().get("site"), Item::firingSinceUs)
-        .containsExactly(tuple("fra", 4L), tuple("ams", 1L));
+        .containsExactly(tuple("ams", 1L), tuple("fra", 4L));
   }
 
   @Test
-  void thoseBeyondTheLimitAreStillCounted() {
-    ActiveAlerts first = ActiveAlerts.of(snapshot(answer(1, UNKNOWN, FIRING)), onsets, 1);
+  void theLimitIsForEachStateAndLeavesTheCountsWhole() {
+    ActiveAlerts both = ActiveAlerts.of(snapshot(answer(1, UNKNOWN, FIRING)), onsets, "", 1);
+    ActiveAlerts cut = ActiveAlerts.of(snapshot(answer(1, FIRING, FIRING)), onsets, "", 1);
 
-    assertThat(first.unknown()).isEqualTo(1);
-    assertThat(first.alerts()).extracting(Item::state).containsExactly(FIRING);
+    assertThat(both.alerts()).extracting(Item::state).containsExactly(FIRING, UNKNOWN);
+    assertThat(cut.alerts()).hasSize(1);
+    assertThat(cut.firing()).isEqualTo(2);
+  }
+
+  @Test
+  void aSearchIsOfTheIdTheGroupAndTheLabels() {
+    AlertSnapshot snapshot = snapshot(answer(1, FIRING, FIRING));
+
+    assertThat(ActiveAlerts.of(snapshot, onsets, "hot site=fra PAGE", 10).alerts())
+        .extracting(Item::group)
+        .containsExactly(Map.of("site", "fra"));
   }
 
   private ActiveAlerts see(Answer answer) {
     onsets.onAnswers(List.of(answer));
-    return ActiveAlerts.of(snapshot(answer), onsets, 10);
+    return ActiveAlerts.of(snapshot(answer), onsets, "", 10);
   }
 
   private static AlertSnapshot snapshot(Answer answer) {

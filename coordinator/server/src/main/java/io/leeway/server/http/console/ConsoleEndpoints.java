@@ -19,12 +19,14 @@ import io.leeway.server.http.request.Routes;
 import io.leeway.server.http.request.Routes.Reply;
 import io.vertx.core.Future;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 
 /** What the console needs beyond answers and status. All of it is one coordinator's view. */
 public final class ConsoleEndpoints {
   private static final int DEFAULT_ALERTS = 100;
   private static final int MAX_ALERTS = 1_000;
+  private static final int MAX_SEARCH_LENGTH = 200;
 
   record Unbounded(List<String> widened, List<String> unavailable) {
     static Unbounded among(List<Answer> answers) {
@@ -55,13 +57,18 @@ public final class ConsoleEndpoints {
   }
 
   private Future<Reply> alerts(ApiRequest request, Routes routes) {
-    long limit = Math.min(request.allowing("limit").whole("limit", DEFAULT_ALERTS), MAX_ALERTS);
+    long limit =
+        Math.min(request.allowing("limit", "search").whole("limit", DEFAULT_ALERTS), MAX_ALERTS);
+    String search = Objects.requireNonNullElse(request.parameter("search"), "");
+    if (search.length() > MAX_SEARCH_LENGTH) {
+      throw ApiException.badRequest("a search may have " + MAX_SEARCH_LENGTH + " characters");
+    }
     return gateway
         .askCostly(request, AlertSnapshot::take)
         .compose(
             snapshot ->
                 routes.offLoop(
-                    request, () -> Reply.json(ActiveAlerts.of(snapshot, onsets, limit))));
+                    request, () -> Reply.json(ActiveAlerts.of(snapshot, onsets, search, limit))));
   }
 
   private Future<Reply> unbounded(ApiRequest request, Routes routes) {

@@ -23,9 +23,12 @@ export class AlertsPage {
   }
 
   draw() {
-    const reply = this.#poll.read(`v1/alerts?limit=${MOST_SHOWN}`);
+    const search = byId("alert-search").value.trim();
+    const reply = this.#poll.read(
+      `v1/alerts?${new URLSearchParams({ search, limit: MOST_SHOWN })}`,
+    );
     const isLive = this.#data.watch.state === "live";
-    show(byId("alerts-page"), reply && isLive ? this.#sections(reply) : this.#notKnown());
+    show(byId("alerts"), reply && isLive ? this.#sections(reply, search) : this.#notKnown());
     return reply?.alerts.map(({ query }) => query) ?? [];
   }
 
@@ -37,15 +40,18 @@ export class AlertsPage {
     );
   }
 
-  #sections({ rules, firing, unknown, alerts }) {
+  #sections({ rules, firing, unknown, alerts }, search) {
     if (alerts.length === 0) {
-      return html("section.card", quiet(rules));
+      return html(
+        "section.card",
+        search ? empty("None matches", "Try another search.") : quiet(rules),
+      );
     }
     const ids = new Set(alerts.map(({ query }) => query));
     const answers = new Map([...ids].map((id) => [id, this.#answersByGroup(id)]));
     const section = (state, title, count, meaning) => {
       const listed = alerts.filter((alert) => alert.state === state);
-      const cut = listed.length < count && ` The newest ${fixed(listed.length)} are listed.`;
+      const cut = listed.length < count && ` The oldest ${fixed(listed.length)} are listed.`;
       return (
         count > 0 &&
         html(
