@@ -27,7 +27,7 @@ public record Sizing(int cores, int sources, int metrics, int series) {
   private static final int FEEDS_PER_PROCESS = 150_000;
 
   /** Series are handed over less often than gauges. */
-  private static final int SERIES_PER_FEED = 8;
+  private static final int SERIES_PER_FEED = 4;
 
   /**
    * The processor time that an agent and its relay spend on a report, and on each of its values.
