@@ -3,7 +3,7 @@ package io.leeway.daemon;
 import io.leeway.agent.Agent;
 import io.leeway.agent.SamplingScheduler;
 import io.leeway.daemon.input.Input;
-import io.leeway.daemon.input.Sample;
+import io.leeway.daemon.input.InputSample;
 import io.leeway.daemon.input.Sampling;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.TokenBucket;
@@ -77,7 +77,7 @@ final class Collector {
     SamplingScheduler scheduler = agent.samplingScheduler(sampling.interval());
     try (input) {
       while (true) {
-        Sample sample = takeSample();
+        InputSample sample = takeSample();
         scheduler.awaitClearOfBeat();
         input.metrics().forEach(metric -> agent.gauge(metric).set(sample.get(metric)));
         input.publish(sample);
@@ -88,8 +88,8 @@ final class Collector {
     }
   }
 
-  private Sample takeSample() {
-    Sample sample = new Sample(Clock.SYSTEM.monotonicUs());
+  private InputSample takeSample() {
+    InputSample sample = new InputSample(Clock.SYSTEM.monotonicUs());
     String problem = "";
     try {
       input.read(sample);
@@ -106,7 +106,7 @@ final class Collector {
     working = problem.isEmpty();
     logChange(problem, nowUs);
     sampledAtUs = nowUs;
-    return stale ? new Sample(nowUs) : sample;
+    return stale ? new InputSample(nowUs) : sample;
   }
 
   private void logChange(String problem, long nowUs) {

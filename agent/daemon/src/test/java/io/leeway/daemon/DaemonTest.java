@@ -10,7 +10,7 @@ import io.leeway.agent.SourceConfig;
 import io.leeway.daemon.config.ConfigFile;
 import io.leeway.daemon.config.DaemonConfig;
 import io.leeway.daemon.input.Input;
-import io.leeway.daemon.input.Sample;
+import io.leeway.daemon.input.InputSample;
 import io.leeway.daemon.input.Sampling;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.expression.SeriesSelector;
@@ -166,7 +166,7 @@ class DaemonTest {
     }
 
     @Override
-    public void read(Sample sample) {
+    public void read(InputSample sample) {
       if (stuck) {
         released.join();
       }

@@ -9,7 +9,7 @@ import io.leeway.daemon.input.Input;
 import io.leeway.daemon.input.NginxInput;
 import io.leeway.daemon.input.PrometheusInput;
 import io.leeway.daemon.input.Sampling;
-import io.leeway.daemon.input.Series;
+import io.leeway.daemon.input.SeriesName;
 import io.leeway.daemon.input.Staleness;
 import io.leeway.daemon.input.StatsdInput;
 import io.leeway.daemon.otlp.OtlpInput;
@@ -143,8 +143,8 @@ public final class ConfigFile {
     return new PrometheusInput(
         section.required("url", ConfigFile::url),
         job(section),
-        section.map("gauges", Series::parse),
-        section.map("rates", Series::parse),
+        section.map("gauges", SeriesName::parse),
+        section.map("rates", SeriesName::parse),
         sampling);
   }
 

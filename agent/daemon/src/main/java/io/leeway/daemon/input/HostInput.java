@@ -88,13 +88,13 @@ public final class HostInput implements Input {
   }
 
   @Override
-  public void read(Sample sample) throws IOException {
+  public void read(InputSample sample) throws IOException {
     readCpu(sample);
     readConnections(sample);
     readTraffic(sample);
   }
 
-  private void readCpu(Sample sample) throws IOException {
+  private void readCpu(InputSample sample) throws IOException {
     List<String> ticks = rows("stat", "cpu ").get(0);
     double busyRate = busy.update(sample.atUs(), sum(ticks, BUSY_COLUMNS));
     double idleRate = idle.update(sample.atUs(), sum(ticks, IDLE_COLUMNS));
@@ -104,12 +104,12 @@ public final class HostInput implements Input {
   /**
    * The kernel keeps this count, for IPv6 too; listing net/tcp would cost more with every socket.
    */
-  private void readConnections(Sample sample) throws IOException {
+  private void readConnections(InputSample sample) throws IOException {
     List<List<String>> namesAndValues = rows("net/snmp", "Tcp:");
     sample.put(CONNECTIONS, sum(namesAndValues.get(1), namesAndValues.get(0).indexOf("CurrEstab")));
   }
 
-  private void readTraffic(Sample sample) throws IOException {
+  private void readTraffic(InputSample sample) throws IOException {
     List<String> interfaces = interfaces();
     Map<String, Double> sentBytes = new HashMap<>();
     Map<String, Double> receivedBytes = new HashMap<>();

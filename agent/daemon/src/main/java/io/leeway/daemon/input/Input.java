@@ -34,10 +34,10 @@ public interface Input extends AutoCloseable {
    *
    * @throws IOException to say why some are left out; those already put in still count
    */
-  void read(Sample sample) throws IOException;
+  void read(InputSample sample) throws IOException;
 
   /** Hands its series to its feeds. Called after each read, when no beat is at hand. */
-  default void publish(Sample sample) {}
+  default void publish(InputSample sample) {}
 
   @Override
   default void close() {}

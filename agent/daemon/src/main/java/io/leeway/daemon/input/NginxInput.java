@@ -48,7 +48,7 @@ public final class NginxInput implements Input {
   }
 
   @Override
-  public void read(Sample sample) throws IOException {
+  public void read(InputSample sample) throws IOException {
     Matcher status = fetchStatus();
     // nginx counts the agent's own requests and connection with the rest.
     ownRequests++;

@@ -97,7 +97,7 @@ final class PageParser {
   private Labels labelsOf(String series) {
     Labels labels = earlier.get(series);
     if (labels == null) {
-      labels = Labels.of(Series.parse(series).labels());
+      labels = Labels.of(SeriesName.parse(series).labels());
     }
     if (parsed.size() < SeriesLimits.SERIES_PER_INPUT) {
       parsed.put(series, labels);

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PrometheusInput implements Input {
   /** A gauge, the series that make it, and their rate if they are counters. */
-  private record Choice(String gauge, Series selector, @Nullable Rate rate) {}
+  private record Choice(String gauge, SeriesName selector, @Nullable Rate rate) {}
 
   private record Feeds(Feed page, Feed up) {}
 
@@ -46,8 +46,8 @@ public final class PrometheusInput implements Input {
   public PrometheusInput(
       URI url,
       Labels labels,
-      Map<String, Series> gauges,
-      Map<String, Series> rates,
+      Map<String, SeriesName> gauges,
+      Map<String, SeriesName> rates,
       Sampling sampling) {
     this.url = url;
     this.page = new Page(url, sampling.interval());
@@ -84,7 +84,7 @@ public final class PrometheusInput implements Input {
   }
 
   @Override
-  public void read(Sample sample) throws IOException {
+  public void read(InputSample sample) throws IOException {
     Scrape.Builder builder = new Scrape.Builder(this::wants);
     PageParser parser = new PageParser(builder, parsedLabels);
     page.fetch(parser::onLine);
@@ -111,7 +111,7 @@ public final class PrometheusInput implements Input {
   }
 
   @Override
-  public void publish(Sample sample) {
+  public void publish(InputSample sample) {
     Feed up = requireNonNull(feeds).up();
     sample.publishTo(feeds.page());
     double isUp = sample.hasSeries() ? 1 : 0;
@@ -124,7 +124,7 @@ public final class PrometheusInput implements Input {
   }
 
   /** Returns whether it selects any series. */
-  private static boolean putGauge(Choice choice, Family family, Sample sample) {
+  private static boolean putGauge(Choice choice, Family family, InputSample sample) {
     Map<Labels, Double> values = new LinkedHashMap<>();
     for (int i = 0; i < family.series().size(); i++) {
       if (choice.selector().selects(family.series().get(i))) {

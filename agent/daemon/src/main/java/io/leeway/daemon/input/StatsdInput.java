@@ -104,7 +104,7 @@ public final class StatsdInput implements Input {
   }
 
   @Override
-  public void read(Sample sample) throws IOException {
+  public void read(InputSample sample) throws IOException {
     if (deaf) {
       throw new IOException("its socket has failed: restart the agent");
     }
@@ -118,11 +118,11 @@ public final class StatsdInput implements Input {
   }
 
   @Override
-  public void publish(Sample sample) {
+  public void publish(InputSample sample) {
     sample.publishTo(requireNonNull(feed));
   }
 
-  private void readGauges(Sample sample) throws IOException {
+  private void readGauges(InputSample sample) throws IOException {
     List<String> silent = new ArrayList<>();
     gauges.forEach(
         (metric, name) -> {

@@ -2,7 +2,7 @@ package io.leeway.daemon.otlp;
 
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.daemon.input.Input;
-import io.leeway.daemon.input.Sample;
+import io.leeway.daemon.input.InputSample;
 import io.leeway.daemon.input.Sampling;
 import io.leeway.daemon.input.Staleness;
 import java.io.IOException;
@@ -47,7 +47,7 @@ public final class OtlpInput implements Input {
   }
 
   @Override
-  public void read(Sample sample) throws IOException {
+  public void read(InputSample sample) throws IOException {
     List<String> problems = streams.problems(sample.atUs());
     if (!problems.isEmpty()) {
       throw new IOException(String.join("; ", problems));
@@ -55,7 +55,7 @@ public final class OtlpInput implements Input {
   }
 
   @Override
-  public void publish(Sample sample) {
+  public void publish(InputSample sample) {
     streams.publish(sample.atUs());
   }
 

@@ -19,7 +19,7 @@ class HostInputTest {
 
   @Test
   void countsTrafficOnceThoughItCrossesABondAndItsMember() throws IOException {
-    Sample sample = secondSample(List.of());
+    InputSample sample = secondSample(List.of());
 
     assertThat(sample.get("egress_mbps")).isCloseTo(80, within(1e-9));
     assertThat(sample.get("ingress_mbps")).isCloseTo(8, within(1e-9));
@@ -34,7 +34,7 @@ class HostInputTest {
 
   @Test
   void aMissingInterfaceMakesTrafficUnknownAndNothingElse() throws IOException {
-    Sample sample = secondSample(List.of("eth0", "eth9"));
+    InputSample sample = secondSample(List.of("eth0", "eth9"));
 
     assertThat(sample.get("egress_mbps")).isNaN();
     assertThat(sample.get("cpu_pct")).isEqualTo(25);
@@ -47,7 +47,7 @@ class HostInputTest {
         new Reader(
             new HostInput(Path.of("/proc"), Path.of("/sys"), List.of("lo"), Sampling.DEFAULT));
     reader.next();
-    Sample sample = reader.next();
+    InputSample sample = reader.next();
 
     assertThat(reader.problem()).isEmpty();
     assertThat(sample.get("egress_mbps")).isBetween(0.0, 1e7);
@@ -75,7 +75,7 @@ class HostInputTest {
     Files.writeString(folder.resolve("speed"), mbps + "\n");
   }
 
-  private Sample secondSample(List<String> interfaces) throws IOException {
+  private InputSample secondSample(List<String> interfaces) throws IOException {
     Reader reader = new Reader(new HostInput(proc, sys, interfaces, Sampling.DEFAULT));
     writeProc(100);
     reader.next();

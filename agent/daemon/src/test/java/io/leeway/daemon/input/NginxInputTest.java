@@ -43,7 +43,7 @@ class NginxInputTest {
     log("/c", 200);
     log("/d", 502);
     log("/page", 200);
-    Sample sample = sampleAfter(4);
+    InputSample sample = sampleAfter(4);
 
     assertThat(sample.get("nginx_requests_per_second")).isEqualTo(4);
     assertThat(sample.get("nginx_connections")).isEqualTo(7);
@@ -73,7 +73,7 @@ class NginxInputTest {
     assertThat(sampleAfter(0).get("error_rate")).isZero();
 
     status.fail();
-    Sample sample = reader.next();
+    InputSample sample = reader.next();
     assertThat(input.metrics()).allMatch(metric -> Double.isNaN(sample.get(metric)));
     assertThat(reader.problem()).contains("status 500");
   }
@@ -81,7 +81,7 @@ class NginxInputTest {
   @Test
   void aLogThatCannotBeUnderstoodIsNotALogWithoutErrors() throws IOException {
     Files.writeString(log, "{\"status\":500}\n", APPEND);
-    Sample sample = sampleAfter(1);
+    InputSample sample = sampleAfter(1);
 
     assertThat(sample.get("error_rate")).isNaN();
     assertThat(sample.get("nginx_requests_per_second")).isEqualTo(1);
@@ -112,7 +112,7 @@ class NginxInputTest {
     assertThat(sampleAfter(100).get("error_rate")).isNaN();
   }
 
-  private Sample sampleAfter(int clientRequests) {
+  private InputSample sampleAfter(int clientRequests) {
     requests += clientRequests + 1;
     status.serve(
         "Active connections: 8 \nserver accepts handled requests\n 9 9 %d \nReading: 0 Writing: 1 Waiting: 7 \n"

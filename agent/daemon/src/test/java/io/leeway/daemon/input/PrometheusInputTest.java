@@ -16,8 +16,8 @@ class PrometheusInputTest {
           new PrometheusInput(
               endpoint.url(),
               Labels.of("job", "web"),
-              Map.of("queued", Series.parse("jobs{state=\"queued\"}")),
-              Map.of("served", Series.parse("served_total")),
+              Map.of("queued", SeriesName.parse("jobs{state=\"queued\"}")),
+              Map.of("served", SeriesName.parse("served_total")),
               Sampling.DEFAULT));
 
   @AfterEach

@@ -14,9 +14,9 @@ final class Reader {
     input.addFeeds(series.store);
   }
 
-  Sample next() {
+  InputSample next() {
     series.nowUs += 1_000_000;
-    Sample sample = new Sample(series.nowUs);
+    InputSample sample = new InputSample(series.nowUs);
     try {
       input.read(sample);
       problem = "";

@@ -7,12 +7,12 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What one reading of an input found. It starts empty, so nothing carries over from the last. */
-public final class Sample {
+public final class InputSample {
   private final long atUs;
   private final Map<String, Double> values = new HashMap<>();
   private @Nullable Scrape series;
 
-  public Sample(long atUs) {
+  public InputSample(long atUs) {
     this.atUs = atUs;
   }
 

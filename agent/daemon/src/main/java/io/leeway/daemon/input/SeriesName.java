@@ -6,11 +6,11 @@ import java.util.HashMap;
 import java.util.Map;
 
 /** A name and labels as Prometheus spells them: {@code http_requests_total{code="500"}}. */
-public record Series(String name, Map<String, String> labels) {
+public record SeriesName(String name, Map<String, String> labels) {
   /** Reads a series that stands alone. */
-  public static Series parse(String text) {
+  public static SeriesName parse(String text) {
     Cursor cursor = new Cursor(text);
-    Series series = cursor.series();
+    SeriesName series = cursor.series();
     cursor.require(cursor.rest().isEmpty());
     return series;
   }
@@ -29,7 +29,7 @@ public record Series(String name, Map<String, String> labels) {
       this.text = text;
     }
 
-    Series series() {
+    SeriesName series() {
       String name = identifier();
       Map<String, String> labels = new HashMap<>();
       if (accept('{')) {
@@ -40,7 +40,7 @@ public record Series(String name, Map<String, String> labels) {
           accept(',');
         }
       }
-      return new Series(name, labels);
+      return new SeriesName(name, labels);
     }
 
     String rest() {
