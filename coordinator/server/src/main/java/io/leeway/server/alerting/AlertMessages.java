@@ -38,9 +38,9 @@ final class AlertMessages {
   /** A query's own labels win over its group's, but not over those that identify the alert. */
   Map<String, String> labels(StandingQuery query, Map<String, String> group) {
     Map<String, String> labels = new HashMap<>(Series.trackOf(query.id(), group));
-    labels.put(Alert.NAME_LABEL, query.id());
+    labels.put(AlertmanagerAlert.NAME_LABEL, query.id());
     labels.putAll(query.metadata().labels());
-    labels.put(Alert.QUERY_LABEL, query.id());
+    labels.put(AlertmanagerAlert.QUERY_LABEL, query.id());
     labels.putAll(clusterLabels);
     return labels;
   }
@@ -48,18 +48,18 @@ final class AlertMessages {
   /** It keeps the query's labels, so that it reaches the same people. */
   Map<String, String> unknownLabels(StandingQuery query) {
     Map<String, String> labels = labels(query, Map.of());
-    labels.put(Alert.NAME_LABEL, UNKNOWN);
+    labels.put(AlertmanagerAlert.NAME_LABEL, UNKNOWN);
     return labels;
   }
 
   Map<String, String> coordinatorLabels(String coordinator) {
     Map<String, String> labels = new HashMap<>(clusterLabels);
-    labels.put(Alert.NAME_LABEL, COORDINATOR_CANNOT_DECIDE);
+    labels.put(AlertmanagerAlert.NAME_LABEL, COORDINATOR_CANNOT_DECIDE);
     labels.put("coordinator", coordinator);
     return labels;
   }
 
-  Alert firingAlert(
+  AlertmanagerAlert firingAlert(
       StandingQuery query, Answer.Group group, List<String> servers, Instant from, Instant until) {
     Map<String, String> labels = labels(query, group.labels());
     Map<String, String> facts = factsOf(query, group.result());
@@ -71,23 +71,23 @@ final class AlertMessages {
         .metadata()
         .annotations()
         .forEach((name, template) -> annotations.put(name, expand(template, facts, labels)));
-    return new Alert(labels, annotations, from, until);
+    return new AlertmanagerAlert(labels, annotations, from, until);
   }
 
-  Alert unknownAlert(StandingQuery query, Result result, Instant from, Instant until) {
+  AlertmanagerAlert unknownAlert(StandingQuery query, Result result, Instant from, Instant until) {
     Map<String, String> annotations = factsOf(query, result);
     String reason =
         result.reason() == null ? "" : ": " + result.reason().name().toLowerCase(Locale.ROOT);
     annotations.put(
         "summary", "Leeway cannot tell whether %s is firing%s".formatted(query.id(), reason));
-    return new Alert(unknownLabels(query), annotations, from, until);
+    return new AlertmanagerAlert(unknownLabels(query), annotations, from, until);
   }
 
-  Alert coordinatorAlert(AlertSnapshot snapshot, int undecided, Instant until) {
+  AlertmanagerAlert coordinatorAlert(AlertSnapshot snapshot, int undecided, Instant until) {
     String summary =
         "The coordinator %s cannot decide %d of the alerts, because %s"
             .formatted(snapshot.coordinator(), undecided, snapshot.problem());
-    return new Alert(
+    return new AlertmanagerAlert(
         coordinatorLabels(snapshot.coordinator()),
         Map.of("summary", summary),
         snapshot.now(),

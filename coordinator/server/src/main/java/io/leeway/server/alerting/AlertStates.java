@@ -50,8 +50,8 @@ final class AlertStates {
    * A coordinator that has a problem tells of that once, and not of each alert that it cannot
    * decide: the others probably can.
    */
-  List<Alert> firing(Instant until) {
-    List<Alert> firing = new ArrayList<>();
+  List<AlertmanagerAlert> firing(Instant until) {
+    List<AlertmanagerAlert> firing = new ArrayList<>();
     for (QueryAlerts alerts : byQuery.values()) {
       firing.addAll(alerts.firing(latest, until));
     }
@@ -76,7 +76,7 @@ final class AlertStates {
       return new Verdict(
           latest.problem() == null ? AlertState.CLEAR : AlertState.UNKNOWN, latest.now());
     }
-    String id = labels.get(Alert.QUERY_LABEL);
+    String id = labels.get(AlertmanagerAlert.QUERY_LABEL);
     QueryAlerts alerts = byQuery.get(id);
     if (alerts != null) {
       return alerts.verdictOn(labels);

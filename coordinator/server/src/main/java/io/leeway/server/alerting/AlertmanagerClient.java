@@ -38,7 +38,7 @@ final class AlertmanagerClient {
       @Nullable Map<String, String> annotations,
       String startsAt,
       String endsAt) {
-    static AlertJson of(Alert alert) {
+    static AlertJson of(AlertmanagerAlert alert) {
       return new AlertJson(
           alert.labels(),
           alert.annotations(),
@@ -46,8 +46,8 @@ final class AlertmanagerClient {
           alert.endsAt().toString());
     }
 
-    Alert toAlert() {
-      return new Alert(
+    AlertmanagerAlert toAlert() {
+      return new AlertmanagerAlert(
           labels, annotations == null ? Map.of() : annotations, parse(startsAt), parse(endsAt));
     }
 
@@ -68,7 +68,8 @@ final class AlertmanagerClient {
   }
 
   /** The alerts that have these labels and have not ended, silenced and inhibited ones too. */
-  List<Alert> active(Map<String, String> labels) throws IOException, InterruptedException {
+  List<AlertmanagerAlert> active(Map<String, String> labels)
+      throws IOException, InterruptedException {
     String filters =
         labels.entrySet().stream()
             .map(label -> label.getKey() + "=" + quote(label.getValue()))
@@ -78,7 +79,7 @@ final class AlertmanagerClient {
     return Arrays.stream(JSON.readValue(reply, AlertJson[].class)).map(AlertJson::toAlert).toList();
   }
 
-  void post(List<Alert> alerts) throws IOException, InterruptedException {
+  void post(List<AlertmanagerAlert> alerts) throws IOException, InterruptedException {
     for (int from = 0; from < alerts.size(); from += ALERTS_PER_REQUEST) {
       List<AlertJson> batch =
           alerts.stream().skip(from).limit(ALERTS_PER_REQUEST).map(AlertJson::of).toList();

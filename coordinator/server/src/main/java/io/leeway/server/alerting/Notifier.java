@@ -34,9 +34,9 @@ public final class Notifier implements MeterBinder, AutoCloseable {
   /** What must reach Alertmanager at once when it changes. Values can wait for the next resend. */
   private record Summary(Set<Map<String, String>> firing, long withServers, Set<String> notClear) {
     static Summary of(AlertStates states, Instant now) {
-      List<Alert> firing = states.firing(now);
+      List<AlertmanagerAlert> firing = states.firing(now);
       return new Summary(
-          firing.stream().map(Alert::labels).collect(Collectors.toSet()),
+          firing.stream().map(AlertmanagerAlert::labels).collect(Collectors.toSet()),
           firing.stream().filter(alert -> alert.annotations().containsKey("servers")).count(),
           states.notClear());
     }

@@ -55,7 +55,7 @@ final class QueryAlerts {
     return answer.result().alert() == AlertState.CLEAR;
   }
 
-  List<Alert> firing(AlertSnapshot snapshot, Instant until) {
+  List<AlertmanagerAlert> firing(AlertSnapshot snapshot, Instant until) {
     return groupsThatAre(AlertState.FIRING).stream()
         .map(
             group -> {
@@ -72,7 +72,7 @@ final class QueryAlerts {
         && unknownSince.plus(allowed).plus(forUs, ChronoUnit.MICROS).isBefore(now);
   }
 
-  Alert unknownAlert(Instant now, Instant until) {
+  AlertmanagerAlert unknownAlert(Instant now, Instant until) {
     return messages.unknownAlert(query, answer.result(), now, until);
   }
 

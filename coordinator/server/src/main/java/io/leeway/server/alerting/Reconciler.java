@@ -19,12 +19,13 @@ final class Reconciler {
 
   private Reconciler() {}
 
-  static List<Alert> changes(AlertStates known, List<Alert> active, Instant now) {
+  static List<AlertmanagerAlert> changes(
+      AlertStates known, List<AlertmanagerAlert> active, Instant now) {
     Instant renewedUntil = now.plus(VALIDITY);
-    List<Alert> changes = new ArrayList<>();
-    Map<Map<String, String>, Alert> firing = new HashMap<>();
+    List<AlertmanagerAlert> changes = new ArrayList<>();
+    Map<Map<String, String>, AlertmanagerAlert> firing = new HashMap<>();
     known.firing(renewedUntil).forEach(alert -> firing.put(alert.labels(), alert));
-    for (Alert alert : active) {
+    for (AlertmanagerAlert alert : active) {
       if (firing.containsKey(alert.labels())) {
         continue;
       }

@@ -46,7 +46,8 @@ class ReconcilerTest {
           "leeway");
 
   /** Another coordinator started it at 100 s. */
-  private static final Alert ACTIVE = new Alert(LABELS, Map.of(), at(100), at(340));
+  private static final AlertmanagerAlert ACTIVE =
+      new AlertmanagerAlert(LABELS, Map.of(), at(100), at(340));
 
   private final AlertStates states =
       new AlertStates(new AlertingOptions(List.of(), Map.of(), Duration.ofMinutes(1)));
@@ -110,11 +111,11 @@ class ReconcilerTest {
     states.update(new AlertSnapshot("c1", problem, at(second), alerts, Map.of()));
   }
 
-  private List<Alert> changes(int second) {
+  private List<AlertmanagerAlert> changes(int second) {
     return Reconciler.changes(states, List.of(ACTIVE), at(second));
   }
 
-  private static List<String> namesIn(List<Alert> alerts) {
+  private static List<String> namesIn(List<AlertmanagerAlert> alerts) {
     return alerts.stream().map(alert -> alert.labels().get("alertname")).toList();
   }
 

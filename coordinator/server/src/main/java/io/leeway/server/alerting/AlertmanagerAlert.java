@@ -4,12 +4,12 @@ import java.time.Instant;
 import java.util.Map;
 
 /** An alert as Alertmanager holds it. Its labels identify it, and it is active until it ends. */
-record Alert(
+record AlertmanagerAlert(
     Map<String, String> labels, Map<String, String> annotations, Instant startsAt, Instant endsAt) {
   static final String NAME_LABEL = "alertname";
   static final String QUERY_LABEL = "query";
 
-  Alert endingAt(Instant end) {
-    return new Alert(labels, annotations, startsAt, end);
+  AlertmanagerAlert endingAt(Instant end) {
+    return new AlertmanagerAlert(labels, annotations, startsAt, end);
   }
 }
