@@ -14,9 +14,9 @@ import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.relay.estimate.AgentRun;
 import io.leeway.relay.evidence.Lease;
-import io.leeway.relay.expression.Agent;
 import io.leeway.relay.expression.AgentExpressions;
 import io.leeway.relay.expression.Reassembler;
+import io.leeway.relay.expression.RunningAgent;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -155,11 +155,11 @@ final class SourceState {
   }
 
   /** Null unless the source is enrolled, and its agent has said hello. */
-  @Nullable Agent agent() {
+  @Nullable RunningAgent agent() {
     if (current == null || address == null || position < 0) {
       return null;
     }
-    return new Agent(id, position, address, current.id(), current.expressions());
+    return new RunningAgent(id, position, address, current.id(), current.expressions());
   }
 
   Reassembler reassembler() {

@@ -4,7 +4,7 @@ import io.leeway.link.evidence.ExpressionDigest;
 import io.leeway.link.evidence.ExpressionDigest.Group;
 import io.leeway.link.evidence.ExpressionDigest.Question;
 import io.leeway.link.evidence.ExpressionDigest.Tally;
-import io.leeway.link.evidence.ExpressionDigest.Without;
+import io.leeway.link.evidence.ExpressionDigest.UnknownSources;
 import io.leeway.link.evidence.TallyEncoder;
 import io.leeway.model.keyed.Combiner;
 import io.leeway.model.keyed.Listing;
@@ -63,9 +63,10 @@ public final class GroupTallies {
     }
 
     Tally tally(int mostWeight) {
-      List<Without> without = new ArrayList<>();
-      unknown.forEach((reason, some) -> without.add(new Without(reason, Positions.of(some))));
-      return new Tally(question, combiner.summary(listing, mostWeight), without);
+      List<UnknownSources> leftOut = new ArrayList<>();
+      unknown.forEach(
+          (reason, some) -> leftOut.add(new UnknownSources(reason, Positions.of(some))));
+      return new Tally(question, combiner.summary(listing, mostWeight), leftOut);
     }
   }
 

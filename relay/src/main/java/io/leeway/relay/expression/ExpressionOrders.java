@@ -26,7 +26,7 @@ final class ExpressionOrders {
   }
 
   /** Each fits a datagram and stands alone. Drops come first, since they make room. */
-  static List<ExpressionOrder> of(Agent agent, PlanIndex plan) {
+  static List<ExpressionOrder> of(RunningAgent agent, PlanIndex plan) {
     List<Long> held = agent.expressions().held();
     ExpressionOrders batch = new ExpressionOrders(agent.id(), agent.incarnation());
     for (Long id : held) {

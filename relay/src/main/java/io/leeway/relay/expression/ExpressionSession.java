@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ExpressionSession {
   /** How far the collection of one instant has got. */
-  private static final class Progress {
+  private static final class InstantState {
     BitSet present = new BitSet();
     BitSet settled = new BitSet();
 
@@ -49,11 +49,11 @@ public final class ExpressionSession {
   }
 
   private final Assignment assignment;
-  private final IntFunction<@Nullable Agent> agents;
+  private final IntFunction<@Nullable RunningAgent> agents;
   private final TallyEncoder encoder;
   private final DatagramPort port;
   private final Consumer<Frame> uplink;
-  private final NavigableMap<Long, Progress> byInstant = new TreeMap<>();
+  private final NavigableMap<Long, InstantState> byInstant = new TreeMap<>();
   private @Nullable PlanIndex plan;
 
   /**
@@ -63,7 +63,7 @@ public final class ExpressionSession {
    */
   public ExpressionSession(
       Assignment assignment,
-      IntFunction<@Nullable Agent> agents,
+      IntFunction<@Nullable RunningAgent> agents,
       DatagramPort port,
       Consumer<Frame> uplink) {
     this.assignment = assignment;
@@ -79,7 +79,7 @@ public final class ExpressionSession {
     plan = index;
     if (previous == null) {
       // The session's first digest may have gone before its plan came.
-      byInstant.forEach((instantUs, progress) -> passOn(index, instantUs, progress));
+      byInstant.forEach((instantUs, state) -> passOn(index, instantUs, state));
     }
     for (int source = 0; source < assignment.sources().size(); source++) {
       if (previous != null && !index.givesTheSameAs(previous, source)) {
@@ -98,38 +98,38 @@ public final class ExpressionSession {
   }
 
   private void orderUnlessJustOrdered(int source, long nowUs) {
-    Agent agent = plan == null ? null : agents.apply(source);
+    RunningAgent agent = plan == null ? null : agents.apply(source);
     if (plan != null && agent != null && agent.expressions().mayBeOrdered(nowUs)) {
       order(plan, source, nowUs);
     }
   }
 
   public void onPoll(Poll poll) {
-    progressOf(poll.instantUs()).polled.addAll(poll.groups());
+    stateOf(poll.instantUs()).polled.addAll(poll.groups());
   }
 
   /** Call it just before the digest is sent. */
   public void beforeDigest(Digest digest) {
     long instantUs = digest.instantUs();
-    Progress progress = progressOf(instantUs);
-    progress.present = digest.present();
-    progress.settled = (BitSet) digest.present().clone();
+    InstantState state = stateOf(instantUs);
+    state.present = digest.present();
+    state.settled = (BitSet) digest.present().clone();
     if (digest.complete()) {
-      progress.settled.set(0, assignment.sources().size());
-      progress.settled.andNot(digest.unasked());
+      state.settled.set(0, assignment.sources().size());
+      state.settled.andNot(digest.unasked());
     }
     if (plan != null) {
-      passOn(plan, instantUs, progress);
+      passOn(plan, instantUs, state);
     }
   }
 
-  private Progress progressOf(long instantUs) {
+  private InstantState stateOf(long instantUs) {
     byInstant.headMap(instantUs - assignment.timetable().leaseUs()).clear();
-    return byInstant.computeIfAbsent(instantUs, first -> new Progress());
+    return byInstant.computeIfAbsent(instantUs, first -> new InstantState());
   }
 
   private void order(PlanIndex index, int source, long nowUs) {
-    Agent agent = agents.apply(source);
+    RunningAgent agent = agents.apply(source);
     List<ExpressionOrder> orders = agent == null ? List.of() : ExpressionOrders.of(agent, index);
     if (agent != null && !orders.isEmpty()) {
       orders.forEach(order -> port.send(agent.address(), order));
@@ -137,17 +137,16 @@ public final class ExpressionSession {
     }
   }
 
-  private void passOn(PlanIndex index, long instantUs, Progress progress) {
+  private void passOn(PlanIndex index, long instantUs, InstantState state) {
     boolean isBeat = assignment.timetable().isBeat(instantUs);
-    GroupTallies tallies = new GroupTallies(new Reports(index, instantUs, progress.present));
+    GroupTallies tallies = new GroupTallies(new Reports(index, instantUs, state.present));
     index
         .groups()
         .forEach(
             (sources, questions) -> {
-              if ((isBeat || progress.polled.contains(sources))
-                  && sources.allIn(progress.settled)) {
-                Integer present = sources.within(progress.present).size();
-                if (!present.equals(progress.passedOn.put(sources, present))) {
+              if ((isBeat || state.polled.contains(sources)) && sources.allIn(state.settled)) {
+                Integer present = sources.within(state.present).size();
+                if (!present.equals(state.passedOn.put(sources, present))) {
                   tallies.addGroup(sources, questions);
                 }
               }
@@ -180,7 +179,7 @@ public final class ExpressionSession {
 
     @Override
     public LongFunction<ExpressionReading> readingsOf(int source) {
-      Agent agent = agents.apply(source);
+      RunningAgent agent = agents.apply(source);
       Map<Long, ExpressionReading> readings =
           agent == null ? Map.of() : agent.expressions().at(instantUs).decode();
       return expression -> {

@@ -26,7 +26,7 @@ public final class KnownRelays {
    * Whether these connected relays of a zone should be recorded. They replace the known ones only
    * if they are at least as many, so a loss is remembered until another relay makes up for it.
    */
-  public boolean areNews(String zone, List<String> connected) {
+  public boolean shouldRecord(String zone, List<String> connected) {
     List<String> known = of(zone);
     int count = Math.min(PAIR, connected.size());
     return count > known.size() || (count == known.size() && !connected.containsAll(known));
@@ -36,7 +36,7 @@ public final class KnownRelays {
     seen.byZone()
         .forEach(
             (zone, connected) -> {
-              if (areNews(zone, connected)) {
+              if (shouldRecord(zone, connected)) {
                 byZone.put(zone, connected.stream().sorted().limit(PAIR).toList());
               }
             });

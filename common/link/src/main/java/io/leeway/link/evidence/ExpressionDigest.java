@@ -42,16 +42,16 @@ public record ExpressionDigest(long session, long instantUs, int groups, Bytes b
    *
    * @param unknown those that are left out since they have no value
    */
-  public record Tally(Question question, KeyedSummary summary, List<Without> unknown) {}
+  public record Tally(Question question, KeyedSummary summary, List<UnknownSources> unknown) {}
 
   /** Sources that have no value of an expression, for one reason. */
-  public record Without(Unknown reason, Positions sources) {
+  public record UnknownSources(Unknown reason, Positions sources) {
     void write(WireWriter out) {
       sources.write(out.choice(reason));
     }
 
-    static Without read(WireReader in) {
-      return new Without(in.choice(Unknown.values()), Positions.read(in));
+    static UnknownSources read(WireReader in) {
+      return new UnknownSources(in.choice(Unknown.values()), Positions.read(in));
     }
   }
 

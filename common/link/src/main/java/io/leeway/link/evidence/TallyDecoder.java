@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.leeway.link.evidence.ExpressionDigest.Group;
 import io.leeway.link.evidence.ExpressionDigest.Question;
 import io.leeway.link.evidence.ExpressionDigest.Tally;
-import io.leeway.link.evidence.ExpressionDigest.Without;
+import io.leeway.link.evidence.ExpressionDigest.UnknownSources;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.keyed.Key;
@@ -86,6 +86,8 @@ public final class TallyDecoder {
     require(head / 2 < questions.size(), "an unknown question");
     KeyedSummary summary = KeyedSummary.read(in, keys);
     return new Tally(
-        questions.get(head / 2), summary, head % 2 == 0 ? List.of() : in.list(Without::read));
+        questions.get(head / 2),
+        summary,
+        head % 2 == 0 ? List.of() : in.list(UnknownSources::read));
   }
 }

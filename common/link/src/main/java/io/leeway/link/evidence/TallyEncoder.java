@@ -3,7 +3,7 @@ package io.leeway.link.evidence;
 import io.leeway.link.evidence.ExpressionDigest.Group;
 import io.leeway.link.evidence.ExpressionDigest.Question;
 import io.leeway.link.evidence.ExpressionDigest.Tally;
-import io.leeway.link.evidence.ExpressionDigest.Without;
+import io.leeway.link.evidence.ExpressionDigest.UnknownSources;
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.keyed.Dictionary;
 import io.leeway.protocol.keyed.Key;
@@ -94,7 +94,7 @@ public final class TallyEncoder {
       out.unsigned(2L * questions.numberOf(tally.question()) + (anyUnknown ? 1 : 0));
       tally.summary().write(keys, out);
       if (anyUnknown) {
-        out.list(tally.unknown(), Without::write);
+        out.list(tally.unknown(), UnknownSources::write);
       }
     }
   }

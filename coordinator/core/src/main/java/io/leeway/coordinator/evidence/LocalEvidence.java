@@ -8,7 +8,7 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Partial.Covered;
 import io.leeway.coordinator.evidence.Partial.Entry;
-import io.leeway.coordinator.evidence.ZoneTallies.Finding;
+import io.leeway.coordinator.evidence.ZoneTallies.GroupResult;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.ExpressionDigest.Question;
@@ -244,7 +244,7 @@ public final class LocalEvidence {
     for (Slice slice : term.resolveMembers(roster).slicesIn(heardZones)) {
       ZoneEvidence zone = heard(slice.zone().number());
       RelaySession session = zone.relaySession();
-      Finding found = talliesOf(session).find(question, session.positionsOf(slice), zone);
+      GroupResult found = talliesOf(session).find(question, session.positionsOf(slice), zone);
       for (Absence absence : found.absences()) {
         absences.add(inRoster(absence, session.zone(), slice.zone()));
       }

@@ -8,7 +8,7 @@ import io.leeway.link.evidence.ExpressionDigest;
 import io.leeway.link.evidence.ExpressionDigest.Group;
 import io.leeway.link.evidence.ExpressionDigest.Question;
 import io.leeway.link.evidence.ExpressionDigest.Tally;
-import io.leeway.link.evidence.ExpressionDigest.Without;
+import io.leeway.link.evidence.ExpressionDigest.UnknownSources;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.roster.Positions;
 import java.util.ArrayList;
@@ -27,7 +27,7 @@ final class ZoneTallies {
    *
    * @param absences all the members that are not in the summary, by their positions in the session
    */
-  record Finding(int reporting, KeyedSummary summary, List<Absence> absences) {}
+  record GroupResult(int reporting, KeyedSummary summary, List<Absence> absences) {}
 
   private final RelaySession session;
   private final Map<Positions, Group> groups = new HashMap<>();
@@ -54,32 +54,33 @@ final class ZoneTallies {
    *
    * @param zone says why a source has not reported
    */
-  Finding find(Question question, Positions sources, ZoneEvidence zone) {
+  GroupResult find(Question question, Positions sources, ZoneEvidence zone) {
     Group group = groups.get(sources);
     if (group != null) {
       for (Tally tally : group.tallies()) {
         if (tally.question().equals(question)) {
-          return finding(group, tally, zone);
+          return resultOf(group, tally, zone);
         }
       }
     }
     // The relay is waiting for a member, or a plan or a poll is still on its way to the relay.
     Absence all = new Absence(session.zone().number(), sources, Reason.WARMING_UP, true);
-    return new Finding(0, KeyedSummary.EMPTY, List.of(all));
+    return new GroupResult(0, KeyedSummary.EMPTY, List.of(all));
   }
 
-  private Finding finding(Group group, Tally tally, ZoneEvidence zone) {
+  private GroupResult resultOf(Group group, Tally tally, ZoneEvidence zone) {
     int reporting = group.sources().size() - group.absent().size();
     if (reporting == group.sources().size() && tally.unknown().isEmpty()) {
-      return new Finding(reporting, tally.summary(), List.of());
+      return new GroupResult(reporting, tally.summary(), List.of());
     }
     List<Absence> absences = new ArrayList<>(zone.explain(group.absent()));
-    for (Without some : tally.unknown()) {
+    for (UnknownSources some : tally.unknown()) {
       reporting -= some.sources().size();
       absences.add(
           new Absence(session.zone().number(), some.sources(), Reason.of(some.reason()), false));
     }
-    return new Finding(reporting, reporting == 0 ? KeyedSummary.EMPTY : tally.summary(), absences);
+    return new GroupResult(
+        reporting, reporting == 0 ? KeyedSummary.EMPTY : tally.summary(), absences);
   }
 
   /** After it, no member of a group is left out twice, and only members are. */

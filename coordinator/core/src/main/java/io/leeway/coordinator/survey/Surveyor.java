@@ -99,7 +99,7 @@ public final class Surveyor {
     Map<String, List<String>> news = new TreeMap<>();
     for (ZoneRelays zone : ownRelays(nowUs)) {
       List<String> connected = zone.relays().stream().map(RelayReport::id).toList();
-      if (replica.catalog().knownRelays().areNews(zone.zone(), connected)) {
+      if (replica.catalog().knownRelays().shouldRecord(zone.zone(), connected)) {
         news.put(zone.zone(), connected);
       }
       if (news.size() == ZONES_RECORDED_AT_ONCE) {

@@ -3,7 +3,7 @@ package io.leeway.relay.expression;
 import java.net.InetSocketAddress;
 
 /** The running agent of an enrolled source. */
-public record Agent(
+public record RunningAgent(
     String id,
     int position,
     InetSocketAddress address,
