@@ -50,14 +50,6 @@ public final class ServerExpressionCodec {
     return WireReader.decode(ByteBuffer.wrap(bytes), new ServerExpressionCodec()::readPart);
   }
 
-  public static void write(ServerExpression expression, WireWriter out) {
-    out.bytes(encode(expression));
-  }
-
-  public static ServerExpression read(WireReader in) {
-    return decode(in.bytes());
-  }
-
   private static void writePart(ServerExpression expression, WireWriter out) {
     if (expression instanceof Constant constant) {
       out.choice(Kind.CONSTANT).float64(constant.value());
