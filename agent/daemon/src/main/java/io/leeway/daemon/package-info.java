@@ -1,5 +1,5 @@
 /**
  * The agent as a process of its own. A {@link io.leeway.daemon.Daemon} gives each input a thread
- * that samples it into gauges.
+ * that reads it into series and gauges.
  */
 package io.leeway.daemon;

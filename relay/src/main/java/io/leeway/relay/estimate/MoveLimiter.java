@@ -10,7 +10,7 @@ final class MoveLimiter {
   /** Zones differ in their needs, so one may use this many times its share of the budget. */
   private static final double MOST_OF_SHARE = 2;
 
-  /** A zone's few leaders move as often however small it is. */
+  /** For the sources near a max or a min, of which a small zone has as many as a large one. */
   private static final double SPARE_MOVES_PER_SECOND = 10;
 
   /** A burst may have a move from this share of the sources, and so many more. */

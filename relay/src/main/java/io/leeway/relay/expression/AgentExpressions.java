@@ -53,7 +53,7 @@ public final class AgentExpressions {
     return latest.expressions();
   }
 
-  /** A report may have crossed the last order, or be one of a flood. */
+  /** Orders are spaced, because a report may have crossed the last one, or be one of a flood. */
   boolean mayBeOrdered(long nowUs) {
     return nowUs >= nextOrderAtUs;
   }

@@ -59,7 +59,7 @@ final class PageParser {
     return parsed;
   }
 
-  /** What was wrong with the last line that was. */
+  /** Describes the last line that was wrong, if any was. */
   @Nullable String problem() {
     return problem;
   }

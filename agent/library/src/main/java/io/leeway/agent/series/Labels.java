@@ -68,7 +68,10 @@ public final class Labels {
     return of(labels);
   }
 
-  /** Adds the labels that say where a series is from. One that they displace becomes exported_. */
+  /**
+   * Adds the labels that say where a series is from. A label of its own with the same name gets the
+   * prefix {@code exported_}.
+   */
   public Labels from(Labels origin) {
     if (origin.pairs.length == 0) {
       return this;

@@ -64,7 +64,7 @@ abstract class Node {
     changed = false;
   }
 
-  /** Of two problems it keeps the later in {@link Unknown}, which is the less likely to pass. */
+  /** Of two problems it keeps the later in {@link Unknown}, which is the more likely to last. */
   final void dependOn(@Nullable Unknown otherProblem, long otherFreshUntilUs) {
     if (otherProblem != null && (problem == null || otherProblem.compareTo(problem) > 0)) {
       problem = otherProblem;

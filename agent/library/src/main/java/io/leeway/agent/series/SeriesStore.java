@@ -39,7 +39,9 @@ public final class SeriesStore {
     return feed;
   }
 
-  /** The feed of the declared gauges, each of which any other feed's metric of its name hides. */
+  /**
+   * The feed of the declared gauges. A gauge is hidden if another feed has a metric of its name.
+   */
   public Feed addFeedOfGauges(FeedConfig config) {
     Feed feed = new Feed(evaluator, config);
     evaluator.addGauges(feed);

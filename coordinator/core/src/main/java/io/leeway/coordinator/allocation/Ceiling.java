@@ -3,7 +3,7 @@ package io.leeway.coordinator.allocation;
 import io.leeway.protocol.datagram.HalfWidth;
 
 /**
- * What one max needs of the agent of each of its members, and with signs turned one min.
+ * What a max or a min needs of each member's filter.
  *
  * @param direction 1 for a max, or -1 for a min
  * @param edge in ticks, where a filter must stop

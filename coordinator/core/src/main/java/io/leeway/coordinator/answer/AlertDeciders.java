@@ -58,7 +58,8 @@ public final class AlertDeciders {
       return evaluation.with(decided, null);
     }
 
-    // The shared history is wrong about the beats at which a group was listed.
+    // A group that has gone keeps its own history for one window, because the shared history says
+    // nothing of the beats at which it was listed.
     long forgetBeforeUs = instantUs - alert.forUs() - OVERLAP_BEATS * timetable.beatUs();
     List<AlertDecision> others = new ArrayList<>();
     gone.forEach(

@@ -115,7 +115,10 @@ public final class AnswerAssembler {
     return answer(whole, groups);
   }
 
-  /** Groups of series share their members, so it is the rests that count those. */
+  /**
+   * Groups of series share their members, so members are counted by each part's {@link
+   * Evaluation#rest}, and not by the groups.
+   */
   private Result sumUp(List<Part> parts, List<Result> listed, List<Result> rests) {
     Result unlisted = Result.ofGroups(rests);
     Coverage coverage = unlisted.coverage();

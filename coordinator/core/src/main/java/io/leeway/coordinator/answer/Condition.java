@@ -29,7 +29,7 @@ public record Condition(Truth overAll, Truth overTolerated) {
         value.coverage());
   }
 
-  /** What is left if its failing may be due to a misspelt name. */
+  /** Turns false into unknown, for a query that has no data and so may have a misspelt name. */
   Condition neverFailing() {
     return new Condition(overAll.or(Truth.UNKNOWN), overTolerated.or(Truth.UNKNOWN));
   }

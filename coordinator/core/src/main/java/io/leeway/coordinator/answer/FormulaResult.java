@@ -218,7 +218,7 @@ final class FormulaResult {
         Labels.NONE, result, Condition.of(anyOf(others, alert::holdsOf), ofReported, coverage));
   }
 
-  /** Never true, since it must stand for each of them. */
+  /** False if the test fails for all, and otherwise unknown, since the result stands for each. */
   private static Truth anyOf(List<Sample> samples, Function<Sample, Truth> test) {
     return samples.stream().map(test).reduce(Truth.FALSE, Truth::or).and(Truth.UNKNOWN);
   }

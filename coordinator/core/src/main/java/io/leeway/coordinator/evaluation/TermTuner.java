@@ -165,7 +165,10 @@ final class TermTuner {
     context.progress().onStep();
   }
 
-  /** One that answers only a share may lack the term's strictest query, so it asks the home. */
+  /**
+   * A coordinator that answers only a share may lack the term's strictest query, so it takes the
+   * width from the home's feedback instead.
+   */
   private void measureWidth(LiveTerm term, TermResult result, AnswerBuilder builder) {
     if (context.answered().areAll() || context.answered().isHomeOf(term)) {
       long width = result.summary().value().width();

@@ -23,21 +23,23 @@ public final class LeaderTracker {
   /** In multiples of k. At first there are no recent leaders, so the depth must find them. */
   private static final int FIRST_DEPTH = 16;
 
+  /** In multiples of k: how many of the highest keys every relay lists. */
   private static final int WATCHED = 2;
 
   // How much of the gap between the k-th and the best unwatched key the unlisted may fill.
   private static final double DEEPEN_AT = 0.8;
   private static final double SHALLOW_AT = 0.5;
 
+  /** The factor by which the depth is cut, or by whose inverse it is raised. */
   private static final double STEP = 0.7;
 
-  /** Where the gap is a smaller share of the k-th than this, the ranking is too close to skimp. */
+  /** The depth is not cut while the gap is a smaller share of the k-th value than this. */
   private static final double LEAST_GAP = 0.1;
 
   /** A depth that was too small is not tried again for so many beats. */
   private static final int PATIENCE = 300;
 
-  /** A zone's new owner has missed the earlier news. */
+  /** An unchanged listing is sent again, since a zone's new owner has not been told it. */
   private static final int BEATS_BETWEEN_REPEATS = 8;
 
   private final int k;

@@ -31,7 +31,7 @@ final class ServerRankings {
   private static final String OWNER = "(alerting)";
   private static final String ID_PREFIX = "servers-of:";
 
-  /** When everything fires at once, the cluster has better things to do than to rank it all. */
+  /** Limits the queries that are added when many alerts fire at once. */
   private static final int MAX_RANKINGS = 20;
 
   /** How long a ranking outlives its alert, and the wait before a refused one is put again. */

@@ -44,7 +44,7 @@ public final class RedundancyChecks {
     this.vertx = vertx;
   }
 
-  /** Keeps the catalog told of new relays. One is missed only if it has been recorded. */
+  /** Records new relays in the catalog. The loss of one that is not recorded goes unnoticed. */
   public void startRecordingRelays() {
     vertx.setPeriodic(
         RECORD_RELAYS_MS,

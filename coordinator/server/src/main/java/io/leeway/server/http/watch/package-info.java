@@ -1,2 +1,2 @@
-/** Endpoints that stream answers and notices as server-sent events. */
+/** Endpoints that stream answers, estimates and notices as server-sent events. */
 package io.leeway.server.http.watch;
