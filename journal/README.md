@@ -21,7 +21,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [quantiles](quantiles.md) | Partials count interval ends on a grid, and only members near the quantile get narrow filters. |
 | [sharing-between-coordinators](sharing-between-coordinators.md) | In a small cluster every coordinator gets every partial. They share a sum's width by their noise. |
 | [sharing-the-queries](sharing-the-queries.md) | In a large cluster a coordinator answers its share and what its clients want, with no extra hop. |
-| [estimates](estimates.md) | Estimates follow the truth between beats, within a budget of messages. |
+| [estimates](estimates.md) | Estimates follow the truth between beats, within a budget of messages. *They were off by default until one-budget.* |
 | [series-through-the-cluster](series-through-the-cluster.md) | Relays combine server expressions for each group at every beat, with no filters, and list only the keys that may lead a ranking. |
 | [one-budget](one-budget.md) | Moves, alarms and polls share one budget, a relay pauses a burst, and estimates are on by default. |
 | [slack-that-is-used](slack-that-is-used.md) | A pool is charged only for the slack that it is expected to use, and groups report their noise. |
@@ -89,7 +89,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [query-admission](query-admission.md) | Queries are admitted by their memory, and suspended if they stop fitting. |
 | [serving-answers](serving-answers.md) | The API has its own thread, and a slow client gets only the newest answers. |
 
-## Agents and clients
+## Agents, clients and operators
 
 | entry | decision |
 | --- | --- |
