@@ -3,7 +3,6 @@ package io.leeway.relay;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.AgentAddresses;
-import io.leeway.link.AgentAddresses.Listing;
 import io.leeway.link.Assignment;
 import io.leeway.link.ExpressionPlan;
 import io.leeway.link.FilterRules;
@@ -13,12 +12,9 @@ import io.leeway.link.Link;
 import io.leeway.link.MovePlan;
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
-import io.leeway.link.RosterRequests;
 import io.leeway.link.Spike;
-import io.leeway.link.Spikes;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.PoolPlan;
-import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.Alarm;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.DatagramPort;
@@ -35,8 +31,6 @@ import io.leeway.protocol.seal.Expiry;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.ClockSync;
 import io.leeway.protocol.time.Echo;
-import io.leeway.protocol.time.NoticeTimes;
-import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.StateMachine;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.wire.WireReader;
@@ -46,7 +40,6 @@ import io.leeway.relay.estimate.MoveForwarder;
 import io.leeway.relay.evidence.SourceReport;
 import io.leeway.relay.expression.ExpressionSession;
 import java.net.InetSocketAddress;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -67,7 +60,8 @@ public final class Relay implements StateMachine, Link.Listener {
   private final ReportCollectors collectors;
   private final MoveForwarder moves;
   private final KeyPool keys = new KeyPool();
-  private final List<Spike> spikes = new ArrayList<>();
+  private final RosterBatcher rosterBatcher;
+  private final SpikeBatcher spikes;
 
   /** The latest one. Agents are still served by it while the link is down. */
   private @Nullable Assignment assignment;
@@ -75,9 +69,6 @@ public final class Relay implements StateMachine, Link.Listener {
   private @Nullable Session session;
   private @Nullable ExpressionSession expressions;
   private boolean assignedOnThisLink;
-  private long rosterBatchAtUs = Long.MAX_VALUE;
-  private long rosterBatchSentAtUs;
-  private long spikesSentAtUs;
 
   public Relay(
       RelayConfig config,
@@ -93,8 +84,8 @@ public final class Relay implements StateMachine, Link.Listener {
     this.uplink = new Uplink(config, keyExpiries, dialer, random, new UplinkListener());
     this.collectors = new ReportCollectors(clock, port);
     this.moves = new MoveForwarder(port);
-    this.rosterBatchSentAtUs = clock.monotonicUs();
-    this.spikesSentAtUs = clock.monotonicUs() - NoticeTimes.ALARM_BATCH_US;
+    this.rosterBatcher = new RosterBatcher(sourceTable, uplink, clock.monotonicUs());
+    this.spikes = new SpikeBatcher(clock.monotonicUs());
   }
 
   public void onDatagram(InetSocketAddress from, Datagram datagram) {
@@ -140,7 +131,7 @@ public final class Relay implements StateMachine, Link.Listener {
   public long poll() {
     TimeFix now = time.read();
     long nowUs = clock.monotonicUs();
-    long nextUs = Math.min(uplink.poll(now, nowUs), pollSpikes(nowUs));
+    long nextUs = Math.min(uplink.poll(now, nowUs), spikes.poll(nowUs, uplink));
     if (now != null && isActive()) {
       nextUs = Math.min(nextUs, collectors.poll(now, this::sendDigest));
     }
@@ -148,7 +139,10 @@ public final class Relay implements StateMachine, Link.Listener {
     if (spikes.isEmpty()) {
       nextUs = Math.min(nextUs, moves.poll(nowUs, uplink::send));
     }
-    return Math.min(nextUs, pollRosterBatch(nowUs));
+    if (assignment != null && assignedOnThisLink) {
+      nextUs = Math.min(nextUs, rosterBatcher.poll(assignment, nowUs));
+    }
+    return nextUs;
   }
 
   /** Null unless a coordinator serves this relay, since the roster may otherwise have changed. */
@@ -199,7 +193,7 @@ public final class Relay implements StateMachine, Link.Listener {
     source.lease().forgetRenewalBefore(time.awakeSinceUs());
     source.lease().renew(now, assigned.timetable());
     order(source, assigned, now);
-    scheduleRosterBatch(nowUs);
+    rosterBatcher.onAgentHeard(nowUs);
   }
 
   private void onReport(InetSocketAddress from, Report report, Assignment assigned, TimeFix now) {
@@ -244,7 +238,7 @@ public final class Relay implements StateMachine, Link.Listener {
     if (collected && agent != null) {
       moves.onReport(agent, report, now);
     }
-    scheduleRosterBatch(nowUs);
+    rosterBatcher.onAgentHeard(nowUs);
   }
 
   private static boolean isReport(Datagram datagram) {
@@ -292,7 +286,7 @@ public final class Relay implements StateMachine, Link.Listener {
     }
     List<String> gauges = requireNonNull(source.incarnation()).gauges();
     if (alarm.gauge() < gauges.size()
-        && spikes.size() < Zone.MAX_SOURCES
+        && spikes.hasRoom()
         && source.limits().mayPassOnAlarm(now.monotonicUs())) {
       spikes.add(new Spike(source.id(), gauges.get(alarm.gauge()), alarm.value(), alarm.when()));
       AgentRun agent = source.trustedRun(now.monotonicUs());
@@ -323,9 +317,7 @@ public final class Relay implements StateMachine, Link.Listener {
     moves.endSession();
     if (!assignedOnThisLink) {
       assignedOnThisLink = true;
-      sourceTable.markAddressesUnsent();
-      // After the first digest, which a new owner asks for at once and needs first.
-      rosterBatchAtUs = nowUs + ReportTimes.HANDOVER_STATE_US;
+      rosterBatcher.onNewOwner(nowUs);
     }
     TimeFix now = time.read();
     if (takingOver && now != null) {
@@ -384,40 +376,6 @@ public final class Relay implements StateMachine, Link.Listener {
 
   private boolean isActive() {
     return assignment != null && assignment.active();
-  }
-
-  private void scheduleRosterBatch(long nowUs) {
-    rosterBatchAtUs = Math.min(rosterBatchAtUs, nowUs + ReportTimes.ROSTER_BATCH_US);
-  }
-
-  private long pollRosterBatch(long nowUs) {
-    if (assignment == null || !assignedOnThisLink) {
-      return Long.MAX_VALUE;
-    }
-    if (nowUs >= rosterBatchAtUs) {
-      RosterRequests requests =
-          sourceTable.rosterRequests(assignment.sources(), rosterBatchSentAtUs, nowUs);
-      if (!requests.joining().isEmpty() || !requests.leaving().isEmpty()) {
-        uplink.send(requests);
-      }
-      List<Listing> listings = sourceTable.takeUnsentAddresses();
-      if (!listings.isEmpty()) {
-        uplink.send(new AgentAddresses(listings));
-      }
-      sourceTable.forgetUnenrolled(nowUs, assignment.timetable());
-      rosterBatchSentAtUs = nowUs;
-      rosterBatchAtUs = Long.MAX_VALUE;
-    }
-    return rosterBatchAtUs;
-  }
-
-  private long pollSpikes(long nowUs) {
-    if (!spikes.isEmpty() && nowUs >= spikesSentAtUs + NoticeTimes.ALARM_BATCH_US) {
-      uplink.send(new Spikes(List.copyOf(spikes)));
-      spikes.clear();
-      spikesSentAtUs = nowUs;
-    }
-    return spikes.isEmpty() ? Long.MAX_VALUE : spikesSentAtUs + NoticeTimes.ALARM_BATCH_US;
   }
 
   private final class UplinkListener implements Uplink.Listener {
