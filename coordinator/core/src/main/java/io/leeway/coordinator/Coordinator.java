@@ -6,15 +6,7 @@ import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Command.Announce;
 import io.leeway.catalog.state.Command.DeclareHeap;
-import io.leeway.catalog.state.Command.DeleteQuery;
-import io.leeway.catalog.state.Command.PutQuery;
-import io.leeway.catalog.state.Command.Refuse;
-import io.leeway.catalog.state.Command.RestoreQueries;
-import io.leeway.catalog.state.Command.Retire;
-import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.Placement;
-import io.leeway.catalog.state.RosterHistory;
-import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.admission.Admission;
 import io.leeway.coordinator.admission.Capacity;
 import io.leeway.coordinator.admission.QueryBudget;
@@ -29,26 +21,13 @@ import io.leeway.coordinator.estimate.EstimateContext;
 import io.leeway.coordinator.estimate.Estimator;
 import io.leeway.coordinator.evaluation.Retries;
 import io.leeway.coordinator.evidence.OutlierRegistry;
-import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.evidence.Tallies;
 import io.leeway.coordinator.evidence.Workers;
 import io.leeway.coordinator.explain.StatisticsRequests;
 import io.leeway.coordinator.expression.ExpressionPlanner;
 import io.leeway.coordinator.failure.FailureListener;
-import io.leeway.coordinator.frame.AnswerCounts;
-import io.leeway.coordinator.frame.DarkZones;
-import io.leeway.coordinator.frame.Feedback;
-import io.leeway.coordinator.frame.PeerHeartbeat;
-import io.leeway.coordinator.frame.PeerMoves;
-import io.leeway.coordinator.frame.Refresh;
-import io.leeway.coordinator.frame.StatisticsReply;
-import io.leeway.coordinator.frame.StatisticsRequest;
-import io.leeway.coordinator.frame.Subscription;
-import io.leeway.coordinator.frame.SurveyReply;
-import io.leeway.coordinator.frame.SurveyRequest;
 import io.leeway.coordinator.notice.CatalogConfirmations;
-import io.leeway.coordinator.notice.NoticedSpike;
 import io.leeway.coordinator.notice.SpikeNotifier;
 import io.leeway.coordinator.round.RoundContext;
 import io.leeway.coordinator.round.Rounds;
@@ -56,7 +35,6 @@ import io.leeway.coordinator.share.AnsweredQueries;
 import io.leeway.coordinator.share.Sharing;
 import io.leeway.coordinator.share.Subscribers;
 import io.leeway.coordinator.survey.Surveyor;
-import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.coordinator.zone.RelayManager;
 import io.leeway.coordinator.zone.RosterUpdater;
@@ -93,7 +71,6 @@ import java.util.random.RandomGenerator;
  * relays, and changing filters ({@link Planner}). Clients deal with its {@link CoordinatorApi}.
  */
 public final class Coordinator implements StateMachine, Link.Listener {
-
   private final CoordinatorConfig config;
   private final Clock clock;
   private final FailureListener failures;
@@ -106,22 +83,21 @@ public final class Coordinator implements StateMachine, Link.Listener {
   private final SilenceRetirer silenceRetirer;
   private final RelayManager relayManager;
   private final BusyHeartbeats busyHeartbeats;
-  private final QueryBudget budget;
-  private final TermRegistry registry;
-  private final LatestAnswers latestAnswers;
   private final Sharing sharing;
   private final Rounds rounds;
   private final OutlierRegistry outliers = new OutlierRegistry();
   private final Retries retries;
   private final LeaseChangeTimer leaseChangeTimer;
   private final MaintenanceTimer maintenanceTimer;
-  private final SpikeNotifier spikeNotifier;
+  private final SpikeGate spikeGate;
   private final CatalogConfirmations confirmations;
   private final Planner planner;
   private final ExpressionPlanner expressionPlanner;
   private final Estimator estimator;
   private final StatisticsRequests statisticsRequests;
   private final Surveyor surveyor;
+  private final PeerFrameRouter peerFrames;
+  private final CatalogChangeRouter catalogChanges;
   private final CoordinatorApi coordinatorApi;
   private long maintainedBeatUs = Long.MIN_VALUE;
 
@@ -156,10 +132,10 @@ public final class Coordinator implements StateMachine, Link.Listener {
             new RosterUpdater(replica, clock.monotonicUs()),
             wiring);
     this.busyHeartbeats = new BusyHeartbeats(clock, wallClock, peers, health, relayManager);
-    this.budget = new QueryBudget(capacity(), replica.scanner(), busyHeartbeats);
-    this.registry = new TermRegistry(budget, replica.scanner());
+    QueryBudget budget = new QueryBudget(capacity(), replica.scanner(), busyHeartbeats);
+    TermRegistry registry = new TermRegistry(budget, replica.scanner());
     this.estimator = new Estimator(wiring, registry, answerListener);
-    this.latestAnswers = new LatestAnswers(estimator, clock);
+    LatestAnswers latestAnswers = new LatestAnswers(estimator, clock);
     this.sharing =
         new Sharing(
             config.id(),
@@ -174,11 +150,34 @@ public final class Coordinator implements StateMachine, Link.Listener {
     this.leaseChangeTimer = new LeaseChangeTimer(replica);
     this.maintenanceTimer = new MaintenanceTimer(replica);
     this.confirmations = new CatalogConfirmations(replica, wallClock);
-    this.spikeNotifier = new SpikeNotifier(registry, answerListener);
+    this.spikeGate =
+        new SpikeGate(
+            new SpikeNotifier(registry, answerListener),
+            confirmations,
+            replica,
+            health,
+            clock,
+            failures);
     this.planner = new Planner(config.allocator(), registry, failures, busyHeartbeats);
     this.expressionPlanner = new ExpressionPlanner(registry, relayManager::send, busyHeartbeats);
     this.statisticsRequests = new StatisticsRequests(wiring, peers, random);
     this.surveyor = new Surveyor(config.id(), config.keys(), replica, peers, health, relayManager);
+    this.peerFrames =
+        new PeerFrameRouter(
+            wallClock, peers, rounds, sharing, estimator, spikeGate, statisticsRequests, surveyor);
+    this.catalogChanges =
+        new CatalogChangeRouter(
+            replica,
+            clock,
+            this::capacity,
+            budget,
+            registry,
+            rounds,
+            latestAnswers,
+            sharing,
+            peers,
+            failover,
+            relayManager);
     this.coordinatorApi =
         new CoordinatorApi(
             config.id(),
@@ -215,34 +214,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
       } else {
         relayManager.onFrame(link, frame, now);
       }
-    } else if (frame instanceof PeerHeartbeat heartbeat) {
-      // After a step our time interval is so wide that it overlaps every peer's, and agreement
-      // would prove nothing. So compare the wall clock alone.
-      peers.onHeartbeat(peer, heartbeat, wallClock.wallClockOnly());
-    } else if (frame instanceof Partial partial) {
-      rounds.onPartial(peer, partial, now);
-    } else if (frame instanceof Feedback feedback) {
-      rounds.onFeedback(feedback);
-    } else if (frame instanceof Subscription subscription) {
-      sharing.subscribers().onSubscription(peer, subscription, rounds::ownPartials);
-      estimator.onSubscribed(subscription.added());
-    } else if (frame instanceof AnswerCounts counts) {
-      sharing.counts().onCounts(peer, counts);
-    } else if (frame instanceof DarkZones dark) {
-      rounds.onDarkZones(dark);
-    } else if (frame instanceof Refresh refresh) {
-      rounds.onRefresh(refresh, now);
-    } else if (frame instanceof PeerMoves moves) {
-      onceMembersAreKnown(moves.spikes(), () -> notice(moves.spikes()));
-      estimator.onPeerMoves(peer, moves, now);
-    } else if (frame instanceof StatisticsRequest request) {
-      statisticsRequests.onRequest(peer, request, rounds.rosterInFocus(now), now);
-    } else if (frame instanceof StatisticsReply reply) {
-      statisticsRequests.onReply(peer, reply);
-    } else if (frame instanceof SurveyRequest request) {
-      surveyor.onRequest(peer, request, now.monotonicUs());
-    } else if (frame instanceof SurveyReply reply) {
-      surveyor.onReply(peer, reply);
+    } else {
+      peerFrames.onFrame(peer, frame, now);
     }
     busyHeartbeats.onStep();
   }
@@ -328,38 +301,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
     return Capacity.of(replica.catalog().placement(), config.heapBytes());
   }
 
-  /** A notice says that its source was a member, which a replica that lags may have wrong. */
-  private void onceMembersAreKnown(List<Spike> spikes, Runnable action) {
-    spikes.stream()
-        .mapToLong(spike -> spike.when().latestUs())
-        .max()
-        .ifPresent(instantUs -> confirmations.onceRosterIsKnown(instantUs, action));
-  }
-
-  private List<NoticedSpike> notice(List<Spike> spikes) {
-    try {
-      return health.isHealthy()
-          ? spikeNotifier.onSpikes(spikes, replica.catalog().rosters(), clock.monotonicUs())
-          : List.of();
-    } catch (RuntimeException e) {
-      failures.onFailure("making notices", e);
-      return List.of();
-    }
-  }
-
   private Timetable timetable() {
     return replica.catalog().settings().timetable();
-  }
-
-  private void syncQuery(String id) {
-    StandingQuery query = replica.catalog().queries().get(id);
-    if (query != null) {
-      LiveQuery live = registry.put(query);
-      registry.findMembers(live);
-      rounds.onQueryChanged(live, clock.monotonicUs());
-    } else if (registry.remove(id)) {
-      latestAnswers.delete(id);
-    }
   }
 
   /**
@@ -369,39 +312,12 @@ public final class Coordinator implements StateMachine, Link.Listener {
       implements CatalogReplica.Observer, RelayManager.Listener, RoundContext, EstimateContext {
     @Override
     public void onApplied(Command command) {
-      if (command instanceof PutQuery put) {
-        syncQuery(put.id());
-      } else if (command instanceof RestoreQueries backup) {
-        backup.queries().forEach(query -> syncQuery(query.id()));
-      } else if (command instanceof DeleteQuery delete) {
-        syncQuery(delete.id());
-      } else if (!(command instanceof Refuse)) {
-        budget.setCapacity(capacity());
-        peers.sync(replica.catalog().placement(), clock.monotonicUs());
-        relayManager.onCatalogChanged();
-        sharing.answered().onPlacementChanged();
-      }
-      if (command instanceof Announce announce) {
-        failover.onAnnounced(announce.coordinator(), clock.monotonicUs());
-
-      } else if (command instanceof Retire retire) {
-        relayManager.onRetired(retire.sources());
-      } else if (command instanceof FleetChange.RetireSilent retire) {
-        RosterHistory rosters = replica.catalog().rosters();
-        relayManager.onRetired(
-            retire.sources().stream().filter(id -> !rosters.isEnrolled(id)).toList());
-      }
+      catalogChanges.onApplied(command);
     }
 
     @Override
     public void onReplaced() {
-      budget.setCapacity(capacity());
-      registry.admit(replica.catalog().rosters().latest());
-      List.copyOf(registry.queryIds()).forEach(Coordinator.this::syncQuery);
-      replica.catalog().queries().keySet().forEach(Coordinator.this::syncQuery);
-      peers.sync(replica.catalog().placement(), clock.monotonicUs());
-      relayManager.onCatalogChanged();
-      sharing.answered().onPlacementChanged();
+      catalogChanges.onReplaced();
     }
 
     @Override
@@ -429,7 +345,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
 
     @Override
     public void onSpikes(List<Spike> spikes) {
-      onceMembersAreKnown(spikes, () -> estimator.onNoticed(notice(spikes)));
+      spikeGate.onSpikes(spikes, estimator::onNoticed);
       estimator.onSpikes(spikes);
     }
 
@@ -514,7 +430,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
         return false;
       }
       TimeFix now = wallClock.read();
-      long beatUs = replica.catalog().settings().timetable().beatAtOrBefore(instantUs);
+      long beatUs = timetable().beatAtOrBefore(instantUs);
       long beatAtUs = now.monotonicUs() - (now.time().latestUs() - beatUs);
       return !relayManager.hasHeardHalfOfFleetSince(beatAtUs);
     }

@@ -1,0 +1,88 @@
+package io.leeway.coordinator;
+
+import io.leeway.catalog.state.CatalogReplica;
+import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.Command.Announce;
+import io.leeway.catalog.state.Command.DeleteQuery;
+import io.leeway.catalog.state.Command.PutQuery;
+import io.leeway.catalog.state.Command.Refuse;
+import io.leeway.catalog.state.Command.RestoreQueries;
+import io.leeway.catalog.state.Command.Retire;
+import io.leeway.catalog.state.FleetChange;
+import io.leeway.catalog.state.RosterHistory;
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.admission.Capacity;
+import io.leeway.coordinator.admission.QueryBudget;
+import io.leeway.coordinator.cluster.Failover;
+import io.leeway.coordinator.cluster.Peers;
+import io.leeway.coordinator.delivery.LatestAnswers;
+import io.leeway.coordinator.round.Rounds;
+import io.leeway.coordinator.share.Sharing;
+import io.leeway.coordinator.terms.LiveQuery;
+import io.leeway.coordinator.terms.TermRegistry;
+import io.leeway.coordinator.zone.RelayManager;
+import io.leeway.protocol.time.Clock;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Brings the coordinator's parts up to date with each change of the catalog. */
+record CatalogChangeRouter(
+    CatalogReplica replica,
+    Clock clock,
+    Supplier<Capacity> capacity,
+    QueryBudget budget,
+    TermRegistry registry,
+    Rounds rounds,
+    LatestAnswers latestAnswers,
+    Sharing sharing,
+    Peers peers,
+    Failover failover,
+    RelayManager relayManager) {
+  void onApplied(Command command) {
+    if (command instanceof PutQuery put) {
+      syncQuery(put.id());
+    } else if (command instanceof RestoreQueries backup) {
+      backup.queries().forEach(query -> syncQuery(query.id()));
+    } else if (command instanceof DeleteQuery delete) {
+      syncQuery(delete.id());
+    } else if (!(command instanceof Refuse)) {
+      budget.setCapacity(capacity.get());
+      syncPlacement();
+    }
+    if (command instanceof Announce announce) {
+      failover.onAnnounced(announce.coordinator(), clock.monotonicUs());
+    } else if (command instanceof Retire retire) {
+      relayManager.onRetired(retire.sources());
+    } else if (command instanceof FleetChange.RetireSilent retire) {
+      RosterHistory rosters = replica.catalog().rosters();
+      relayManager.onRetired(
+          retire.sources().stream().filter(id -> !rosters.isEnrolled(id)).toList());
+    }
+  }
+
+  /** The whole catalog has been replaced, as by a snapshot. */
+  void onReplaced() {
+    budget.setCapacity(capacity.get());
+    registry.admit(replica.catalog().rosters().latest());
+    List.copyOf(registry.queryIds()).forEach(this::syncQuery);
+    replica.catalog().queries().keySet().forEach(this::syncQuery);
+    syncPlacement();
+  }
+
+  private void syncQuery(String id) {
+    StandingQuery query = replica.catalog().queries().get(id);
+    if (query != null) {
+      LiveQuery live = registry.put(query);
+      registry.findMembers(live);
+      rounds.onQueryChanged(live, clock.monotonicUs());
+    } else if (registry.remove(id)) {
+      latestAnswers.delete(id);
+    }
+  }
+
+  private void syncPlacement() {
+    peers.sync(replica.catalog().placement(), clock.monotonicUs());
+    relayManager.onCatalogChanged();
+    sharing.answered().onPlacementChanged();
+  }
+}

@@ -1,0 +1,66 @@
+package io.leeway.coordinator;
+
+import io.leeway.coordinator.cluster.Peers;
+import io.leeway.coordinator.estimate.Estimator;
+import io.leeway.coordinator.evidence.Partial;
+import io.leeway.coordinator.explain.StatisticsRequests;
+import io.leeway.coordinator.frame.AnswerCounts;
+import io.leeway.coordinator.frame.DarkZones;
+import io.leeway.coordinator.frame.Feedback;
+import io.leeway.coordinator.frame.PeerHeartbeat;
+import io.leeway.coordinator.frame.PeerMoves;
+import io.leeway.coordinator.frame.Refresh;
+import io.leeway.coordinator.frame.StatisticsReply;
+import io.leeway.coordinator.frame.StatisticsRequest;
+import io.leeway.coordinator.frame.Subscription;
+import io.leeway.coordinator.frame.SurveyReply;
+import io.leeway.coordinator.frame.SurveyRequest;
+import io.leeway.coordinator.round.Rounds;
+import io.leeway.coordinator.share.Sharing;
+import io.leeway.coordinator.survey.Surveyor;
+import io.leeway.link.Frame;
+import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.WallClock;
+
+/** Hands each frame from another coordinator to the part that deals with it. */
+record PeerFrameRouter(
+    WallClock wallClock,
+    Peers peers,
+    Rounds rounds,
+    Sharing sharing,
+    Estimator estimator,
+    SpikeGate spikeGate,
+    StatisticsRequests statisticsRequests,
+    Surveyor surveyor) {
+  void onFrame(String peer, Frame frame, TimeFix now) {
+    if (frame instanceof PeerHeartbeat heartbeat) {
+      // After a step our time interval is so wide that it overlaps every peer's, and agreement
+      // would prove nothing. So compare the wall clock alone.
+      peers.onHeartbeat(peer, heartbeat, wallClock.wallClockOnly());
+    } else if (frame instanceof Partial partial) {
+      rounds.onPartial(peer, partial, now);
+    } else if (frame instanceof Feedback feedback) {
+      rounds.onFeedback(feedback);
+    } else if (frame instanceof Subscription subscription) {
+      sharing.subscribers().onSubscription(peer, subscription, rounds::ownPartials);
+      estimator.onSubscribed(subscription.added());
+    } else if (frame instanceof AnswerCounts counts) {
+      sharing.counts().onCounts(peer, counts);
+    } else if (frame instanceof DarkZones dark) {
+      rounds.onDarkZones(dark);
+    } else if (frame instanceof Refresh refresh) {
+      rounds.onRefresh(refresh, now);
+    } else if (frame instanceof PeerMoves moves) {
+      spikeGate.onSpikes(moves.spikes(), noticed -> {});
+      estimator.onPeerMoves(peer, moves, now);
+    } else if (frame instanceof StatisticsRequest request) {
+      statisticsRequests.onRequest(peer, request, rounds.rosterInFocus(now), now);
+    } else if (frame instanceof StatisticsReply reply) {
+      statisticsRequests.onReply(peer, reply);
+    } else if (frame instanceof SurveyRequest request) {
+      surveyor.onRequest(peer, request, now.monotonicUs());
+    } else if (frame instanceof SurveyReply reply) {
+      surveyor.onReply(peer, reply);
+    }
+  }
+}
