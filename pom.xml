@@ -303,7 +303,7 @@
               <compilerArgs>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
-                <arg>-Xplugin:ErrorProne -XepDisableAllWarnings -XepExcludedPaths:.*/generated-(test-)?sources/.* -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=io.leeway -XepOpt:NullAway:ExternalInitAnnotations=picocli.CommandLine.Command -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine,org.junit.jupiter.api.io.TempDir -Xep:UnusedVariable:ERROR -Xep:UnusedMethod:ERROR</arg>
+                <arg>-Xplugin:ErrorProne -XepDisableAllWarnings -XepExcludedPaths:.*/generated-(test-)?sources/.* -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=io.leeway -XepOpt:NullAway:ExternalInitAnnotations=picocli.CommandLine.Command -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine,org.junit.jupiter.api.io.TempDir -Xep:UnusedVariable:ERROR -Xep:UnusedMethod:ERROR -Xep:MissingCasesInEnumSwitch:ERROR</arg>
               </compilerArgs>
               <annotationProcessorPaths>
                 <path>

@@ -8,6 +8,11 @@ import io.leeway.model.metric.Metric;
  * result.
  */
 public sealed interface BandedReduction extends SelectiveReduction permits Quantile, Count, TopK {
+  @Override
+  default Kind kind() {
+    return Kind.BANDED;
+  }
+
   /**
    * What filters must respect for results to be sharp enough without probes.
    *

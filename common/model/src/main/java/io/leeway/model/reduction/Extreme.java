@@ -13,6 +13,11 @@ import java.util.function.Predicate;
  */
 public record Extreme(int direction) implements SelectiveReduction {
   @Override
+  public Kind kind() {
+    return Kind.EXTREME;
+  }
+
+  @Override
   public PartialAggregate reduce(List<Readings> zones, Metric metric, Interval focus) {
     PartialAggregate furthest = zones.get(0).furthest(this);
     for (int zone = 1; zone < zones.size(); zone++) {

@@ -13,6 +13,18 @@ public sealed interface Reduction permits Sum, SelectiveReduction {
   Extreme MIN = new Extreme(-1);
   Extreme MAX = new Extreme(1);
 
+  /** How it is planned and probed. Switch over this, so that the compiler finds a new kind. */
+  enum Kind {
+    /** The {@link Sum}, to whose width every member adds. */
+    SUM,
+    /** An {@link Extreme}, which a relay can report for a whole group. */
+    EXTREME,
+    /** A {@link BandedReduction}. */
+    BANDED
+  }
+
+  Kind kind();
+
   /**
    * Reduces some members.
    *

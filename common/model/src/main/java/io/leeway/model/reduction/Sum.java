@@ -9,6 +9,11 @@ import java.util.List;
 /** Adds the members' values. Its width is shared out as a budget, so it needs no band. */
 record Sum() implements Reduction {
   @Override
+  public Kind kind() {
+    return Kind.SUM;
+  }
+
+  @Override
   public PartialAggregate reduce(List<Readings> zones, Metric metric, Interval focus) {
     Interval sum = Interval.ZERO;
     Sides open = Sides.NONE;

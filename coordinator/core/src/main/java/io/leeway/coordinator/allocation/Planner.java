@@ -25,7 +25,6 @@ import java.util.stream.Collectors;
 
 /** Draws up the filters and pools of this coordinator's zones, once a beat, and sends them out. */
 public final class Planner {
-
   /** The share of a zone's sources that may be sent an order at each beat, in the long run. */
   private static final double ORDERS_PER_BEAT = 0.15;
 
@@ -130,10 +129,10 @@ public final class Planner {
     if (term.groups().isEmpty()) {
       return;
     }
-    if (term.reduction() instanceof BandedReduction banded) {
-      ExclusionFilters.allocate(term, banded, zones);
-    } else if (term.reduction() instanceof Extreme extreme) {
-      ExtremeFilters.allocate(term, extreme, zones);
+    switch (term.reduction().kind()) {
+      case BANDED -> ExclusionFilters.allocate(term, (BandedReduction) term.reduction(), zones);
+      case EXTREME -> ExtremeFilters.allocate(term, (Extreme) term.reduction(), zones);
+      case SUM -> throw new IllegalArgumentException("sums are allocated together");
     }
   }
 
