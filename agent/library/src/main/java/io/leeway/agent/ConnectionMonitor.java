@@ -2,7 +2,7 @@ package io.leeway.agent;
 
 import static java.util.stream.Collectors.joining;
 
-import io.leeway.agent.JoinClient.Finding;
+import io.leeway.agent.JoinClient.RelayReply;
 import io.leeway.protocol.join.JoinExchange.Purpose;
 import io.leeway.protocol.join.Verdict;
 import io.leeway.protocol.seal.KeyRing;
@@ -28,7 +28,7 @@ final class ConnectionMonitor implements Runnable {
   private static final int LONGEST_RETRY_TICKS = 16;
 
   /** Enrolment and failover take a few seconds, so only a refusal is logged any sooner. */
-  private static final long PATIENCE_US = 5_000_000;
+  private static final long WARN_AFTER_US = 5_000_000;
 
   private final SourceConfig config;
   private final Source source;
@@ -75,19 +75,19 @@ final class ConnectionMonitor implements Runnable {
   /** Returns whether the source is enrolled, connected and has its current keys. */
   private boolean askRelays() {
     try {
-      List<Finding> findings = JoinClient.ask(config, Purpose.GET_KEYS);
+      List<RelayReply> replies = JoinClient.ask(config, Purpose.GET_KEYS);
       source.useRelays(config.lookUpRelays());
-      saveKeys(findings);
-      return judge(findings);
+      saveKeys(replies);
+      return judge(replies);
     } catch (IOException e) {
       warn(String.valueOf(e.getMessage()));
       return false;
     }
   }
 
-  private void saveKeys(List<Finding> findings) throws IOException {
-    for (Finding finding : findings) {
-      KeyRing granted = finding.outcome().keys();
+  private void saveKeys(List<RelayReply> replies) throws IOException {
+    for (RelayReply reply : replies) {
+      KeyRing granted = reply.outcome().keys();
       if (granted != null && config.keys() instanceof KeyFile file) {
         file.replace(granted);
         LOG.log(Level.INFO, "Saved the current keys of {0} in {1}", config.id(), file);
@@ -96,8 +96,8 @@ final class ConnectionMonitor implements Runnable {
     }
   }
 
-  private boolean judge(List<Finding> findings) {
-    Verdict verdict = findings.get(0).outcome().verdict();
+  private boolean judge(List<RelayReply> replies) {
+    Verdict verdict = replies.get(0).outcome().verdict();
     if (verdict == Verdict.ENROLLED && source.isConnected()) {
       if (!loggedProblem.isEmpty()) {
         LOG.log(Level.INFO, "{0} is connected and enrolled", config.id());
@@ -105,9 +105,9 @@ final class ConnectionMonitor implements Runnable {
       }
       return true;
     }
-    boolean lasting = Clock.SYSTEM.monotonicUs() - healthyAtUs >= PATIENCE_US;
+    boolean lasting = Clock.SYSTEM.monotonicUs() - healthyAtUs >= WARN_AFTER_US;
     if (lasting || verdict.kind() == Verdict.Kind.REFUSED) {
-      warn(findings.stream().map(Finding::toString).collect(joining("; ")));
+      warn(replies.stream().map(RelayReply::toString).collect(joining("; ")));
     }
     return false;
   }

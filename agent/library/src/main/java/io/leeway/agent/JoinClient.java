@@ -30,7 +30,7 @@ public final class JoinClient {
   private static final int REPLY_TIMEOUT_MS = 700;
 
   /** What one relay said, or why it said nothing. */
-  public record Finding(InetSocketAddress relay, Outcome outcome) {
+  public record RelayReply(InetSocketAddress relay, Outcome outcome) {
     @Override
     public String toString() {
       return "the relay %s:%d %s"
@@ -41,13 +41,13 @@ public final class JoinClient {
   private JoinClient() {}
 
   /**
-   * Returns a finding for each relay. The first is the one that decides.
+   * Returns a reply for each relay. The first is the one that decides.
    *
    * @throws IOException if the source has neither a key nor a token that can be read
    */
-  public static List<Finding> ask(SourceConfig config, Purpose purpose) throws IOException {
+  public static List<RelayReply> ask(SourceConfig config, Purpose purpose) throws IOException {
     List<Credential> credentials = credentialsOf(config);
-    List<Finding> findings = new ArrayList<>();
+    List<RelayReply> replies = new ArrayList<>();
     for (InetSocketAddress relay : config.lookUpRelays()) {
       Outcome outcome = Outcome.of(Verdict.WRONG_KEY);
       for (Credential credential : credentials) {
@@ -55,10 +55,10 @@ public final class JoinClient {
           outcome = ask(relay, new JoinExchange(config.id(), config.labels(), credential, purpose));
         }
       }
-      findings.add(new Finding(relay, outcome));
+      replies.add(new RelayReply(relay, outcome));
     }
-    findings.sort(Comparator.comparing(finding -> finding.outcome().verdict()));
-    return findings;
+    replies.sort(Comparator.comparing(reply -> reply.outcome().verdict()));
+    return replies;
   }
 
   private static List<Credential> credentialsOf(SourceConfig config) throws IOException {

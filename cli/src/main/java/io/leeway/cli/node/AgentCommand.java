@@ -2,7 +2,7 @@ package io.leeway.cli.node;
 
 import io.leeway.agent.Agent;
 import io.leeway.agent.JoinClient;
-import io.leeway.agent.JoinClient.Finding;
+import io.leeway.agent.JoinClient.RelayReply;
 import io.leeway.cli.Exit;
 import io.leeway.cli.Table;
 import io.leeway.daemon.Daemon;
@@ -119,11 +119,11 @@ public final class AgentCommand implements Callable<Integer> {
   }
 
   private Exit askRelays(DaemonConfig config) throws IOException {
-    List<Finding> findings = JoinClient.ask(config.source(), Purpose.CHECK);
+    List<RelayReply> replies = JoinClient.ask(config.source(), Purpose.CHECK);
     PrintWriter out = spec.commandLine().getOut();
     out.println();
-    findings.forEach(finding -> out.println("- " + finding));
-    Verdict.Kind verdict = findings.get(0).outcome().verdict().kind();
+    replies.forEach(reply -> out.println("- " + reply));
+    Verdict.Kind verdict = replies.get(0).outcome().verdict().kind();
     out.printf("%nVerdict: %s%n", verdict.name().toLowerCase(Locale.ROOT));
     return switch (verdict) {
       case ACCEPTED -> Exit.OK;

@@ -35,14 +35,14 @@ final class OtlpStreams {
 
   private record PointId(MetricStream stream, Labels labels) {}
 
-  private record Outlet(SeriesStore store, Feed rest) {}
+  private record Feeds(SeriesStore store, Feed rest) {}
 
   private final Staleness staleness;
   private final Duration maxAge;
   private final PushRounds rounds;
   private final SeriesTable<PointId, Point> points = new SeriesTable<>();
   private final Map<MetricStream.Id, MetricStream> streams = new HashMap<>();
-  private @Nullable Outlet outlet;
+  private @Nullable Feeds feeds;
   private Set<String> refused = Set.of();
 
   /** When a request was last too large to read, and so to know which metrics were in it. */
@@ -57,7 +57,7 @@ final class OtlpStreams {
 
   synchronized void addFeeds(SeriesStore store) {
     FeedConfig rest = PushRounds.feedConfig(maxAge);
-    outlet = new Outlet(store, store.addFeed(rest));
+    feeds = new Feeds(store, store.addFeed(rest));
   }
 
   synchronized void take(MetricsData data, long nowUs) {
@@ -93,7 +93,7 @@ final class OtlpStreams {
     for (MetricStream stream : streams.values()) {
       List<Point> own = live.getOrDefault(stream, List.of());
       if (!own.isEmpty()) {
-        stream.publish(own, requireNonNull(outlet).store(), staleness.maxSilence().plus(maxAge));
+        stream.publish(own, requireNonNull(feeds).store(), staleness.maxSilence().plus(maxAge));
       }
     }
     publishRest(nowUs);
@@ -179,7 +179,7 @@ final class OtlpStreams {
     } else if (rounds.isFirst()) {
       scrape.othersUnknown(Unknown.NOT_EVALUATED);
     }
-    requireNonNull(outlet).rest().publish(scrape.build(), nowUs);
+    requireNonNull(feeds).rest().publish(scrape.build(), nowUs);
   }
 
   private boolean wasTooLarge(long nowUs) {

@@ -79,8 +79,8 @@ final class Evaluator {
   synchronized void publish(Feed feed, Scrape scrape, long sampledAtUs) {
     adoptRequest();
     feed.onRead(scrape, clock.monotonicUs());
-    for (Leaf leaf : graph.leaves()) {
-      if (leaf.take(feed, scrape, sampledAtUs) == Track.Change.SERIES) {
+    for (SelectorNode leaf : graph.leaves()) {
+      if (leaf.take(feed, scrape, sampledAtUs) == SelectedSeries.Change.SERIES) {
         keepWithinLimit();
       }
     }
@@ -96,8 +96,8 @@ final class Evaluator {
 
   /** Gives up the largest, so that one metric's explosion leaves room for all the others. */
   private void keepWithinLimit() {
-    while (graph.leaves().stream().mapToLong(Leaf::cells).sum() > SeriesLimits.CELLS) {
-      Collections.max(graph.leaves(), Comparator.comparingLong(Leaf::cells)).giveUp();
+    while (graph.leaves().stream().mapToLong(SelectorNode::cells).sum() > SeriesLimits.CELLS) {
+      Collections.max(graph.leaves(), Comparator.comparingLong(SelectorNode::cells)).giveUp();
     }
   }
 

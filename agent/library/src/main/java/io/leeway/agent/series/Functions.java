@@ -64,6 +64,6 @@ final class Functions {
     }
 
     @Override
-    void settle() {}
+    void endEvaluation() {}
   }
 }

@@ -24,7 +24,7 @@ final class Graph {
   /** Each comes after its operands. */
   private final List<Node> nodes = new ArrayList<>();
 
-  private final List<Leaf> leaves = new ArrayList<>();
+  private final List<SelectorNode> leaves = new ArrayList<>();
   private final List<Root> roots = new ArrayList<>();
 
   Graph(Clock clock, Labels server) {
@@ -32,7 +32,7 @@ final class Graph {
     this.server = server;
   }
 
-  List<Leaf> leaves() {
+  List<SelectorNode> leaves() {
     return leaves;
   }
 
@@ -40,7 +40,7 @@ final class Graph {
   void evaluate() {
     nodes.forEach(Node::update);
     roots.forEach(Root::update);
-    nodes.forEach(Node::settle);
+    nodes.forEach(Node::endEvaluation);
   }
 
   /** A graph of other expressions, which takes over the leaves that it has in common with this. */
@@ -53,11 +53,11 @@ final class Graph {
   }
 
   private final class Builder {
-    final Map<ServerExpression, Leaf> inherited = new HashMap<>();
+    final Map<ServerExpression, SelectorNode> inherited = new HashMap<>();
     final Map<ServerExpression, Node> made = new LinkedHashMap<>();
     final List<Feed> feeds;
 
-    Builder(List<Leaf> earlier, List<Feed> feeds) {
+    Builder(List<SelectorNode> earlier, List<Feed> feeds) {
       this.feeds = feeds;
       earlier.forEach(leaf -> inherited.put(leaf.expression(), leaf));
     }
@@ -66,7 +66,7 @@ final class Graph {
       roots.add(new Root(expression, nodeOf(expression), server, log));
       List<ServerExpression> parts = expression.parts();
       for (ServerExpression part : parts) {
-        if (made.get(part) instanceof Leaf leaf) {
+        if (made.get(part) instanceof SelectorNode leaf) {
           leaf.addDependents(parts.size());
         }
       }
@@ -114,10 +114,10 @@ final class Graph {
       return new JoinNode(binary, left, right);
     }
 
-    private Leaf leafOf(ServerExpression expression, SeriesSelector selector) {
-      Leaf leaf = inherited.get(expression);
+    private SelectorNode leafOf(ServerExpression expression, SeriesSelector selector) {
+      SelectorNode leaf = inherited.get(expression);
       if (leaf == null) {
-        leaf = new Leaf(new Selection(expression, selector, server));
+        leaf = new SelectorNode(new Selection(expression, selector, server));
         feeds.forEach(leaf::follow);
       }
       leaf.clearDependents();

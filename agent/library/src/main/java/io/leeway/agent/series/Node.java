@@ -59,8 +59,7 @@ abstract class Node {
     }
   }
 
-  /** Ends an evaluation. */
-  void settle() {
+  void endEvaluation() {
     changed = false;
   }
 

@@ -23,19 +23,7 @@ final class Operators {
     return switch (operator.kind()) {
       case FILTER -> holds(operator, left, right) ? kept : Values.ABSENT;
       case BOOL -> holds(operator, left, right) ? 1 : 0;
-      case ARITHMETIC, SET -> calculate(operator, left, right);
-    };
-  }
-
-  private static double calculate(Operator operator, double left, double right) {
-    return switch (operator) {
-      case ADD -> left + right;
-      case SUBTRACT -> left - right;
-      case MULTIPLY -> left * right;
-      case DIVIDE -> left / right;
-      case MODULO -> left % right;
-      case POWER -> StrictMath.pow(left, right);
-      default -> throw new IllegalArgumentException(operator + " is not arithmetic");
+      case ARITHMETIC, SET -> operator.calculate(left, right);
     };
   }
 

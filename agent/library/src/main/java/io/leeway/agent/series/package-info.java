@@ -4,8 +4,8 @@
  *
  * <p>An input publishes each {@link io.leeway.agent.series.Scrape} through its {@link
  * io.leeway.agent.series.Feed}. The expressions are a graph of {@code Node}s, in which equal parts
- * are shared. Its leaves keep a {@code Track} for each feed, which holds the history of the
- * selected series and of no others. A node works out its labels only when those of its operands
+ * are shared. Its leaves keep a {@code SelectedSeries} for each feed, which holds the history of
+ * the selected series and of no others. A node works out its labels only when those of its operands
  * change, so a steady scrape costs arithmetic on arrays and nothing else. Each result goes into a
  * {@code ResultLog}, which is all that the agent's thread reads.
  *

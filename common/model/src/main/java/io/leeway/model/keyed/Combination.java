@@ -45,7 +45,7 @@ public enum Combination {
     };
   }
 
-  /** The greatest, likewise. */
+  /** The greatest that it can be, given the greatest of each. */
   double upper(double one, double other) {
     return this == SUM || this == DISTRIBUTION ? -sumAtMost(-one, -other) : lower(one, other);
   }

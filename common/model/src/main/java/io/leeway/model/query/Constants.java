@@ -27,7 +27,7 @@ final class Constants {
     }
     double value =
         syntax instanceof Syntax.Infix infix
-            ? calculate(valueOf(infix.left()), infix.operator(), valueOf(infix.right()))
+            ? infix.operator().calculate(valueOf(infix.left()), valueOf(infix.right()))
             : ((Syntax.Literal) syntax).value().doubleValue();
     if (!Double.isFinite(value)) {
       throw syntax.refusal("this is not a finite number");
@@ -57,17 +57,5 @@ final class Constants {
       }
     }
     return null;
-  }
-
-  private static double calculate(double left, Operator operator, double right) {
-    return switch (operator) {
-      case ADD -> left + right;
-      case SUBTRACT -> left - right;
-      case MULTIPLY -> left * right;
-      case DIVIDE -> left / right;
-      case MODULO -> left % right;
-      case POWER -> Math.pow(left, right);
-      default -> throw new IllegalArgumentException(operator + " is not arithmetic");
-    };
   }
 }

@@ -33,7 +33,7 @@ public final class ServerRanking {
         .flatMap(reduce -> parse(textOf(reduce, alert)));
   }
 
-  /** A server that is short of a max's or a min's threshold is not. Any may be, for a sum. */
+  /** For a max or a min, only a server that may be beyond the threshold is. For a sum, any is. */
   public static boolean mayBeAtFault(Query alert, Range value) {
     Threshold threshold = requireNonNull(alert.alert()).threshold();
     boolean isOfAnyOne =

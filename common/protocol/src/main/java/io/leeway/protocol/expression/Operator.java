@@ -61,4 +61,17 @@ public enum Operator {
   public Kind kind() {
     return kind;
   }
+
+  /** For an arithmetic operator. It gives the same bits on every host. */
+  public double calculate(double left, double right) {
+    return switch (this) {
+      case ADD -> left + right;
+      case SUBTRACT -> left - right;
+      case MULTIPLY -> left * right;
+      case DIVIDE -> left / right;
+      case MODULO -> left % right;
+      case POWER -> StrictMath.pow(left, right);
+      default -> throw new IllegalArgumentException(this + " is not arithmetic");
+    };
+  }
 }

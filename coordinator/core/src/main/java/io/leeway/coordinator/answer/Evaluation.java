@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** What one group of a query's members comes to at one instant. */
+/** A query's values for one group of its members, at one instant. */
 public final class Evaluation {
   private final List<Value> values;
   private final @Nullable Value rest;

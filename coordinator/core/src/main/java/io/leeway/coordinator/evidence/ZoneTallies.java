@@ -83,7 +83,7 @@ final class ZoneTallies {
         reporting, reporting == 0 ? KeyedSummary.EMPTY : tally.summary(), absences);
   }
 
-  /** After it, no member of a group is left out twice, and only members are. */
+  /** Refuses a group that leaves out a source twice, or one that is not its member. */
   private void check(Group group) {
     require(group.sources().allBelow(session.zone().size()), "a group of unknown sources");
     BitSet present = setOf(group.sources());

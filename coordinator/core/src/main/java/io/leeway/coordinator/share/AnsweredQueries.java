@@ -36,7 +36,7 @@ public final class AnsweredQueries {
   private final ClientInterest interest;
   private final OwnSubscription subscription;
 
-  /** By the queries' numbers, like the next. It is not used while all are answered. */
+  /** The numbers of the queries that are answered. It is not used while all are. */
   private BitSet share = new BitSet();
 
   /** Clients have asked for these since the last poll, and they are not answered yet. */

@@ -28,7 +28,7 @@ final class PendingReads {
     this.latestAnswers = latestAnswers;
   }
 
-  /** An answer from before this beat may still be current, but a better one is on its way. */
+  /** Reads now wait for this beat's answers, even if an earlier one has not expired. */
   void onBeatClosed(long beatUs) {
     closedBeatUs = beatUs;
   }

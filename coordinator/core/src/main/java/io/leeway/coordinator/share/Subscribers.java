@@ -13,7 +13,7 @@ import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
-/** Sends each peer the summaries that it has subscribed to. Until it has said, that is all. */
+/** Sends each peer the summaries that it has subscribed to, or all of them until it subscribes. */
 public final class Subscribers {
   private final Peers peers;
 

@@ -96,19 +96,19 @@ public final class Surveyor {
     if (!health.isHealthy()) {
       return;
     }
-    Map<String, List<String>> news = new TreeMap<>();
+    Map<String, List<String>> toRecord = new TreeMap<>();
     for (ZoneRelays zone : ownRelays(nowUs)) {
       List<String> connected = zone.relays().stream().map(RelayReport::id).toList();
       if (replica.catalog().knownRelays().shouldRecord(zone.zone(), connected)) {
-        news.put(zone.zone(), connected);
+        toRecord.put(zone.zone(), connected);
       }
-      if (news.size() == ZONES_RECORDED_AT_ONCE) {
-        replica.propose(new RecordRelays(news));
-        news = new TreeMap<>();
+      if (toRecord.size() == ZONES_RECORDED_AT_ONCE) {
+        replica.propose(new RecordRelays(toRecord));
+        toRecord = new TreeMap<>();
       }
     }
-    if (!news.isEmpty()) {
-      replica.propose(new RecordRelays(news));
+    if (!toRecord.isEmpty()) {
+      replica.propose(new RecordRelays(toRecord));
     }
   }
 

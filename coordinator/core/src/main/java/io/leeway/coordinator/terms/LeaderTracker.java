@@ -37,7 +37,7 @@ public final class LeaderTracker {
   private static final double LEAST_GAP = 0.1;
 
   /** A depth that was too small is not tried again for so many beats. */
-  private static final int PATIENCE = 300;
+  private static final int BEATS_BEFORE_RETRY = 300;
 
   /** An unchanged listing is sent again, since a zone's new owner has not been told it. */
   private static final int BEATS_BETWEEN_REPEATS = 8;
@@ -111,7 +111,7 @@ public final class LeaderTracker {
     double filled = (rivalAtMost - rivalAtLeast) / gap;
     if (result.unlisted() != null && !(gap > 0 && filled < DEEPEN_AT)) {
       tooSmallDepth = Math.min(depth, ranked.size());
-      beatsToWait = PATIENCE;
+      beatsToWait = BEATS_BEFORE_RETRY;
       return gap > 0 && filled < 1 ? (int) Math.ceil(tooSmallDepth / STEP) : Listing.ALL.leaders();
     }
     // With few keys in all, the depth costs nothing, and is ready for more.

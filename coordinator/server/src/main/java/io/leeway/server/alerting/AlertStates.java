@@ -47,8 +47,8 @@ final class AlertStates {
   }
 
   /**
-   * A coordinator that has a problem tells of that once, and not of each alert that it cannot
-   * decide: the others probably can.
+   * A coordinator that has a problem sends one alert about itself, and not one for each query that
+   * it cannot decide, since the others probably can.
    */
   List<AlertmanagerAlert> firing(Instant until) {
     List<AlertmanagerAlert> firing = new ArrayList<>();

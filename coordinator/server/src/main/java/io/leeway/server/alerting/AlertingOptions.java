@@ -12,7 +12,8 @@ import java.util.Set;
  *
  * @param alertmanagers their base URLs, which may hold a user and a password. Each gets every alert
  * @param labels added to every alert. They tell this cluster's alerts from all others
- * @param unknownAfter how long beyond its {@code for} an alert may be unknown before that is told
+ * @param unknownAfter how long beyond its {@code for} an alert may be unknown before that is an
+ *     alert too
  */
 public record AlertingOptions(
     List<URI> alertmanagers, Map<String, String> labels, Duration unknownAfter) {

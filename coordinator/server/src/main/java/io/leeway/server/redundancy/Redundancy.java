@@ -29,7 +29,7 @@ public record Redundancy(
     for (Survey.Zone zone : survey.zones()) {
       List<ProcessStatus> ofZone = RestartRules.ofRelays(zone);
       if (zone.sources() == 0) {
-        // It may have been closed down, and then its relays are not missed.
+        // A zone without sources may have been closed, so its absent relays are not a problem.
         ofZone.stream().filter(Redundancy::isConnected).forEach(relays::add);
         continue;
       }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The series that one {@link Selection} finds in one feed, with their history. A series that has
  * gone keeps its place for as long as the window can still see it.
  */
-final class Track {
+final class SelectedSeries {
   /** What a scrape changed. */
   enum Change {
     NONE,
@@ -51,7 +51,7 @@ final class Track {
   private boolean sampled;
   private long sampledAtUs;
 
-  Track(Selection selection, Feed feed) {
+  SelectedSeries(Selection selection, Feed feed) {
     this.selection = selection;
     this.feed = feed;
     this.reachUs = selection.reachUs();
@@ -80,7 +80,7 @@ final class Track {
     if (rearranged || (restarts && hadSeries)) {
       return Change.SERIES;
     }
-    return same && !matters() ? Change.NONE : Change.VALUES;
+    return same && !isRelevant() ? Change.NONE : Change.VALUES;
   }
 
   /** Frees what it holds. It is unknown for a while, and then tries again. */
@@ -93,7 +93,7 @@ final class Track {
   }
 
   /** An input that did not have the metric when it was last read has no bearing on it. */
-  boolean matters() {
+  boolean isRelevant() {
     return givenUp || series.length > 0 || !feed.lacks(selection.metric());
   }
 
