@@ -78,6 +78,13 @@
       </dependency>
       <dependency>
         <groupId>io.leeway</groupId>
+        <artifactId>leeway-protocol</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
+        <scope>test</scope>
+      </dependency>
+      <dependency>
+        <groupId>io.leeway</groupId>
         <artifactId>leeway-agent</artifactId>
         <version>${project.version}</version>
       </dependency>

@@ -19,6 +19,11 @@
       <groupId>io.leeway</groupId>
       <artifactId>leeway-protocol</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.leeway</groupId>
+      <artifactId>leeway-protocol</artifactId>
+      <type>test-jar</type>
+    </dependency>
   </dependencies>
 
   <build>

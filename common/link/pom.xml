@@ -19,5 +19,10 @@
       <groupId>io.leeway</groupId>
       <artifactId>leeway-model</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.leeway</groupId>
+      <artifactId>leeway-protocol</artifactId>
+      <type>test-jar</type>
+    </dependency>
   </dependencies>
 </project>

@@ -13,4 +13,20 @@
 
   <artifactId>leeway-protocol</artifactId>
   <description>Time, the binary encoding, and the datagrams between agents and relays. Needs only the JDK.</description>
+
+  <build>
+    <plugins>
+      <!-- Other modules' tests use ManualClock. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.History.Hull;
+import io.leeway.protocol.time.ManualClock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;

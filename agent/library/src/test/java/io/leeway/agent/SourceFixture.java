@@ -6,6 +6,7 @@ import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.time.Echo;
+import io.leeway.protocol.time.ManualClock;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.time.Timetable;
@@ -23,7 +24,9 @@ final class SourceFixture {
 
   record Sent(InetSocketAddress to, Datagram datagram) {}
 
-  final ManualClock clock = new ManualClock();
+  /** Half a second after a beat. */
+  final ManualClock clock = new ManualClock(1_800_000_000_500_000L);
+
   final Source source;
   final Gauge load;
   final Gauge errors;

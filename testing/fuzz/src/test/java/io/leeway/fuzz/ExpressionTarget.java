@@ -21,7 +21,7 @@ import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.ServerExpressionCodec;
 import io.leeway.protocol.expression.WindowCall;
 import io.leeway.protocol.keyed.KeyedValue;
-import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.time.ManualClock;
 import io.leeway.protocol.wire.MalformedMessageException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -34,20 +34,6 @@ import java.util.stream.Stream;
 final class ExpressionTarget implements Target {
   private static final double[] VALUES = {0, 1, -1, 2.5, 1e308, Double.NaN, 1 / 0.0};
   private static final int SCRAPES = 20;
-
-  private static final class Ticking implements Clock {
-    long nowUs;
-
-    @Override
-    public long monotonicUs() {
-      return nowUs;
-    }
-
-    @Override
-    public long wallUs() {
-      return nowUs;
-    }
-  }
 
   @Override
   public void accept(byte[] input) {
@@ -79,20 +65,20 @@ final class ExpressionTarget implements Target {
   }
 
   private static void evaluate(ServerExpression expression, SplittableRandom random) {
-    Ticking clock = new Ticking();
+    ManualClock clock = new ManualClock();
     SeriesStore store = new SeriesStore(clock, "s1", Map.of());
     FeedConfig config = FeedConfig.of(Duration.ofSeconds(2));
     List<Feed> feeds = List.of(store.addFeed(config), store.addFeed(config));
     store.setExpressions(List.of(expression));
     for (int i = 0; i < SCRAPES; i++) {
-      clock.nowUs += random.nextLong(1_100_000);
+      clock.pass(random.nextLong(1_100_000));
       Feed feed = feeds.get(i % feeds.size());
       if (random.nextInt(SCRAPES) == 0) {
         feed.fail();
       } else {
-        feed.publish(randomScrape(random), clock.nowUs);
+        feed.publish(randomScrape(random), clock.monotonicUs);
       }
-      assertThat(store.read(expression, clock.nowUs, clock.nowUs + 1).values())
+      assertThat(store.read(expression, clock.monotonicUs, clock.monotonicUs + 1).values())
           .extracting(KeyedValue::key)
           .doesNotHaveDuplicates();
     }

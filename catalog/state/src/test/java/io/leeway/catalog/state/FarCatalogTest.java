@@ -3,25 +3,24 @@ package io.leeway.catalog.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command.DeleteQuery;
-import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.time.ManualClock;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A coordinator's waits when a write to the catalog takes a third of a second. */
-class FarCatalogTest implements Clock {
+class FarCatalogTest {
   private static final long WRITE_US = 340_000;
 
   private final List<Long> tokens = new ArrayList<>();
+  private final ManualClock clock = new ManualClock();
   private final LoneReplica log =
-      new LoneReplica(this) {
+      new LoneReplica(clock) {
         @Override
         public void confirm(long token) {
           tokens.add(token);
         }
       };
-
-  private long nowUs;
 
   @Test
   void anEntryIsNotAppendedAgainWhileItCanStillBeOnItsWayBack() {
@@ -68,18 +67,9 @@ class FarCatalogTest implements Clock {
   }
 
   private void pass(long lengthUs) {
-    for (long endUs = nowUs + lengthUs; nowUs < endUs; nowUs += 1_000) {
-      log.replica.poll(nowUs);
+    long endUs = clock.monotonicUs + lengthUs;
+    for (; clock.monotonicUs < endUs; clock.pass(1_000)) {
+      log.replica.poll(clock.monotonicUs);
     }
-  }
-
-  @Override
-  public long monotonicUs() {
-    return nowUs;
-  }
-
-  @Override
-  public long wallUs() {
-    return nowUs;
   }
 }

@@ -7,28 +7,28 @@ import io.leeway.catalog.state.Command.DeleteQuery;
 import io.leeway.catalog.state.Command.PutQuery;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
-import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.time.ManualClock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What clients' writes can make the catalog's members hold. */
-class LogGrowthTest implements Clock {
+class LogGrowthTest {
   private static final int MIB = 1 << 20;
   private static final Query LONG =
       Query.parse("sum(load{site='" + "x".repeat(16_000) + "'}) within 1");
 
   private final List<Integer> snapshotsAt = new ArrayList<>();
+  private final ManualClock clock = new ManualClock();
   private final LoneReplica log =
-      new LoneReplica(this) {
+      new LoneReplica(clock) {
         @Override
         public void compact(long index, byte[] snapshot) {
           snapshotsAt.add((int) index);
         }
       };
 
-  private long nowUs;
   private int delivered;
   private int keys;
 
@@ -52,8 +52,8 @@ class LogGrowthTest implements Clock {
   void soIsALogOfWritesThatWereGivenUpOn() {
     for (int i = 0; i < 1_000; i++) {
       submit(new PutQuery("q", LONG));
-      log.replica.poll(nowUs);
-      nowUs += 10_000_000;
+      log.replica.poll(clock.monotonicUs);
+      clock.pass(10_000_000);
       commit();
     }
 
@@ -88,7 +88,9 @@ class LogGrowthTest implements Clock {
   }
 
   private void commit() {
-    for (log.replica.poll(nowUs); delivered < log.appended.size(); log.replica.poll(nowUs)) {
+    for (log.replica.poll(clock.monotonicUs);
+        delivered < log.appended.size();
+        log.replica.poll(clock.monotonicUs)) {
       log.replica.onEntry(delivered + 1, log.appended.get(delivered++));
     }
   }
@@ -96,15 +98,5 @@ class LogGrowthTest implements Clock {
   private long bytesSinceSnapshot() {
     int covered = snapshotsAt.stream().reduce(0, Math::max);
     return log.appended.stream().skip(covered).mapToLong(entry -> entry.length).sum();
-  }
-
-  @Override
-  public long monotonicUs() {
-    return nowUs;
-  }
-
-  @Override
-  public long wallUs() {
-    return nowUs;
   }
 }

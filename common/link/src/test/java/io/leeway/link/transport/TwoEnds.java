@@ -3,7 +3,7 @@ package io.leeway.link.transport;
 import io.leeway.link.Frame;
 import io.leeway.link.PeerHello;
 import io.leeway.link.transport.LinkEndpoint.Role;
-import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.time.ManualClock;
 import io.leeway.protocol.wire.MessageCodec;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -15,8 +15,10 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /** Two endpoints, joined by a stream that only delays, and by datagrams that a test can drop. */
-final class TwoEnds implements Clock {
+final class TwoEnds {
   static final MessageCodec<Frame> CODEC = Frame.relayCodec();
+
+  private final ManualClock clock = new ManualClock();
 
   final End dialling = new End(Role.DIALLING);
   final End accepting = new End(Role.ACCEPTING);
@@ -28,7 +30,6 @@ final class TwoEnds implements Clock {
 
   private final TreeMap<Long, Queue<Runnable>> events = new TreeMap<>();
   private final long oneWayUs;
-  private long nowUs;
 
   /** Returns with the link open, and nothing counted yet. */
   TwoEnds(long roundTripUs) {
@@ -46,26 +47,16 @@ final class TwoEnds implements Clock {
   }
 
   void run(long forUs) {
-    long untilUs = nowUs + forUs;
+    long untilUs = clock.monotonicUs + forUs;
     while (!events.isEmpty() && events.firstKey() <= untilUs) {
-      nowUs = events.firstKey();
+      clock.passUntil(events.firstKey());
       events.pollFirstEntry().getValue().forEach(Runnable::run);
     }
-    nowUs = untilUs;
-  }
-
-  @Override
-  public long monotonicUs() {
-    return nowUs;
-  }
-
-  @Override
-  public long wallUs() {
-    return nowUs;
+    clock.passUntil(untilUs);
   }
 
   private void at(long atUs, Runnable event) {
-    events.computeIfAbsent(Math.max(atUs, nowUs), key -> new ArrayDeque<>()).add(event);
+    events.computeIfAbsent(Math.max(atUs, clock.monotonicUs), key -> new ArrayDeque<>()).add(event);
   }
 
   final class End implements LinkSockets {
@@ -76,7 +67,7 @@ final class TwoEnds implements Clock {
     int reportsCounted;
 
     End(Role role) {
-      endpoint = new LinkEndpoint(role, new FrameEncoder(CODEC), TwoEnds.this, this);
+      endpoint = new LinkEndpoint(role, new FrameEncoder(CODEC), clock, this);
     }
 
     void forget() {
@@ -88,7 +79,9 @@ final class TwoEnds implements Clock {
     @Override
     public void writeToStream(Frame frame, byte[] bytes) {
       sentOnStream.add(frame);
-      at(nowUs + streamDelayUs, () -> other().endpoint.onStream(ByteBuffer.wrap(bytes)));
+      at(
+          clock.monotonicUs + streamDelayUs,
+          () -> other().endpoint.onStream(ByteBuffer.wrap(bytes)));
     }
 
     @Override
@@ -96,7 +89,7 @@ final class TwoEnds implements Clock {
       sentInDatagrams.add(frame);
       for (int copy = dropsDatagram.test(frame) ? 0 : datagramCopies; copy > 0; copy--) {
         at(
-            nowUs + oneWayUs + datagramJitterUs.getAsLong(),
+            clock.monotonicUs + oneWayUs + datagramJitterUs.getAsLong(),
             () -> other().endpoint.onDatagram(packetNumber, ByteBuffer.wrap(bytes)));
       }
     }

@@ -2,7 +2,7 @@ package io.leeway.protocol.chrony;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.time.ManualClock;
 import io.leeway.protocol.time.WallClock;
 import java.io.IOException;
 import java.net.DatagramPacket;
@@ -15,7 +15,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** The replies were captured from chronyd 4.3. */
-class ChronyMonitorTest implements Clock {
+class ChronyMonitorTest {
   /** By chronyc: 1.284 us fast, with a root delay of 5.287 us and a dispersion of 0.477 us. */
   private static final String SYNCHRONISED =
       """
@@ -36,9 +36,9 @@ class ChronyMonitorTest implements Clock {
       0480000000000000""";
 
   private final DatagramSocket chronyd = new DatagramSocket(0, InetAddress.getLoopbackAddress());
+  private final ManualClock clock = new ManualClock();
   private final ChronyMonitor monitor =
-      new ChronyMonitor((InetSocketAddress) chronyd.getLocalSocketAddress(), this);
-  private long nowUs;
+      new ChronyMonitor((InetSocketAddress) chronyd.getLocalSocketAddress(), clock);
 
   ChronyMonitorTest() throws IOException {}
 
@@ -54,11 +54,11 @@ class ChronyMonitorTest implements Clock {
     assertThat(monitor.boundUs()).hasValue(5 + 1);
 
     chronyd.close();
-    nowUs += 10_000_000;
+    clock.pass(10_000_000);
     monitor.refresh();
     assertThat(monitor.boundUs()).hasValue(5 + 2_001);
 
-    nowUs = ChronyMonitor.STALE_US;
+    clock.passUntil(ChronyMonitor.STALE_US);
     assertThat(monitor.boundUs()).isEmpty();
   }
 
@@ -93,15 +93,5 @@ class ChronyMonitorTest implements Clock {
     packet.setData(reply);
     chronyd.send(packet);
     refreshed.join();
-  }
-
-  @Override
-  public long monotonicUs() {
-    return nowUs;
-  }
-
-  @Override
-  public long wallUs() {
-    return nowUs;
   }
 }

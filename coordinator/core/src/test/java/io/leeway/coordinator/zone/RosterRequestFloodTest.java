@@ -6,15 +6,15 @@ import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.LoneReplica;
 import io.leeway.link.RosterRequests;
 import io.leeway.model.roster.Member;
-import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.time.ManualClock;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class RosterRequestFloodTest implements Clock {
-  private final LoneReplica lone = new LoneReplica(this);
+class RosterRequestFloodTest {
+  private final LoneReplica lone = new LoneReplica(new ManualClock());
   private final CatalogReplica replica = lone.replica;
   private final RosterUpdater rosterUpdater = new RosterUpdater(replica, 0);
 
@@ -55,15 +55,5 @@ class RosterRequestFloodTest implements Clock {
   private void apply(String zone, String id, long nowUs) {
     List<Member> joining = List.of(new Member(id, new TreeMap<>()));
     rosterUpdater.onApplications(zone, new RosterRequests(joining, List.of()), nowUs);
-  }
-
-  @Override
-  public long monotonicUs() {
-    return 0;
-  }
-
-  @Override
-  public long wallUs() {
-    return 0;
   }
 }

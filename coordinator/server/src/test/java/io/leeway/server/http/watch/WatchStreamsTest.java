@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Estimate;
 import io.leeway.coordinator.answer.Notice;
+import io.leeway.protocol.time.ManualClock;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.server.http.gateway.AnswerFeed;
 import io.leeway.server.http.request.ApiClock;
@@ -68,7 +69,7 @@ class WatchStreamsTest {
     Client slow = new Client(0).stall();
     streams.onHeartbeat(Event.heartbeat(0, true));
     streams.onAnswers(List.of(bounded("old", 10), bounded("new", 11)));
-    time.advance(Answers.SHELF_LIFE_US + 10);
+    time.pass(Answers.SHELF_LIFE_US + 10);
     slow.catchUp();
 
     assertThat(slow.answers()).containsExactly("new@11");
@@ -79,7 +80,7 @@ class WatchStreamsTest {
     Client client = new Client(0);
     time.monotonicUs = 2 * Answers.SHELF_LIFE_US;
     streams.onAnswers(List.of(bounded("a", 1)));
-    time.wallUs = time.monotonicUs;
+    time.trueUs = time.monotonicUs;
     time.monotonicUs = 0;
     streams.onAnswers(List.of(bounded("a", 2)));
 
