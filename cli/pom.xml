@@ -134,6 +134,34 @@
               </execution>
             </executions>
           </plugin>
+          <!-- The two files that Debian requires of every package. -->
+          <plugin>
+            <artifactId>maven-antrun-plugin</artifactId>
+            <version>3.1.0</version>
+            <executions>
+              <execution>
+                <phase>prepare-package</phase>
+                <goals>
+                  <goal>run</goal>
+                </goals>
+                <configuration>
+                  <target>
+                    <tstamp>
+                      <format property="date" pattern="EEE, dd MMM yyyy HH:mm:ss Z" locale="en"/>
+                    </tstamp>
+                    <copy file="../packaging/deb/copyright" todir="target/deb-doc"/>
+                    <copy file="../packaging/deb/changelog" todir="target" overwrite="true">
+                      <filterset>
+                        <filter token="version" value="${project.version}"/>
+                        <filter token="date" value="${date}"/>
+                      </filterset>
+                    </copy>
+                    <gzip src="target/changelog" destfile="target/deb-doc/changelog.gz"/>
+                  </target>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
           <plugin>
             <groupId>org.vafer</groupId>
             <artifactId>jdeb</artifactId>
@@ -187,6 +215,11 @@
                       <mapper><type>perm</type><prefix>/etc/leeway</prefix></mapper>
                     </data>
                     <data>
+                      <src>${project.build.directory}/deb-doc</src>
+                      <type>directory</type>
+                      <mapper><type>perm</type><prefix>/usr/share/doc/leeway-agent</prefix></mapper>
+                    </data>
+                    <data>
                       <src>${project.basedir}/../examples/agent.toml</src>
                       <type>file</type>
                       <mapper><type>perm</type><prefix>/usr/share/doc/leeway-agent/examples</prefix></mapper>
@@ -199,7 +232,7 @@
                     <data>
                       <src>${project.basedir}/..</src>
                       <type>directory</type>
-                      <includes>README.md, SECURITY.md, docs/*.md</includes>
+                      <includes>CHANGELOG.md, README.md, SECURITY.md, docs/*.md</includes>
                       <mapper><type>perm</type><prefix>/usr/share/doc/leeway-agent</prefix></mapper>
                     </data>
                   </dataSet>
@@ -233,6 +266,11 @@
                       <type>directory</type>
                       <conffile>true</conffile>
                       <mapper><type>perm</type><prefix>/etc/leeway</prefix></mapper>
+                    </data>
+                    <data>
+                      <src>${project.build.directory}/deb-doc</src>
+                      <type>directory</type>
+                      <mapper><type>perm</type><prefix>/usr/share/doc/leeway-server</prefix></mapper>
                     </data>
                     <data>
                       <src>${project.basedir}/../packaging/config</src>
