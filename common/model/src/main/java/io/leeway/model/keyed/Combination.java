@@ -1,5 +1,6 @@
 package io.leeway.model.keyed;
 
+import io.leeway.model.metric.Range;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import java.util.ArrayList;
@@ -39,7 +40,7 @@ public enum Combination {
   /** The least that the combination of two values can be, given the least of each. */
   double lower(double one, double other) {
     return switch (this) {
-      case SUM, DISTRIBUTION -> sumAtMost(one, other);
+      case SUM, DISTRIBUTION -> Range.sumAtMost(one, other);
       case MAX, HIGHEST -> Math.max(one, other);
       case MIN, LOWEST -> Math.min(one, other);
     };
@@ -47,16 +48,7 @@ public enum Combination {
 
   /** The greatest that it can be, given the greatest of each. */
   double upper(double one, double other) {
-    return this == SUM || this == DISTRIBUTION ? -sumAtMost(-one, -other) : lower(one, other);
-  }
-
-  /** Knuth's two-sum gives the rounding error exactly, so a sum that is exact stays so. */
-  private static double sumAtMost(double one, double other) {
-    double sum = one + other;
-    double fromOther = sum - one;
-    double error = (one - (sum - fromOther)) + (other - fromOther);
-    // The error is NaN after an overflow.
-    return error >= 0 ? sum : Math.nextDown(sum);
+    return this == SUM || this == DISTRIBUTION ? -Range.sumAtMost(-one, -other) : lower(one, other);
   }
 
   private static Key prefixed(String server, Key key) {

@@ -15,6 +15,13 @@ public record Range(double lo, double hi) {
     return new Range(value, value);
   }
 
+  /** Rounds down, unless the sum is exact. Knuth's two-sum gives the rounding error. */
+  public static double sumAtMost(double a, double b) {
+    double sum = a + b;
+    double part = sum - a;
+    return atMost(sum, (a - (sum - part)) + (b - part));
+  }
+
   public double width() {
     return lo == hi ? 0 : Math.nextUp(hi - lo);
   }
@@ -69,13 +76,6 @@ public record Range(double lo, double hi) {
     return Math.min(
         Math.min(productAtMost(lo, other.lo), productAtMost(lo, other.hi)),
         Math.min(productAtMost(hi, other.lo), productAtMost(hi, other.hi)));
-  }
-
-  /** Knuth's two-sum gives the rounding error exactly. */
-  private static double sumAtMost(double a, double b) {
-    double sum = a + b;
-    double part = sum - a;
-    return atMost(sum, (a - (sum - part)) + (b - part));
   }
 
   private static double productAtMost(double a, double b) {
