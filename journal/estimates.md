@@ -1,5 +1,7 @@
 # Following the truth between beats
 
+Estimates are now on by default, within [one budget](one-budget.md) that they share with alarms and polls.
+
 ## The problem
 
 The number in front of a client was further from the truth of the moment than its bound 7% of the time on kestrel, and

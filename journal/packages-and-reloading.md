@@ -18,8 +18,8 @@ The archive took four commands by hand on each host, and put ZooKeeper and Vert.
 `testing/packages/run` installs both with dpkg, on overlays in its own namespaces, so it can be killed or run twice and leaves nothing. It runs each
 unit's command as the unit's user, without systemd, so the units' sandboxing is checked only by `systemd-analyze verify`. It takes about 25 s.
 
-lintian 2.116 was run once. Both packages lack a changelog and a copyright file (the project has no licence yet), which are errors. It also warns that there is no manual
-page, and of a class for Java 23 in Bouncy Castle's jar.
+lintian 2.116 finds no errors (`lintian cli/target/*.deb`). The copyright file says that the project has no licence yet. It warns that there is no manual
+page, that the changelog is not compressed at gzip's highest level, that uPlot's jar has no code, and of a class for Java 23 in Bouncy Castle's jar.
 
 ## Reloading
 
