@@ -30,6 +30,10 @@ and only the first was timed. Hence the patterns that a zone remembers.
 **The price.** A token's puts with `by` or a pattern are spaced at ten times their search, and its explanations run one at a time,
 at most four a second. Clients that share a token, and all clients of a cluster without security, share one turn.
 
+**Two later failures of the same test.** On a crowded machine the last of the 32 costly explanations waited for longer than the 120 s after which an idle
+connection is closed, and got no reply at all. Work that has waited 20 s for its turn is now refused with a 503, and is not done. And once undeclared metrics
+were allowed, the 25,000 long puts were accepted, and left 81 MB in [the catalog's log](catalog-growth.md). A value too long for any server's label is now refused.
+
 **Left.** One search is not divided, so a pattern at the limit of cost can still delay a beat on a large fleet. Plain puts and deletes,
 connections, waiting fresh reads and unread replies are limited in all, and not for each token.
 

@@ -13,7 +13,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 CLIENTS = 64
-PADDING = "x" * 16_000
+PADDING = "|".join(["x" * 99] * 160)
 
 
 def call(port, method, path, body=None):
@@ -34,9 +34,9 @@ def put_of(kind, number):
     if kind == "costly":
         return f"flood{number}", f"count(egress_mbps > {number}) by (id) within 0"
     if kind == "refused":
-        return f"flood{number}", f'sum(no_such_metric{{site="{number}{PADDING}"}}) within 1'
+        return f"flood{number}", f'sum(egress_mbps{{site="{number}{"x" * len(PADDING)}"}}) within 1'
     if kind == "churn":
-        return f"flood{number % CLIENTS}", f'sum(egress_mbps{{site="{number}{PADDING}"}}) within 1'
+        return f"flood{number % CLIENTS}", f'sum(egress_mbps{{site=~"{number}|{PADDING}"}}) within 1'
     return f"flood{number}", kind.replace("N", str(number))
 
 

@@ -111,6 +111,13 @@ class AdmissionTest {
   }
 
   @Test
+  void aValueThatNoServerCanHaveIsRefused() {
+    Query query = Query.parse("sum(load{site='" + "x".repeat(101) + "'}) within 1");
+
+    assertThat(write("", new PutQuery("q", query)).problem()).contains("site", "at most 100");
+  }
+
+  @Test
   void aRetryGetsTheOutcomeOfTheFirstTry() {
     enrolFleet();
     List<PutQuery> puts = costly("greedy", 20);

@@ -6,8 +6,11 @@ import io.leeway.catalog.state.Command.Refuse;
 import io.leeway.catalog.state.Outcome;
 import io.leeway.catalog.state.Outcome.Kind;
 import io.leeway.catalog.state.StandingQuery;
+import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.QuerySyntaxException;
+import io.leeway.model.query.Term;
+import io.leeway.protocol.datagram.Names;
 import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -110,6 +113,9 @@ public final class Admission {
     }
     String problem = replica.catalog().problemWith(put.query().expression());
     if (problem == null) {
+      problem = impossibleValueIn(put.query());
+    }
+    if (problem == null) {
       problem = budget.expressions().problemWith(put.query(), replica.catalog().rosters().latest());
     }
     if (problem != null) {
@@ -129,6 +135,19 @@ public final class Admission {
           pending.remove(put.owner(), cost);
           done.accept(outcome);
         });
+    return null;
+  }
+
+  /** A value that no server's label can have is a mistake, and would only fill the log. */
+  private static @Nullable String impossibleValueIn(Query query) {
+    for (Term term : query.expression().terms()) {
+      for (Matcher matcher : term.selector().matchers()) {
+        if (matcher.namedValues().stream().anyMatch(value -> value.length() > Names.MAX_LENGTH)) {
+          return "a value of the label %s may have at most %d characters"
+              .formatted(matcher.label(), Names.MAX_LENGTH);
+        }
+      }
+    }
     return null;
   }
 

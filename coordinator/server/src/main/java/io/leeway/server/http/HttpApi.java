@@ -181,13 +181,15 @@ public final class HttpApi implements AutoCloseable {
     CoordinatorGateway gateway =
         new CoordinatorGateway(coordinatorApi, coordinatorThread, vertx, loop, clock);
     RedundancyChecks redundancy = new RedundancyChecks(gateway, catalogCheck, vertx);
-    Routes table = new Routes(vertx, authorizer, connections, new FairQueue(WORKERS, loop), clock);
-    new WatchEndpoints(gateway, streams, new FairQueue(1, loop), clock).addTo(table);
+    Routes table =
+        new Routes(
+            vertx, authorizer, connections, new FairQueue(WORKERS, loop, Clock.SYSTEM), clock);
+    new WatchEndpoints(gateway, streams, new FairQueue(1, loop, Clock.SYSTEM), clock).addTo(table);
     QueryWarnings warnings = new QueryWarnings(gateway, table);
     new CatalogEndpoints(gateway, warnings).addTo(table);
-    new ExplainEndpoints(gateway, warnings, new FairQueue(1, loop)).addTo(table);
+    new ExplainEndpoints(gateway, warnings, new FairQueue(1, loop, Clock.SYSTEM)).addTo(table);
     new AnswerEndpoints(gateway, freshReads, history, clock).addTo(table);
-    new BackupEndpoints(gateway, new FairQueue(1, loop)).addTo(table);
+    new BackupEndpoints(gateway, new FairQueue(1, loop, Clock.SYSTEM)).addTo(table);
     new ClusterEndpoints(gateway, redundancy, clock).addTo(table);
     new MaintenanceEndpoints(gateway).addTo(table);
     new InventoryEndpoints(gateway, table).addRoutes();

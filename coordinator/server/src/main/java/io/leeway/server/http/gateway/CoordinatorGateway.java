@@ -76,8 +76,8 @@ public final class CoordinatorGateway {
       Executor apiLoop,
       ApiClock clock) {
     this.vertx = vertx;
-    this.costlyQuestions = new FairQueue(1, apiLoop);
-    this.costlyWrites = new FairQueue(1, apiLoop);
+    this.costlyQuestions = new FairQueue(1, apiLoop, Clock.SYSTEM);
+    this.costlyWrites = new FairQueue(1, apiLoop, Clock.SYSTEM);
     this.frontCoordinatorApi = coordinatorApi;
     this.coordinatorThread = coordinatorThread;
     this.apiLoop = apiLoop;

@@ -1,5 +1,6 @@
 package io.leeway.server.http.request;
 
+import io.leeway.protocol.time.Clock;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import java.util.ArrayDeque;
@@ -7,6 +8,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
@@ -20,6 +22,12 @@ public final class FairQueue {
 
   /** What a request may hold apart from its body. */
   static final long REQUEST_BYTES = 64 << 10;
+
+  /**
+   * A request may pass several queues, and must have its reply before its connection is closed as
+   * idle. By then its client has probably given up, so the work would also be wasted.
+   */
+  static final long MAX_WAIT_US = TimeUnit.SECONDS.toMicros(20);
 
   private record Job(long bytes, Supplier<Future<?>> start) {}
 
@@ -35,14 +43,16 @@ public final class FairQueue {
   }
 
   private final Executor loop;
+  private final Clock clock;
   private final Map<String, Backlog> byOwner = new HashMap<>();
   private final Deque<Backlog> awaitingTurn = new ArrayDeque<>();
   private int freeSlots;
 
   /** Runs the jobs of at most {@code slots} owners at once. */
-  public FairQueue(int slots, Executor loop) {
+  public FairQueue(int slots, Executor loop, Clock clock) {
     this.freeSlots = slots;
     this.loop = loop;
+    this.clock = clock;
   }
 
   public <T> Future<T> submit(ApiRequest request, Supplier<Future<T>> work) {
@@ -61,10 +71,18 @@ public final class FairQueue {
     }
     Promise<T> result = Promise.promise();
     backlog.bytes += bytes;
-    backlog.jobs.add(
-        new Job(bytes, () -> Future.succeededFuture().compose(turn -> work.get()).andThen(result)));
+    long deadlineUs = clock.monotonicUs() + MAX_WAIT_US;
+    backlog.jobs.add(new Job(bytes, () -> startBy(deadlineUs, work).andThen(result)));
     startJobs();
     return result.future();
+  }
+
+  private <T> Future<T> startBy(long deadlineUs, Supplier<Future<T>> work) {
+    if (clock.monotonicUs() > deadlineUs) {
+      return Future.failedFuture(
+          ApiException.unavailable("it waited too long behind other costly requests; retry"));
+    }
+    return Future.succeededFuture().compose(turn -> work.get());
   }
 
   private void startJobs() {

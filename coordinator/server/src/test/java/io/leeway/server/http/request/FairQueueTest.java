@@ -2,6 +2,7 @@ package io.leeway.server.http.request;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.protocol.time.ManualClock;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import java.util.ArrayDeque;
@@ -11,12 +12,13 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class FairQueueTest {
+  private final ManualClock clock = new ManualClock();
   private final List<String> started = new ArrayList<>();
   private final Deque<Promise<Void>> running = new ArrayDeque<>();
 
   @Test
   void ownersTakeTurns() {
-    FairQueue queue = new FairQueue(1, Runnable::run);
+    FairQueue queue = new FairQueue(1, Runnable::run, clock);
     List.of("a", "a", "a", "b").forEach(owner -> submit(queue, owner, 0));
     while (!running.isEmpty()) {
       running.remove().complete();
@@ -27,7 +29,7 @@ class FairQueueTest {
 
   @Test
   void oneOwnerTakesNeitherEverySlotNorAllTheRoom() {
-    FairQueue queue = new FairQueue(2, Runnable::run);
+    FairQueue queue = new FairQueue(2, Runnable::run, clock);
     long third = FairQueue.MAX_BYTES_PER_OWNER / 3;
     submit(queue, "a", third);
     submit(queue, "a", third);
@@ -38,8 +40,22 @@ class FairQueueTest {
   }
 
   @Test
+  void workThatHasWaitedTooLongIsRefusedAndNotDone() {
+    FairQueue queue = new FairQueue(1, Runnable::run, clock);
+    submit(queue, "a", 0);
+    Future<Void> late = submit(queue, "a", 0);
+    clock.pass(FairQueue.MAX_WAIT_US + 1);
+    submit(queue, "b", 0);
+    running.remove().complete();
+    running.remove().complete();
+
+    assertThat(late.cause()).hasMessageContaining("waited too long");
+    assertThat(started).containsExactly("a", "b");
+  }
+
+  @Test
   void workThatThrowsGivesUpItsSlot() {
-    FairQueue queue = new FairQueue(1, Runnable::run);
+    FairQueue queue = new FairQueue(1, Runnable::run, clock);
     Future<Void> failed =
         queue.submit(
             "a",
