@@ -9,6 +9,8 @@ import signal
 import socket
 import subprocess
 import sys
+import tempfile
+from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
 from string import Template
@@ -49,6 +51,20 @@ class Processes(ExitStack):
         if process.poll() is None:
             os.killpg(process.pid, signal.SIGKILL)  # The group, for the sake of nginx's workers.
             process.wait()
+
+
+def run_in_temporary_folder(work: Callable[[Processes], None]) -> None:
+    """Ends all that the work has started, and prints the end of each log if it fails."""
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    subprocess.run([LEEWAY, "--version"], check=True)  # Builds, if it must.
+    with tempfile.TemporaryDirectory() as name, Processes(Path(name)) as processes:
+        processes.folder.chmod(0o755)  # Started by root, nginx's workers are another user.
+        try:
+            work(processes)
+        except Exception:
+            for log in sorted(processes.folder.glob("*.log")):
+                print(f"--- {log.name}\n{log.read_text()[-3000:]}", file=sys.stderr)
+            raise
 
 
 class Cluster:

@@ -6,10 +6,7 @@ It needs nginx, uses only loopback, takes about a minute, and leaves nothing run
 
 from __future__ import annotations
 
-import signal
-import subprocess
 import sys
-import tempfile
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -18,7 +15,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "clients/python"))
 
 from leeway import Answer, Client
 from load import Load, error_percent, requests_per_second
-from processes import LEEWAY, Cluster, Processes, WebServer
+from processes import Cluster, Processes, WebServer, run_in_temporary_folder
 
 QUERIES = {
     "requests": 'sum(nginx_requests_per_second{pool="web"}) within 2%',
@@ -134,16 +131,7 @@ def tour(processes: Processes) -> None:
 
 
 def main() -> None:
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
-    subprocess.run([LEEWAY, "--version"], check=True)  # Builds, if it must.
-    with tempfile.TemporaryDirectory() as name, Processes(Path(name)) as processes:
-        processes.folder.chmod(0o755)  # Started by root, nginx's workers are another user.
-        try:
-            tour(processes)
-        except Exception:
-            for log in sorted(processes.folder.glob("*.log")):
-                print(f"--- {log.name}\n{log.read_text()[-3000:]}", file=sys.stderr)
-            raise
+    run_in_temporary_folder(tour)
     print("Every answer agreed.")
 
 

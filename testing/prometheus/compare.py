@@ -9,10 +9,7 @@ instant. It uses only loopback, takes about a minute, and leaves nothing running
 from __future__ import annotations
 
 import json
-import signal
-import subprocess
 import sys
-import tempfile
 import time
 from pathlib import Path
 from string import Template
@@ -26,7 +23,7 @@ sys.path[:0] = [str(ROOT / "clients/python"), str(ROOT / "examples/nginx")]
 from exporter import Exporter
 from leeway import Answer, Client, Interval
 from load import Load
-from processes import LEEWAY, Cluster, Processes, free_ports
+from processes import LEEWAY, Cluster, Processes, free_ports, run_in_temporary_folder
 
 SERVERS = [("eu-west", "ams"), ("eu-west", "lon"), ("us-east", "nyc")]
 BEATS = 3
@@ -165,16 +162,7 @@ def compare(processes: Processes) -> None:
 
 
 def main() -> None:
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
-    subprocess.run([LEEWAY, "--version"], check=True)  # Builds, if it must.
-    with tempfile.TemporaryDirectory() as name, Processes(Path(name)) as processes:
-        processes.folder.chmod(0o755)  # Started by root, nginx's workers are another user.
-        try:
-            compare(processes)
-        except Exception:
-            for log in sorted(processes.folder.glob("*.log")):
-                print(f"--- {log.name}\n{log.read_text()[-600:]}", file=sys.stderr)
-            raise
+    run_in_temporary_folder(compare)
     print(f"Leeway and Prometheus agreed on {len(CASES)} queries.")
 
 
