@@ -131,4 +131,4 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [protocol-versions](protocol-versions.md) | Each message names its version, so processes can be upgraded one at a time. |
 | [what-a-release-contains](what-a-release-contains.md) | Testing commands are an extension, which a release leaves out. |
 | [packages-and-reloading](packages-and-reloading.md) | Two Debian packages share one command, and a changed config replaces the service inside its process. |
-| [newcomer-read](newcomer-read.md) | A newcomer followed three questions from the README into the code, and what misled was mended. |
+| [newcomer-read](newcomer-read.md) | Twice a newcomer followed three questions from the README into the code, and what misled was mended. |
