@@ -25,7 +25,7 @@ import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.ReportRequest;
 import io.leeway.protocol.datagram.StandbyReply;
-import io.leeway.protocol.join.Standing;
+import io.leeway.protocol.join.SourceStatus;
 import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.seal.Expiry;
 import io.leeway.protocol.time.Clock;
@@ -146,7 +146,7 @@ public final class Relay implements StateMachine, Link.Listener {
   }
 
   /** Null unless a coordinator serves this relay, since the roster may otherwise have changed. */
-  public @Nullable Standing standingOf(String id) {
+  public @Nullable SourceStatus statusOf(String id) {
     TimeFix now = time.read();
     if (now == null || !assignedOnThisLink) {
       return null;
@@ -154,7 +154,7 @@ public final class Relay implements StateMachine, Link.Listener {
     SourceState source = sourceTable.find(id);
     boolean enrolled = source != null && source.position() >= 0;
     boolean reporting = source != null && source.isAwaited(now.monotonicUs());
-    return new Standing(now.time().latestUs(), isActive(), enrolled, reporting);
+    return new SourceStatus(now.time().latestUs(), isActive(), enrolled, reporting);
   }
 
   public RelayState state() {

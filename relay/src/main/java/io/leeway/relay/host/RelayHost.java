@@ -8,7 +8,7 @@ import io.leeway.network.TrafficCounter;
 import io.leeway.network.TrafficMeter;
 import io.leeway.network.UdpPort;
 import io.leeway.protocol.join.JoinServer;
-import io.leeway.protocol.join.Standing;
+import io.leeway.protocol.join.SourceStatus;
 import io.leeway.protocol.seal.Expiry;
 import io.leeway.protocol.seal.KeyRing;
 import io.leeway.protocol.text.Notation;
@@ -149,8 +149,8 @@ public final class RelayHost implements AutoCloseable {
   private record ServedZone(RelaySupervisor relay, @Nullable Credentials credentials)
       implements JoinServer.Zone {
     @Override
-    public @Nullable Standing standingOf(String source) {
-      return relay.standingOf(source);
+    public @Nullable SourceStatus statusOf(String source) {
+      return relay.statusOf(source);
     }
 
     @Override

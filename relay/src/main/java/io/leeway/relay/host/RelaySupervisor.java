@@ -3,7 +3,7 @@ package io.leeway.relay.host;
 import io.leeway.link.Frame;
 import io.leeway.link.Link;
 import io.leeway.protocol.datagram.Datagram;
-import io.leeway.protocol.join.Standing;
+import io.leeway.protocol.join.SourceStatus;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.StateMachine;
@@ -41,8 +41,8 @@ final class RelaySupervisor implements StateMachine, Link.Listener {
     deliver(running -> running.onDatagram(from, datagram));
   }
 
-  @Nullable Standing standingOf(String source) {
-    return relay == null ? null : relay.standingOf(source);
+  @Nullable SourceStatus statusOf(String source) {
+    return relay == null ? null : relay.statusOf(source);
   }
 
   RelayState state() {

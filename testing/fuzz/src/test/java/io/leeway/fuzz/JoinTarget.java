@@ -5,7 +5,7 @@ import io.leeway.protocol.join.JoinExchange;
 import io.leeway.protocol.join.JoinExchange.Purpose;
 import io.leeway.protocol.join.JoinServer;
 import io.leeway.protocol.join.JoinToken;
-import io.leeway.protocol.join.Standing;
+import io.leeway.protocol.join.SourceStatus;
 import io.leeway.protocol.seal.KeyRing;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.MalformedMessageException;
@@ -59,7 +59,7 @@ final class JoinTarget implements Target, JoinServer.Zone {
   }
 
   @Override
-  public Standing standingOf(String source) {
+  public SourceStatus statusOf(String source) {
     throw new AssertionError("the roster was read for a stranger");
   }
 

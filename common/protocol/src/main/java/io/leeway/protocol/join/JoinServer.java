@@ -27,7 +27,7 @@ public final class JoinServer {
   /** What the relay knows of its zone. */
   public interface Zone {
     /** Null while no coordinator serves the relay. */
-    @Nullable Standing standingOf(String source);
+    @Nullable SourceStatus statusOf(String source);
 
     /** The name of a label whose value the zone does not allow. */
     Optional<String> refusedLabel(Map<String, String> labels);
@@ -98,16 +98,16 @@ public final class JoinServer {
 
   private JoinReply reply(
       InetSocketAddress from, JoinRequest request, byte[] tag, @Nullable KeyRing keys) {
-    Standing standing = zone.standingOf(request.source());
-    if (standing == null) {
+    SourceStatus status = zone.statusOf(request.source());
+    if (status == null) {
       return new JoinReply(tag, Verdict.NO_COORDINATOR, "", null);
     }
     String refusedLabel = zone.refusedLabel(request.labels()).orElse("");
-    Verdict verdict = judge(request.token(), standing, refusedLabel);
+    Verdict verdict = judge(request.token(), status, refusedLabel);
     String label = verdict == Verdict.LABELS_REFUSED ? refusedLabel : "";
     byte[] publicKey = request.publicKey();
     boolean joining = verdict == Verdict.TOKEN_ACCEPTED;
-    if (keys == null || publicKey == null || !(joining || isRenewalDue(request, standing, keys))) {
+    if (keys == null || publicKey == null || !(joining || isRenewalDue(request, status, keys))) {
       return new JoinReply(tag, verdict, label, null);
     }
     if (!(joining ? joins : renewals).tryTake(request.source(), clock.monotonicUs())) {
@@ -121,20 +121,20 @@ public final class JoinServer {
   }
 
   private static Verdict judge(
-      JoinToken.@Nullable Claims token, Standing standing, String refusedLabel) {
-    if (token != null && MICROSECONDS.toSeconds(standing.nowUs()) >= token.expiresAtSeconds()) {
+      JoinToken.@Nullable Claims token, SourceStatus status, String refusedLabel) {
+    if (token != null && MICROSECONDS.toSeconds(status.nowUs()) >= token.expiresAtSeconds()) {
       return Verdict.TOKEN_EXPIRED;
     }
     if (!refusedLabel.isEmpty()) {
       return Verdict.LABELS_REFUSED;
     }
-    if (!standing.active()) {
+    if (!status.active()) {
       return Verdict.STANDBY;
     }
     if (token == null) {
-      return standing.enrolled() ? Verdict.ENROLLED : Verdict.NOT_ENROLLED;
+      return status.enrolled() ? Verdict.ENROLLED : Verdict.NOT_ENROLLED;
     }
-    boolean inUse = standing.enrolled() || standing.reporting();
+    boolean inUse = status.enrolled() || status.reporting();
     return inUse && token.source() == null ? Verdict.ID_IN_USE : Verdict.TOKEN_ACCEPTED;
   }
 
@@ -142,9 +142,9 @@ public final class JoinServer {
    * Only an enrolled source is renewed, so a rotation ends every key that operators cannot see in
    * the roster. A relay that has not had the latest step never takes an agent back.
    */
-  private static boolean isRenewalDue(JoinRequest request, Standing standing, KeyRing keys) {
+  private static boolean isRenewalDue(JoinRequest request, SourceStatus status, KeyRing keys) {
     return request.token() == null
-        && standing.enrolled()
+        && status.enrolled()
         && request.rotationStep() < keys.rotationStep();
   }
 

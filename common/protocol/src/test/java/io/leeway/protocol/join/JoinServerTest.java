@@ -239,9 +239,9 @@ class JoinServerTest implements JoinServer.Zone, Clock {
   }
 
   @Override
-  public @Nullable Standing standingOf(String source) {
+  public @Nullable SourceStatus statusOf(String source) {
     return linked
-        ? new Standing(nowUs, active, enrolled.contains(source), reporting.contains(source))
+        ? new SourceStatus(nowUs, active, enrolled.contains(source), reporting.contains(source))
         : null;
   }
 

@@ -7,4 +7,4 @@ package io.leeway.protocol.join;
  * @param active whether this relay is the one that serves the zone's agents
  * @param reporting whether an agent with this id was heard within a lease, enrolled or not
  */
-public record Standing(long nowUs, boolean active, boolean enrolled, boolean reporting) {}
+public record SourceStatus(long nowUs, boolean active, boolean enrolled, boolean reporting) {}
