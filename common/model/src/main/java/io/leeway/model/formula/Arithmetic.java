@@ -12,7 +12,13 @@ import org.jspecify.annotations.Nullable;
  * One of {@code + - * /}, or a comparison, between the groups that match. The labels of one operand
  * must include those of the other, and the groups match in those.
  */
-public record Arithmetic(Operator operator, Formula left, Formula right) implements Formula {
+public record Arithmetic(Operator operator, Formula left, Formula right, List<String> labels)
+    implements Formula {
+  /** It has the labels of the operand that has more. */
+  public Arithmetic(Operator operator, Formula left, Formula right) {
+    this(operator, left, right, longer(left.labels(), right.labels()));
+  }
+
   @Override
   public Vector evaluate(Inputs inputs) {
     Vector lefts = left.evaluate(inputs);
@@ -23,13 +29,12 @@ public record Arithmetic(Operator operator, Formula left, Formula right) impleme
   }
 
   @Override
-  public List<String> labels() {
-    return left.labels().size() >= right.labels().size() ? left.labels() : right.labels();
-  }
-
-  @Override
   public List<Formula> operands() {
     return List.of(left, right);
+  }
+
+  private static List<String> longer(List<String> first, List<String> second) {
+    return first.size() >= second.size() ? first : second;
   }
 
   private static Vector join(

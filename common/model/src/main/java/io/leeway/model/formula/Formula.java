@@ -106,25 +106,32 @@ public sealed interface Formula
     }
   }
 
-  /** PromQL's {@code label_replace}. Groups that it gives the same name are undefined. */
+  /**
+   * PromQL's {@code label_replace}. Groups that it gives the same name are undefined. Nothing is
+   * known of any group if a new value could be too long, since nested calls multiply its length.
+   */
   record Relabel(Formula operand, String target, String replacement, String source, String pattern)
       implements Formula {
+    private static final int LONGEST_VALUE = 2_000;
+
     @Override
     public Vector evaluate(Inputs inputs) {
       Regex regex = Regex.compile(pattern);
+      long references = replacement.chars().filter(character -> character == '$').count();
       Vector vector = operand.evaluate(inputs);
       Map<Labels, Sample> renamed = new HashMap<>();
-      vector
-          .listed()
-          .forEach(
-              (group, sample) -> {
-                List<String> captured = regex.groups(group.get(source));
-                Labels name =
-                    captured == null
-                        ? group
-                        : group.with(target, LabelReplace.expand(replacement, captured));
-                renamed.merge(name, sample, (one, other) -> Sample.possible(null));
-              });
+      for (Map.Entry<Labels, Sample> entry : vector.listed().entrySet()) {
+        Labels name = entry.getKey();
+        String old = name.get(source);
+        if (replacement.length() + references * old.length() > LONGEST_VALUE) {
+          return new Vector(Map.of(), Sample.possible(null));
+        }
+        List<String> captured = regex.groups(old);
+        if (captured != null) {
+          name = name.with(target, LabelReplace.expand(replacement, captured));
+        }
+        renamed.merge(name, entry.getValue(), (one, other) -> Sample.possible(null));
+      }
       return new Vector(renamed, vector.unlisted());
     }
 

@@ -48,8 +48,9 @@ public record HistogramQuantile(double q, Formula operand) implements Formula {
 
   @Override
   public List<String> labels() {
-    String ofBuckets = isClassic() ? EDGE : SPAN;
-    return operand.labels().stream().filter(label -> !label.equals(ofBuckets)).toList();
+    List<String> all = operand.labels();
+    String ofBuckets = all.contains(EDGE) ? EDGE : SPAN;
+    return all.stream().filter(label -> !label.equals(ofBuckets)).toList();
   }
 
   @Override

@@ -91,6 +91,10 @@ final class Normalizer {
     if (List.of().equals(Shapes.labelsOf(operand))) {
       return normalize(operand);
     }
+    if (operand.parts().anyMatch(part -> Shapes.isCallOf(part, "scalar"))) {
+      // The operand is used twice below, so each such level would double the query.
+      throw operand.refusal("put an aggregate around this, as in scalar(sum(...))");
+    }
     int column = operand.column();
     Syntax one = new Syntax.Literal(column, BigDecimal.ONE);
     Syntax isSingle =
