@@ -1,6 +1,9 @@
+import io.leeway.agent.Agent;
 import io.leeway.agent.AgentLoop;
+import io.leeway.agent.Gauge;
 import io.leeway.agent.Source;
 import io.leeway.agent.SourceConfig;
+import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.time.Clock;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -14,6 +17,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /**
  * One zone's servers, each with an agent and a socket of its own. It obeys lines of standard input,
@@ -31,8 +36,12 @@ public final class Fleet {
   private final PrintWriter log;
   private final Path keys;
   private final List<InetSocketAddress> relays;
+  private final boolean hasSeries;
 
-  /** The arguments are the seed, the log, the folder of keys, two relays and their port. */
+  /**
+   * The arguments are the seed, the log, the folder of keys, two relays, their port, and whether
+   * the servers have series.
+   */
   public static void main(String[] args) throws Exception {
     new Fleet(args).run();
   }
@@ -43,6 +52,7 @@ public final class Fleet {
     keys = Path.of(args[2]);
     int port = Integer.parseInt(args[5]);
     relays = List.of(new InetSocketAddress(args[3], port), new InetSocketAddress(args[4], port));
+    hasSeries = Boolean.parseBoolean(args[6]);
   }
 
   private void run() throws Exception {
@@ -51,7 +61,7 @@ public final class Fleet {
       if (orders.ready()) {
         String[] words = orders.readLine().split(" ");
         if (words[0].equals("quit")) {
-          servers.values().forEach(server -> server.loop.close());
+          servers.values().forEach(server -> server.stop.run());
           log.close();
           return;
         }
@@ -70,10 +80,10 @@ public final class Fleet {
     }
     long beforeUs = nowUs();
     switch (words[0]) {
-      case "start" -> servers.put(id, new Server(id, configure(id, id, words)));
-      case "stop" -> servers.remove(id).loop.close();
-      case "twin" -> servers.put(id + TWIN, new Server(id + TWIN, configure(id, id, words)));
-      case "untwin" -> servers.remove(id + TWIN).loop.close();
+      case "start" -> servers.put(id, start(id, words));
+      case "stop" -> servers.remove(id).stop.run();
+      case "twin" -> servers.put(id + TWIN, start(id + TWIN, words));
+      case "untwin" -> servers.remove(id + TWIN).stop.run();
       case "cut" -> server.connected = false;
       case "mend" -> server.connected = true;
       case "spoil" -> server.spoilt = true;
@@ -88,9 +98,23 @@ public final class Fleet {
     note(id, words[0], beforeUs, 0);
   }
 
+  /** One with a last word of "@FILE" joins with that token. It cannot be cut off, or leave. */
+  private Server start(String name, String[] words) throws IOException {
+    Server server = new Server(name);
+    SourceConfig.Builder config = configure(words);
+    Path keyFile = keyFile(words[1]);
+    String last = words[words.length - 1];
+    if (last.startsWith("@")) {
+      server.runAgent(config.keyFile(keyFile, Path.of(last.substring(1))).build());
+    } else {
+      server.runSource(config.keyFile(keyFile).build());
+    }
+    return server;
+  }
+
   /** Claims one id with the key of another, which is the last word. */
   private void impersonate(String[] words) throws IOException {
-    SourceConfig config = configure(words[1], words[words.length - 1], words);
+    SourceConfig config = configure(words).keyFile(keyFile(words[words.length - 1])).build();
     AgentLoop loop = new AgentLoop(new InetSocketAddress(0), "impostor");
     Source impostor = loop.add(config, Clock.SYSTEM, datagram -> true);
     for (String metric : METRICS) {
@@ -98,8 +122,8 @@ public final class Fleet {
     }
   }
 
-  private SourceConfig configure(String id, String keyOwner, String[] words) throws IOException {
-    SourceConfig.Builder builder = SourceConfig.builder(id).gauges(METRICS);
+  private SourceConfig.Builder configure(String[] words) {
+    SourceConfig.Builder builder = SourceConfig.builder(words[1]).gauges(METRICS);
     relays.forEach(builder::relay);
     for (String word : words) {
       if (word.contains("=")) {
@@ -108,10 +132,14 @@ public final class Fleet {
         builder.limit(word.split("<")[0], Double.parseDouble(word.split("<")[1]));
       }
     }
-    return builder.keyFile(keys.resolve(keyOwner + ".key")).build();
+    return builder;
   }
 
-  private void note(String id, String what, long beforeUs, double value) {
+  private Path keyFile(String id) {
+    return keys.resolve(id + ".key");
+  }
+
+  private void note(String id, String what, long beforeUs, Object value) {
     log.println(id + " " + what + " " + beforeUs + " " + (nowUs() + 1) + " " + value);
   }
 
@@ -121,10 +149,13 @@ public final class Fleet {
 
   private final class Server {
     final String id;
-    final AgentLoop loop;
-    final Source source;
     final double noise = random.nextInt(10) == 0 ? 60 : 6;
     final Map<String, Double> pinned = new HashMap<>();
+    Source source;
+    Function<String, Gauge> gauges;
+    BooleanSupplier isEnrolled;
+    Runnable stop;
+    Exporter exporter;
     volatile boolean connected = true;
     boolean spoilt;
     boolean avoidsBeats;
@@ -133,17 +164,41 @@ public final class Fleet {
     double load = 500 + random.nextInt(3_000);
     double temperature = random.nextInt(60) - 20;
 
-    Server(String id, SourceConfig config) throws IOException {
+    Server(String id) {
       this.id = id;
-      loop = new AgentLoop(new InetSocketAddress(0), id);
-      source = loop.add(config, Clock.SYSTEM, datagram -> connected);
+    }
+
+    void runSource(SourceConfig config) throws IOException {
+      AgentLoop loop = new AgentLoop(new InetSocketAddress(0), id);
+      source = loop.add(config, Clock.SYSTEM, datagram -> connected, this::addExporter);
+      gauges = source::gauge;
+      isEnrolled = source::isEnrolled;
+      stop = loop::close;
+    }
+
+    void runAgent(SourceConfig config) throws IOException {
+      Agent agent = Agent.start(config);
+      gauges = agent::gauge;
+      isEnrolled = agent::isEnrolled;
+      stop = agent::close;
+    }
+
+    void addExporter(SeriesStore store) {
+      if (hasSeries) {
+        exporter = new Exporter(store, random);
+      }
     }
 
     void step() {
       long nowUs = nowUs();
-      if (source.isEnrolled() != enrolled && !id.endsWith(TWIN)) {
+      if (isEnrolled.getAsBoolean() != enrolled && !id.endsWith(TWIN)) {
         enrolled = !enrolled;
         note(id, enrolled ? "enrolled" : "unenrolled", nowUs, 0);
+      }
+      if (exporter != null && exporter.isDue(nowUs)) {
+        boolean inIncident = pinned.containsKey("temperature");
+        String page = spoilt ? exporter.fail(nowUs) : exporter.publish(nowUs, inIncident ? 10 : 0);
+        note(id, "page", nowUs, page);
       }
       long sinceBeatUs = (nowUs + CLEARANCE_US) % BEAT_US - CLEARANCE_US;
       if (avoidsBeats && sinceBeatUs < CLEARANCE_US) {
@@ -172,7 +227,7 @@ public final class Fleet {
     void set(String metric, double wanted) {
       double value = spoilt ? Double.NaN : Math.rint(pinned.getOrDefault(metric, wanted) * 64) / 64;
       long beforeUs = nowUs();
-      source.gauge(metric).set(value);
+      gauges.apply(metric).set(value);
       note(id, metric, beforeUs, value);
     }
   }

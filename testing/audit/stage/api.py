@@ -1,13 +1,14 @@
 """The HTTP API with nothing in between: no retry, order or expiry that is not written here."""
 
 import http.client
+import itertools
 import json
 import socket
 import ssl
 import time
 from contextlib import closing, suppress
 
-from .cluster import COORDINATORS, HTTP_PORT
+from .cluster import HTTP_PORT
 from .journal import now_us
 
 FAILURES = (OSError, http.client.HTTPException, ValueError)
@@ -19,6 +20,7 @@ class Api:
         self._tls = ssl.create_default_context(cafile=cluster.keys / "ca.pem")
         self._headers = {"Authorization": "Bearer " + cluster.tokens.get(role, "forged")}
         self._journal = journal
+        self._coordinators = cluster.coordinators
         # Like the real clients, it allows a request a few round trips more on long links.
         self._distance_s = 4 * 2 * cluster.links.one_way_s
 
@@ -41,18 +43,41 @@ class Api:
         self._journal.note("call", **call)
         return call
 
-    def insist(self, dice, method, path, body=None, key=None, among=COORDINATORS, timeout_s=1.0):
-        """Tries one coordinator after another, with one key, and returns the reply."""
+    def decide(self, dice, method, path, body=None, key=None, among=None, timeout_s=1, limit_s=120):
+        """Tries one coordinator after another, with one key, and returns the last call."""
         key = key or f"{dice.getrandbits(96):x}"
-        deadline_s = time.monotonic() + 120
-        while time.monotonic() < deadline_s:
-            call = self.call(dice.choice(among), method, path, body, key, timeout_s)
-            if call["status"] == 200:
-                return call["reply"]
-            if call["status"] not in (0, 503):
-                break
+        deadline_s = time.monotonic() + limit_s
+        while True:
+            coordinator = dice.choice(among or self._coordinators)
+            call = self.call(coordinator, method, path, body, key, timeout_s)
+            if call["status"] not in (0, 503) or time.monotonic() > deadline_s:
+                return call
             time.sleep(0.05)
-        raise RuntimeError(f"gave up after {call}")
+
+    def insist(self, dice, *request, **options):
+        """The same, for a request that must succeed. Returns the reply."""
+        call = self.decide(dice, *request, **options)
+        if call["status"] != 200:
+            raise RuntimeError(f"gave up after {call}")
+        return call["reply"]
+
+    def repeat(self, coordinator, requests, seconds):
+        """Sends them in turn on one connection, with no record. Returns how many were answered."""
+        deadline_s, answered = time.monotonic() + seconds, 0
+        with closing(self._connect(coordinator, seconds)) as connection, suppress(*FAILURES):
+            for method, path, body in itertools.cycle(requests):
+                if time.monotonic() > deadline_s:
+                    break
+                connection.request(method, path, body and json.dumps(body), self._headers)
+                connection.getresponse().read()
+                answered += 1
+        return answered
+
+    def unread(self, coordinator, path):
+        """Sends a read, and leaves its reply in the socket until that is closed."""
+        connection = self._connect(coordinator, 5)
+        connection.request("GET", path, headers=self._headers)
+        return closing(connection)
 
     def abandon(self, coordinator, path):
         """Sends a read and hangs up, with no record."""
@@ -62,12 +87,14 @@ class Api:
             while connection.sock.recv(4096):
                 pass
 
-    def events(self, coordinator, silence_s, last_id=None):
-        """Yields (name, data, id) from a watch of all queries, until it breaks or falls silent."""
+    def events(self, coordinator, silence_s, last_id=None, ids=()):
+        """Yields (name, data, id) from a watch of some queries, or else of all, until it breaks or
+        falls silent."""
+        path = "/v1/watch" + ("?query=" + "&query=".join(ids) if ids else "")
         headers = self._headers | ({"Last-Event-ID": last_id} if last_id else {})
         connection = self._connect(coordinator, silence_s)
         try:
-            connection.request("GET", "/v1/watch", headers=headers)
+            connection.request("GET", path, headers=headers)
             fields = {}
             for line in connection.getresponse():
                 name, _, value = line.decode().strip().partition(":")

@@ -13,7 +13,7 @@ import leeway
 
 from . import workload
 from .api import Api
-from .cluster import COORDINATORS, HTTP_PORT, WEST
+from .cluster import HTTP_PORT, WEST
 from .journal import Journal, now_us
 from .network import WEST_CLIENTS
 
@@ -26,21 +26,21 @@ ALL_IDS = STEADY_IDS + [id for ids in CHANGING_IDS.values() for id in ids]
 
 class Actor:
     def __init__(self, cluster, name, seed, role):
-        self.cluster, self.name = cluster, name
+        self.cluster, self.name, self.coordinators = cluster, name, cluster.coordinators
         self.journal = Journal(cluster.folder, name)
         self.api = Api(cluster, self.journal, role)
         self.dice = random.Random(f"{seed} {name}")
         self._token = cluster.tokens.get(role)
 
     def library(self):
-        hosts = self.dice.sample(COORDINATORS, len(COORDINATORS))
+        hosts = self.dice.sample(self.coordinators, len(self.coordinators))
         urls = [f"https://{self.cluster.network.address[host]}:{HTTP_PORT}" for host in hosts]
         ca = str(self.cluster.keys / "ca.pem")
         return leeway.Client(urls, timeout_s=120, token=self._token, ca=ca)
 
-    def write(self, id, query, library=None, among=COORDINATORS):
+    def write(self, id, query, library=None, among=None):
         """Puts a query, or deletes it if None, and goes on until that is acknowledged."""
-        body = query and {"query": workload.text_of(query)}
+        body = query and workload.body_of(query)
         request = ("PUT" if query else "DELETE", f"/v1/queries/{id}", body)
         key = f"{self.dice.getrandbits(96):x}"
         sent_us = now_us()
@@ -100,14 +100,14 @@ def restore_in_vain(actor, over):
     for attempt in itertools.count():
         if over.wait(0.5):
             return
-        actor.restore(actor.dice.choice(COORDINATORS), backup, f"restored{attempt}")
+        actor.restore(actor.dice.choice(actor.coordinators), backup, f"restored{attempt}")
 
 
-def watch_one(actor, over):
+def watch_one(actor, over, ids=()):
     coordinator = actor.name.removeprefix("watcher-")
     actor.stay_with(coordinator)
     for attempt in itertools.count():
-        for name, data, _ in actor.api.events(coordinator, silence_s=8):
+        for name, data, _ in actor.api.events(coordinator, silence_s=8, ids=ids):
             actor.journal.note(name, data=data, stream=attempt, to=coordinator)
             if over.is_set():
                 break
@@ -119,7 +119,7 @@ def watch_roaming(actor, over):
     """Moves on every few seconds, and leaves the order to Last-Event-ID alone."""
     last_id = None
     while not over.wait(0.05):
-        coordinator = actor.dice.choice(COORDINATORS)
+        coordinator = actor.dice.choice(actor.coordinators)
         until_s = time.monotonic() + actor.dice.uniform(0.3, 3)
         for name, data, last_id in actor.api.events(coordinator, 0.8, last_id):
             actor.journal.note(name, data=data, stream=0, to=coordinator)
@@ -149,7 +149,7 @@ def trespass(actor, over):
     allowed_to_others = {"forged": [*requests, ("GET", "/v1/queries")], "read": requests}
     forbidden = allowed_to_others.get(actor.name.removeprefix("trespasser-"), requests[:1])
     while not over.wait(1):
-        actor.api.call(actor.dice.choice(COORDINATORS), *actor.dice.choice(forbidden))
+        actor.api.call(actor.dice.choice(actor.coordinators), *actor.dice.choice(forbidden))
 
 
 def watch_machine(actor, over):
@@ -179,15 +179,19 @@ def _as_sent(answer):
     return fields
 
 
+def cast_for(coordinators):
+    """What each actor does, its name, and its token's role."""
+    cast = [(write, name, "write") for name in CHANGING_IDS]
+    cast += [(read, f"reader-{c}", "read") for c in coordinators]
+    cast += [(watch_one, f"watcher-{c}", "read") for c in coordinators]
+    cast += [(watch_roaming, "roamer", "read"), (use_library, "library", "read")]
+    cast += [(trespass, f"trespasser-{role}", role) for role in ("forged", "read", "write")]
+    return cast + [(restore_in_vain, "restorer", "admin"), (watch_machine, "machine", "read")]
+
+
 class Load:
-    def __init__(self, cluster, seed):
+    def __init__(self, cluster, seed, cast):
         logging.getLogger("leeway").setLevel(logging.ERROR)
-        cast = [(write, name, "write") for name in CHANGING_IDS]
-        cast += [(read, f"reader-{c}", "read") for c in COORDINATORS]
-        cast += [(watch_one, f"watcher-{c}", "read") for c in COORDINATORS]
-        cast += [(watch_roaming, "roamer", "read"), (use_library, "library", "read")]
-        cast += [(trespass, f"trespasser-{role}", role) for role in ("forged", "read", "write")]
-        cast += [(restore_in_vain, "restorer", "admin"), (watch_machine, "machine", "read")]
         context = multiprocessing.get_context("fork")
         self._over = context.Event()
         self._processes = [

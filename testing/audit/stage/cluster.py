@@ -12,15 +12,15 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from . import workload
-from .network import WEST_CLIENTS, Network
+from .network import CLIENTS, WEST_CLIENTS, Network
 
 MEMBERS = ["m1", "m2", "m3"]
-COORDINATORS = ["c1", "c2", "c3", "c4"]
 RELAYS = {zone: [f"{zone}a", f"{zone}b"] for zone in workload.ZONES}
 ALL_RELAYS = [relay for pair in RELAYS.values() for relay in pair]
 # Unless the links are near, these are in a region of their own. The rest are in the east.
 WEST = ["m3", "c3", "c4", "z3", "z4", *RELAYS["z3"], *RELAYS["z4"]]
 HTTP_PORT, LINK_PORT, RELAY_PORT, CATALOG_PORT = 7400, 7410, 7420, 7430
+ALERTMANAGER_PORT = 9093
 _JVM = ["java", "-Xmx400m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData"]
 _JAVAC = ["javac", "-proc:none", "-J-XX:-UsePerfData"]
 _PTRACE_SEIZE, _PTRACE_INTERRUPT, _PTRACE_CONT, _PTRACE_DETACH = 0x4206, 0x4207, 7, 17
@@ -59,13 +59,20 @@ def _is_coordinators(thread):
 class Cluster:
     """A zone's servers run on the host that has the zone's name."""
 
-    def __init__(self, repository, folder, seed, links):
+    # Whether its servers have series, and its coordinators an Alertmanager.
+    has_series = False
+    # Each ends with its role.
+    token_names = ("read", "write", "admin")
+
+    def __init__(self, repository, folder, seed, links, coordinators):
+        self.coordinators = [f"c{n + 1}" for n in range(coordinators)]
         self.folder, self.keys, self._seed = folder, folder / "keys", seed
-        self.hosts = MEMBERS + COORDINATORS + ALL_RELAYS + workload.ZONES
+        self.hosts = MEMBERS + self.coordinators + ALL_RELAYS + workload.ZONES
         self.links = links
         far_hosts = [*WEST, WEST_CLIENTS] if links.one_way_s else []
         self.network = Network([*self.hosts, WEST_CLIENTS], far_hosts, links)
-        self.near_coordinators = [c for c in COORDINATORS if c not in far_hosts]
+        self.alertmanager = f"http://{self._at([CLIENTS], ALERTMANAGER_PORT)}"
+        self.near_coordinators = [c for c in self.coordinators if c not in far_hosts]
         self.labels = workload.servers() | workload.servers(spare=True)
         self._limits = workload.limits()
         self._processes = {}
@@ -122,8 +129,17 @@ class Cluster:
     def stop(self):
         for zone in workload.ZONES:
             self._processes[zone].communicate("quit\n", timeout=30)
-        for host in MEMBERS + COORDINATORS + ALL_RELAYS:
+        for host in MEMBERS + self.coordinators + ALL_RELAYS:
             self.kill(host)
+
+    def run_keys(self, *words):
+        """Runs `leeway keys`, and returns what it prints."""
+        return self._leeway("keys", "--dir", self.keys, *words)
+
+    def names_in_status(self):
+        names = {member: self._at([member], CATALOG_PORT) for member in MEMBERS}
+        names |= {relay: f"{relay[:-1]}/{relay}" for relay in ALL_RELAYS}
+        return names | {coordinator: coordinator for coordinator in self.coordinators}
 
     def disk(self, member):
         return self.folder / "disks" / member
@@ -186,22 +202,24 @@ class Cluster:
             relays = [self.network.address[relay] for relay in RELAYS[host]]
             seed = zlib.crc32(f"{self._seed} {host}".encode())
             log = self.folder / "record" / f"{host}.values"
-            return ["Fleet", seed, log, self.keys / "sources" / host, *relays, RELAY_PORT]
+            keys = self.keys / "sources" / host
+            return ["Fleet", seed, log, keys, *relays, RELAY_PORT, self.has_series]
         if host in MEMBERS:
             # --bootstrap is left in on every start, as a careless service file would have it.
             part = "catalog"
             words = ["catalog", "--id", MEMBERS.index(host) + 1, "--bootstrap"]
             words += ["--members", self._at(MEMBERS, CATALOG_PORT), "--data", self.disk(host)]
-        elif host in COORDINATORS:
+        elif host in self.coordinators:
             part = "coordinator"
             words = ["coordinator", "--id", host, "--catalog", self._at(MEMBERS, CATALOG_PORT)]
             words += ["--listen", self._at([host], LINK_PORT)]
             words += ["--http", self._at([host], HTTP_PORT)]
+            words += ["--alertmanager", self.alertmanager] if self.has_series else []
         else:
             zone = host[:-1]
             part = f"relays/{zone}"
             words = ["relay", "--zone", zone, "--listen", self._at([host], RELAY_PORT)]
-            words += ["--id", host, "--coordinators", self._at(COORDINATORS, LINK_PORT)]
+            words += ["--id", host, "--coordinators", self._at(self.coordinators, LINK_PORT)]
             # As docs/operating.md advises for a long link. It is true: all hosts share one clock.
             words += ["--clock-error", "1ms"] if self.links.relays_declare_clocks else []
         return ["io.leeway.cli.Leeway", *words, "--credentials", self.keys / part]
@@ -214,21 +232,52 @@ class Cluster:
         target, lib = repository / "cli" / "target", self.folder / "lib"
         shutil.copytree(target / "lib", lib)
         shutil.copy(target / "leeway-cli.jar", lib)
-        fleet = repository / "testing" / "audit" / "stage" / "Fleet.java"
-        subprocess.run([*_JAVAC, "-cp", f"{lib}/*", "-d", lib, fleet], check=True)
+        sources = (repository / "testing" / "audit" / "stage").glob("*.java")
+        subprocess.run([*_JAVAC, "-cp", f"{lib}/*", "-d", lib, *sources], check=True)
         return f"{lib}:{lib}/*"
 
-    def _make_keys(self):
-        def leeway(*words):
-            command = [*self._java, "io.leeway.cli.Leeway", *words]
-            return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+    def _leeway(self, *words):
+        command = [*self._java, "io.leeway.cli.Leeway", *words]
+        return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
 
-        keys = ["keys", "--dir", self.keys]
-        leeway("init", self.keys, "--zones", ",".join(workload.ZONES))
-        leeway(*keys, "hosts", *(self.network.address[host] for host in MEMBERS + COORDINATORS))
+    def _make_keys(self):
+        self._leeway("init", self.keys, "--zones", ",".join(workload.ZONES))
+        self.run_keys("hosts", *map(self.network.address.get, MEMBERS + self.coordinators))
         for zone in workload.ZONES:
-            leeway(*keys, "source", zone, *(s for s in self.labels if s.startswith(zone)))
+            self.run_keys("zone", zone, "--label", f"site={zone}")
+            self.run_keys("source", zone, *(s for s in self.labels if s.startswith(zone)))
         self.tokens = {
-            role: leeway(*keys, "token", f"audit-{role}", role).strip()
-            for role in ("read", "write", "admin")
+            name: self.run_keys("token", f"audit-{name}", name.rpartition("-")[2]).strip()
+            for name in self.token_names
         }
+
+
+class AttackedCluster(Cluster):
+    token_names = (*Cluster.token_names, "deploy", "other-deploy", "stolen-read", "stolen-write")
+
+    def key_file(self, zone, id):
+        return self.keys / "sources" / zone / f"{id}.key"
+
+    def run_thief(self, id, site, gauge, key_file, token_file, seconds, zone):
+        """On the zone's own host. Returns whether it has a key, and whether it was enrolled."""
+        words = ["Thief", id, site, gauge, key_file, token_file, seconds, RELAY_PORT]
+        words += map(self.network.address.get, RELAYS[zone])
+        command = [*self.network.on(zone), *self._java, *map(str, words)]
+        with open(self._log("thieves"), "a") as log:
+            said = subprocess.run(command, check=True, stdout=subprocess.PIPE, stderr=log).stdout
+        return {what: word == b"true" for what, word in zip(("key", "enrolled"), said.split())}
+
+
+class SeriesCluster(Cluster):
+    """Its Alertmanager is on the clients' host."""
+
+    has_series = True
+
+    def start_alertmanager(self):
+        config = self.folder / "alertmanager.yml"
+        config.write_text("{route: {receiver: nobody}, receivers: [{name: nobody}]}")
+        command = ["prometheus-alertmanager", f"--config.file={config}"]
+        command += [f"--storage.path={self.disk('alertmanager')}", "--cluster.listen-address="]
+        command += [f"--web.listen-address=:{ALERTMANAGER_PORT}"]
+        with open(self._log("alertmanager"), "w") as log:
+            subprocess.Popen(command, stdout=log, stderr=log)

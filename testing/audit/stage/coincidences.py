@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from . import workload
-from .cluster import COORDINATORS, RELAYS, WEST
+from .cluster import RELAYS, WEST
 from .drills import BEAT_S, LEASE_MS, Drill, sleep_until
 
 # Until after the 3 s that a silence has to show in, at whatever phase of the beat it begins.
@@ -74,7 +74,7 @@ class Coincidences(Drill):
         self.hold("cut", self.ordering([server], "cut", "mend"), [server], seconds, **certain)
 
     def _cut_site(self, zone, **certain):
-        self.cut(RELAYS[zone], COORDINATORS, **certain)
+        self.cut(RELAYS[zone], self.coordinators, **certain)
 
     def _pause_relays(self, zone, **certain):
         self.pause(RELAYS[zone], silent_zone=zone, **certain)

@@ -5,13 +5,15 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from . import workload
-from .cluster import ALL_RELAYS, COORDINATORS, MEMBERS, RELAYS, wait_until
+from .cluster import ALL_RELAYS, MEMBERS, RELAYS, wait_until
 from .faults import Lane, each
 from .journal import now_us
 
 LEASE_MS = 2000
 GRACE_MS = 200
 BEAT_S = (LEASE_MS - GRACE_MS) / 1000
+# Ten beats, as docs/guarantees.md allows the simulation.
+RECOVERY_S = 18
 
 
 def _until_beat_ms(from_ms, lease_ms):
@@ -29,8 +31,17 @@ class Drill(Lane):
         def is_ready(coordinator):
             return self.api.call(coordinator, "GET", "/readyz")["status"] == 200
 
-        wait_until(lambda: all(map(is_ready, COORDINATORS)), "the coordinators")
+        wait_until(lambda: all(map(is_ready, self.coordinators)), "the coordinators")
         time.sleep(BEAT_S)
+
+    def harmless(self, attack):
+        """Every query must stay bounded from the attack's start until a beat after its end."""
+        times = dict.fromkeys(("began_us", "from_us"), now_us())
+        attack()
+        time.sleep(BEAT_S)
+        name = attack.__name__.replace("_", " ").strip()
+        self.journal.note("fault", name=name, hosts=[], harms_only={}, **times)
+        print(f"{self.name}: {name}\n", end="", flush=True)
 
     def await_reports(self, lease_ms=LEASE_MS):
         """Returns the next beat, just after its reports have been sent."""
@@ -48,7 +59,7 @@ class Drill(Lane):
     def owner_of(self, zone):
         return self.owners()[zone]
 
-    def configure(self, lease_ms=LEASE_MS, retire_after_ms=0, among=COORDINATORS):
+    def configure(self, lease_ms=LEASE_MS, retire_after_ms=0, among=None):
         settings = workload.SETTINGS | {"lease_ms": lease_ms, "retire_after_ms": retire_after_ms}
         sent_us = now_us()
         self.api.insist(self.dice, "PUT", "/v1/settings", settings, among=among)
@@ -60,7 +71,7 @@ class RefusedRestore(Drill):
 
     def run(self):
         backup = self.api.insist(self.dice, "GET", "/v1/backup")
-        coordinator = self.dice.choice(COORDINATORS)
+        coordinator = self.dice.choice(self.coordinators)
         with self.network.partition([coordinator], MEMBERS):
             self.restore(coordinator, backup, "restored-while-cut-off")
         self.settle()
@@ -75,7 +86,7 @@ class Prelude(Drill):
         self._outlast_lease()
         self._upset("spoil", "restore", self._pair(), 2, "value_unknown")
         time.sleep(0.5)
-        drained = [self.dice.choice(COORDINATORS)]
+        drained = [self.dice.choice(self.coordinators)]
         drain = each(drained, partial(self._drain, "PUT"), partial(self._drain, "DELETE"))
         self.hold("drain", drain, drained, 5, harms_only={})
         time.sleep(BEAT_S)  # So that the next fault cannot fall on the drain's last beat.
@@ -110,7 +121,7 @@ class Failovers(Drill):
             fault([self.owner_of(self.dice.choice(workload.ZONES))], seconds=3, fails_over=True)
         self.settle()
         # For longer than any answer lasts, so that only the client can withdraw it.
-        self.pause(COORDINATORS, seconds=3.5)
+        self.pause(self.coordinators, seconds=3.5)
         self.settle()
         self._fail_over_past_unreachable()
         self.settle()
@@ -119,12 +130,12 @@ class Failovers(Drill):
         """Coordinators die while another, which is well, is out of every relay's reach. The first
         dies soon after that one has lost its zones. Later each dies in turn, since the API does
         not say whose successor it was."""
-        unreachable = self.dice.choice(sorted(self._owners_by(COORDINATORS).values()))
-        others = [coordinator for coordinator in COORDINATORS if coordinator != unreachable]
+        unreachable = self.dice.choice(sorted(self._owners_by(self.coordinators).values()))
+        others = [c for c in self.coordinators if c != unreachable]
         with self.network.partition([unreachable], ALL_RELAYS):
             noticed_s = time.monotonic() + self._NOTICED_S
             time.sleep(4 * BEAT_S)
-            owners = [c for c in self._owners_by(COORDINATORS).values() if c != unreachable]
+            owners = [c for c in self._owners_by(self.coordinators).values() if c != unreachable]
             self._kill_noting_owners(self.dice.choice(owners), unreachable, 4, fails_over=True)
             time.sleep(max(0, noticed_s - time.monotonic()))
             for victim in others:
@@ -179,13 +190,13 @@ class LeaseChanges(Drill):
         new_ms = min(choices_ms, key=partial(_until_beat_ms, aim_ms))
         first_beat_ms = aim_ms - (new_ms - GRACE_MS)
         silences = self._silences(max(old_ms, new_ms) / 1000, pool, zone)
-        laggard, lag_s = self.dice.choice(COORDINATORS), self.dice.uniform(0.3, 0.7)
+        laggard, lag_s = self.dice.choice(self.coordinators), self.dice.uniform(0.3, 0.7)
         with ThreadPoolExecutor(len(silences) + 1) as threads:
             faults = [threads.submit(silence) for silence in silences]
             sleep_until(first_beat_ms - 300)
             faults.append(threads.submit(self.mute, MEMBERS, [laggard], seconds=lag_s))
             sleep_until(first_beat_ms - 200)
-            others = [coordinator for coordinator in COORDINATORS if coordinator != laggard]
+            others = [c for c in self.coordinators if c != laggard]
             self.configure(new_ms, among=others)
             for fault in faults:
                 fault.result()

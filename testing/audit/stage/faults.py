@@ -7,7 +7,7 @@ from functools import partial
 
 from . import workload
 from .clients import Actor
-from .cluster import ALL_RELAYS, COORDINATORS, MEMBERS, RELAYS
+from .cluster import ALL_RELAYS, MEMBERS, RELAYS
 from .journal import now_us
 from .network import CLIENTS, WEST_CLIENTS
 
@@ -77,16 +77,18 @@ class Coordinators(Lane):
 
     def episodes(self):
         def some(count):
-            return self.dice.sample(COORDINATORS, count)
+            return self.dice.sample(self.coordinators, count)
 
-        a, b, c, d = some(4)
+        shuffled = some(len(self.coordinators))
+        half, third, last = len(shuffled) // 2, shuffled[2], shuffled[-1]
+        counts = (1, 2, len(shuffled))
         return [
-            *(partial(fault, some(n)) for fault in (self.kill, self.pause) for n in (1, 2, 4)),
-            partial(self.cut, [a, b], [c, d], seconds=5),
+            *(partial(fault, some(n)) for fault in (self.kill, self.pause) for n in counts),
+            partial(self.cut, shuffled[:half], shuffled[half:], seconds=5),
             partial(self.cut, some(1), MEMBERS, seconds=5, unconfirmed=True),
             partial(self.cut, some(1), ALL_RELAYS + [CLIENTS, WEST_CLIENTS]),
-            partial(self.mute, [c], [a, b, d]),
-            partial(self.mute, [a, b, c], [d]),
+            partial(self.mute, [third], [c for c in shuffled if c != third]),
+            partial(self.mute, shuffled[:-1], [last]),
             partial(self.mute, ALL_RELAYS, some(1)),
         ]
 
@@ -186,8 +188,8 @@ class Edge(Lane):
         return [
             *(partial(fault, one_of_each_pair()) for fault in (self.kill, self.pause)),
             *(partial(fault, RELAYS[zone()]) for fault in (self.kill, self.pause)),
-            partial(self.cut, one_of_each_pair(), COORDINATORS),
-            partial(self.mute, COORDINATORS, one_of_each_pair()),
+            partial(self.cut, one_of_each_pair(), self.coordinators),
+            partial(self.mute, self.coordinators, one_of_each_pair()),
             partial(self.pause, [a], silent_zone=a),
             partial(self.mute, [b], RELAYS[b], silent_zone=b),
             partial(self.mute, RELAYS[c], [c]),

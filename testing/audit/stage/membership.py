@@ -116,7 +116,8 @@ class Chores(Lane):
 
     def __init__(self, cluster, seed, servers):
         super().__init__(cluster, seed)
-        self._unused = self.dice.sample(servers, 20)
+        self.victims = self.dice.sample(servers, 20)
+        self._unused = list(self.victims)
 
     def episodes(self):
         maintenance = [partial(self._maintain, f"window{n}") for n in range(3)]

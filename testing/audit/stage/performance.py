@@ -1,18 +1,20 @@
 """One part of a run, from an empty folder to a finished record.
 
-The parts run side by side, each on a cluster of its own, so that a run takes half as long.
+The parts run side by side, each on a cluster of its own, so that a run is short.
 """
 
 import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
-from . import absences, coincidences, drills, faults, membership, refusals, workload
-from .clients import RANDOM_IDS, STEADY_IDS, TOLERANT_IDS, Actor, Load
-from .cluster import COORDINATORS, Cluster, wait_until
-
-# Ten beats, as docs/guarantees.md allows the simulation.
-RECOVERY_S = 18
+from . import absences, coincidences, drills, membership, refusals, series, storm, workload
+from .clients import RANDOM_IDS, STEADY_IDS, TOLERANT_IDS, Actor, Load, cast_for
+from .cluster import MEMBERS, AttackedCluster, Cluster, SeriesCluster, wait_until
+from .drills import RECOVERY_S
+from .incidents import Incidents
+from .intruders import Intruders
+from .restarts import RollingRestart
+from .thieves import Thieves
 
 
 def _drills(cluster, seed):
@@ -28,50 +30,63 @@ def _storm(cluster, seed):
     coincidences.Coincidences(cluster, seed).run()
     if cluster.links.one_way_s:
         coincidences.RegionsApart(cluster, seed).run()
-    edge = faults.Edge(cluster, seed)
-    lanes = [faults.Coordinators(cluster, seed), faults.Catalog(cluster, seed), edge]
-    lanes.append(membership.Chores(cluster, seed, edge.untouched()))
-    with ThreadPoolExecutor() as pool:
-        for running in [pool.submit(lane.run) for lane in lanes]:
-            running.result()
+    storm.Storm(cluster, seed).run()
 
 
-PARTS = {"drills": _drills, "storm": _storm}
+def _attacks(cluster, seed):
+    Intruders(cluster, seed).run()
+    thieves = Thieves(cluster, seed)
+    thieves.run()
+    # Nothing that an intruder has stored may prevent a start.
+    thieves.kill(MEMBERS + cluster.coordinators, seconds=0.5, no_quorum=True)
+    cluster.await_catalog()
 
 
-def perform(repository, folder, seed, links):
+def _with_gauges(make_cluster, make_faults, repository, folder, seed, links, coordinators):
+    cluster = make_cluster(repository, folder, seed, links, coordinators or 4)
+    operator = _start(cluster, seed)
+    queries = {id: workload.random_query(operator.dice) for id in RANDOM_IDS}
+    queries |= {id: workload.tolerant_query(operator.dice) for id in TOLERANT_IDS}
+    _put(operator, queries | workload.FIXED_QUERIES | workload.EMPTY_ALERTS)
+    drills.RefusedRestore(cluster, seed).run()
+    load = Load(cluster, seed, cast_for(cluster.coordinators))
+    time.sleep(5)
+    make_faults(cluster, seed)
+    _finish(operator, load, steady=STEADY_IDS)
+
+
+def _with_series(repository, folder, seed, links, coordinators):
+    cluster = SeriesCluster(repository, folder, seed, links, coordinators or 7)
+    cluster.start_alertmanager()
+    operator = _start(cluster, seed)
+    _put(operator, series.steady_queries(operator.dice))
+    watched = series.watched_ids(cluster.coordinators)
+    load = Load(cluster, seed, series.cast_for(watched))
+    time.sleep(series.WINDOW_S + 5)
+    RollingRestart(cluster, seed).run()
+    Incidents(cluster, seed).run()
+    _finish(operator, load, watched=watched, names=cluster.names_in_status())
+
+
+PARTS = {
+    "drills": partial(_with_gauges, Cluster, _drills),
+    "storm": partial(_with_gauges, Cluster, _storm),
+    "series": _with_series,
+    "attacks": partial(_with_gauges, AttackedCluster, _attacks),
+}
+
+
+def perform(repository, folder, seed, links, coordinators):
     """The folder is named for its part."""
     for contents in ("record", "logs", "disks"):
         (folder / contents).mkdir(parents=True)
-    cluster = Cluster(repository, folder, seed, links)
+    PARTS[folder.name](repository, folder, seed, links, coordinators)
+
+
+def _start(cluster, seed):
+    """Returns the operator, once every server is enrolled."""
     operator = Actor(cluster, "operator", seed, "admin")
-    _set_up(cluster, operator)
-    drills.RefusedRestore(cluster, seed).run()
-    load = Load(cluster, seed)
-    time.sleep(5)
-
-    PARTS[folder.name](cluster, seed)
-
-    # Recovery is promised only for bounds that can be met. From now on no value changes within
-    # 25 ms of a beat, so all of them can be, and the check need excuse none. That would hide
-    # an agent that is very unsure of the time, so each one's doubt is measured.
-    for server in cluster.labels:
-        cluster.tell("pace", server)
-    calm_until_s = time.monotonic() + RECOVERY_S
-    operator.write("doubt", workload.each_server("phase", within=0.01))
-    time.sleep(max(0, calm_until_s - time.monotonic()))
-
-    load.stop()
-    for coordinator in COORDINATORS:
-        operator.api.call(coordinator, "GET", "/v1/queries", timeout_s=5)
-    operator.journal.note("end", coordinators=COORDINATORS, steady=STEADY_IDS)
-    cluster.stop()
-
-
-def _set_up(cluster, operator):
-    def ask(*request):
-        return operator.api.insist(operator.dice, *request)
-
+    ask = partial(operator.api.insist, operator.dice)
     for host in cluster.hosts:
         cluster.start(host)
     founders = list(workload.servers())
@@ -85,9 +100,28 @@ def _set_up(cluster, operator):
     fleet = {"labels": cluster.labels, "founders": founders, "metrics": workload.METRICS}
     operator.journal.note("begin", **fleet, limits=workload.limits(), links=cluster.links.name)
     ask("PUT", "/v1/settings", workload.SETTINGS)
-    queries = {id: workload.random_query(operator.dice) for id in RANDOM_IDS}
-    queries |= {id: workload.tolerant_query(operator.dice) for id in TOLERANT_IDS}
-    queries |= workload.FIXED_QUERIES | workload.EMPTY_ALERTS
-    put = partial(operator.write, among=cluster.near_coordinators)
+    return operator
+
+
+def _put(operator, queries):
+    put = partial(operator.write, among=operator.cluster.near_coordinators)
     with ThreadPoolExecutor(16) as threads:
         list(threads.map(put, queries, queries.values()))
+
+
+def _finish(operator, load, **notes):
+    # Recovery is promised only for bounds that can be met. From now on no value changes within
+    # 25 ms of a beat, so all of them can be, and the check need excuse none. That would hide
+    # an agent that is very unsure of the time, so each one's doubt is measured.
+    cluster = operator.cluster
+    for server in cluster.labels:
+        cluster.tell("pace", server)
+    calm_until_s = time.monotonic() + RECOVERY_S
+    operator.write("doubt", workload.each_server("phase", within=0.01))
+    time.sleep(max(0, calm_until_s - time.monotonic()))
+
+    load.stop()
+    for coordinator in cluster.coordinators:
+        operator.api.call(coordinator, "GET", "/v1/queries", timeout_s=5)
+    operator.journal.note("end", coordinators=cluster.coordinators, **notes)
+    cluster.stop()

@@ -4,7 +4,7 @@ import multiprocessing
 from contextlib import contextmanager
 
 from .api import Api
-from .cluster import COORDINATORS, WEST, wait_until
+from .cluster import WEST, wait_until
 from .drills import Drill
 from .workload import random_query
 
@@ -22,7 +22,7 @@ class RefusedWrites(Drill):
     def run(self):
         self.write("kept", random_query(self.dice))
         # One that is near the clients, or the flood would take minutes.
-        coordinator = self.dice.choice([c for c in COORDINATORS if c not in WEST])
+        coordinator = self.dice.choice([c for c in self.coordinators if c not in WEST])
         for body in _BAD:
             self._try_puts(self.api, coordinator, body)
         for role in ("forged", "read"):

@@ -58,7 +58,7 @@ def servers(spare=False):
 def random_query(dice):
     kind = dice.choice(KINDS + ["sum", "max"])
     metric = "errors" if kind == "ratio" else dice.choice(list(_MIDDLE))
-    query = {"kind": kind, "metric": metric, "where": _random_selector(dice)}
+    query = {"kind": kind, "metric": metric, "where": random_selector(dice)}
     if kind == "quantile":
         query["percent"] = dice.choice([10, 50, 90, 99])
     elif kind == "count":
@@ -102,8 +102,18 @@ def with_new_bound(query, dice):
     return {**query, "within": round(amount * scale, 5), "relative": False}
 
 
-def text_of(query):
-    selector = ",".join(f'{label}{test}"{value}"' for label, test, value in query["where"])
+def body_of(query):
+    """A query of series has its text. The rest are written from their parts."""
+    metadata = {name: query[name] for name in ("labels", "annotations") if name in query}
+    return {"query": query.get("text") or _text_of(query), **metadata}
+
+
+def selector_of(where):
+    return ",".join(f'{label}{test}"{value}"' for label, test, value in where)
+
+
+def _text_of(query):
+    selector = selector_of(query["where"])
     by = f" by ({query['by']})" if "by" in query else ""
     kind, operand = query["kind"], f"{query['metric']}{{{selector}}}"
     if kind == "ratio":
@@ -127,7 +137,7 @@ def text_of(query):
     return text + (" without estimates" if "without_estimates" in query else "")
 
 
-def _random_selector(dice):
+def random_selector(dice):
     zone, other = dice.sample(ZONES, 2)
     pool = f"p{dice.randrange(POOLS)}"
     rack = [["rack", "=", f"{zone}r{dice.randrange(RACKS)}"]]

@@ -42,8 +42,9 @@ def _shown_by(call, ids):
 
 
 def _stored(query):
-    """All but its warnings, which follow the roster and have a check of their own."""
-    return {name: value for name, value in query.items() if name != "warnings"}
+    """All but its warnings, which follow the roster and have a check of their own. Where the API
+    leaves out labels or annotations, the Python client gives empty ones."""
+    return {name: value for name, value in query.items() if name != "warnings" and value != {}}
 
 
 def _linearize(id, writes, reads):

@@ -9,11 +9,11 @@ from .speed import targets
 from .truth import BEAT_US
 
 
-def _first(items, test):
+def first(items, test):
     return next(item for item in items if test(item))
 
 
-def _saying(answer, **changes):
+def saying(answer, **changes):
     return {**answer, "data": {**answer["data"], **changes}}
 
 
@@ -21,8 +21,8 @@ def claim(test, change):
     """Leaves one answer that passes the test, with some of its fields changed."""
 
     def forge(record):
-        answer = _first(record.claims, lambda a: "groups" not in a["data"] and test(a["data"]))
-        record.claims = record.answers = [_saying(answer, **change(answer["data"]))]
+        answer = first(record.claims, lambda a: "groups" not in a["data"] and test(a["data"]))
+        record.claims = record.answers = [saying(answer, **change(answer["data"]))]
 
     return forge
 
@@ -39,8 +39,8 @@ def peak_overstated(record):
     def is_of_max(answer):
         return "peak" in answer["data"] and record.put_of(answer)["query"]["kind"] == "max"
 
-    answer = _first(record.claims, is_of_max)
-    record.claims = [_saying(answer, peak=abs(answer["data"]["peak"]) * 2 + 100)]
+    answer = first(record.claims, is_of_max)
+    record.claims = [saying(answer, peak=abs(answer["data"]["peak"]) * 2 + 100)]
 
 
 reported_beside = claim(
@@ -76,8 +76,8 @@ too_lasting = claim(
 
 def every_answer_says(**changes):
     def forge(record):
-        record.claims = [_saying(answer, **changes) for answer in record.claims]
-        record.answers = [_saying(answer, **changes) for answer in record.answers]
+        record.claims = [saying(answer, **changes) for answer in record.claims]
+        record.answers = [saying(answer, **changes) for answer in record.answers]
 
     return forge
 
@@ -90,19 +90,19 @@ def nothing_bounded(record):
 
 
 def group_left_out(record):
-    answer = _first(record.claims, lambda answer: len(answer["data"].get("groups", ())) > 1)
-    record.claims = [_saying(answer, groups=answer["data"]["groups"][1:])]
+    answer = first(record.claims, lambda answer: len(answer["data"].get("groups", ())) > 1)
+    record.claims = [saying(answer, groups=answer["data"]["groups"][1:])]
 
 
 def notice_overstated(record):
-    notice = _first(record.notices, lambda notice: "lo" in notice["data"])
-    record.notices = [_saying(notice, lo=notice["data"]["lo"] + 1)]
+    notice = first(record.notices, lambda notice: "lo" in notice["data"])
+    record.notices = [saying(notice, lo=notice["data"]["lo"] + 1)]
 
 
 def step_back(actor):
     def forge(record):
-        answer = _first(record.answers, lambda a: a["actor"] == actor and "stream" in a)
-        record.answers = [answer, _saying(answer, timestamp_us=answer["data"]["timestamp_us"] - 1)]
+        answer = first(record.answers, lambda a: a["actor"] == actor and "stream" in a)
+        record.answers = [answer, saying(answer, timestamp_us=answer["data"]["timestamp_us"] - 1)]
 
     return forge
 
@@ -112,14 +112,14 @@ def withdrawals_lost(record):
 
 
 def stale_for_fresh(record):
-    answer = _first(record.answers, lambda answer: answer.get("fresh"))
-    record.answers = [_saying(answer, timestamp_us=answer["sent_us"] - 2_000)]
+    answer = first(record.answers, lambda answer: answer.get("fresh"))
+    record.answers = [saying(answer, timestamp_us=answer["sent_us"] - 2_000)]
 
 
 def replaced_revision(record):
-    answer = _first(record.claims, lambda a: "replaced_us" in record.put_of(a))
+    answer = first(record.claims, lambda a: "replaced_us" in record.put_of(a))
     late_us = record.put_of(answer)["replaced_us"] + 1
-    record.claims = [_saying(answer, status="bounded", timestamp_us=late_us)]
+    record.claims = [saying(answer, status="bounded", timestamp_us=late_us)]
 
 
 def write_lost(record):
@@ -139,7 +139,7 @@ def revision_reused(record):
 
 
 def retry_made_again(record):
-    call = _first(record.calls, lambda call: call["method"] == "PUT" and call["status"] == 200)
+    call = first(record.calls, lambda call: call["method"] == "PUT" and call["status"] == 200)
     record.calls = [call, {**call, "reply": {**call["reply"], "revision": -1}}]
 
 
@@ -149,16 +149,16 @@ def every_call_succeeds(record):
 
 def refused_write_made(record):
     """Only the drill's restore could have been made, so without it the check has shown nothing."""
-    ghost = _first(record.refusals, lambda refusal: refusal["actor"] == "RefusedRestore")["id"]
-    record.answers = [_saying(record.answers[0], query=ghost)]
+    ghost = first(record.refusals, lambda refusal: refusal["actor"] == "RefusedRestore")["id"]
+    record.answers = [saying(record.answers[0], query=ghost)]
 
 
 def refused_put_made(record):
     """Only a put that was refused as unavailable could have been made."""
     puts = (write for write in record.refused_writes if write["method"] == "PUT")
-    put = _first(puts, lambda write: write["code"] == "unavailable")
+    put = first(puts, lambda write: write["code"] == "unavailable")
     record.refused_writes = [put]
-    record.answers = [_saying(record.answers[0], query=put["id"], revision=-1)]
+    record.answers = [saying(record.answers[0], query=put["id"], revision=-1)]
 
 
 def full_disk_ignored(record):
@@ -169,8 +169,8 @@ def every_server_bounded(record):
     """Whatever became of them, their groups are those of the first bounded answer, and no answer
     has expired by the time that the next comes."""
     answers = [a for a in record.answers if a["data"]["query"] == "each-server"]
-    groups = _first(answers, lambda answer: answer["data"]["status"] == "bounded")["data"]["groups"]
-    record.answers = [_saying(a, groups=groups, expires_us=math.inf) for a in answers]
+    groups = first(answers, lambda answer: answer["data"]["status"] == "bounded")["data"]["groups"]
+    record.answers = [saying(a, groups=groups, expires_us=math.inf) for a in answers]
 
 
 def one_agent_in_doubt(record):
@@ -180,7 +180,7 @@ def one_agent_in_doubt(record):
     def doubting(answer):
         groups = answer["data"].get("groups", ())
         forged = [{**g, "lo": -10, "hi": 10} if g["labels"] == labels else g for g in groups]
-        return _saying(answer, groups=forged)
+        return saying(answer, groups=forged)
 
     record.claims = list(map(doubting, record.claims))
 
@@ -194,14 +194,22 @@ def delivered_late(target):
 
 
 def stranded_zone_stays_dark(record):
-    fault = _first(record.faults, lambda fault: "stranded" in fault)
+    fault = first(record.faults, lambda fault: "stranded" in fault)
     span_us = range(fault["from_us"], fault["at_us"])
     record.answers = [a for a in record.answers if a["at_us"] not in span_us]
 
 
 def zones_given_back(record):
-    first = _first(record.placements, lambda placement: placement["actor"] == "Failovers")
-    record.placements = [first, first]
+    before = first(record.placements, lambda placement: placement["actor"] == "Failovers")
+    record.placements = [before, before]
+
+
+def another_zone_gained(record):
+    """The stranded zone's old owner has every zone but that one."""
+    before = first(record.placements, lambda placement: placement["actor"] == "Failovers")
+    stranded = first(record.faults, lambda fault: "stranded" in fault)["stranded"]
+    owners = dict.fromkeys(before["owners"].keys() - {stranded}, before["owners"][stranded])
+    record.placements = [before, {**before, "owners": owners}]
 
 
 def zone_given_to_the_unreachable(record):
@@ -231,19 +239,19 @@ def partition_retired(record):
 def outlier_thrown_away(record):
     """As if it were somewhere in its range."""
     answers = [a for a in record.claims if a["data"]["query"] == "overload" and "lo" in a["data"]]
-    record.claims = [_saying(answer, lo=50, hi=10_000) for answer in answers]
+    record.claims = [saying(answer, lo=50, hi=10_000) for answer in answers]
 
 
 def outlier_forgotten(record):
     record.claims = [
-        _saying(a, hi=1e12) if a["data"].get("hi") == math.inf else a for a in record.claims
+        saying(a, hi=1e12) if a["data"].get("hi") == math.inf else a for a in record.claims
     ]
 
 
 def limit_ignored(record):
     """By the 1,000 between a server's own limit and the metric's maximum."""
     answers = [a for a in record.claims if a["data"]["query"] == "roomy-sum" and "hi" in a["data"]]
-    record.claims = [_saying(answer, hi=answer["data"]["hi"] + 1_000) for answer in answers]
+    record.claims = [saying(answer, hi=answer["data"]["hi"] + 1_000) for answer in answers]
 
 
 def every_answer_lacks(field):
@@ -265,7 +273,7 @@ def list_of_missing_cut_short(record):
 
 
 def warnings_left_out(record):
-    call = _first(record.calls, lambda c: c["path"] == "/v1/queries" and c["status"] == 200)
+    call = first(record.calls, lambda c: c["path"] == "/v1/queries" and c["status"] == 200)
     queries = [{**query, "warnings": []} for query in call["reply"]["queries"]]
     record.calls = [{**call, "reply": {"queries": queries}}]
 
@@ -276,15 +284,15 @@ def no_pause_for_a_new_lease(record):
 
 
 def estimate_of_an_old_answer(record):
-    estimate = _first(record.estimates, lambda estimate: estimate["actor"].startswith("watcher"))
-    record.estimates = [_saying(estimate, answer_us=estimate["data"]["answer_us"] - BEAT_US)]
+    estimate = first(record.estimates, lambda estimate: estimate["actor"].startswith("watcher"))
+    record.estimates = [saying(estimate, answer_us=estimate["data"]["answer_us"] - BEAT_US)]
 
 
 def maintenance_overstays(record):
     """Its servers are still left out at the stated end."""
     ends = {window.until_us: len(window.sources) for window in record.truth.windows}
     record.claims = [
-        _saying(answer, excluded=ends[answer["data"]["timestamp_us"]])
+        saying(answer, excluded=ends[answer["data"]["timestamp_us"]])
         for answer in record.claims
         if answer["data"]["timestamp_us"] in ends
     ]

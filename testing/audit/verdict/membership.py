@@ -14,12 +14,19 @@ def _selected(r, window):
     return window.sources.intersection(r.truth.possible_members(r.where, 0)[0])
 
 
+def _excludes_the_windows(r):
+    """Those in effect at its instant. One that is just taking effect may count or not."""
+    current = [window for window in r.truth.windows if window.from_us <= r.at_us < window.until_us]
+    sure = {id for w in current if w.settled_us <= r.at_us for id in _selected(r, w)}
+    possible = {id for window in current for id in _selected(r, window)}
+    return len(sure) <= r.said.get("excluded", 0) <= len(possible) and sure.isdisjoint(r.named)
+
+
 def maintenance_is_counted(record):
     """Its servers are in `excluded`, and are not missing."""
     for window in record.truth.windows:
         for r in _confirmed(record, window.settled_us, window.until_us):
-            out = _selected(r, window)
-            yield r.said.get("excluded", 0) == len(out) and out.isdisjoint(r.named), r.evidence
+            yield _excludes_the_windows(r), r.evidence
 
 
 def maintenance_ends_on_time(record):
@@ -27,7 +34,7 @@ def maintenance_ends_on_time(record):
     for window in record.truth.windows:
         for r in _confirmed(record, window.until_us, window.until_us + BEAT_US):
             if _selected(r, window):
-                yield bool(r.rosters) and not r.said.get("excluded"), r.evidence
+                yield bool(r.rosters) and _excludes_the_windows(r), r.evidence
 
 
 def the_expected_are_missing(record):

@@ -3,6 +3,7 @@
 import json
 from collections import defaultdict
 
+from .pages import read_pages
 from .truth import Truth
 
 
@@ -33,6 +34,10 @@ class Record:
         self.refused_writes, self.placements = of["refused write"], of["owners"]
         self.limited_rosters, self.settings = of["limited roster"], of["settings"]
         self.estimates, self.successors = of["estimate"], of["successors"]
+        self.incidents, self.all_polls = of["incident"], of["alerts"]
+        self.attacks, self.states, self.thefts = of["attack"], of["state"], of["theft"]
+        self.joiners = of["joining"]
+        self.deploys = [note["window"] for note in of["maintenance"] if "by_deploy" in note]
         self.truth = Truth(folder / "record", self.begin, of)
 
         self.writes = defaultdict(list)
@@ -88,6 +93,46 @@ class Record:
             if text not in seen and data.keys() & {"lo", "groups", "alert"}:
                 seen.add(text)
                 yield answer
+
+
+class SeriesRecord(Record):
+    """Its `claims` are those about gauges. Alerts over series are judged at Alertmanager."""
+
+    def __init__(self, folder):
+        super().__init__(folder)
+        self.pages = read_pages(folder / "record")
+        # Only one actor's are in a certain order.
+        self.polls = [poll for poll in self.all_polls if poll["actor"] == "pager"]
+        # The coordinators put these themselves, to name the servers at fault.
+        _unlist(self.calls, "servers-of:")
+        queries = [(self.put_of(answer) or {}).get("query", {}) for answer in self.claims]
+        self.series_claims = [a for a, query in zip(self.claims, queries) if "shape" in query]
+        self.claims = [a for a, query in zip(self.claims, queries) if "text" not in query]
+
+
+class AttackedRecord(Record):
+    """The intruders' own requests and queries are set apart from the other clients'."""
+
+    def __init__(self, folder):
+        super().__init__(folder)
+        self.intruders_answers = list(filter(_is_loot, self.answers))
+        self.answers, self.claims, self.notices, self.estimates = (
+            [event for event in events if not _is_loot(event)]
+            for events in (self.answers, self.claims, self.notices, self.estimates)
+        )
+        self.calls = [call for call in self.calls if call["actor"] != "Intruders"]
+        _unlist(self.calls, "loot")
+
+
+def _is_loot(event):
+    return event["data"]["query"].startswith("loot")
+
+
+def _unlist(calls, prefix):
+    for call in calls:
+        if call["path"] == "/v1/queries" and call["status"] == 200:
+            listed = call["reply"]["queries"]
+            listed[:] = [query for query in listed if not query["id"].startswith(prefix)]
 
 
 def _with_heartbeats(lines):

@@ -3,10 +3,11 @@
 import copy
 import json
 import multiprocessing
-from collections import Counter
+from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 
-from . import absences, catalog, forgeries, membership, reasons, speed, timing, values
+from . import absences, alerts, catalog, forgeries, membership, reasons, restarts, security
+from . import security_forgeries, series, series_forgeries, speed, timing, values
 from .forgeries import (
     beside,
     claim,
@@ -15,7 +16,7 @@ from .forgeries import (
     every_answer_says,
     with_status,
 )
-from .record import Record
+from .record import AttackedRecord, Record, SeriesRecord
 
 WORKERS = 4
 
@@ -76,6 +77,7 @@ CHECKS = {
     speed.stranded_zones_move: forgeries.stranded_zone_stays_dark,
     speed.adoptions_are_quick: delivered_late("failed_over_us"),
     speed.adopted_zones_do_not_return: forgeries.zones_given_back,
+    speed.stranded_owners_gain_no_zone: forgeries.another_zone_gained,
     speed.the_unreachable_get_no_zone: forgeries.zone_given_to_the_unreachable,
     speed.lateness_hides_no_silence: forgeries.silences_left_to_expire,
     speed.known_silences_do_not_wait: delivered_late("flagged_us"),
@@ -98,28 +100,77 @@ FAR_CHECKS = {
     speed.the_other_region_carries_on: delivered_late("failed_over_us"),
     speed.regions_rejoin_soon: delivered_late("recovered_us"),
 }
+# Those that ask nothing of the drills, or of watchers that take every query.
+_FOR_ANY_CLUSTER = [
+    *(values.bounded_is_true, values.widened_is_true, values.bounded_is_narrow),
+    *(values.reported_is_true, values.others_give_a_reason, values.members_count_once),
+    *(values.groups_are_complete, values.no_evidence_is_missing, values.lapsed_leases_show),
+    *(values.rankings_are_true, values.alerts_are_certain, values.peaks_were_reached),
+    *(timing.streams_keep_order, timing.resumed_streams_keep_order, timing.fresh_is_fresh),
+    *(timing.nothing_is_from_the_future, timing.nothing_expired_is_delivered),
+    *(timing.estimates_are_not_answers, reasons.the_missing_are_named),
+    *(catalog.revisions_are_current, catalog.revisions_grow, catalog.writes_survive),
+    *(catalog.reads_are_linearizable, catalog.no_quorum_no_bound, catalog.no_quorum_no_reply),
+]
+SERIES_CHECKS = {check: CHECKS[check] for check in _FOR_ANY_CLUSTER} | {
+    series.bounded_series_are_true: series_forgeries.rate_beside,
+    series.widened_series_are_true: series_forgeries.missing_taken_as_zero,
+    series.reported_series_are_true: series_forgeries.reported_beside,
+    series.bounded_series_are_narrow: series_forgeries.too_wide,
+    series.silence_widens_every_group: series_forgeries.last_group_bounded,
+    series.series_groups_are_complete: series_forgeries.group_left_out,
+    series.series_rankings_are_true: series_forgeries.leader_demoted,
+    alerts.no_alert_is_lost: series_forgeries.alert_never_sent,
+    alerts.no_alert_is_left_firing: series_forgeries.alerts_never_end,
+    alerts.no_alert_is_falsely_resolved: series_forgeries.alerts_flap,
+    alerts.no_alert_is_false: series_forgeries.alerts_flap,
+    alerts.alerts_blame_the_culprit: series_forgeries.bystander_blamed,
+    alerts.alerts_carry_their_labels: series_forgeries.annotations_dropped,
+    alerts.labels_are_stored_as_sent: series_forgeries.labels_dropped,
+    alerts.labels_survive: series_forgeries.annotations_lost,
+    restarts.safe_restarts_are_safe: series_forgeries.one_watch_stays_widened,
+    restarts.the_needed_are_not_safe: series_forgeries.everything_is_safe,
+    restarts.shared_queries_recover: series_forgeries.one_watch_stays_widened,
+}
+ATTACK_CHECKS = CHECKS | {
+    security.attacks_get_their_due_reply: security_forgeries.attack_succeeds,
+    security.refused_attacks_change_nothing: security_forgeries.lease_changed,
+    security.deploys_keep_their_limits: security_forgeries.race_won_twice,
+    security.hostile_queries_break_nothing: security_forgeries.query_fails,
+    security.thieves_get_only_their_due: security_forgeries.key_given_away,
+    security.joiners_are_counted: security_forgeries.joiner_left_out,
+}
 
 
 def judge(parts):
     """A check passes if it found no breach in any part, and in some part it looked at something and
-    noticed its forgery."""
+    noticed its forgery. A part that is run alone lacks the faults that some checks need, so only
+    a breach fails it."""
     with ProcessPoolExecutor(len(parts), multiprocessing.get_context("fork")) as judges:
         verdicts = list(judges.map(_judge_part, parts))
     print(f"{'check':34}{'looked at':>10}{'breaches':>10}  forgery")
+    by_check = defaultdict(list)
+    for name, counts in (entry for verdict in verdicts for entry in verdict.items()):
+        by_check[name].append(counts)
     failed = 0
-    for name in verdicts[0]:
-        looked_at, breaches, noticed = map(sum, zip(*(verdict[name] for verdict in verdicts)))
+    for name, counts in by_check.items():
+        looked_at, breaches, noticed = map(sum, zip(*counts))
         print(f"{name:34}{looked_at:10}{breaches:10}  {'noticed' if noticed else 'MISSED'}")
-        failed += bool(breaches or not looked_at or not noticed)
-    print(f"{len(verdicts[0]) - failed} passed, {failed} failed")
+        failed += bool(breaches or (len(parts) > 1 and not (looked_at and noticed)))
+    print(f"{len(by_check) - failed} passed, {failed} failed")
     return not failed
 
 
 def _judge_part(folder):
     """By check: how much it looked at, its breaches, and whether it noticed its forgery."""
-    record = Record(folder)
+    if folder.name == "series":
+        record, checks = SeriesRecord(folder), SERIES_CHECKS
+    elif folder.name == "attacks":
+        record, checks = AttackedRecord(folder), ATTACK_CHECKS
+    else:
+        record = Record(folder)
+        checks = CHECKS if record.begin["links"] == "near" else CHECKS | FAR_CHECKS
     _describe(folder.name, record)
-    checks = CHECKS if record.begin["links"] == "near" else CHECKS | FAR_CHECKS
     verdict = {}
     # Forked workers inherit the record, which is too large to send to them.
     workers = multiprocessing.get_context("fork").Pool(WORKERS, _inherit, [record])
@@ -148,7 +199,8 @@ def _inherit(record):
 def _try(check):
     results = list(check(_record))
     breaches = [evidence for kept, evidence in results if not kept]
-    return len(results), breaches, _notices(check, (CHECKS | FAR_CHECKS)[check], _record)
+    forge = (FAR_CHECKS | SERIES_CHECKS | ATTACK_CHECKS)[check]
+    return len(results), breaches, _notices(check, forge, _record)
 
 
 def _notices(check, forge, record):

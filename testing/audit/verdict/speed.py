@@ -125,6 +125,17 @@ def adopted_zones_do_not_return(record):
             yield owners[zone] != before[zone], (zone, before, owners)
 
 
+def stranded_owners_gain_no_zone(record):
+    """An owner that was cut off from just one zone gains no other, even in that failover."""
+    placements = [p["owners"] for p in record.placements if p["actor"] == "Failovers"]
+    for stranded in (fault["stranded"] for fault in record.faults_with("stranded")):
+        before, *later = placements
+        for owners in later:
+            for zone in owners.keys() - {stranded}:
+                has_gained = before[zone] != owners[zone] == before[stranded]
+                yield not has_gained, (stranded, before, owners)
+
+
 def the_unreachable_get_no_zone(record):
     """Neither soon after its own zones were adopted, nor once every relay has tried it."""
     for placement in record.successors:
