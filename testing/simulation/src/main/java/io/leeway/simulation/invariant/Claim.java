@@ -4,6 +4,7 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Tolerance;
+import io.leeway.model.roster.Roster;
 import io.leeway.simulation.truth.CatalogHistory;
 import io.leeway.simulation.truth.MemberValues;
 import io.leeway.simulation.truth.TrueValue;
@@ -21,12 +22,15 @@ import java.util.stream.Stream;
  *
  * @param revision the one that the answer names
  * @param labels the group's, if it is one
- * @param moments how things stood at its timestamp; none for an answer that has no range
+ * @param rosters those that it may go by
+ * @param moments how things stood at its timestamp; none for an answer that has no range, or whose
+ *     query {@link TrueValue} does not model
  */
 record Claim(
     Answer answer,
     CatalogHistory.Revision revision,
     Map<String, String> labels,
+    List<Roster> rosters,
     List<MemberValues> moments) {
   Query query() {
     return TrueValue.ofGroup(revision.standing().query(), labels);
@@ -39,6 +43,16 @@ record Claim(
   /** The accounts that have as many members as the answer says. */
   Stream<MemberValues> matching() {
     return moments.stream().filter(moment -> moment.hasMembers(answer.members()));
+  }
+
+  /**
+   * The query's members in each roster that has as many as the answer says. A count that adds up
+   * groups of series says nothing, since a member may be in several.
+   */
+  Stream<List<String>> possibleMembers() {
+    return rosters.stream()
+        .map(roster -> TrueValue.members(query(), roster))
+        .filter(members -> !answer.groups().isEmpty() || members.size() == answer.members());
   }
 
   /** The versions of an account that allow for the range that is assumed of missing members. */

@@ -36,7 +36,8 @@ public final class Durability {
       }
       return listed == null
           ? query == null
-          : listed.query().toString().equals(String.valueOf(query))
+          : query != null
+              && listed.query().equals(query.withSchema(listed.query().expression().schema()))
               && (outcome == null || outcome.revision() == listed.revision());
     }
   }

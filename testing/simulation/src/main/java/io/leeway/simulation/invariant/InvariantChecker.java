@@ -29,8 +29,12 @@ public final class InvariantChecker implements AnswerListener {
   private final Truth truth;
   private final CoordinatorHost host;
   private final List<Invariant> ofAnyAnswer;
+  private final List<Invariant> ofAnyResult = List.of(new Width(), new Unconfirmed());
   private final List<Invariant> invariants;
+  private final Lease lease;
   private final TrueSeries series;
+  private final TrueSeriesAlerts seriesAlerts;
+  private final TrueFormulas formulas;
   private final TrueNotices notices;
   private final TrueGroups groups;
   private final EstimatesFollowAnswers estimates;
@@ -48,6 +52,9 @@ public final class InvariantChecker implements AnswerListener {
     this.estimates = new EstimatesFollowAnswers(truth);
     this.groups = new TrueGroups();
     this.series = new TrueSeries(truth);
+    this.seriesAlerts = new TrueSeriesAlerts(truth);
+    this.formulas = new TrueFormulas(truth);
+    this.lease = new Lease(truth);
     this.ofAnyAnswer = List.of(new Order(truth), new CurrentRevision());
     this.invariants =
         List.of(
@@ -55,7 +62,7 @@ public final class InvariantChecker implements AnswerListener {
             new MaintenanceEnds(truth),
             new Containment(),
             new Width(),
-            new Lease(truth),
+            lease,
             new TruePeaks(truth),
             new TrueRanking(),
             new TrueAlerts(truth),
@@ -76,19 +83,11 @@ public final class InvariantChecker implements AnswerListener {
                   () -> new Violation(new CurrentRevision(), "no such revision: " + answer));
       Query query = revision.standing().query();
       List<Roster> rosters = rostersFor(answer);
-      if (!TrueValue.isModelled(query)) {
-        Claim claim = new Claim(answer, revision, Map.of(), List.of());
-        ofAnyAnswer.forEach(invariant -> invariant.check(claim));
-        series.check(answer, query, rosters);
-        continue;
+      if (TrueValue.isModelled(query)) {
+        checkModelled(answer, revision, rosters);
+      } else {
+        checkOther(answer, revision, rosters);
       }
-      if (query.expression().isGrouped()) {
-        groups.check(answer, query, rosters);
-      }
-      if (answer.groups().isEmpty()) {
-        check(answer, revision, Map.of(), rosters);
-      }
-      checkGroups(answer, revision, rosters);
       estimates.onAnswer(answer);
     }
   }
@@ -121,6 +120,51 @@ public final class InvariantChecker implements AnswerListener {
     return truth.catalogHistory().rostersFor(answer, given.rosterVersion());
   }
 
+  private void checkModelled(
+      Answer answer, CatalogHistory.Revision revision, List<Roster> rosters) {
+    Query query = revision.standing().query();
+    if (query.expression().isGrouped()) {
+      groups.check(answer, query, rosters);
+    }
+    if (answer.groups().isEmpty()) {
+      check(answer, revision, Map.of(), rosters);
+    }
+    checkGroups(answer, revision, rosters);
+  }
+
+  /** Of a query of series, or a formula over gauges. */
+  private void checkOther(Answer answer, CatalogHistory.Revision revision, List<Roster> rosters) {
+    Query query = revision.standing().query();
+    Claim claim = new Claim(answer, revision, Map.of(), rosters, List.of());
+    ofAnyAnswer.forEach(invariant -> invariant.check(claim));
+    series.check(answer, query, rosters);
+    seriesAlerts.check(answer, query);
+    formulas.check(claim);
+    lease.check(claim);
+    for (Result result : resultsOf(answer, query)) {
+      Claim ofResult = new Claim(asWhole(result, answer), revision, Map.of(), rosters, List.of());
+      ofAnyResult.forEach(invariant -> invariant.check(ofResult));
+    }
+  }
+
+  /** Those that have values. An answer with labels has them only in its groups, if it has any. */
+  private static List<Result> resultsOf(Answer answer, Query query) {
+    return query.expression().hasLabels()
+        ? answer.groups().stream().map(Answer.Group::result).toList()
+        : List.of(answer.result());
+  }
+
+  /** One result of an answer, as if it were a whole answer. */
+  private static Answer asWhole(Result result, Answer answer) {
+    return new Answer(
+        answer.query(),
+        answer.revision(),
+        answer.timestampUs(),
+        answer.expiresUs(),
+        result,
+        List.of());
+  }
+
   /** A group that was shown and no longer is has become unavailable. */
   private void checkGroups(Answer answer, CatalogHistory.Revision revision, List<Roster> rosters) {
     Map<SortedMap<String, String>, Result> results = new LinkedHashMap<>();
@@ -128,19 +172,7 @@ public final class InvariantChecker implements AnswerListener {
     shown.getOrDefault(answer.query(), List.of()).forEach(labels -> results.put(labels, gone));
     answer.groups().forEach(group -> results.put(group.labels(), group.result()));
     shown.put(answer.query(), answer.groups().stream().map(Answer.Group::labels).toList());
-    results.forEach(
-        (labels, estimate) ->
-            check(
-                new Answer(
-                    answer.query(),
-                    answer.revision(),
-                    answer.timestampUs(),
-                    answer.expiresUs(),
-                    estimate,
-                    List.of()),
-                revision,
-                labels,
-                rosters));
+    results.forEach((labels, result) -> check(asWhole(result, answer), revision, labels, rosters));
   }
 
   private void check(
@@ -151,7 +183,7 @@ public final class InvariantChecker implements AnswerListener {
     Query query = TrueValue.ofGroup(revision.standing().query(), labels);
     List<MemberValues> moments =
         answer.range() == null ? List.of() : truth.moments(query, answer.timestampUs(), rosters);
-    Claim claim = new Claim(answer, revision, labels, moments);
+    Claim claim = new Claim(answer, revision, labels, rosters, moments);
     ofAnyAnswer.forEach(invariant -> invariant.check(claim));
     invariants.forEach(invariant -> invariant.check(claim));
   }

@@ -1,11 +1,11 @@
 package io.leeway.simulation.invariant;
 
 import io.leeway.coordinator.answer.Answer;
-import io.leeway.simulation.truth.MemberValues;
 import io.leeway.simulation.truth.ReceptionLog;
 import io.leeway.simulation.truth.TrueValue;
 import io.leeway.simulation.truth.Truth;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -41,7 +41,7 @@ final class Lease implements Invariant {
     }
     long timestampUs = answer.timestampUs();
     require(
-        claim.matching().anyMatch(moment -> allHeardSince(moment, timestampUs)),
+        claim.possibleMembers().anyMatch(members -> allHeardSince(members, timestampUs)),
         "it vouches for a source that has not been heard since its timestamp",
         claim);
     require(
@@ -67,7 +67,7 @@ final class Lease implements Invariant {
     long leaseUs = leaseUs(streak.fromUs());
     long dueUs = truth.nowUs() - leaseUs - FLAG_WITHIN_US;
     long fromUs = Math.max(streak.fromUs(), dueUs - 2 * leaseUs);
-    for (String member : claim.matching().findFirst().orElseThrow().members()) {
+    for (String member : claim.possibleMembers().findFirst().orElseThrow()) {
       for (ReceptionLog.Silence silence : truth.hearing().silences(member, fromUs, dueUs)) {
         if (silence.lengthUs() > leaseUs + LEEWAY_US
             && isMemberThroughout(member, claim, silence)) {
@@ -82,8 +82,8 @@ final class Lease implements Invariant {
         .allMatch(roster -> TrueValue.members(claim.query(), roster).contains(member));
   }
 
-  private boolean allHeardSince(MemberValues moment, long instantUs) {
-    return moment.members().stream().allMatch(id -> truth.hearing().heardSince(id, instantUs));
+  private boolean allHeardSince(List<String> members, long instantUs) {
+    return members.stream().allMatch(id -> truth.hearing().heardSince(id, instantUs));
   }
 
   private long leaseUs(long sinceUs) {

@@ -68,9 +68,9 @@ final class OwnRanges implements Invariant {
     return truth.reached(id, metric, soFar, value -> value > lowestLimit);
   }
 
-  /** It may have been heard beyond a limit that it has since raised. */
+  /** It may have been heard beyond a limit that it has since raised, or one not yet in force. */
   private double lowestLimit(String id, Metric metric) {
-    return truth.catalogHistory().rostersBetween(0, truth.nowUs()).stream()
+    return truth.catalogHistory().rostersBetween(0, Long.MAX_VALUE).stream()
         .flatMap(roster -> roster.zones().stream())
         .flatMap(zone -> zone.members().stream())
         .filter(member -> member.id().equals(id))

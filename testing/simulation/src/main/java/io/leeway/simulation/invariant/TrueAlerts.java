@@ -54,11 +54,18 @@ final class TrueAlerts implements Invariant {
             (mayBeOverAll && isCertain(claim, alert, instantUs, firing))
                 || (overReported && isSoOverReported(claim, alert, instantUs, firing));
     require(
-        truth.catalogHistory().timetablesSince(timestampUs).stream()
-            .map(timetable -> window(alert, timestampUs, timetable))
-            .anyMatch(window -> firing ? window.allMatch(bearsOut) : window.anyMatch(bearsOut)),
+        isBorneOut(truth, alert, timestampUs, requireNonNull(state), bearsOut),
         "it is wrongly " + state,
         claim);
+  }
+
+  /** Firing must be borne out at every instant of the window, and clear at one. */
+  static boolean isBorneOut(
+      Truth truth, Alert alert, long timestampUs, AlertState state, LongPredicate bearsOut) {
+    boolean firing = state == AlertState.FIRING;
+    return truth.catalogHistory().timetablesSince(timestampUs).stream()
+        .map(timetable -> window(alert, timestampUs, timetable))
+        .anyMatch(window -> firing ? window.allMatch(bearsOut) : window.anyMatch(bearsOut));
   }
 
   /** Who was missing at an earlier instant is not known here, so anyone may have been. */

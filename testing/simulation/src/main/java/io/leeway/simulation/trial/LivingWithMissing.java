@@ -11,6 +11,7 @@ import io.leeway.simulation.invariant.Violation;
 import io.leeway.simulation.truth.TrueValue;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.SourceHost;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -47,32 +48,29 @@ final class LivingWithMissing {
     }
     for (CoordinatorHost host : context.world().coordinators()) {
       for (StandingQuery standing : context.catalog().queries().values()) {
-        if (standing.query().expression().isOfGauges()) {
-          check(standing.query(), host.coordinatorApi().latest(standing));
-        }
+        check(standing.query(), host.coordinatorApi().latest(standing));
       }
     }
   }
 
   private void check(Query query, Answer answer) {
     if (answer.groups().isEmpty()) {
-      check(query, answer.result(), answer);
+      check(query, Map.of(), answer.result(), answer);
     }
-    answer
-        .groups()
-        .forEach(group -> check(TrueValue.ofGroup(query, group.labels()), group.result(), answer));
+    answer.groups().forEach(group -> check(query, group.labels(), group.result(), answer));
   }
 
-  private void check(Query query, Result value, Answer answer) {
+  private void check(Query query, Map<String, String> labels, Result value, Answer answer) {
     if (value.range() == null || value.missing() == 0) {
       return;
     }
     if (value.coverage().tolerated() && value.actOn() == null) {
       throw new Violation(this, query + " tolerates its dead, yet is not usable: " + answer);
     }
-    if (!value.withinBound()
+    if (TrueValue.isModelled(query)
+        && !value.withinBound()
         && !isAnyOutlier(value)
-        && leaveRoom(query, value, answer.timestampUs())) {
+        && leaveRoom(TrueValue.ofGroup(query, labels), value, answer.timestampUs())) {
       throw new Violation(this, query + " has room for its dead, yet is too wide: " + answer);
     }
   }

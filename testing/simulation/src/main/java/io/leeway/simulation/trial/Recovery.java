@@ -10,7 +10,6 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
-import io.leeway.coordinator.share.AnsweredQueries;
 import io.leeway.model.query.Alert;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
@@ -21,6 +20,7 @@ import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.invariant.Violation;
+import io.leeway.simulation.truth.GaugeFormula;
 import io.leeway.simulation.truth.Pages;
 import io.leeway.simulation.truth.SeriesQuestion;
 import io.leeway.simulation.truth.TrueValue;
@@ -51,6 +51,9 @@ final class Recovery {
 
   /** For a read, besides a round trip between coordinators. */
   private static final long READ_US = 500_000;
+
+  /** Of one query, as documented. */
+  private static final int MAX_GROUPS = 1_000;
 
   private final TrialContext context;
   private final Fleet fleet;
@@ -143,7 +146,7 @@ final class Recovery {
   }
 
   private boolean mustAnswer(CoordinatorHost host, StandingQuery query) {
-    return context.world().coordinators().size() <= AnsweredQueries.LARGEST_SMALL_CLUSTER
+    return context.world().coordinators().size() <= ClusterSize.SMALL.most()
         || query.query().alert() != null
         || watchers.isWatched(host, query.id());
   }
@@ -179,7 +182,12 @@ final class Recovery {
     }
     if (!query.query().expression().isOfGauges()) {
       return answer.status() == Status.BOUNDED
-          || (answer.missing() == 0 && mayHaveNoValue(query.query(), answer.timestampUs()));
+          || (answer.missing() == 0 && isExcused(answer, query.query()));
+    }
+    GaugeFormula formula = context.truth().formulas().get(query.query().expression().toString());
+    if (formula != null) {
+      return answer.status() == Status.BOUNDED
+          || formula.lacksMembers(context.catalog().rosters().latest());
     }
     if (answer.status() == Status.BOUNDED
         && !TrueValue.hasMembers(query.query(), context.catalog().rosters().latest())) {
@@ -197,12 +205,19 @@ final class Recovery {
                         answer.timestampUs()));
   }
 
-  private boolean mayHaveNoValue(Query query, long instantUs) {
+  /** A query of series with no member missing may have no series, or too many groups. */
+  private boolean isExcused(Answer answer, Query query) {
     Pages pages = context.truth().pages();
     SeriesQuestion question = pages.questionOf(query.expression().toString());
-    return question == null
-        || question.accounts(query, context.catalog().rosters().latest(), pages, instantUs).stream()
-            .allMatch(account -> question.valueOver(account).isEmpty());
+    if (question == null) {
+      return answer.reason() == Reason.NO_SERIES || answer.reason() == Reason.NO_MEMBERS;
+    }
+    Roster roster = context.catalog().rosters().latest();
+    return question.accounts(query, roster, pages, answer.timestampUs()).stream()
+        .map(account -> question.valueOver(account).size())
+        .allMatch(
+            groups ->
+                answer.reason() == Reason.TOO_MANY_GROUPS ? groups > MAX_GROUPS : groups == 0);
   }
 
   /** An alert that need not wait must be decided too. A ratio's members are its denominator's. */

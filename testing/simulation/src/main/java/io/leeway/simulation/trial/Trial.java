@@ -107,6 +107,7 @@ public final class Trial {
     Deploys deploys = new Deploys(context, random.split(), writes, fleet);
     if (context.hasSeries()) {
       new SeriesUsers(context, random.split(), users, fleet).start();
+      new FormulaUsers(context, random.split(), users, fleet).start();
     }
     operator.start(users::start);
     deploys.start();

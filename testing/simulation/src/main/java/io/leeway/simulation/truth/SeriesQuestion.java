@@ -46,11 +46,24 @@ public record SeriesQuestion(Kind kind, String label, String value) {
     Kind(String text) {
       this.text = text;
     }
+
+    public boolean isRanking() {
+      return text.startsWith("topk");
+    }
   }
 
   public Query query() {
+    return parse(kind.text);
+  }
+
+  /** With clauses such as {@code " > 5 for 3s"}. */
+  public Query alert(String clauses) {
+    return parse(kind.text.replace(" within", clauses + " within"));
+  }
+
+  private Query parse(String text) {
     String matcher = label.isEmpty() ? "" : "%s=\"%s\"".formatted(label, value);
-    return Query.parse(kind.text.replace("SEL", matcher).replace(",}", "}").replace("{}", ""));
+    return Query.parse(text.replace("SEL", matcher).replace(",}", "}").replace("{}", ""));
   }
 
   /** For each way that things may have stood at an instant, the pages of the query's members. */
@@ -82,12 +95,9 @@ public record SeriesQuestion(Kind kind, String label, String value) {
       case TOP_CUSTOMERS -> reduce(pages, "sessions", SeriesQuestion::customer, Double::sum);
       case FULLEST_DISK -> fullestDisks(pages);
       case FULL_DISKS -> {
-        long full =
-            pages.stream()
-                .flatMap(page -> freeShares(page).stream())
-                .filter(free -> free < 0.5)
-                .count();
-        yield full == 0 ? Map.of() : Map.of(ALL, (double) full);
+        List<Double> shares = pages.stream().flatMap(page -> freeShares(page).stream()).toList();
+        long full = shares.stream().filter(free -> free < 0.5).count();
+        yield shares.isEmpty() ? Map.of() : Map.of(ALL, (double) full);
       }
       case DIFFERENCE ->
           combine(

@@ -59,8 +59,7 @@ public final class TrueValue {
             zone ->
                 zone.members().stream()
                     .filter(member -> !zone.maintenance().containsKey(member.id())))
-        .filter(
-            member -> member.metrics().open() || member.metrics().names().contains(term.metric()))
+        .filter(member -> !term.isOfGauge() || hasGauge(member, term.metric()))
         .filter(member -> passes(member, term));
   }
 
@@ -142,6 +141,10 @@ public final class TrueValue {
         .filter(index -> new BigDecimal(index + 1).compareTo(needed) >= 0)
         .mapToObj(index -> new BigDecimal(sorted.get(index)))
         .findFirst();
+  }
+
+  private static boolean hasGauge(Member member, String gauge) {
+    return member.metrics().open() || member.metrics().names().contains(gauge);
   }
 
   private static boolean passes(Member member, Term term) {

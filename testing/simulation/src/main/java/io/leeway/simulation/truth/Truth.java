@@ -15,11 +15,16 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
-/** Everything that answers are checked against. */
+/**
+ * Everything that answers are checked against.
+ *
+ * @param formulas those that have been asked, by the text of their expressions
+ */
 public record Truth(
     Timeline timeline,
     Values values,
     Pages pages,
+    Map<String, GaugeFormula> formulas,
     CatalogHistory catalogHistory,
     ReceptionLog hearing) {
   /** Starts recording. Call it before anything happens in the world. */
@@ -27,7 +32,12 @@ public record Truth(
     ReceptionLog hearing = new ReceptionLog(world.timeline());
     world.network().tap(hearing);
     return new Truth(
-        world.timeline(), new Values(), new Pages(), new CatalogHistory(world), hearing);
+        world.timeline(),
+        new Values(),
+        new Pages(),
+        new HashMap<>(),
+        new CatalogHistory(world),
+        hearing);
   }
 
   public long nowUs() {

@@ -8,12 +8,14 @@ import io.leeway.catalog.state.Settings;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.link.AgentAddresses;
+import io.leeway.link.FilterRules;
 import io.leeway.link.Frame;
 import io.leeway.link.Moves;
 import io.leeway.link.RosterRequests;
 import io.leeway.link.evidence.Digest;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.datagram.FilterRule;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.world.CoordinatorHost;
@@ -103,7 +105,8 @@ class HostileRelayTest {
     scene.submit(new Command.Configure(new Settings(Timetable.DEFAULT, 0, ESTIMATE_BUDGET)));
     // So that it also speaks between a source's retirement and the end of the session.
     scene.put("hostile", "sum(load{site=\"" + hostile + "\"}) within 20% every 450ms");
-    followEachDigestWith(digest -> List.of(newListings(), manyMoves(digest), churn()));
+    followEachDigestWith(
+        digest -> List.of(newListings(), manyRules(digest), manyMoves(digest), churn()));
     assertBystanderIsAnswered();
     assertBystanderIsAnswered();
     long before = footprint();
@@ -166,11 +169,21 @@ class HostileRelayTest {
             .toList());
   }
 
-  /** For the last source of the zone, which is a new one at each beat. */
+  private FilterRules manyRules(Digest digest) {
+    List<FilterRule> rules = Collections.nCopies(10_000, FilterRule.EXACT);
+    return new FilterRules(
+        digest.session(), List.of(new FilterRules.ForSource(lastSource(), rules)));
+  }
+
   private Moves manyMoves(Digest digest) {
-    Moves.OfSource move = new Moves.OfSource(zone().size() > 2 ? 2 : 0, 0, serial, 1);
+    Moves.OfSource move = new Moves.OfSource(lastSource(), 0, serial, 1);
     return new Moves(
         digest.session(), digest.instantUs(), 0, 0, Collections.nCopies(10_000, move), List.of());
+  }
+
+  /** Of the zone. It is a new one at each beat. */
+  private int lastSource() {
+    return zone().size() > 2 ? 2 : 0;
   }
 
   /** Enrols a made-up source, and retires the last one. */

@@ -23,6 +23,7 @@ import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
 import io.leeway.simulation.world.World;
 import io.leeway.simulation.world.Writes;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -155,8 +156,16 @@ final class ScenarioCluster {
   }
 
   SourceHost startRun(String id, String site, int run, double value) {
-    SourceConfig.Builder config =
-        SourceConfig.builder(id).label("site", site).label("run", "r" + run).gauges(LOAD.name());
+    return start(id, site, SourceConfig.builder(id).label("run", "r" + run), value);
+  }
+
+  SourceHost startWithDeclaredClock(String id, String site) {
+    Duration error = Duration.ofNanos(CLOCK_ERROR_US * 1_000);
+    return start(id, site, SourceConfig.builder(id).clockError(error), 100);
+  }
+
+  private SourceHost start(String id, String site, SourceConfig.Builder config, double value) {
+    config.label("site", site).gauges(LOAD.name());
     world.relaysOf(site).forEach(relay -> config.relay(relay.address()));
     SourceHost host = world.addSource(id, config.build());
     host.start();

@@ -3,6 +3,7 @@ package io.leeway.simulation.trial;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.simulation.scenario.LateReports;
+import io.leeway.simulation.scenario.SteppedClocks;
 import io.leeway.simulation.trial.Mutant.Patch;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -43,6 +44,28 @@ class PlantedBugsTest {
             "coordinator.evidence.SeriesResults",
             "new KeyedSummary(List.of(), any);",
             "KeyedSummary.EMPTY;")),
+
+    /** A missing server may hold a group that nobody reported, and that is over the threshold. */
+    AN_ALERT_IS_CLEAR_IF_ITS_LISTED_GROUPS_ARE(
+        "TrueSeriesAlerts",
+        new Patch(
+            "coordinator.answer.AnswerAssembler",
+            "Stream.concat(listed.stream(), rests.stream())",
+            "(listed.isEmpty() ? rests : listed).stream()")),
+
+    A_FORMULA_ADDS_ONLY_THE_LOW_END(
+        "TrueFormulas",
+        new Patch(
+            "model.formula.Arithmetic",
+            "case ADD -> a.plus(b);",
+            "case ADD -> a.plus(b.isOpen() ? b : Range.exactly(b.lo()));")),
+
+    A_REFUTED_CLOCK_IS_STILL_BELIEVED(
+        "Containment",
+        new Patch(
+            "protocol.time.ClockSync",
+            "believeWall ? byRoundTrip.intersect(own.time()) : byRoundTrip",
+            "wall.isErrorKnown() ? own.time() : byRoundTrip")),
 
     /** A source that was passed on once is taken to be in its filter until it says otherwise. */
     SILENCE_IS_TAKEN_AS_INSIDE_THE_FILTER(
@@ -409,22 +432,35 @@ class PlantedBugsTest {
   /** It needs a coincidence that is too rare to leave to the seeds. */
   @Test
   void aHiddenLapseIsCaughtByAScript(@TempDir Path scratch) throws Exception {
-    Bug bug = Bug.A_LATE_REPORT_HIDES_A_LAPSED_LEASE;
-    new LateReports().run();
+    assertCaught(Bug.A_LATE_REPORT_HIDES_A_LAPSED_LEASE, new LateReports(), scratch);
+  }
+
+  @Test
+  void aClockThatStaysSteppedIsCaughtByAScript(@TempDir Path scratch) throws Exception {
+    assertCaught(Bug.A_REFUTED_CLOCK_IS_STILL_BELIEVED, new SteppedClocks(), scratch);
+  }
+
+  private static void assertCaught(Bug bug, Runnable script, Path scratch) throws Exception {
+    script.run();
 
     try (Mutant mutant = new Mutant(bug.patch, scratch)) {
-      assertThat(mutant.brokenBy(LateReports.class)).hasValue(bug.caughtBy);
+      assertThat(mutant.brokenBy(script.getClass())).hasValue(bug.caughtBy);
     }
   }
 
   @Tag("planted-bugs")
   @Execution(ExecutionMode.CONCURRENT)
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "A_LATE_REPORT_HIDES_A_LAPSED_LEASE")
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"A_LATE_REPORT_HIDES_A_LAPSED_LEASE", "A_REFUTED_CLOCK_IS_STILL_BELIEVED"})
   void isCaught(Bug bug, @TempDir Path scratch) throws Exception {
     int maxSeeds =
         bug == Bug.A_POOL_SHRINKS_BEFORE_IT_IS_CONFIRMED ? MAX_SEEDS_FOR_A_POOL : MAX_SEEDS;
-    Inputs inputs = bug.caughtBy.equals("TrueSeries") ? Inputs.GAUGES_AND_SERIES : Inputs.GAUGES;
+    Inputs inputs =
+        bug.caughtBy.matches("TrueSeries.*|TrueFormulas")
+            ? Inputs.GAUGES_AND_SERIES
+            : Inputs.GAUGES;
     try (Mutant mutant = new Mutant(bug.patch, scratch)) {
       for (long tried = 1; tried <= maxSeeds; tried++) {
         long seed = bug == Bug.AN_ESTIMATE_HIDES_A_MISSING_MEMBER ? -tried : tried;

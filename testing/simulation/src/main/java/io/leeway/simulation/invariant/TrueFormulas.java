@@ -1,0 +1,92 @@
+package io.leeway.simulation.invariant;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Basis;
+import io.leeway.model.metric.Range;
+import io.leeway.model.query.Alert;
+import io.leeway.model.roster.Roster;
+import io.leeway.simulation.truth.GaugeFormula;
+import io.leeway.simulation.truth.TrueValue;
+import io.leeway.simulation.truth.Truth;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * An answer about a formula over gauges holds the true value, wherever in their ranges the missing
+ * are. An alert on it is never wrongly firing or clear.
+ */
+final class TrueFormulas implements Invariant {
+  /** The truth here is worked out in floating point. */
+  private static final double ROUNDING = 1e-9;
+
+  private final Truth truth;
+
+  TrueFormulas(Truth truth) {
+    this.truth = truth;
+  }
+
+  @Override
+  public void check(Claim claim) {
+    GaugeFormula formula = truth.formulas().get(claim.query().expression().toString());
+    if (formula == null || !claim.query().expression().isOfGauges()) {
+      return;
+    }
+    Answer answer = claim.answer();
+    Range range = answer.range();
+    if (range != null && !range.equals(Range.ALL)) {
+      Predicate<String> mayBeMissing =
+          source -> !claim.namesAllMissing() || answer.missingSources().contains(source);
+      List<Range> spans =
+          spans(formula, claim.rosters(), answer.timestampUs(), mayBeMissing).toList();
+      require(
+          spans.stream().anyMatch(span -> range.lo() <= span.lo() + slackOf(span.lo()))
+              && spans.stream().anyMatch(span -> span.hi() - slackOf(span.hi()) <= range.hi()),
+          "the true value, " + spans + ", is outside the range",
+          claim);
+    }
+    checkAlert(claim, formula);
+  }
+
+  private void checkAlert(Claim claim, GaugeFormula formula) {
+    Alert alert = claim.query().alert();
+    AlertState state = claim.answer().result().alert();
+    require((alert == null) == (state == null), "only an alert has a state, and each has", claim);
+    if (alert == null || state == AlertState.UNKNOWN) {
+      return;
+    }
+    require(
+        requireNonNull(claim.answer().result().alertDecision()).basis() == Basis.ALL,
+        "it tolerates nobody, yet is not decided over all",
+        claim);
+    boolean firing = state == AlertState.FIRING;
+    Predicate<Double> agrees =
+        value ->
+            TrueValue.passes(new BigDecimal(value), requireNonNull(alert.threshold())) == firing;
+    require(
+        TrueAlerts.isBorneOut(
+            truth,
+            alert,
+            claim.answer().timestampUs(),
+            requireNonNull(state),
+            instantUs ->
+                spans(formula, truth.catalogHistory().rostersAt(instantUs), instantUs, any -> true)
+                    .anyMatch(span -> agrees.test(span.lo()) && agrees.test(span.hi()))),
+        "it is wrongly " + state,
+        claim);
+  }
+
+  private Stream<Range> spans(
+      GaugeFormula formula, List<Roster> rosters, long instantUs, Predicate<String> mayBeMissing) {
+    return rosters.stream()
+        .flatMap(roster -> formula.spans(truth, roster, instantUs, mayBeMissing).stream());
+  }
+
+  private static double slackOf(double value) {
+    return ROUNDING * Math.abs(value);
+  }
+}

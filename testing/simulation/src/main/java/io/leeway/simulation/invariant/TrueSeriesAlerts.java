@@ -1,0 +1,129 @@
+package io.leeway.simulation.invariant;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Basis;
+import io.leeway.coordinator.answer.Result;
+import io.leeway.model.query.Alert;
+import io.leeway.model.query.Query;
+import io.leeway.simulation.truth.SeriesQuestion;
+import io.leeway.simulation.truth.TrueValue;
+import io.leeway.simulation.truth.Truth;
+import java.math.BigDecimal;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+
+/**
+ * An alert on labelled series is never wrongly firing or clear, in any group. Its condition fails
+ * of a group that does not exist. One that is clear as a whole is clear for the groups that it does
+ * not list too.
+ */
+final class TrueSeriesAlerts {
+  private final Truth truth;
+
+  TrueSeriesAlerts(Truth truth) {
+    this.truth = truth;
+  }
+
+  void check(Answer answer, Query query) {
+    SeriesQuestion question = truth.pages().questionOf(query.expression().toString());
+    Alert alert = query.alert();
+    if (question == null || alert == null) {
+      return;
+    }
+    Check check = new Check(answer, query, alert, atUs -> offendersAt(atUs, query, question));
+    answer.groups().forEach(group -> check.ofGroup(group.labels(), group.result()));
+    if (answer.result().alert() == AlertState.CLEAR) {
+      check.ofAllGroups();
+    } else if (answer.groups().isEmpty()) {
+      check.ofGroup(Map.of(), answer.result());
+    } else if (answer.result().alert() == AlertState.FIRING) {
+      check.require(
+          answer.groups().stream().anyMatch(group -> group.result().alert() == AlertState.FIRING),
+          "it is firing, and no group is");
+    }
+  }
+
+  /** For each way that things may have stood, the groups of which the condition held. */
+  private List<Set<Map<String, String>>> offendersAt(
+      long instantUs, Query query, SeriesQuestion question) {
+    return truth.catalogHistory().rostersAt(instantUs).stream()
+        .flatMap(roster -> question.accounts(query, roster, truth.pages(), instantUs).stream())
+        .map(
+            pages ->
+                question.valueOver(pages).entrySet().stream()
+                    .filter(group -> passes(group.getValue(), requireNonNull(query.alert())))
+                    .map(Map.Entry::getKey)
+                    .collect(Collectors.toSet()))
+        .toList();
+  }
+
+  private static boolean passes(double value, Alert alert) {
+    return TrueValue.passes(new BigDecimal(value), requireNonNull(alert.threshold()));
+  }
+
+  /** The checks of one answer. */
+  private final class Check {
+    private final Answer answer;
+    private final Query query;
+    private final Alert alert;
+    private final LongFunction<List<Set<Map<String, String>>>> compute;
+    private final Map<Long, List<Set<Map<String, String>>>> offenders = new HashMap<>();
+
+    Check(
+        Answer answer,
+        Query query,
+        Alert alert,
+        LongFunction<List<Set<Map<String, String>>>> compute) {
+      this.answer = answer;
+      this.query = query;
+      this.alert = alert;
+      this.compute = compute;
+    }
+
+    void ofGroup(Map<String, String> labels, Result result) {
+      AlertState state = result.alert();
+      require(state != null, "it has no state for " + labels);
+      if (state == AlertState.FIRING || state == AlertState.CLEAR) {
+        require(
+            requireNonNull(result.alertDecision()).basis() == Basis.ALL,
+            "it tolerates nobody, yet is not decided over all");
+        require(isBorneOut(labels, state), "it is wrongly " + state + " for " + labels);
+      }
+    }
+
+    void ofAllGroups() {
+      require(
+          at(answer.timestampUs()).stream()
+              .anyMatch(all -> all.stream().allMatch(group -> isBorneOut(group, AlertState.CLEAR))),
+          "it is wrongly clear, where the condition holds of " + at(answer.timestampUs()));
+    }
+
+    void require(boolean condition, String complaint) {
+      if (!condition) {
+        throw new Violation(
+            TrueSeriesAlerts.this, query + ": " + complaint + "\n  answer: " + answer);
+      }
+    }
+
+    private boolean isBorneOut(Map<String, String> labels, AlertState state) {
+      boolean firing = state == AlertState.FIRING;
+      return TrueAlerts.isBorneOut(
+          truth,
+          alert,
+          answer.timestampUs(),
+          state,
+          instantUs -> at(instantUs).stream().anyMatch(all -> all.contains(labels) == firing));
+    }
+
+    private List<Set<Map<String, String>>> at(long instantUs) {
+      return offenders.computeIfAbsent(instantUs, compute::apply);
+    }
+  }
+}
