@@ -1,7 +1,7 @@
 # The audit's first runs, findings and reviews
 
 [docs/audit.md](../docs/audit.md) says what the audit checks now. This entry is its history up to fa388a0, with the names that
-classes and options had then. [audit-in-the-field.md](audit-in-the-field.md) continues it.
+classes and options had then. [audit-in-the-field.md](audit-in-the-field.md) continues it. The [latest review of fault tests](#changes-to-fault-tests-since-ff7000a1) is here too.
 
 ## Runs up to 1d24298
 
@@ -159,6 +159,36 @@ Each was reviewed by someone who wrote neither the test nor the change. From `Se
 | `UplinkTest` dials before it is assigned (76d732c). `TcpLinksTest` checks that the deaf peer was sent something (54ad8bc). | **Yes:** the waits are the same, and without the reset the last would be 5.6 s. **Stricter:** the assertion that it replaced could not fail. |
 | `BusyCoordinatorTest` puts 500 queries and not 2,000, each more slowly (c478d59). | **Yes.** An entry now holds at most 500. It must last as long as before, the limits on silence are the same, and the steps are coarser. The 2,000 moved to a new case, which does not look at heartbeats. |
 | The rest, from 3460423 to 1d24298. | **Yes.** No `*IT` test and no invariant changed. `ScenariosTest` only gained stories, and other fault tests followed new names. |
+
+## Changes to fault tests since ff7000a1
+
+[audit-in-the-field.md](audit-in-the-field.md) has those before. Each was read by someone who wrote neither the test nor the change.
+The repairs are in 4fb23f88.
+
+| change | as strict? |
+| --- | --- |
+| `InvariantChecker` held answers about series and formulas only to `Order`, `CurrentRevision` and `TrueSeries`. | **No.** Nothing checked their expiry, a hidden lapse or an unconfirmed catalog, and no trial had a formula over gauges or an alert on series. **Repaired:** `Lease`, `Width` and `Unconfirmed` judge them, and `TrueFormulas` and `TrueSeriesAlerts` are new, with planted bugs that seeds 1 and 7 catch. `Usable` and `OwnRanges` still do not judge them. |
+| So a query of a gauge that no agent had yet escaped too, since it is read as one of series. | **No,** but it was rare: 48 of 111,402 answers in seeds 1 to 100. The same repair applies. |
+| `LivingWithMissing` skipped queries of series. | **No. Partly repaired:** any query that tolerates its dead must be usable. Room for the dead is asked only of one aggregate or a ratio of gauges. |
+| `Recovery` excused a query of series with nobody missing, for any reason, if its truth was not known. | **No. Repaired:** the reason must be `no_series` or `no_members`. An alert on series or a formula still need not be decided. |
+| In a large cluster `Recovery` asks for an answer only where a query is watched or read, and at one coordinator more. | **Yes.** The deadline is the same, and clusters of up to five owe all that they did. It took that five from the system, and now has its own. |
+| `HostFaults` ends a subtle step of a declared clock within 29 s (1aaecaf1). | **Not quite.** The old fault broke an assumption that the guarantees already stated. But the cap also ends steps that a round trip must refute. **Repaired:** `SteppedClocks` keeps two agents 200 ms off beyond the probation, and catches a planted bug that `Containment` missed in 300 seeds. `ScenariosTest` has a coordinator's. None has a relay's. |
+| `MemberValues` brings missing members back to both ends of the range at once. | **Yes.** That is what an answer may assume. Members that reported still count as they are. |
+| `Durability` compared queries by their text. | **Not quite:** a field that the text leaves out could be lost unseen. **Repaired:** it compares whole queries, but for the schema, which the catalog chooses. |
+| An unconfirmed answer goes by the last roster that its coordinator knew. | **Stricter.** Any past roster would do before. |
+| One trial in three has no estimates. | **Yes.** The seeds and faults are the same, and 150 more seeds have an ample budget. |
+| The planted bug for a hidden lapse is caught by a script, and not by seeds (08f065d8). | **Yes.** The bug and the invariant are the same, and it runs in every build. Seed 36 catches it at present too. |
+| Six planted bugs followed their lines to new places. | **Yes.** Each makes the same mistake, and has the same invariant and cap. All were caught, the slowest by seed 214 of 300. |
+| `HostileRelayTest` floods with moves in place of filter rules. | **Not quite:** it dropped an attack, though on a frame that a coordinator has no use for. **Repaired:** it sends both. |
+| A scenario of `MissingMembersTest` delays another coordinator (7c804b70). | **Yes.** The old choice now delays the put itself, so that there is no answer to judge. The times and assertions are the same. |
+| `RetriesTest` expects 3 to 5% of the fleet, and not 5 to 7% (7c804b70). | **Yes,** for a budget that was cut on purpose. |
+| `StalledClientTest` also sends its requests singly (4fc27bf9). | **Stricter.** The old case is unchanged, and the system was fixed. |
+| The audit stops a coordinator's thread only while it is idle (960faec7). | **Yes.** The drill is of a full queue behind a working API, and its flood and checks are the same. The old way could stop the whole process, which other drills do. |
+| The judge allows a query its window to settle, and has other checks for series. | **Yes.** A gauge has no window, and its checks and limits are the same. |
+| Three scripts no longer expect refusals of an undeclared metric, a plain `count` and `avg / sum`. | **Yes.** The language now has them. |
+| `catalog-flood.py` pads its puts differently (bbec4c74). | **Yes.** They are as long, and accepted or refused as before. `HostileClientIT` did not change: the system did. |
+| The audit takes empty labels to be none, allows two windows of maintenance at once, and has any number of coordinators (7ab52ac2). | **Yes.** With one window and four coordinators the checks and faults are the same. A part that is run alone can pass with a check that looked at nothing, so only a whole run counts. |
+| The rest. | **Yes.** They follow new names, fields and a shared manual clock, or only add. |
 
 ## Late changes to the system
 
