@@ -54,7 +54,7 @@ final class ReportCollector {
     DETACHED,
     /** Reports are arriving in their slots, and nobody has been asked. */
     LISTENING,
-    /** Every absent source has been asked. Those still awaited are asked at each retry. */
+    /** Absent sources are asked at each retry, as far as {@link RetryLimiter} allows. */
     ASKING
   }
 
@@ -69,6 +69,7 @@ final class ReportCollector {
   private @Nullable Session session;
   private InstantSamples samples;
   private CollectionDeadlines deadlines = new CollectionDeadlines(NEVER, NEVER);
+  private RetryLimiter retryLimiter = new RetryLimiter();
   private long slotsEndAtUs;
   private OptionalLong mostArrivedAtUs = OptionalLong.empty();
   private long askAtUs = NEVER;
@@ -154,6 +155,9 @@ final class ReportCollector {
     if (state == State.LISTENING && askAtUs != NEVER) {
       askAtUs = areOnlyTheDeadAbsent() ? nowUs : Math.max(askAtUs, listenUntilUs(nowUs));
     }
+    if (retryLimiter.onReport(position)) {
+      askAtUs = nowUs;
+    }
     digestAtUs = Math.min(digestAtUs, digestDueAtUs(nowUs));
   }
 
@@ -200,6 +204,7 @@ final class ReportCollector {
           new InstantSamples(
               instantUs, current.assignment().sources(), current.assignment().metrics());
       awaited.clear();
+      retryLimiter = new RetryLimiter();
       nextBatchAtUs = nowUs;
     }
     deadlines = CollectionDeadlines.of(Math.max(nowUs, atUs), atUs + lateByUs, slotsEndAtUs);
@@ -221,7 +226,10 @@ final class ReportCollector {
       return;
     }
     dropExpired(nowUs);
-    askAgain(samples.expected(), requester);
+    BitSet notAwaited = (BitSet) samples.expected().clone();
+    notAwaited.andNot(awaited);
+    askAgain(notAwaited, requester);
+    askAwaitedAgain(requester);
     transitionToAsking(nowUs);
     if (awaited.isEmpty()) {
       digestAtUs = nowUs;
@@ -231,7 +239,7 @@ final class ReportCollector {
   private void retry(long nowUs, Requester requester) {
     boolean anyWasAwaited = !awaited.isEmpty();
     dropExpired(nowUs);
-    askAgain(awaited, requester);
+    askAwaitedAgain(requester);
     transitionToAsking(nowUs);
     if (anyWasAwaited && awaited.isEmpty()) {
       digestAtUs = nowUs;
@@ -250,6 +258,10 @@ final class ReportCollector {
         awaited.clear(position);
       }
     }
+  }
+
+  private void askAwaitedAgain(Requester requester) {
+    askAgain(retryLimiter.choose(awaited, samples.expected().cardinality()), requester);
   }
 
   private void askAgain(BitSet positions, Requester requester) {

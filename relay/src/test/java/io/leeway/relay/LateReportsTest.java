@@ -70,6 +70,47 @@ class LateReportsTest {
   }
 
   @Test
+  void aZoneThatIsLateAsAWholeIsAskedOnlyAFewAtATime() {
+    open(0);
+
+    advance(120 * MS);
+    advance(145 * MS);
+    advance(170 * MS);
+    for (int source = 0; source < SOURCES; source++) {
+      hear(source, source + 1, 180 * MS);
+      advance(180 * MS);
+    }
+
+    assertThat(asked).hasSize(3 * 8).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aZoneWhoseReportsWereAllLostIsAskedAsSoonAsOneAnswers() {
+    open(0);
+    advance(120 * MS);
+    int answering = asked.get(3).position();
+    asked.clear();
+
+    hear(answering, answering + 1, 121 * MS);
+    advance(121 * MS);
+
+    assertThat(asked).hasSize(SOURCES - 1);
+  }
+
+  @Test
+  void aReportThatIsLostInALateZoneIsAskedForAtTheNextRetry() {
+    open(0);
+    advance(120 * MS);
+    asked.clear();
+
+    hear(SOURCES / 2, SOURCES - 1, 130 * MS);
+    hear(0, SOURCES / 2, 130 * MS);
+    advance(145 * MS);
+
+    assertThat(asked).extracting(SourceState::position).containsExactly(SOURCES - 1);
+  }
+
+  @Test
   void aSourceThatIsKnownToBeDeadDelaysNoDigestButIsStillAsked() {
     open(0, SOURCES - 1);
     hear(0, SOURCES - 1, 10 * MS);
