@@ -11,9 +11,9 @@ import io.leeway.security.Credentials;
 import io.leeway.security.Role;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -28,6 +28,8 @@ import picocli.CommandLine.Spec;
     name = "relay",
     description = "Run one of a zone's two relays, which merge its agents' reports.")
 public final class RelayCommand implements Callable<Integer> {
+  private static final Path HOST_NAME = Path.of("/proc/sys/kernel/hostname");
+
   @Option(
       names = "--zone",
       required = true,
@@ -39,7 +41,8 @@ public final class RelayCommand implements Callable<Integer> {
       names = "--id",
       paramLabel = "NAME",
       description =
-          "This relay's name, which must differ from its partner's. Default: its address.")
+          "This relay's name, which must differ from its partner's. Default: its address, with the"
+              + " host's name in place of 0.0.0.0.")
   @Nullable String id;
 
   @Option(
@@ -115,13 +118,23 @@ public final class RelayCommand implements Callable<Integer> {
     }
   }
 
+  /** Two relays with one id would replace each other's links, and every host has 0.0.0.0. */
+  String id() {
+    if (id != null) {
+      return id;
+    } else if (listen.isUnresolved() || !listen.getAddress().isAnyLocalAddress()) {
+      return Addresses.format(listen);
+    }
+    try {
+      // The JDK's way of asking fails for a name that is not in the DNS.
+      return Files.readString(HOST_NAME).strip() + ":" + listen.getPort();
+    } catch (IOException e) {
+      throw new IllegalArgumentException("cannot find this host's name: give --id", e);
+    }
+  }
+
   private ConfigReloader.Starter<Running> starter(TrafficMeter meter) throws IOException {
-    RelayConfig config =
-        new RelayConfig(
-            zone,
-            Objects.requireNonNullElse(id, Addresses.format(listen)),
-            coordinators,
-            clockError);
+    RelayConfig config = new RelayConfig(zone, id(), coordinators, clockError);
     Credentials credentials = security.credentials(Role.RELAY, List.of(listen));
     RelayHost.check(config, credentials);
     return () -> {
