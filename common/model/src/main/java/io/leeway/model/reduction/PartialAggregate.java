@@ -10,6 +10,7 @@ import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** What a reduction keeps of some members: its result for them, and what a merge needs besides. */
 public sealed interface PartialAggregate extends MessageCodec.Message {
@@ -23,6 +24,11 @@ public sealed interface PartialAggregate extends MessageCodec.Message {
 
   /** The result over these members alone. */
   Interval value();
+
+  /** The intervals that an answer shows of it, each of which must meet the bound. */
+  default List<Interval> intervals() {
+    return List.of(value());
+  }
 
   /**
    * Of a sum or a count.
@@ -106,6 +112,11 @@ public sealed interface PartialAggregate extends MessageCodec.Message {
    * @param rest the furthest that any other may be, with signs turned so that further is greater
    */
   record Leaders(Interval value, List<Leader> named, long rest) implements PartialAggregate {
+    @Override
+    public List<Interval> intervals() {
+      return Stream.concat(Stream.of(value), named.stream().map(Leader::value)).toList();
+    }
+
     @Override
     public void write(WireWriter out) {
       value.write(out);

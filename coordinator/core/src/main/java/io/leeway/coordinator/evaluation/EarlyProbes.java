@@ -60,12 +60,15 @@ final class EarlyProbes {
   }
 
   private void probeMerged(LiveTerm term, TermResult result, ProbePlanner planner, Pacing pacing) {
-    if (result.isSettled() && result.summary().reporting() > 0) {
-      double allowed = allowedTicks(term, result);
-      Interval value = result.summary().value();
-      if (value.width() > allowed) {
-        noteTooWide(term, value.width() / allowed);
-        planner.narrow(term, value, allowed, pacing);
+    if (!result.isSettled() || result.summary().reporting() == 0) {
+      return;
+    }
+    for (Interval shown : result.summary().partial().intervals()) {
+      double allowed = term.allowance(shown, result.metric(), result.members()).ticks();
+      if (shown.width() > allowed) {
+        noteTooWide(term, shown.width() / allowed);
+        planner.narrow(term, result.summary().value(), allowedTicks(term, result), pacing);
+        return;
       }
     }
   }

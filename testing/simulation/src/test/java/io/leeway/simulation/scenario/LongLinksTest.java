@@ -80,6 +80,27 @@ class LongLinksTest {
     assertThat(scene.run(3 * BEAT_US)).isNotEmpty().allMatch(LongLinksTest::isBounded);
   }
 
+  /**
+   * The cut-off meets the tighter bound, and the catalog's confirmation leaves no time to probe.
+   */
+  @Test
+  void aRankingWhoseLeaderAloneIsTooWideIsProbedInTime() {
+    ScenarioCluster scene = farApart(340);
+    scene.world.log().impair((host, way) -> true, Conditions.delayed(200 * MS, 0));
+    scene.startRun("a3", "a", 1, 900);
+    scene.startRun("a4", "a", 1, 10);
+    scene.put("top", "topk(2, load{run=\"r1\"}) within 5%");
+    scene.run(10 * BEAT_US);
+    scene.runPastBeat(BEAT_US - 500 * MS);
+
+    scene.put("top", "topk(2, load{run=\"r1\"}) within 0.5");
+
+    assertThat(scene.run(3 * BEAT_US))
+        .filteredOn(told -> isOf(told, "top"))
+        .isNotEmpty()
+        .allMatch(LongLinksTest::isBounded);
+  }
+
   @Test
   void aJumpWhileTheClockIsUncertainCostsNoAnswer() {
     ScenarioCluster scene = farApart(150);
