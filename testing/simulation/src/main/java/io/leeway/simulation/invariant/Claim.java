@@ -21,6 +21,7 @@ import java.util.stream.Stream;
  * claim of its own, as if it were a whole answer.
  *
  * @param revision the one that the answer names
+ * @param query what the revision asks of this group
  * @param labels the group's, if it is one
  * @param rosters those that it may go by
  * @param moments how things stood at its timestamp; none for an answer that has no range, or whose
@@ -29,13 +30,10 @@ import java.util.stream.Stream;
 record Claim(
     Answer answer,
     CatalogHistory.Revision revision,
+    Query query,
     Map<String, String> labels,
     List<Roster> rosters,
     List<MemberValues> moments) {
-  Query query() {
-    return TrueValue.ofGroup(revision.standing().query(), labels);
-  }
-
   boolean isBounded() {
     return answer.status() == Status.BOUNDED;
   }
@@ -61,7 +59,8 @@ record Claim(
       return Stream.of(moment);
     }
     List<String> named = answer.missingSources();
-    return moment.assumingRangeOf(source -> !namesAllMissing() || named.contains(source));
+    boolean anyMayBeMissing = !namesAllMissing();
+    return moment.assumingRangeOf(source -> anyMayBeMissing || named.contains(source));
   }
 
   boolean namesAllMissing() {

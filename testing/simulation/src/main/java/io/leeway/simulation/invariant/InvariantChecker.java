@@ -135,14 +135,15 @@ public final class InvariantChecker implements AnswerListener {
   /** Of a query of series, or a formula over gauges. */
   private void checkOther(Answer answer, CatalogHistory.Revision revision, List<Roster> rosters) {
     Query query = revision.standing().query();
-    Claim claim = new Claim(answer, revision, Map.of(), rosters, List.of());
+    Query ungrouped = TrueValue.ofGroup(query, Map.of());
+    Claim claim = new Claim(answer, revision, ungrouped, Map.of(), rosters, List.of());
     ofAnyAnswer.forEach(invariant -> invariant.check(claim));
     series.check(answer, query, rosters);
     seriesAlerts.check(answer, query);
     formulas.check(claim);
     lease.check(claim);
     for (Result result : resultsOf(answer, query)) {
-      Claim ofResult = new Claim(asWhole(result, answer), revision, Map.of(), rosters, List.of());
+      Claim ofResult = new Claim(asWhole(result, answer), revision, ungrouped, Map.of(), rosters, List.of());
       ofAnyResult.forEach(invariant -> invariant.check(ofResult));
     }
   }
@@ -183,7 +184,7 @@ public final class InvariantChecker implements AnswerListener {
     Query query = TrueValue.ofGroup(revision.standing().query(), labels);
     List<MemberValues> moments =
         answer.range() == null ? List.of() : truth.moments(query, answer.timestampUs(), rosters);
-    Claim claim = new Claim(answer, revision, labels, rosters, moments);
+    Claim claim = new Claim(answer, revision, query, labels, rosters, moments);
     ofAnyAnswer.forEach(invariant -> invariant.check(claim));
     invariants.forEach(invariant -> invariant.check(claim));
   }

@@ -17,7 +17,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +65,8 @@ final class TrueSeries {
       results.put(Map.of(), answer.result());
     }
     Map<Map<String, String>, Double> overAll = question.valueOver(pages);
+    Map<List<String>, Map<Map<String, String>, Double>> byMissing = new HashMap<>();
+    byMissing.put(List.of(), overAll);
     List<String> complaints = new ArrayList<>();
     results.forEach(
         (labels, result) -> {
@@ -76,11 +77,11 @@ final class TrueSeries {
             complaints.add("the interval of " + labels + " is too wide");
           }
           if (hasOneListOfMissing(query, result)) {
-            Set<String> missing = Set.copyOf(result.missingSources());
-            List<Page> others =
-                pages.stream().filter(one -> !missing.contains(one.server())).toList();
-            if (!holds(
-                result, labels, question.valueOver(others), Result::reported, Ranked::reported)) {
+            Map<Map<String, String>, Double> overReported =
+                byMissing.computeIfAbsent(
+                    result.missingSources(),
+                    missing -> question.valueOver(without(pages, missing)));
+            if (!holds(result, labels, overReported, Result::reported, Ranked::reported)) {
               complaints.add("the interval over those that reported of " + labels + " misses");
             }
           }
@@ -100,6 +101,10 @@ final class TrueSeries {
       complaints.add("it denies that there are such series");
     }
     return complaints.stream();
+  }
+
+  private static List<Page> without(List<Page> pages, List<String> servers) {
+    return pages.stream().filter(page -> !servers.contains(page.server())).toList();
   }
 
   private static boolean hasOneListOfMissing(Query query, Result result) {

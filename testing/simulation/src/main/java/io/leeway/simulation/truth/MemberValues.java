@@ -6,6 +6,7 @@ import io.leeway.model.query.Query;
 import java.math.BigDecimal;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,28 +16,65 @@ import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A query's members and their values at one instant.
- *
- * @param query one without groups
- * @param values by source id; NaN where a value is unknown
- * @param limits by source id, of those that have one of their own
- * @param denominator for a ratio, whose numerator is the rest of this
- */
-public record MemberValues(
-    Query query,
-    Metric metric,
-    SortedMap<String, Double> values,
-    Map<String, Double> limits,
-    @Nullable MemberValues denominator) {
+/** A query's members and their values at one instant. It never changes. */
+public final class MemberValues {
+  private final Query query;
+  private final Metric metric;
+  private final SortedMap<String, Double> values;
+  private final Map<String, Double> limits;
+  private final @Nullable MemberValues denominator;
+
+  /** Worked out when first needed, since many checks ask for them. */
+  private @Nullable List<BigDecimal> extremes;
+
+  /**
+   * Takes over the maps.
+   *
+   * @param query one without groups
+   * @param values by source id; NaN where a value is unknown
+   * @param limits by source id, of those that have one of their own
+   * @param denominator for a ratio, whose numerator is the rest of this
+   */
+  MemberValues(
+      Query query,
+      Metric metric,
+      SortedMap<String, Double> values,
+      Map<String, Double> limits,
+      @Nullable MemberValues denominator) {
+    this.query = query;
+    this.metric = metric;
+    this.values = values;
+    this.limits = limits;
+    this.denominator = denominator;
+  }
+
+  public Query query() {
+    return query;
+  }
+
+  public Metric metric() {
+    return metric;
+  }
+
+  public SortedMap<String, Double> values() {
+    return values;
+  }
+
+  public @Nullable MemberValues denominator() {
+    return denominator;
+  }
 
   public Set<String> members() {
-    return sums().flatMap(sum -> sum.values.keySet().stream()).collect(Collectors.toSet());
+    if (denominator == null) {
+      return values.keySet();
+    }
+    Set<String> both = new HashSet<>(values.keySet());
+    both.addAll(denominator.members());
+    return both;
   }
 
   public boolean hasMembers(int count) {
@@ -97,8 +135,7 @@ public record MemberValues(
 
   /** Whether the query has a value, and both the least and the greatest that it can be pass. */
   public boolean isCertainly(Predicate<BigDecimal> test) {
-    List<BigDecimal> extremes = extremes();
-    return !extremes.isEmpty() && extremes.stream().allMatch(test);
+    return !extremes().isEmpty() && extremes().stream().allMatch(test);
   }
 
   /** The members' values with each unknown at its least, and with each at its greatest. */
@@ -158,7 +195,7 @@ public record MemberValues(
         : Optional.of(new Range(ends.get(0), ends.get(ends.size() - 1)));
   }
 
-  MemberValues with(String source, double value) {
+  private MemberValues with(String source, double value) {
     SortedMap<String, Double> more = new TreeMap<>(values);
     more.put(source, value);
     return new MemberValues(query, metric, more, limits, denominator);
@@ -174,14 +211,27 @@ public record MemberValues(
 
   private MemberValues changing(
       Predicate<String> sources, BiFunction<String, Double, Double> change) {
-    SortedMap<String, Double> changed = new TreeMap<>(values);
-    changed.replaceAll(
-        (source, value) -> sources.test(source) ? change.apply(source, value) : value);
-    return new MemberValues(query, metric, changed, limits, denominator);
+    MemberValues changed = this;
+    for (Map.Entry<String, Double> member : values.entrySet()) {
+      if (sources.test(member.getKey())) {
+        Double value = change.apply(member.getKey(), member.getValue());
+        if (!value.equals(member.getValue())) {
+          changed = changed.with(member.getKey(), value);
+        }
+      }
+    }
+    return changed;
+  }
+
+  private List<BigDecimal> extremes() {
+    if (extremes == null) {
+      extremes = findExtremes();
+    }
+    return extremes;
   }
 
   /** Every aggregate is at its extremes when the unknown are. None if it may have no value. */
-  private List<BigDecimal> extremes() {
+  private List<BigDecimal> findExtremes() {
     List<BigDecimal> own =
         completions().flatMap(complete -> TrueValue.of(query, complete).stream()).toList();
     if (denominator == null) {

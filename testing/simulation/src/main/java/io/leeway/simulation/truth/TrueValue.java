@@ -12,6 +12,7 @@ import io.leeway.model.reduction.Quantile;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.model.reduction.TopK;
 import io.leeway.model.roster.Member;
+import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.expression.Operator;
 import java.math.BigDecimal;
@@ -144,7 +145,8 @@ public final class TrueValue {
   }
 
   private static boolean hasGauge(Member member, String gauge) {
-    return member.metrics().open() || member.metrics().names().contains(gauge);
+    MemberMetrics metrics = member.metrics();
+    return metrics.open() || metrics.declared().contains(gauge) || metrics.former().contains(gauge);
   }
 
   private static boolean passes(Member member, Term term) {

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
@@ -88,20 +89,33 @@ public record Truth(
     }
     Metric metric = roster.metrics().get(index);
     Map<String, Double> limits = new HashMap<>();
-    TrueValue.members(term, roster)
-        .filter(member -> member.limits().byMetric().containsKey(metric.name()))
-        .forEach(member -> limits.put(member.id(), member.limits().byMetric().get(metric.name())));
-    List<MemberValues> moments =
-        List.of(new MemberValues(query, metric, new TreeMap<>(), limits, null));
-    for (String member : TrueValue.members(term, roster).map(Member::id).toList()) {
-      List<Double> held = values.held(member, metric.name(), instantUs, instantUs);
-      List<MemberValues> forks = new ArrayList<>(moments);
-      for (Double twin : held.subList(1, held.size())) {
-        moments.forEach(moment -> forks.add(moment.with(member, twin)));
+    List<SortedMap<String, Double>> accounts = List.of(new TreeMap<>());
+    for (Member member : TrueValue.members(term, roster).toList()) {
+      Double limit = member.limits().byMetric().get(metric.name());
+      if (limit != null) {
+        limits.put(member.id(), limit);
       }
-      moments.forEach(moment -> moment.values().put(member, held.get(0)));
-      moments = forks;
+      accounts =
+          extend(
+              accounts, member.id(), values.held(member.id(), metric.name(), instantUs, instantUs));
     }
-    return moments;
+    return accounts.stream()
+        .map(account -> new MemberValues(query, metric, account, limits, null))
+        .toList();
+  }
+
+  /** Adds a member's value to each account, and copies them all for each twin's. */
+  private static List<SortedMap<String, Double>> extend(
+      List<SortedMap<String, Double>> accounts, String member, List<Double> held) {
+    accounts.forEach(account -> account.put(member, held.get(0)));
+    List<SortedMap<String, Double>> forks = new ArrayList<>(accounts);
+    for (Double twin : held.subList(1, held.size())) {
+      for (SortedMap<String, Double> account : accounts) {
+        SortedMap<String, Double> fork = new TreeMap<>(account);
+        fork.put(member, twin);
+        forks.add(fork);
+      }
+    }
+    return forks;
   }
 }

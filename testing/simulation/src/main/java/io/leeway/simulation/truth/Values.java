@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /** Every value that was handed to a source. Twins share an id, and each has a series of its own. */
 public final class Values {
@@ -31,16 +30,17 @@ public final class Values {
       untilUs = atUs;
     }
 
-    private Stream<Double> held(String metric, long firstUs, long lastUs) {
+    private void addHeld(String metric, long firstUs, long lastUs, List<Double> held) {
       if (lastUs < fromUs || firstUs > untilUs) {
-        return Stream.empty();
+        return;
       }
       NavigableMap<Long, Double> values =
           byMetric.getOrDefault(metric, Collections.emptyNavigableMap());
-      Long standingSinceUs = values.floorKey(firstUs);
-      return standingSinceUs == null
-          ? Stream.concat(Stream.of(Double.NaN), values.headMap(lastUs, true).values().stream())
-          : values.subMap(standingSinceUs, true, lastUs, true).values().stream();
+      Map.Entry<Long, Double> standing = values.floorEntry(firstUs);
+      held.add(standing == null ? Double.NaN : standing.getValue());
+      if (firstUs < lastUs) {
+        values.subMap(firstUs, false, lastUs, true).values().forEach(held::add);
+      }
     }
   }
 
@@ -56,7 +56,7 @@ public final class Values {
   List<Double> held(String source, String metric, long fromUs, long untilUs) {
     List<Double> held = new ArrayList<>();
     for (Series series : bySource.getOrDefault(source, List.of())) {
-      series.held(metric, fromUs, untilUs).forEach(held::add);
+      series.addHeld(metric, fromUs, untilUs, held);
     }
     return held.isEmpty() ? List.of(Double.NaN) : held;
   }
