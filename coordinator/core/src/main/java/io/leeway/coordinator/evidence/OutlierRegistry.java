@@ -68,7 +68,11 @@ public final class OutlierRegistry {
     List<Outliers> described = new ArrayList<>();
     for (int metric = 0; metric < metrics.size(); metric++) {
       Outliers earlier = remembered(inSession, metrics.get(metric));
-      Outliers outliers = moved(find(evidence, metric, earlier), inSession, zone);
+      Outliers found = find(evidence, metric, earlier);
+      if (inSession.version() != zone.version()) {
+        found.above().or(aboveLimitsOf(zone, evidence, metric, earlier));
+      }
+      Outliers outliers = moved(found, inSession, zone);
       if (!outliers.isEmpty()) {
         described.add(outliers);
       }
@@ -120,6 +124,27 @@ public final class OutlierRegistry {
       }
     }
     return found;
+  }
+
+  /**
+   * A session can be a version ahead of the instant, and a source that has raised its limit is then
+   * still assumed to be below the old one. Relays watch only the new limit, so a value may be known
+   * too roughly to tell. The source then stays as it was known earlier.
+   */
+  private static BitSet aboveLimitsOf(
+      Zone atInstant, ZoneEvidence evidence, int metric, @Nullable Outliers earlier) {
+    RelaySession session = evidence.relaySession();
+    List<Interval> ranges = atInstant.assumedRanges(session.metrics().get(metric));
+    BitSet above = new BitSet();
+    for (int source = 0; source < session.zone().size(); source++) {
+      Interval value = evidence.value(source, metric);
+      int position = atInstant.positionOf(session.zone().members().get(source).id());
+      if (value != null && position >= 0) {
+        boolean wasAbove = earlier != null && earlier.above().get(source);
+        above.set(source, (wasAbove ? value.hi() : value.lo()) > ranges.get(position).hi());
+      }
+    }
+    return above;
   }
 
   private void replace(Zone zone, long instantUs, List<Outliers> latest, List<Metric> metrics) {

@@ -143,7 +143,8 @@ public final class InvariantChecker implements AnswerListener {
     formulas.check(claim);
     lease.check(claim);
     for (Result result : resultsOf(answer, query)) {
-      Claim ofResult = new Claim(asWhole(result, answer), revision, ungrouped, Map.of(), rosters, List.of());
+      Claim ofResult =
+          new Claim(asWhole(result, answer), revision, ungrouped, Map.of(), rosters, List.of());
       ofAnyResult.forEach(invariant -> invariant.check(ofResult));
     }
   }

@@ -5,6 +5,7 @@ import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.metric.Range;
 import io.leeway.protocol.time.TimeInterval;
+import io.leeway.simulation.truth.CatalogHistory.Enrolment;
 import io.leeway.simulation.truth.MemberValues;
 import io.leeway.simulation.truth.Truth;
 import java.util.stream.IntStream;
@@ -64,18 +65,27 @@ final class OwnRanges implements Invariant {
     if (assumed.hi() != Double.POSITIVE_INFINITY) {
       return assumed.hi() <= limit + metric.tick();
     }
-    double lowestLimit = lowestLimit(id, metric);
-    return truth.reached(id, metric, soFar, value -> value > lowestLimit);
+    return truth.catalogHistory().enrolments().stream()
+        .anyMatch(enrolment -> wasAboveLimit(id, metric, enrolment));
   }
 
-  /** It may have been heard beyond a limit that it has since raised, or one not yet in force. */
-  private double lowestLimit(String id, Metric metric) {
-    return truth.catalogHistory().rostersBetween(0, Long.MAX_VALUE).stream()
-        .flatMap(roster -> roster.zones().stream())
+  /**
+   * Whether it has been above its limit in this version of the roster, at an instant that could
+   * still be answered once the version was committed. It may since have raised that limit, and the
+   * limit may count only from the next beat.
+   */
+  private boolean wasAboveLimit(String id, Metric metric, Enrolment enrolment) {
+    long lifetimeUs = truth.catalogHistory().slowestTimetableSince(0).answerLifetimeUs();
+    return enrolment.roster().zones().stream()
         .flatMap(zone -> zone.members().stream())
         .filter(member -> member.id().equals(id))
-        .mapToDouble(member -> member.limits().byMetric().getOrDefault(metric.name(), metric.max()))
-        .min()
-        .orElse(metric.max());
+        .map(member -> member.limits().byMetric().getOrDefault(metric.name(), metric.max()))
+        .anyMatch(
+            limit ->
+                truth.reached(
+                    id,
+                    metric,
+                    new TimeInterval(enrolment.committedUs() - lifetimeUs, truth.nowUs()),
+                    value -> value > limit));
   }
 }

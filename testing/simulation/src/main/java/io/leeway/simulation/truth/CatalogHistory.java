@@ -29,7 +29,8 @@ public final class CatalogHistory implements CatalogReplica.Observer {
   /** A revision of a query, and when it went out of force. */
   public record Revision(StandingQuery standing, long untilUs) {}
 
-  private record Enrolment(Roster roster, long committedUs, long startUs) {}
+  /** A version of the roster, when it was committed, and from when it counts. */
+  public record Enrolment(Roster roster, long committedUs, long startUs) {}
 
   private final Timeline timeline;
   private final CatalogReplica replica;
@@ -90,6 +91,11 @@ public final class CatalogHistory implements CatalogReplica.Observer {
         .max(Comparator.comparingLong(Roster::version))
         .stream()
         .toList();
+  }
+
+  /** Every version that has been committed, oldest first. The last may not count yet. */
+  public List<Enrolment> enrolments() {
+    return Collections.unmodifiableList(enrolments);
   }
 
   /** When anything but a query was last changed, such as the roster or who owns a zone. */

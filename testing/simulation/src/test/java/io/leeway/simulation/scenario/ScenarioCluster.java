@@ -164,6 +164,11 @@ final class ScenarioCluster {
     return start(id, site, SourceConfig.builder(id).clockError(error), 100);
   }
 
+  /** Starts an agent with a steady value, which declares a limit of its own. */
+  SourceHost startWithLimit(String id, String site, double limit, double value) {
+    return start(id, site, SourceConfig.builder(id).limit(LOAD.name(), limit), value);
+  }
+
   private SourceHost start(String id, String site, SourceConfig.Builder config, double value) {
     config.label("site", site).gauges(LOAD.name());
     world.relaysOf(site).forEach(relay -> config.relay(relay.address()));
