@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -29,6 +30,8 @@ import picocli.CommandLine.Spec;
 final class SimulateCommand implements Callable<Integer> {
   private static final int SEEDS_NAMED = 5;
   private static final int SEEDS_PER_PROGRESS_LINE = 1_000;
+
+  private final AtomicLong finished = new AtomicLong();
 
   @Spec CommandSpec spec;
 
@@ -94,9 +97,15 @@ final class SimulateCommand implements Callable<Integer> {
     return Exit.FAILED.code();
   }
 
-  private void showProgress(long finished) {
-    if (finished % SEEDS_PER_PROGRESS_LINE == 0) {
-      spec.commandLine().getErr().printf("%,d of %,d seeds%n", finished, seeds);
+  /** Each failure is named at once, so that a long campaign is of use even if it is stopped. */
+  private void showProgress(TrialResults trial) {
+    PrintWriter err = spec.commandLine().getErr();
+    for (Failure failure : trial.failures()) {
+      err.printf("Seed %d failed %s%n", failure.seed(), failure.invariant());
+    }
+    long count = finished.incrementAndGet();
+    if (count % SEEDS_PER_PROGRESS_LINE == 0) {
+      err.printf("%,d of %,d seeds%n", count, seeds);
     }
   }
 

@@ -7,14 +7,15 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 
 /** Many trials, spread over threads. Each trial has one thread to itself. */
 public final class Campaign {
   private Campaign() {}
 
   /** Runs consecutive seeds on small clusters. */
-  public static TrialResults run(long firstSeed, long seeds, int threads, LongConsumer progress)
+  public static TrialResults run(
+      long firstSeed, long seeds, int threads, Consumer<TrialResults> progress)
       throws InterruptedException {
     return run(firstSeed, seeds, ClusterSize.SMALL, Inputs.GAUGES, threads, progress);
   }
@@ -22,7 +23,7 @@ public final class Campaign {
   /**
    * Runs consecutive seeds.
    *
-   * @param progress told how many have finished, after each and on any thread
+   * @param progress told the results of each trial as it ends, on any thread
    */
   public static TrialResults run(
       long firstSeed,
@@ -30,16 +31,16 @@ public final class Campaign {
       ClusterSize size,
       Inputs inputs,
       int threads,
-      LongConsumer progress)
+      Consumer<TrialResults> progress)
       throws InterruptedException {
     AtomicLong begun = new AtomicLong();
-    AtomicLong finished = new AtomicLong();
     Callable<TrialResults> worker =
         () -> {
           TrialResults own = TrialResults.NONE;
           for (long n = begun.getAndIncrement(); n < seeds; n = begun.getAndIncrement()) {
-            own = own.plus(Trial.run(firstSeed + n, size, inputs, null));
-            progress.accept(finished.incrementAndGet());
+            TrialResults trial = Trial.run(firstSeed + n, size, inputs, null);
+            progress.accept(trial);
+            own = own.plus(trial);
           }
           return own;
         };

@@ -21,7 +21,7 @@ class TrialTest {
   void everyPromiseHoldsAndTheClusterRecovers() throws InterruptedException {
     int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
 
-    TrialResults findings = Campaign.run(1, SEEDS, threads, finished -> {});
+    TrialResults findings = Campaign.run(1, SEEDS, threads, trial -> {});
 
     CheckCounts checked = findings.checked();
     assertThat(findings.failures())
@@ -37,7 +37,7 @@ class TrialTest {
     int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
 
     TrialResults findings =
-        Campaign.run(-SEEDS_WITH_ESTIMATES, SEEDS_WITH_ESTIMATES, threads, finished -> {});
+        Campaign.run(-SEEDS_WITH_ESTIMATES, SEEDS_WITH_ESTIMATES, threads, trial -> {});
 
     assertThat(findings.failures()).isEmpty();
     assertThat(findings.checked().estimates()).isGreaterThan(SEEDS_WITH_ESTIMATES);
@@ -47,7 +47,7 @@ class TrialTest {
   void theyHoldWhenCoordinatorsShareTheQueries() throws InterruptedException {
     int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
     TrialResults findings =
-        Campaign.run(1, LARGE_SEEDS, ClusterSize.LARGE, Inputs.GAUGES, threads, finished -> {});
+        Campaign.run(1, LARGE_SEEDS, ClusterSize.LARGE, Inputs.GAUGES, threads, trial -> {});
 
     assertThat(findings.failures())
         .as("replay one with ./leeway simulate --seed S --large --trace")
@@ -59,7 +59,7 @@ class TrialTest {
     int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
     TrialResults findings =
         Campaign.run(
-            1, SERIES_SEEDS, ClusterSize.SMALL, Inputs.GAUGES_AND_SERIES, threads, finished -> {});
+            1, SERIES_SEEDS, ClusterSize.SMALL, Inputs.GAUGES_AND_SERIES, threads, trial -> {});
 
     assertThat(findings.failures())
         .as("replay one with ./leeway simulate --seed S --series --trace")
