@@ -73,10 +73,13 @@ final class SeriesTruth {
             });
   }
 
-  /** Whether every member had been read for long enough to fill the window. */
+  /**
+   * Whether every member may have been read for long enough to fill the window. If the step that
+   * fills it was being handed over, only that step counts.
+   */
   boolean isDefined(int[] members, long windowUs) {
     int steps = stepsIn(windowUs);
-    return Arrays.stream(members).allMatch(source -> oldestSteps[source] >= steps);
+    return Arrays.stream(members).allMatch(source -> newestSteps[source] >= steps);
   }
 
   Range sum(Rate rate, int[] members) {
@@ -94,6 +97,7 @@ final class SeriesTruth {
     return total(
         selected.names(),
         members,
+        steps,
         (sums, server, step) -> {
           SeriesHistory.Table table = server.of(rate.metric());
           for (int series = 0; series < table.labelSets.length; series++) {
@@ -118,7 +122,7 @@ final class SeriesTruth {
             }
           }
         };
-    return total(List.of(""), members, count).getOrDefault("", new Range(0, 0));
+    return total(List.of(""), members, 0, count).getOrDefault("", new Range(0, 0));
   }
 
   Range mostMemoryUsed(int[] members) {
@@ -128,7 +132,7 @@ final class SeriesTruth {
       SeriesHistory.Table free = servers.get(source).of(MetricName.MEMORY_AVAILABLE);
       SeriesHistory.Table size = servers.get(source).of(MetricName.MEMORY_TOTAL);
       double least = Double.POSITIVE_INFINITY;
-      for (int step = oldestSteps[source]; step <= newestSteps[source]; step++) {
+      for (int step = Math.max(0, oldestSteps[source]); step <= newestSteps[source]; step++) {
         double used = 1 - free.get(step, 0) / size.get(step, 0);
         least = Math.min(least, used);
         hi = Math.max(hi, used);
@@ -138,15 +142,17 @@ final class SeriesTruth {
     return new Range(lo, hi).allowingForRounding();
   }
 
-  private Map<String, Range> total(List<String> names, int[] members, Reading reading) {
+  private Map<String, Range> total(
+      List<String> names, int[] members, int firstStep, Reading reading) {
     double[] certain = new double[names.size()];
     double[] least = new double[names.size()];
     double[] most = new double[names.size()];
     for (int source : members) {
-      if (oldestSteps[source] == newestSteps[source]) {
-        reading.addTo(certain, servers.get(source), oldestSteps[source]);
+      int oldest = Math.max(firstStep, oldestSteps[source]);
+      if (oldest == newestSteps[source]) {
+        reading.addTo(certain, servers.get(source), oldest);
       } else {
-        addExtremes(source, reading, least, most);
+        addExtremes(source, oldest, reading, least, most);
       }
     }
     Map<String, Range> sums = new HashMap<>();
@@ -159,9 +165,9 @@ final class SeriesTruth {
     return sums;
   }
 
-  private void addExtremes(int source, Reading reading, double[] least, double[] most) {
+  private void addExtremes(int source, int oldest, Reading reading, double[] least, double[] most) {
     List<double[]> candidates = new ArrayList<>();
-    for (int step = oldestSteps[source]; step <= newestSteps[source]; step++) {
+    for (int step = oldest; step <= newestSteps[source]; step++) {
       double[] values = new double[least.length];
       reading.addTo(values, servers.get(source), step);
       candidates.add(values);

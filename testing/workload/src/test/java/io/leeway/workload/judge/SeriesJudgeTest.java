@@ -60,6 +60,16 @@ class SeriesJudgeTest {
   }
 
   @Test
+  void whileTheStepThatFillsAWindowIsHandedOverOnlyThatStepCounts() throws IOException {
+    HandMadeSeriesRun run = new HandMadeSeriesRun(notFound(List.of()), ONE_PERCENT);
+    double truth = percentNotFound(WINDOW_S, 0, 1);
+
+    assertThat(run.judge(WINDOW_S + 0.005, exactly(truth), folder).offences()).isEmpty();
+    assertThat(run.judge(WINDOW_S + 0.005, exactly(truth * (1 + 1e-8)), folder).offences())
+        .containsOnlyKeys(Offence.CONTAINMENT);
+  }
+
+  @Test
   void aDifferenceMustHoldTheTruth() throws IOException {
     Rate sent = rate(MetricName.TRANSMITTED, new Matcher("device", "!=", "lo"));
     HandMadeSeriesRun run =
