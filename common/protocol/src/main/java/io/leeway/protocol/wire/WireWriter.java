@@ -137,7 +137,7 @@ public final class WireWriter {
 
   /** Adds all that another has written, which must have {@link #shared} nothing. */
   public WireWriter append(WireWriter other) {
-    bytes = Arrays.copyOf(bytes, Math.max(bytes.length, size + other.size));
+    makeRoom(other.size);
     System.arraycopy(other.bytes, 0, bytes, size, other.size);
     size += other.size;
     return this;

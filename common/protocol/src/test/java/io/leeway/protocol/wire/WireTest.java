@@ -3,6 +3,8 @@ package io.leeway.protocol.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.HexFormat;
@@ -59,6 +61,20 @@ class WireTest {
     assertRefused("06", in -> in.choice(Thread.State.values()), "an unknown choice");
     assertRefused("0000", WireReader::octet, "bytes are left over");
     assertRefused("000000", WireReader::float32, "the message is cut short");
+  }
+
+  @Example
+  void appendingDoesNotCopyWhatWasWrittenBefore() {
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    WireWriter out = new WireWriter();
+    WireWriter piece = new WireWriter().fixed64(1);
+    long before = threads.getCurrentThreadAllocatedBytes();
+
+    for (int count = 0; count < 10_000; count++) {
+      out.append(piece);
+    }
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(1_000_000);
   }
 
   private static List<Object> read(WireWriter out, Function<WireReader, List<Object>> read) {
