@@ -54,6 +54,7 @@ public final class QueryEvaluator {
   private Roster roster;
 
   private long narrowAgainAtUs = Long.MAX_VALUE;
+  private boolean hasBacklog;
 
   public QueryEvaluator(
       RoundQueries queries,
@@ -134,13 +135,23 @@ public final class QueryEvaluator {
   public void onDark(BitSet zones) {
     members.onDark(zones);
     if (deadline.isOverdue()) {
-      reconsiderAll();
+      onWaitEnded();
     }
+  }
+
+  /** Whatever has not come is no longer waited for. */
+  public void onWaitEnded() {
+    queue.addUnsettled(ofThisInstant(context.answered().numbers()));
   }
 
   /** Whether any query is still to be looked at, or is waiting for something on its way. */
   public boolean isWaiting() {
     return !queue.isEmpty() || queue.isAnyHeld();
+  }
+
+  /** Whether its last turn ended with queries left that it could have answered. */
+  public boolean hasBacklog() {
+    return hasBacklog;
   }
 
   public void onQueryChanged(LiveQuery query) {
@@ -182,14 +193,13 @@ public final class QueryEvaluator {
           certifier.batch(roster, AbsentZones.AWAITED), tuner.probePlanner(), pacing);
       tuner.flush(nowUs);
     }
-    if (mayAnswer && (isConfirmed() || deadline.isEvidenceDue()) && !queue.isEmpty()) {
+    boolean hasTurn = mayAnswer && (isConfirmed() || deadline.isEvidenceDue()) && !queue.isEmpty();
+    if (hasTurn) {
       conclude(pacing);
-      if (!queue.isEmpty()) {
-        tuner.flush(nowUs);
-        return nowUs + 1;
-      }
     }
-    return Math.min(narrowAgainAtUs, tuner.flush(nowUs));
+    hasBacklog = hasTurn && !queue.isEmpty();
+    long nextUs = Math.min(narrowAgainAtUs, tuner.flush(nowUs));
+    return hasBacklog ? nowUs + 1 : nextUs;
   }
 
   private void reconsider(LiveQuery query) {
@@ -199,9 +209,13 @@ public final class QueryEvaluator {
   }
 
   private void reconsider(BitSet numbers) {
-    BitSet ofThisInstant = (BitSet) numbers.clone();
-    ofThisInstant.and(queries.numbers());
-    queue.addAll(ofThisInstant);
+    queue.addAll(ofThisInstant(numbers));
+  }
+
+  private BitSet ofThisInstant(BitSet numbers) {
+    BitSet both = (BitSet) numbers.clone();
+    both.and(queries.numbers());
+    return both;
   }
 
   private void actOnFeedback(Pacing pacing) {
@@ -282,6 +296,9 @@ public final class QueryEvaluator {
         queue.markTooWide(query.number());
       } else if (bounded) {
         queue.markFinished(query.number());
+      } else if (draft.settled() && isConfirmed() && !standing.query().expression().isOfGauges()) {
+        // No probe can be on its way, so the end of a wait would give the same answer again.
+        queue.markSettled(query.number());
       }
     }
   }

@@ -17,10 +17,14 @@ final class QueryQueue {
    */
   private static final int QUERIES_PER_TURN = 1_500;
 
+  /** A term of series has many keys, and takes as long as this many queries of gauges. */
+  private static final int COST_OF_A_SERIES_TERM = 5;
+
   private final BitSet waiting = new BitSet();
   private final BitSet watched = new BitSet();
   private final BitSet tooWide = new BitSet();
   private final BitSet held = new BitSet();
+  private final BitSet settled = new BitSet();
   private final BitSet finished = new BitSet();
 
   /** Where the last turn left off, so that a query that is put back does not jump the queue. */
@@ -36,6 +40,13 @@ final class QueryQueue {
   void addAll(BitSet queries) {
     waiting.or(queries);
     waiting.andNot(finished);
+  }
+
+  /** The same, but for those whose answers only new evidence could change. */
+  void addUnsettled(BitSet queries) {
+    BitSet unsettled = (BitSet) queries.clone();
+    unsettled.andNot(settled);
+    addAll(unsettled);
   }
 
   /** Its own clients wait for only some of the answers that a coordinator makes. */
@@ -63,16 +74,19 @@ final class QueryQueue {
       candidates.and(watched);
     }
     List<LiveQuery> taken = new ArrayList<>();
-    while (taken.size() < QUERIES_PER_TURN && !candidates.isEmpty()) {
+    int cost = 0;
+    while (cost < QUERIES_PER_TURN && !candidates.isEmpty()) {
       int next = candidates.nextSetBit(cursor);
       cursor = next >= 0 ? next : candidates.nextSetBit(0);
       LiveQuery query = registry.withNumber(cursor);
       take(cursor, candidates);
       if (query != null) {
         taken.add(query);
+        cost += costOf(query);
         for (LiveGroup sharer : sharers(query)) {
           if (take(sharer.query().number(), candidates)) {
             taken.add(sharer.query());
+            cost += costOf(sharer.query());
           }
         }
       }
@@ -100,8 +114,18 @@ final class QueryQueue {
     return !held.isEmpty();
   }
 
+  /** The query has been answered, and nothing that it lacks is awaited. */
+  void markSettled(int query) {
+    settled.set(query);
+  }
+
   void markFinished(int query) {
     finished.set(query);
+  }
+
+  private static int costOf(LiveQuery query) {
+    boolean isOfGauges = query.standing().query().expression().isOfGauges();
+    return isOfGauges ? 1 : COST_OF_A_SERIES_TERM * query.terms().size();
   }
 
   private static Collection<LiveGroup> sharers(LiveQuery query) {
@@ -117,6 +141,7 @@ final class QueryQueue {
     waiting.clear(query);
     tooWide.clear(query);
     held.clear(query);
+    settled.clear(query);
     return true;
   }
 }

@@ -85,6 +85,17 @@ final class Round {
     return deadline.isClosed();
   }
 
+  /**
+   * Whether to wait while a later beat takes its turns. A coordinator that has more work than time
+   * would otherwise give every beat's answers too late, and not only some of them.
+   */
+  boolean yieldsTo(Round beat) {
+    return isBeat()
+        && instantUs < beat.instantUs
+        && evaluator.hasBacklog()
+        && beat.evaluator.hasBacklog();
+  }
+
   Map<Integer, BitSet> silentByZone() {
     return merger.silentByZone();
   }
@@ -188,7 +199,7 @@ final class Round {
     if (isBeat()) {
       reportDarkZones(nowUs);
       if (deadline.advance(now, times)) {
-        evaluator.reconsiderAll();
+        evaluator.onWaitEnded();
       }
     }
     long answerAtUs = evaluator.advance(now, times);

@@ -163,7 +163,8 @@ public final class Rounds {
     long nextUs = now.monotonicAfter(scheduleFrequent(now));
     rounds.values().removeIf(round -> !isAlive(round.instantUs(), now));
     for (Round round : rounds.values()) {
-      nextUs = Math.min(nextUs, round.advance(now));
+      boolean waits = beat != null && round.yieldsTo(beat);
+      nextUs = Math.min(nextUs, waits ? now.monotonicUs() + 1 : round.advance(now));
     }
     latestAnswers.flush(now);
     return beat != null && startRetries(beat.roster(), now) ? now.monotonicUs() + 1 : nextUs;
