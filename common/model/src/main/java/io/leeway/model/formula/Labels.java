@@ -26,14 +26,16 @@ public final class Labels implements Comparable<Labels> {
 
   /** Each of these sorted names, with the value in the same place. */
   public static Labels of(List<String> names, List<String> values) {
-    List<String> pairs = new ArrayList<>(2 * names.size());
+    String[] pairs = new String[2 * names.size()];
+    int length = 0;
     for (int index = 0; index < names.size(); index++) {
-      if (!values.get(index).isEmpty()) {
-        pairs.add(names.get(index));
-        pairs.add(values.get(index));
+      String value = values.get(index);
+      if (!value.isEmpty()) {
+        pairs[length++] = names.get(index);
+        pairs[length++] = value;
       }
     }
-    return new Labels(pairs.toArray(String[]::new));
+    return new Labels(length == pairs.length ? pairs : Arrays.copyOf(pairs, length));
   }
 
   public static Labels of(SortedMap<String, String> labels) {

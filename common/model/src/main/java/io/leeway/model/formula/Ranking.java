@@ -1,7 +1,9 @@
 package io.leeway.model.formula;
 
 import io.leeway.model.metric.Range;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,9 +38,9 @@ public record Ranking(int k, int direction, Formula operand) implements Formula 
   public List<Labels> leaders(Vector groups) {
     Comparator<Map.Entry<Labels, Sample>> foremostFirst =
         Comparator.comparingDouble(entry -> -upwards(entry.getValue()).lo());
+    double least = leastOfLeaders(groups);
     return groups.listed().entrySet().stream()
-        .filter(entry -> entry.getValue().presence() == Truth.TRUE)
-        .filter(entry -> entry.getValue().range() != null)
+        .filter(entry -> mayLead(entry.getValue()) && upwards(entry.getValue()).lo() >= least)
         .sorted(foremostFirst.thenComparing(Map.Entry.comparingByKey()))
         .limit(k)
         .map(Map.Entry::getKey)
@@ -64,6 +66,25 @@ public record Ranking(int k, int direction, Formula operand) implements Formula 
       lo = full ? lo : Math.min(lo, upwards(other).lo());
     }
     return direction > 0 ? new Range(lo, hi) : new Range(lo, hi).negated();
+  }
+
+  /** Leaves out the groups that are behind every leader, which changes no leader's ranks. */
+  public Vector contenders(Vector groups, List<Labels> leaders) {
+    double least =
+        leaders.stream()
+            .mapToDouble(leader -> upwards(groups.get(leader)).lo())
+            .min()
+            .orElseThrow();
+    Map<Labels, Sample> contenders = new HashMap<>();
+    groups
+        .listed()
+        .forEach(
+            (group, sample) -> {
+              if (upwards(sample).hi() >= least) {
+                contenders.put(group, sample);
+              }
+            });
+    return new Vector(contenders, groups.unlisted());
   }
 
   /** One more than the number of groups that are certainly ahead. */
@@ -93,6 +114,23 @@ public record Ranking(int k, int direction, Formula operand) implements Formula 
       }
     }
     return rank;
+  }
+
+  /** The k-th of the lower ends, so that only a few groups need be sorted. */
+  private double leastOfLeaders(Vector groups) {
+    double[] lows = new double[groups.listed().size()];
+    int count = 0;
+    for (Sample sample : groups.listed().values()) {
+      if (mayLead(sample)) {
+        lows[count++] = upwards(sample).lo();
+      }
+    }
+    Arrays.sort(lows, 0, count);
+    return count < k ? Double.NEGATIVE_INFINITY : lows[count - k];
+  }
+
+  private static boolean mayLead(Sample sample) {
+    return sample.presence() == Truth.TRUE && sample.range() != null;
   }
 
   private static List<Sample> possibleBesides(Vector groups, Set<Labels> left) {

@@ -1,13 +1,13 @@
 package io.leeway.model.formula;
 
 import io.leeway.model.metric.Range;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,11 +51,17 @@ public record Vector(Map<Labels, Sample> listed, @Nullable Sample unlisted) {
 
   /** Those of the other groups, listed or not. */
   public List<Sample> samplesBesides(Set<Labels> groups) {
-    Stream<Sample> others =
-        listed.entrySet().stream()
-            .filter(entry -> !groups.contains(entry.getKey()))
-            .map(Map.Entry::getValue);
-    return Stream.concat(others, Stream.ofNullable(unlisted)).toList();
+    List<Sample> others = new ArrayList<>(listed.size() + 1);
+    listed.forEach(
+        (group, sample) -> {
+          if (!groups.contains(group)) {
+            others.add(sample);
+          }
+        });
+    if (unlisted != null) {
+      others.add(unlisted);
+    }
+    return others;
   }
 
   /** The listed ones, and the one that stands for the rest. */

@@ -3,13 +3,10 @@ package io.leeway.model.keyed;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Combines the values of different servers, key by key. Relays, coordinators and the merge all use
@@ -24,6 +21,7 @@ public final class Combiner {
     int surely;
     int possibly;
     int lastListedBy;
+    boolean isWanted;
 
     Running(Key key) {
       this.key = key;
@@ -48,6 +46,24 @@ public final class Combiner {
       hi = newHi;
       surely = Math.min(KeyedValue.MAX_HOLDERS, surely + value.surely());
       possibly = Math.min(KeyedValue.MAX_HOLDERS, possibly + value.possibly());
+    }
+
+    /** Makes it hold for the other's keys too, none of which is then certain. */
+    void cover(Running other) {
+      if (other.possibly > 0) {
+        cover(other.lo, other.hi, other.possibly);
+      }
+    }
+
+    void cover(double otherLo, double otherHi, int holders) {
+      lo = possibly == 0 ? otherLo : Math.min(lo, otherLo);
+      hi = possibly == 0 ? otherHi : Math.max(hi, otherHi);
+      possibly = Math.max(possibly, holders);
+    }
+
+    /** Lower for a key that is more worth listing. */
+    double place() {
+      return combination.prefersLow() ? lo : -hi;
     }
 
     KeyedValue value() {
@@ -87,7 +103,7 @@ public final class Combiner {
       return;
     }
     if (combination.keepsServersApart()) {
-      set(unlisted, hull(unlistedSoFar(), rest));
+      unlisted.cover(rest.lo(), rest.hi(), rest.possibly());
       return;
     }
     for (Running running : inOrder) {
@@ -108,34 +124,56 @@ public final class Combiner {
     return summary(listing, KeyedSummary.MAX_WEIGHT);
   }
 
-  /** Lists fewer keys than asked if they would have more than this {@link #weight}. */
+  /** Call it once. It lists fewer keys than asked if they have more than this {@link #weight}. */
   public KeyedSummary summary(Listing listing, int mostWeight) {
-    int leadersLeft = listing.leaders();
     int weightLeft = Math.min(mostWeight, KeyedSummary.MAX_WEIGHT);
     boolean leavesOut =
-        inOrder.size() > leadersLeft || weight > weightLeft || unlisted.possibly > 0;
+        inOrder.size() > listing.leaders() || weight > weightLeft || unlisted.possibly > 0;
     if (leavesOut) {
-      listing.wanted().forEach(this::runningOf);
+      listing.wanted().forEach(key -> runningOf(key).isWanted = true);
     }
+    Running rest = new Running(Key.NONE);
+    rest.cover(unlisted);
+    List<Running> candidates = keepCandidates(listing, rest);
     // Rounded values are written as steps, which are short if they are in order.
-    if (leavesOut || listing.bits() < Listing.EXACT) {
-      inOrder.sort(Comparator.comparingDouble(one -> combination.prefersLow() ? one.lo : -one.hi));
+    if (candidates.size() > listing.leaders()
+        || weight > weightLeft
+        || listing.bits() < Listing.EXACT) {
+      candidates.sort((one, other) -> Double.compare(one.place(), other.place()));
     }
-    List<KeyedValue> listed = new ArrayList<>();
-    KeyedValue rest = unlistedSoFar();
-    // A listing's own set is sorted, and slow to search.
-    Set<Key> wanted = leavesOut ? new HashSet<>(listing.wanted()) : Set.of();
-    for (Running running : inOrder) {
-      boolean chosen = wanted.contains(running.key) || leadersLeft-- > 0;
+    List<KeyedValue> listed = new ArrayList<>(candidates.size());
+    int leadersLeft = listing.leaders();
+    for (Running running : candidates) {
+      boolean chosen = running.isWanted || leadersLeft-- > 0;
       if (chosen && KeyedSummary.weightOf(running.key) <= weightLeft) {
         weightLeft -= KeyedSummary.weightOf(running.key);
         listed.add(running.value());
-      } else if (running.possibly > 0) {
-        rest = hull(rest, running.value());
+      } else {
+        rest.cover(running);
       }
     }
-    KeyedSummary summary = new KeyedSummary(listed, rest);
+    KeyedSummary summary = new KeyedSummary(listed, rest.possibly == 0 ? null : rest.value());
     return listing.bits() < Listing.EXACT ? summary.rounded(listing.bits()) : summary;
+  }
+
+  /** Returns the keys that may be listed, which are few to sort. The rest covers the others. */
+  private List<Running> keepCandidates(Listing listing, Running rest) {
+    long most = (long) listing.leaders() + listing.wanted().size();
+    if (inOrder.size() <= most) {
+      return new ArrayList<>(inOrder);
+    }
+    double[] places = new double[inOrder.size()];
+    Arrays.setAll(places, index -> inOrder.get(index).place());
+    Arrays.sort(places);
+    List<Running> candidates = new ArrayList<>();
+    for (Running running : inOrder) {
+      if (running.isWanted || running.place() <= places[(int) most]) {
+        candidates.add(running);
+      } else {
+        rest.cover(running);
+      }
+    }
+    return candidates;
   }
 
   /** A key that is new here was unlisted in every summary so far. */
@@ -143,34 +181,13 @@ public final class Combiner {
     Running running = byKey.get(key);
     if (running == null) {
       running = new Running(key);
-      if (unlisted.possibly > 0 && !combination.keepsServersApart()) {
-        set(running, unlisted.value());
+      if (!combination.keepsServersApart()) {
+        running.cover(unlisted);
       }
       byKey.put(key, running);
       inOrder.add(running);
       weight += KeyedSummary.weightOf(key);
     }
     return running;
-  }
-
-  private @Nullable KeyedValue unlistedSoFar() {
-    return unlisted.possibly == 0 ? null : unlisted.value();
-  }
-
-  private static void set(Running running, KeyedValue value) {
-    running.lo = value.lo();
-    running.hi = value.hi();
-    running.possibly = value.possibly();
-  }
-
-  /** What holds for the keys of both, none of which is then certain. */
-  private static KeyedValue hull(@Nullable KeyedValue rest, KeyedValue more) {
-    KeyedValue first = rest == null ? more : rest;
-    return new KeyedValue(
-        Key.NONE,
-        Math.min(first.lo(), more.lo()),
-        Math.max(first.hi(), more.hi()),
-        0,
-        Math.max(first.possibly(), more.possibly()));
   }
 }

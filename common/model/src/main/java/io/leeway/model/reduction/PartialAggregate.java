@@ -78,11 +78,6 @@ public sealed interface PartialAggregate extends MessageCodec.Message {
 
   /** Of a server expression. Its values are not in ticks, so it merges without a reduction. */
   record Keyed(Combination combination, KeyedSummary summary) implements PartialAggregate {
-    /** The other must cover different members. */
-    public Keyed with(Keyed other) {
-      return new Keyed(combination, summary.with(other.summary, combination));
-    }
-
     @Override
     public Interval value() {
       throw new UnsupportedOperationException("a server expression has no ticks");

@@ -117,7 +117,9 @@ class FormulaTest {
     for (Labels leader : leaders) {
       double value = sign * valueOf(exact.get(leader));
       int rank = 1 + (int) descending.stream().filter(other -> other > value).count();
-      assertThat(rank).isBetween(ranking.bestRank(known, leader), ranking.worstRank(known, leader));
+      Vector contenders = ranking.contenders(known, leaders);
+      assertThat(rank)
+          .isBetween(ranking.bestRank(contenders, leader), ranking.worstRank(contenders, leader));
     }
     if (!leaders.isEmpty()) {
       Range cutOff = ranking.cutOff(known, leaders);

@@ -105,6 +105,20 @@ class CombinerTest {
   }
 
   @Example
+  void theHighestAreListedBesidesThoseThatAreWanted() {
+    Combiner sum = new Combiner(Combination.SUM);
+    for (int number : List.of(3, 8, 1, 9, 5, 7, 2, 6, 4)) {
+      sum.add("s", List.of(KeyedValue.of(Key.of("k" + number), number, number)));
+    }
+
+    KeyedSummary summary =
+        sum.summary(new Listing(2, Set.of(Key.of("k9"), Key.of("k2")), Listing.EXACT));
+
+    assertThat(summary.listed()).map(KeyedValue::lo).containsExactly(9.0, 8.0, 7.0, 2.0);
+    assertThat(summary.unlisted()).isEqualTo(KeyedValue.perhaps(Key.NONE, 1, 6));
+  }
+
+  @Example
   void wholeNumbersStayExact() {
     Combiner sum = new Combiner(Combination.SUM);
     Combiner distribution = new Combiner(Combination.DISTRIBUTION);

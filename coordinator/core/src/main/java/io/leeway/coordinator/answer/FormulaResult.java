@@ -150,6 +150,7 @@ final class FormulaResult {
     if (leaders.isEmpty()) {
       return Result.unavailable(whyNoValue(overReported.anyGroup()), coverage);
     }
+    Vector contenders = ranking.contenders(overAll, leaders);
     List<Ranked> ranked = new ArrayList<>();
     for (Labels leader : leaders) {
       ranked.add(
@@ -157,8 +158,8 @@ final class FormulaResult {
               leader.toMap(),
               Objects.requireNonNullElse(rangeOf(overAll.get(leader)), Range.ALL),
               coverage.isComplete() ? null : rangeOf(overReported.get(leader)),
-              ranking.bestRank(overAll, leader),
-              ranking.worstRank(overAll, leader)));
+              ranking.bestRank(contenders, leader),
+              ranking.worstRank(contenders, leader)));
     }
     Range reported = coverage.isComplete() ? null : ranking.cutOff(overReported, leaders);
     return measure(ranking.cutOff(overAll, leaders), reported, ranked);

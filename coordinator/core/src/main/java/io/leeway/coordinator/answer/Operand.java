@@ -49,7 +49,7 @@ public record Operand(
   }
 
   private static Vector vectorOf(KeyedSummary summary, Term term) {
-    Map<Labels, Sample> listed = new HashMap<>();
+    Map<Labels, Sample> listed = new HashMap<>(2 * summary.listed().size());
     for (KeyedValue value : summary.listed()) {
       listed.put(term.labelsOf(value.key().values()), sampleOf(value));
     }
@@ -66,6 +66,10 @@ public record Operand(
 
   /** A bucket that some of a histogram's servers do not have lacks their observations. */
   private static KeyedSummary allowForOtherBuckets(KeyedSummary buckets, Term term) {
+    if (buckets.listed().stream()
+        .allMatch(one -> one.surely() == buckets.listed().get(0).surely())) {
+      return buckets;
+    }
     int edge = term.keys().indexOf(HistogramQuantile.EDGE);
     Map<List<String>, Integer> servers = new HashMap<>();
     for (KeyedValue bucket : buckets.listed()) {

@@ -5,10 +5,9 @@ import io.leeway.model.keyed.KeyedSummary;
 /**
  * All that is known, at one instant and from every coordinator, of a term over a server expression.
  *
- * <p>Both summaries list their keys in order, and none that no member can have. A term without key
- * labels has at most the key {@link io.leeway.protocol.keyed.Key#NONE}, and so has a quantile. A
- * ranking of servers has a key for each server that may be among the leaders, which begins with the
- * server's id.
+ * <p>Neither summary lists a key that no member can have. A term without key labels has at most the
+ * key {@link io.leeway.protocol.keyed.Key#NONE}, and so has a quantile. A ranking of servers has a
+ * key for each server that may be among the leaders, which begins with the server's id.
  *
  * @param members how many sources the roster says it has
  * @param missingMembers those that have not reported, or have no value of the expression

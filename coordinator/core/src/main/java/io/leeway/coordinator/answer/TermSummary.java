@@ -1,5 +1,8 @@
 package io.leeway.coordinator.answer;
 
+import io.leeway.model.keyed.Combination;
+import io.leeway.model.keyed.Combiner;
+import io.leeway.model.keyed.Listing;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.reduction.PartialAggregate;
 import io.leeway.model.reduction.PartialAggregate.Keyed;
@@ -7,6 +10,7 @@ import io.leeway.model.reduction.PartialAggregate.Total;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -39,7 +43,7 @@ public record TermSummary(int reporting, PartialAggregate partial, List<Absence>
     return members;
   }
 
-  /** The summary of both, which must cover different members. */
+  /** The summary of a gauge over both, which must cover different members. */
   public TermSummary with(TermSummary other, Reduction reduction) {
     List<Absence> absent =
         other.absences.isEmpty()
@@ -49,11 +53,29 @@ public record TermSummary(int reporting, PartialAggregate partial, List<Absence>
       TermSummary only = reporting == 0 ? other : this;
       return new TermSummary(only.reporting, only.partial, absent);
     }
-    PartialAggregate both =
-        partial instanceof Keyed keyed
-            ? keyed.with((Keyed) other.partial)
-            : reduction.merge(partial, other.partial);
-    return new TermSummary(reporting + other.reporting, both, absent);
+    return new TermSummary(
+        reporting + other.reporting, reduction.merge(partial, other.partial), absent);
+  }
+
+  /** The same of several summaries of a server expression, whose keys are combined in one pass. */
+  public static TermSummary ofSeries(List<TermSummary> parts, Combination combination) {
+    if (parts.size() == 1) {
+      return parts.get(0);
+    }
+    Combiner combiner = new Combiner(combination);
+    int reporting = 0;
+    List<Absence> absences = new ArrayList<>();
+    for (TermSummary part : parts) {
+      absences.addAll(part.absences);
+      if (part.reporting > 0) {
+        reporting += part.reporting;
+        combiner.add(((Keyed) part.partial).summary());
+      }
+    }
+    return reporting == 0
+        ? ofAbsent(absences)
+        : new TermSummary(
+            reporting, new Keyed(combination, combiner.summary(Listing.ALL)), absences);
   }
 
   public void write(WireWriter out) {

@@ -42,7 +42,7 @@ final class AwaitedMembers {
 
   /** Whether a member is known not to be coming, so that the query cannot become bounded. */
   boolean isAnyMissing(LiveQuery query) {
-    return query.terms().stream().anyMatch(term -> merger.merge(term).givenUp() > 0);
+    return query.terms().stream().anyMatch(merger::hasGivenUpAny);
   }
 
   /** Whether it has members in a zone that is no longer waited for. */

@@ -122,7 +122,15 @@ public final class PartialMerger {
         .anyMatch(one -> !one.entries.containsKey(term.key()) && members.touches(one.zones));
   }
 
+  /** Whether any of a term's members is known to be missing. Cheaper than merging. */
+  public boolean hasGivenUpAny(ResolvedTerm term) {
+    return summariesOf(term).stream().anyMatch(summary -> summary.givenUp() > 0);
+  }
+
   public TermSummary merge(ResolvedTerm term) {
+    if (!term.term().isOfGauge()) {
+      return TermSummary.ofSeries(summariesOf(term), term.series().question().combination());
+    }
     TermSummary merged = TermSummary.NOTHING;
     for (PeerPartial peerPartial : countedPartials) {
       Entry entry = peerPartial.entries.get(term.key());
@@ -131,6 +139,17 @@ public final class PartialMerger {
       }
     }
     return merged;
+  }
+
+  private List<TermSummary> summariesOf(ResolvedTerm term) {
+    List<TermSummary> summaries = new ArrayList<>(countedPartials.length);
+    for (PeerPartial peerPartial : countedPartials) {
+      Entry entry = peerPartial.entries.get(term.key());
+      if (entry != null) {
+        summaries.add(entry.summary());
+      }
+    }
+    return summaries;
   }
 
   /** The zones for which somebody has spoken. */

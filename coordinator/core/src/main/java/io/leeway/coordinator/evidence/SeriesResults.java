@@ -20,7 +20,6 @@ import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -85,7 +84,7 @@ final class SeriesResults {
         hasOneKey && !combination.keepsServersApart()
             ? new KeyedSummary(List.of(any), null)
             : new KeyedSummary(List.of(), any);
-    return inOrder(
+    return withPossibleKeys(
         term.term(),
         missing == 0 ? reported : reported.with(times(one, missing, combination), combination));
   }
@@ -104,18 +103,18 @@ final class SeriesResults {
    * Leaves out the keys that no member has. Keys of the wrong length are left out too: only a liar
    * sends them, and it could as well have sent none.
    */
-  private static KeyedSummary inOrder(Term term, KeyedSummary summary) {
+  private static KeyedSummary withPossibleKeys(Term term, KeyedSummary summary) {
     boolean hasAnyLength =
         term.reduction() instanceof TopK
             || !(term.expression() instanceof Aggregation root
                 && root.by().mode() == LabelChoice.Mode.ONLY);
     int length = term.keys().size();
-    return new KeyedSummary(
-        summary.listed().stream()
-            .filter(value -> value.possibly() > 0)
-            .filter(value -> hasAnyLength || value.key().values().size() == length)
-            .sorted(Comparator.comparing(KeyedValue::key))
-            .toList(),
-        summary.unlisted());
+    List<KeyedValue> possible = new ArrayList<>(summary.listed().size());
+    for (KeyedValue value : summary.listed()) {
+      if (value.possibly() > 0 && (hasAnyLength || value.key().values().size() == length)) {
+        possible.add(value);
+      }
+    }
+    return new KeyedSummary(possible, summary.unlisted());
   }
 }

@@ -7,7 +7,9 @@ import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.link.ExpressionPlan;
 import io.leeway.link.ExpressionPlan.Request;
 import io.leeway.link.Frame;
+import io.leeway.model.keyed.Listing;
 import io.leeway.model.roster.MemberSet.Slice;
+import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.time.PlanningTimes;
@@ -74,11 +76,12 @@ public final class ExpressionPlanner {
     zones.stream().forEach(zone -> byZone.put(zone, new ArrayList<>()));
     for (LiveTerm term : registry.terms()) {
       if (!term.term().isOfGauge()) {
+        Listing listing = term.listing();
         for (Slice slice : term.resolveMembers(roster).slicesIn(zones)) {
           RelaySession session = sessions.get(slice.zone().number());
           List<Request> requests = byZone.get(slice.zone().number());
           if (session != null && requests != null) {
-            requests.add(request(term, session, slice));
+            requests.add(request(term.series(), session.positionsOf(slice), listing));
           }
         }
         progress.onStep();
@@ -93,13 +96,8 @@ public final class ExpressionPlanner {
         });
   }
 
-  private static Request request(LiveTerm term, RelaySession session, Slice slice) {
-    SeriesTerm series = term.series();
-    return new Request(
-        series.encoded(),
-        series.question().combination(),
-        session.positionsOf(slice),
-        term.listing());
+  private static Request request(SeriesTerm series, Positions sources, Listing listing) {
+    return new Request(series.encoded(), series.question().combination(), sources, listing);
   }
 
   private void sendIfNew(Sent next) {

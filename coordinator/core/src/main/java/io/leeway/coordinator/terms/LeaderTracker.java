@@ -4,8 +4,8 @@ import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
+import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -79,10 +79,8 @@ public final class LeaderTracker {
     beatUs = atUs;
     Listing before = listing;
     tooSmallDepth = --beatsToWait > 0 ? tooSmallDepth : 0;
-    List<KeyedValue> ranked =
-        result.listed().stream()
-            .sorted(Comparator.comparingDouble(KeyedValue::lo).reversed())
-            .toList();
+    List<KeyedValue> ranked = new ArrayList<>(result.listed());
+    ranked.sort((one, other) -> Double.compare(other.lo(), one.lo()));
     Set<Key> watched = chooseWatched(ranked);
     listing = new Listing(chooseDepth(ranked, watched, result), watched, Listing.EXACT);
     return ++beats % BEATS_BETWEEN_REPEATS == 0 || !listing.equals(before);
@@ -102,7 +100,8 @@ public final class LeaderTracker {
     double rivalAtLeast = 0;
     double rivalAtMost = result.unlisted() == null ? 0 : result.unlisted().hi();
     for (KeyedValue value : ranked) {
-      if (!watched.contains(value.key())) {
+      boolean raises = value.lo() > rivalAtLeast || value.hi() > rivalAtMost;
+      if (raises && !watched.contains(value.key())) {
         rivalAtLeast = Math.max(rivalAtLeast, value.lo());
         rivalAtMost = Math.max(rivalAtMost, value.hi());
       }
