@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** The query that ranks the servers behind an alert, the worst first. */
 public final class ServerRanking {
   private static final int SERVERS = 10;
+  private static final Bound BOUND = new Bound(0, 0.05);
 
   private ServerRanking() {}
 
@@ -33,27 +34,36 @@ public final class ServerRanking {
         .flatMap(reduce -> parse(textOf(reduce, alert)));
   }
 
-  /** For a max or a min, only a server that may be beyond the threshold is. For a sum, any is. */
-  public static boolean mayBeAtFault(Query alert, Range value) {
+  /**
+   * Whether a ranked server is to be named. While members are missing a ranking's intervals can be
+   * wide, and its order then says nothing. So the server's value must be known to the ranking's
+   * bound, unless it is certainly beyond the threshold of a max or a min.
+   */
+  public static boolean isAtFault(Query alert, Range value) {
     Threshold threshold = requireNonNull(alert.alert()).threshold();
     boolean isOfAnyOne =
         threshold != null
             && alert.expression().syntax() instanceof Syntax.Reduce reduce
             && reduce.aggregate() == (threshold.isUpward() ? Aggregate.MAX : Aggregate.MIN)
             && isOfSingleServers(reduce.operand(), alert.expression().schema());
-    return !isOfAnyOne
-        || requireNonNull(threshold).passes(value.lo())
-        || threshold.passes(value.hi());
+    boolean isKnown = Double.isFinite(value.width()) && value.width() <= BOUND.allowedWidth(value);
+    if (!isOfAnyOne) {
+      return isKnown;
+    }
+    boolean lowPasses = requireNonNull(threshold).passes(value.lo());
+    boolean highPasses = threshold.passes(value.hi());
+    return isKnown ? lowPasses || highPasses : lowPasses && highPasses;
   }
 
   private static String textOf(Syntax.Reduce reduce, Query alert) {
     String by = String.join(", ", alert.expression().by());
-    return "%s(%d, %s)%s within 5%%"
+    return "%s(%d, %s)%s %s"
         .formatted(
             directionOf(reduce.aggregate(), requireNonNull(alert.alert()).threshold()),
             SERVERS,
             reduce.operand(),
-            by.isEmpty() ? "" : " by (" + by + ")");
+            by.isEmpty() ? "" : " by (" + by + ")",
+            BOUND);
   }
 
   private static Aggregate directionOf(Aggregate aggregate, @Nullable Threshold threshold) {

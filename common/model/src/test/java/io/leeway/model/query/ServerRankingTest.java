@@ -35,8 +35,17 @@ class ServerRankingTest {
   void onlyServersThatMayBeOverAMaximumsThresholdAreAtFault() {
     Query max = Query.parse("max(m) > 5");
 
-    assertThat(ServerRanking.mayBeAtFault(max, new Range(4.9, 5.1))).isTrue();
-    assertThat(ServerRanking.mayBeAtFault(max, new Range(3, 4))).isFalse();
-    assertThat(ServerRanking.mayBeAtFault(Query.parse("sum(m) > 5"), new Range(3, 4))).isTrue();
+    assertThat(ServerRanking.isAtFault(max, new Range(4.9, 5.1))).isTrue();
+    assertThat(ServerRanking.isAtFault(max, new Range(3, 3.1))).isFalse();
+    assertThat(ServerRanking.isAtFault(Query.parse("sum(m) > 5"), new Range(3, 3.1))).isTrue();
+  }
+
+  @Test
+  void aServerWhoseValueIsHardlyKnownIsNamedOnlyIfItIsCertainlyOver() {
+    Query max = Query.parse("max(m) > 97");
+
+    assertThat(ServerRanking.isAtFault(max, new Range(-50, 100))).isFalse();
+    assertThat(ServerRanking.isAtFault(max, new Range(98, 150))).isTrue();
+    assertThat(ServerRanking.isAtFault(Query.parse("sum(m) > 5"), new Range(0, 100))).isFalse();
   }
 }

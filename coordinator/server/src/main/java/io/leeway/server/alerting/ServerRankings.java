@@ -78,7 +78,7 @@ final class ServerRankings {
     }
     return resultFor(group, ranking.answer()).stream()
         .flatMap(result -> result.ranking().stream())
-        .filter(ranked -> ServerRanking.mayBeAtFault(alert.query(), ranked.range()))
+        .filter(ranked -> ServerRanking.isAtFault(alert.query(), ranked.range()))
         .map(ServerRankings::serverOf)
         .distinct()
         .toList();
