@@ -12,7 +12,7 @@ import java.util.TreeMap;
 
 /** What one run of an agent has reported of its server expressions. It outlasts sessions. */
 public final class AgentExpressions {
-  /** More than are polled within a lease. */
+  /** More than await a digest at one time. */
   private static final int MAX_INSTANTS = 64;
 
   private final ReadingsDecoder decoder = new ReadingsDecoder();
@@ -37,11 +37,18 @@ public final class AgentExpressions {
     if (encoded != null) {
       byInstant.headMap(report.instantUs() - keptUs).clear();
       if (byInstant.size() == MAX_INSTANTS) {
-        byInstant.pollLastEntry();
+        forgetFarthestFrom(report.instantUs());
       }
       byInstant.putIfAbsent(report.instantUs(), readings);
     }
     return true;
+  }
+
+  /** That is the oldest, unless the agent once reported for an instant far in the future. */
+  private void forgetFarthestFrom(long instantUs) {
+    long firstUs = byInstant.firstKey();
+    long lastUs = byInstant.lastKey();
+    byInstant.remove(instantUs - firstUs >= lastUs - instantUs ? firstUs : lastUs);
   }
 
   Readings at(long instantUs) {
