@@ -1,5 +1,6 @@
 package io.leeway.simulation.truth;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -28,6 +29,12 @@ public record Page(String server, Map<String, String> labels, List<Line> lines, 
 
   Stream<Line> of(String metric) {
     return lines.stream().filter(line -> line.metric().equals(metric));
+  }
+
+  Page with(String label, String value) {
+    Map<String, String> changed = new HashMap<>(labels);
+    changed.put(label, value);
+    return new Page(server, changed, lines, readable);
   }
 
   String label(String name) {

@@ -12,6 +12,7 @@ import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * A query of labelled series, and its true value worked out by hand. It uses neither the agent's
@@ -69,16 +70,17 @@ public record SeriesQuestion(Kind kind, String label, String value) {
   /** For each way that things may have stood at an instant, the pages of the query's members. */
   public List<List<Page>> accounts(Query stored, Roster roster, Pages pages, long instantUs) {
     boolean byRoster = isSelectedByRoster(stored);
-    List<String> members =
+    List<Member> members =
         roster.zones().stream()
             .flatMap(
                 zone ->
                     zone.members().stream()
                         .filter(one -> !zone.maintenance().containsKey(one.id())))
             .filter(member -> !byRoster || member.label(label).equals(value))
-            .map(Member::id)
             .toList();
-    return pages.accountsAt(members, instantUs).stream()
+    boolean siteByRoster = !stored.expression().schema().seriesLabels().contains("site");
+    return pages.accountsAt(members.stream().map(Member::id).toList(), instantUs).stream()
+        .map(account -> siteByRoster ? withSitesOf(members, account) : account)
         .map(account -> byRoster ? account : account.stream().map(this::ifSelected).toList())
         .toList();
   }
@@ -133,6 +135,13 @@ public record SeriesQuestion(Kind kind, String label, String value) {
   /** A label that few servers had when the query was put is left for each agent to test. */
   private static boolean isSelectedByRoster(Query stored) {
     return !stored.expression().terms().get(0).selector().matchers().isEmpty();
+  }
+
+  /** An inventory may expect a server at another site than its agent names, until that enrols. */
+  private static List<Page> withSitesOf(List<Member> members, List<Page> pages) {
+    return IntStream.range(0, pages.size())
+        .mapToObj(index -> pages.get(index).with("site", members.get(index).label("site")))
+        .toList();
   }
 
   private Page ifSelected(Page page) {
