@@ -188,7 +188,21 @@ The repairs are in 4fb23f88.
 | Three scripts no longer expect refusals of an undeclared metric, a plain `count` and `avg / sum`. | **Yes.** The language now has them. |
 | `catalog-flood.py` pads its puts differently (bbec4c74). | **Yes.** They are as long, and accepted or refused as before. `HostileClientIT` did not change: the system did. |
 | The audit takes empty labels to be none, allows two windows of maintenance at once, and has any number of coordinators (7ab52ac2). | **Yes.** With one window and four coordinators the checks and faults are the same. A part that is run alone can pass with a check that looked at nothing, so only a whole run counts. |
+| `OwnRanges` counts a limit that is committed but not yet in force (4fb23f88), and only values from about then on (e462dccd). | **Yes.** The old check refused an open end that the system must keep. The second change is stricter, and `OutlierTest` has both directions. |
+| `Recovery` excuses `too_many_groups` (4fb23f88). | **Yes:** only when the truth has over 1,000 groups, which is the documented limit. |
+| True values are worked out once (66224cb6). | **Yes.** What is kept never changes, and the checks are the same. |
+| The judge of series counts the step that fills a window while it is being handed over (52b0be73). | **Yes.** Only that step's value passes, and before the handover any value is still an offence. |
+| The audit's `stranded_owners_gain_no_zone` failed in its first run, and became `stranded_owners_inherit_no_zone`. | **No:** a planned move to that owner now passes. The check asked for more than [the architecture](../docs/architecture.md) promises, which is of evictions only, and the new one holds that. The wider rule would need a change to the system, and is not made. |
+| The audit's flood of a stuck coordinator has 240 s and not 60, and one of its bad puts is another. | **Yes.** The time was of the flood's own sending, and it now fails at 40,000 requests. The old put has become valid. |
+| `RosterRequestFloodTest` changes a label at each repeat. | **Yes.** A repeat is no longer proposed, so the old flood would not reach the limit, which is the same. |
 | The rest. | **Yes.** They follow new names, fields and a shared manual clock, or only add. |
+
+With the repairs, 650 new seeds were run with `--series` at about 556016d2: 1001 to 1150 with `--large`, and 2001 to 2500. Two failed, and each passes with its remedy.
+
+| seed | cause | remedy |
+| --- | --- | --- |
+| 2463 | With a 60 s lease and a query that was polled often, a relay's store of an agent's readings filled, and each report pushed out the one before. That server stayed `warming_up` for good. No interval was wrong. | The reading that is farthest in time goes (1b2eccff). `AgentExpressionsTest` |
+| 2128 | The check's own fault. An inventory expected a server at another site than its agent named, and the truth grouped it by the agent's. | The truth goes by the roster, as queries do (aeb2bb52). |
 
 ## Late changes to the system
 
