@@ -275,6 +275,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
       return;
     }
     maintainedBeatUs = beatUs;
+    rounds.onBeatClosed(now);
     planner.onBeatClosed(beatUs);
     sharing.onBeatClosed(beatUs, now);
     expressionPlanner.onBeatClosed();

@@ -7,6 +7,7 @@ import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.evidence.Tallies;
+import io.leeway.coordinator.evidence.TermsByZone;
 import io.leeway.coordinator.evidence.Workers;
 import io.leeway.coordinator.evidence.ZoneEvidence;
 import io.leeway.coordinator.failure.FailureListener;
@@ -47,10 +48,11 @@ public final class LocalAggregator {
   public LocalAggregator(
       long instantUs,
       Roster roster,
+      TermsByZone index,
       OutlierRegistry outliers,
       FailureListener failures,
       Progress progress) {
-    this(new LocalEvidence(instantUs, roster), outliers, failures, progress);
+    this(new LocalEvidence(instantUs, roster, index), outliers, failures, progress);
   }
 
   private LocalAggregator(

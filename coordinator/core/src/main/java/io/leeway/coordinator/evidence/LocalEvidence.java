@@ -60,12 +60,14 @@ public final class LocalEvidence {
 
   private final SortedMap<Integer, Covered> covered = new TreeMap<>();
   private final Long2ObjectMap<Entry> entries = new Long2ObjectOpenHashMap<>();
+  private final RunningSummaries running;
   private boolean published;
 
-  public LocalEvidence(long instantUs, Roster roster) {
+  public LocalEvidence(long instantUs, Roster roster, TermsByZone index) {
     this.instantUs = instantUs;
     this.roster = roster;
     this.byZone = new ZoneEvidence[roster.zones().size()];
+    this.running = new RunningSummaries(roster, index);
   }
 
   public Roster roster() {
@@ -86,7 +88,7 @@ public final class LocalEvidence {
 
   /** The same evidence, as far as it still applies, under a roster that has come to light late. */
   public LocalEvidence movedTo(Roster other) {
-    LocalEvidence moved = new LocalEvidence(instantUs, other);
+    LocalEvidence moved = new LocalEvidence(instantUs, other, TermsByZone.NONE);
     heardZones.stream()
         .filter(zone -> heard(zone).relaySession().matches(other))
         .forEach(zone -> moved.put(zone, heard(zone)));
@@ -108,11 +110,15 @@ public final class LocalEvidence {
     if (!digest.first() && (known == null || known.relaySession() != relaySession)) {
       return false;
     }
-    put(zone, null);
-    if (known == null || digest.first()) {
-      known = new ZoneEvidence(relaySession, digest);
-    } else {
-      known.add(digest);
+    try {
+      if (known == null || digest.first()) {
+        known = new ZoneEvidence(relaySession, digest);
+      } else {
+        known.add(digest);
+      }
+    } catch (RuntimeException e) {
+      put(zone, null);
+      throw e;
     }
     put(zone, known);
     return true;
@@ -146,11 +152,14 @@ public final class LocalEvidence {
       Workers workers) {
     boolean zonesChanged = describeRenewedZones(outliers);
     DividedSummaries divided = new DividedSummaries(workers, roster, this::summariseGauge);
-    divided.summarise(requests, heardZones, progress);
+    divided.summarise(
+ requests.stream().filter(request -> running.of(request.term()) == null).toList(), heardZones, progress);
     List<Entry> changed = new ArrayList<>();
     for (Request request : requests) {
-      TermSummary summary =
-          requireNonNullElseGet(divided.of(request), () -> summariseOrGiveUp(request, failures));
+      TermSummary summary = running.of(request.term());
+      if (summary == null) {
+        summary = requireNonNullElseGet(divided.of(request), () -> summariseOrGiveUp(request, failures));
+      }
       if (!summary.equals(summaryOf(request.term()))) {
         Entry entry = new Entry(request.term().key(), summary, request.demand());
         entries.put(entry.term(), entry);
@@ -278,6 +287,7 @@ public final class LocalEvidence {
     byZone[zone] = evidence;
     heardZones.set(zone, evidence != null);
     renewedZones.set(zone, evidence != null);
+    running.onEvidence(zone, evidence);
   }
 
   private ZoneEvidence heard(int zone) {

@@ -9,6 +9,7 @@ import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.PartialMerger;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.evidence.Tallies;
+import io.leeway.coordinator.evidence.TermsByZone;
 import io.leeway.coordinator.frame.DarkZones;
 import io.leeway.coordinator.frame.Feedback;
 import io.leeway.coordinator.terms.LiveQuery;
@@ -53,6 +54,7 @@ final class Round {
   Round(
       long instantUs,
       Roster roster,
+      TermsByZone index,
       RoundContext context,
       TermRegistry registry,
       LatestAnswers latestAnswers) {
@@ -63,7 +65,7 @@ final class Round {
     this.deadline = new AnswerDeadline(instantUs);
     this.times = context.answerTimes();
     this.own =
-        new LocalAggregator(instantUs, roster, context.outliers(), context, context.progress());
+        new LocalAggregator(instantUs, roster, index, context.outliers(), context, context.progress());
     this.evaluator =
         new QueryEvaluator(queries, own, merger, deadline, context, registry, latestAnswers);
     registry.admit(roster);

@@ -7,6 +7,7 @@ import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.evidence.Tallies;
+import io.leeway.coordinator.evidence.TermsByZone;
 import io.leeway.coordinator.frame.DarkZones;
 import io.leeway.coordinator.frame.Feedback;
 import io.leeway.coordinator.frame.Refresh;
@@ -35,6 +36,8 @@ public final class Rounds {
   private final LatestAnswers latestAnswers;
   private final NavigableMap<Long, Round> rounds = new TreeMap<>();
   private long scheduledUntilUs = Long.MIN_VALUE;
+  private TermsByZone index = TermsByZone.NONE;
+  private long indexedVersion;
 
   public Rounds(RoundContext context, TermRegistry registry, LatestAnswers latestAnswers) {
     this.context = context;
@@ -111,6 +114,17 @@ public final class Rounds {
     long beatUs = timetable().beatAtOrBefore(earliestUs);
     Round round = rounds.get(beatUs);
     return round == null ? earliestUs - beatUs >= AnswerTimes.LATEST_DEADLINE_US : round.isClosed();
+  }
+
+  /** Brings the index of terms up to date for the next beat, while no answer waits for it. */
+  public void onBeatClosed(TimeFix now) {
+    Roster roster = rosterInFocus(now);
+    BitSet zones = new BitSet();
+    context.relaySessions().keySet().forEach(zones::set);
+    if (!index.isOf(roster, zones) || indexedVersion != registry.version()) {
+      index = new TermsByZone(registry.terms(), roster, zones, context.progress());
+      indexedVersion = registry.version();
+    }
   }
 
   public void onQueryChanged(LiveQuery query, long nowUs) {
@@ -220,7 +234,9 @@ public final class Rounds {
     if ((round == null || misjudged) && isAlive(instantUs, now)) {
       Roster roster = context.catalog().rosters().at(instantUs);
       if (roster != null && (rounds.size() < LIMIT || timetable().isBeat(instantUs))) {
-        round = new Round(instantUs, roster, context, registry, latestAnswers);
+        // Between beats only a few terms are summarised.
+        TermsByZone terms = timetable().isBeat(instantUs) ? index : TermsByZone.NONE;
+        round = new Round(instantUs, roster, terms, context, registry, latestAnswers);
         rounds.put(instantUs, round);
         if (round.isBeat()) {
           registry.keepOnly(rounds.values().stream().map(Round::roster).toList());

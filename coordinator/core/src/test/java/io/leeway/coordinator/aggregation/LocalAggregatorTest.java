@@ -11,6 +11,7 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.evidence.LocalEvidence;
 import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.RelaySession;
+import io.leeway.coordinator.evidence.TermsByZone;
 import io.leeway.coordinator.evidence.Workers;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.terms.LiveTerm;
@@ -47,10 +48,10 @@ class LocalAggregatorTest {
   void aSupplementProvesNothingWithoutTheDigestThatItSupplements() {
     LocalAggregator missedTheFirst =
         new LocalAggregator(
-            BEAT_US, roster, new OutlierRegistry(), FailureListener.RETHROW, Progress.IGNORED);
+            BEAT_US, roster, TermsByZone.NONE, new OutlierRegistry(), FailureListener.RETHROW, Progress.IGNORED);
     LocalAggregator sawBoth =
         new LocalAggregator(
-            BEAT_US, roster, new OutlierRegistry(), FailureListener.RETHROW, Progress.IGNORED);
+            BEAT_US, roster, TermsByZone.NONE, new OutlierRegistry(), FailureListener.RETHROW, Progress.IGNORED);
 
     sawBoth.add(relaySession, applied(BEAT_US, true, List.of(update(100))), 0);
     applied(BEAT_US / 2, true, List.of(update(50)));
@@ -68,7 +69,7 @@ class LocalAggregatorTest {
   void aZoneWhoseDigestThrowsCountsAsNotHeard() {
     LocalAggregator own =
         new LocalAggregator(
-            BEAT_US, roster, new OutlierRegistry(), FailureListener.RETHROW, Progress.IGNORED);
+            BEAT_US, roster, TermsByZone.NONE, new OutlierRegistry(), FailureListener.RETHROW, Progress.IGNORED);
     own.add(relaySession, applied(BEAT_US, true, List.of(update(100))), 0);
     BitSet unknown = BitSet.valueOf(new long[] {2});
     Digest unchecked =
@@ -97,7 +98,7 @@ class LocalAggregatorTest {
   void aDigestThatChangesNothingCausesNoAmendment() {
     LocalAggregator own =
         new LocalAggregator(
-            BEAT_US, roster, new OutlierRegistry(), FailureListener.RETHROW, Progress.IGNORED);
+            BEAT_US, roster, TermsByZone.NONE, new OutlierRegistry(), FailureListener.RETHROW, Progress.IGNORED);
     own.add(relaySession, applied(BEAT_US, true, List.of(update(100))), 0);
     assertThat(own.amend(List.of(), Workers.NONE, 0)).isNotNull();
 
@@ -117,7 +118,7 @@ class LocalAggregatorTest {
     LiveTerm failing = termOf(registry, "sum(other) within 1");
     LiveTerm sound = termOf(registry, "sum(load) within 1");
     List<String> failures = new ArrayList<>();
-    LocalEvidence own = new LocalEvidence(BEAT_US, roster);
+    LocalEvidence own = new LocalEvidence(BEAT_US, roster, TermsByZone.NONE);
     own.add(relaySession, applied(BEAT_US, true, List.of(update(100))));
 
     // The roster has no metric named "other".
@@ -139,7 +140,7 @@ class LocalAggregatorTest {
   void endlessDigestsOfOneInstantStopCausingAmendments() {
     LocalAggregator own =
         new LocalAggregator(
-            BEAT_US, roster, new OutlierRegistry(), FailureListener.RETHROW, Progress.IGNORED);
+            BEAT_US, roster, TermsByZone.NONE, new OutlierRegistry(), FailureListener.RETHROW, Progress.IGNORED);
     for (int repeat = 0; repeat < 1_000; repeat++) {
       own.add(relaySession, applied(BEAT_US, true, List.of(update(repeat))), 0);
     }

@@ -7,6 +7,7 @@ import io.leeway.coordinator.Fixtures;
 import io.leeway.coordinator.aggregation.LocalAggregator;
 import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.RelaySession;
+import io.leeway.coordinator.evidence.TermsByZone;
 import io.leeway.coordinator.evidence.Workers;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.probe.ProbePlanner.Pacing;
@@ -48,7 +49,7 @@ class ProbePlannerTest {
     }
     own =
         new LocalAggregator(
-            BEAT_US, roster, new OutlierRegistry(), FailureListener.RETHROW, Progress.IGNORED);
+            BEAT_US, roster, TermsByZone.NONE, new OutlierRegistry(), FailureListener.RETHROW, Progress.IGNORED);
     for (Zone zone : roster.zones()) {
       RelaySession session = new RelaySession(1, zone, roster.metrics());
       Interval filter = new Interval(0, FILTER_WIDTHS[zone.number()]);
