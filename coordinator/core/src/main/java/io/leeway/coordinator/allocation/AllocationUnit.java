@@ -9,7 +9,9 @@ import java.util.List;
 public final class AllocationUnit {
   public final ZonePlanBuilder zone;
   public final SourceSet group;
-  final MarginalSavings savings;
+
+  /** The deviation of its move from one beat to the next, in ticks. It is more than zero. */
+  final double noise;
 
   /** The size of its value, in ticks. */
   final double magnitude;
@@ -25,14 +27,10 @@ public final class AllocationUnit {
   boolean relative;
 
   AllocationUnit(
-      ZonePlanBuilder zone,
-      SourceSet group,
-      MarginalSavings savings,
-      double magnitude,
-      boolean relative) {
+      ZonePlanBuilder zone, SourceSet group, double noise, double magnitude, boolean relative) {
     this.zone = zone;
     this.group = group;
-    this.savings = savings;
+    this.noise = noise;
     this.magnitude = magnitude;
     this.relative = relative;
   }
@@ -41,6 +39,15 @@ public final class AllocationUnit {
   public HalfWidth reach(double ticksToUnits) {
     return HalfWidth.of(
         slack * ticksToUnits, magnitude * ticksToUnits, relative && slack < magnitude / 2);
+  }
+
+  /** The most slack that any one of its budgets could give it. */
+  double leastLimit() {
+    double least = Double.POSITIVE_INFINITY;
+    for (WidthBudget budget : budgets) {
+      least = Math.min(least, budget.limit);
+    }
+    return least;
   }
 
   /** Its slack if the strictest of its budgets were shared equally. */

@@ -1,7 +1,5 @@
 package io.leeway.coordinator.allocation;
 
-import java.util.Arrays;
-
 /**
  * How many reports a beat a unit would save, for one more tick of its sum's width.
  *
@@ -19,19 +17,10 @@ final class MarginalSavings {
   /** The share of its slack that any unit is charged for, since overbooking keeps a margin. */
   private static final double RESERVED_SHARE = 0.05;
 
-  private final double noise;
+  private MarginalSavings() {}
 
-  /** From each member's variance of a move from one beat to the next, all more than zero. */
-  MarginalSavings(double[] variances) {
-    this.noise = Math.sqrt(Arrays.stream(variances).sum());
-  }
-
-  /** The deviation of the whole unit's move, in ticks. */
-  double noise() {
-    return noise;
-  }
-
-  double atMargin(double slack) {
+  /** For a unit that has this slack and this noise, both in ticks. */
+  static double at(double slack, double noise) {
     double x = slack / noise;
     double falloff = 1 + x * x / 2;
     double keptShare = Math.min(1, FIRST_TICK_SAVES * x / Math.sqrt(falloff));

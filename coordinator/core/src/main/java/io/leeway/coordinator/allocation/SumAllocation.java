@@ -110,7 +110,7 @@ final class SumAllocation {
       TermStatistics statistics, List<AllocationUnit> units, double memberShare) {
     double demand = 0;
     for (AllocationUnit unit : units) {
-      demand += Math.cbrt(unit.savings.noise() * unit.savings.noise());
+      demand += Math.cbrt(unit.noise * unit.noise);
     }
     // The others know only the last claim. With the new one, the shares would not add up to 1.
     double claimed = statistics.ownDemand();

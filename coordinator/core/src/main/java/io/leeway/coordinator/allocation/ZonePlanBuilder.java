@@ -19,7 +19,6 @@ import io.leeway.model.roster.Positions;
 import io.leeway.protocol.datagram.FilterRule;
 import io.leeway.protocol.time.TokenBucket;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -209,22 +208,20 @@ public final class ZonePlanBuilder {
   private @Nullable AllocationUnit measure(SourceSet group) {
     Metric metric = relaySession.metrics().get(group.metric());
     double leastNoise = metric.resolution() / metric.tick() / 2;
-    double[] variances = new double[group.sources().size()];
-    int known = 0;
+    double variance = 0;
     double total = 0;
-    for (int i = 0; i < variances.length; i++) {
+    for (int i = 0; i < group.sources().size(); i++) {
       int source = group.sources().get(i);
       if (sample(source, group.metric()) != null) {
         double noise = Math.sqrt(relaySession.variance(source, group.metric()));
         noise = Math.min(Math.max(noise, leastNoise), (double) Ticks.LIMIT);
-        variances[known++] = noise * noise;
+        variance += noise * noise;
         total += (double) relaySession.centre(source, group.metric());
       }
     }
-    if (known == 0) {
+    if (variance == 0) {
       return null;
     }
-    MarginalSavings savings = new MarginalSavings(Arrays.copyOf(variances, known));
-    return new AllocationUnit(this, group, savings, Math.abs(total), metric.min() >= 0);
+    return new AllocationUnit(this, group, Math.sqrt(variance), Math.abs(total), metric.min() >= 0);
   }
 }

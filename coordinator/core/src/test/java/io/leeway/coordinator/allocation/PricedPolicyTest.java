@@ -67,8 +67,7 @@ class PricedPolicyTest {
 
   private AllocationUnit unit(double noise) {
     SourceSet group = new SourceSet(0, Positions.only(0));
-    return new AllocationUnit(
-        zone(), group, new MarginalSavings(new double[] {noise * noise}), 1e6, false);
+    return new AllocationUnit(zone(), group, noise, 1e6, false);
   }
 
   /** The policy does not look at a unit's zone. */
