@@ -84,7 +84,7 @@ public final class Relay implements StateMachine, Link.Listener {
     this.uplink = new Uplink(config, keyExpiries, dialer, random, new UplinkListener());
     this.collectors = new ReportCollectors(clock, port);
     this.moves = new MoveForwarder(port);
-    this.rosterBatcher = new RosterBatcher(sourceTable, uplink, clock.monotonicUs());
+    this.rosterBatcher = new RosterBatcher(sourceTable, uplink);
     this.spikes = new SpikeBatcher(clock.monotonicUs());
   }
 
@@ -193,7 +193,7 @@ public final class Relay implements StateMachine, Link.Listener {
     source.lease().forgetRenewalBefore(time.awakeSinceUs());
     source.lease().renew(now, assigned.timetable());
     order(source, assigned, now);
-    rosterBatcher.onAgentHeard(nowUs);
+    rosterBatcher.onAgentHeard(source, assigned, nowUs);
   }
 
   private void onReport(InetSocketAddress from, Report report, Assignment assigned, TimeFix now) {
@@ -238,7 +238,7 @@ public final class Relay implements StateMachine, Link.Listener {
     if (collected && agent != null) {
       moves.onReport(agent, report, now);
     }
-    rosterBatcher.onAgentHeard(nowUs);
+    rosterBatcher.onAgentHeard(source, assigned, nowUs);
   }
 
   private static boolean isReport(Datagram datagram) {

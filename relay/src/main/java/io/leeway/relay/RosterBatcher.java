@@ -12,28 +12,33 @@ final class RosterBatcher {
   private final SourceTable sourceTable;
   private final Uplink uplink;
   private long dueAtUs = Long.MAX_VALUE;
-  private long sentAtUs;
 
-  RosterBatcher(SourceTable sourceTable, Uplink uplink, long nowUs) {
+  /** The batch is of the agents that were heard since it was begun. */
+  private long begunAtUs;
+
+  RosterBatcher(SourceTable sourceTable, Uplink uplink) {
     this.sourceTable = sourceTable;
     this.uplink = uplink;
-    this.sentAtUs = nowUs;
   }
 
   /** A new owner is sent every address, but after the first digest, which it needs sooner. */
   void onNewOwner(long nowUs) {
     sourceTable.markAddressesUnsent();
+    beginIfNone(nowUs);
     dueAtUs = nowUs + ReportTimes.HANDOVER_STATE_US;
   }
 
-  void onAgentHeard(long nowUs) {
-    dueAtUs = Math.min(dueAtUs, nowUs + ReportTimes.ROSTER_BATCH_US);
+  /** A batch looks at every source, so a report that brings no news of the roster begins none. */
+  void onAgentHeard(SourceState source, Assignment assignment, long nowUs) {
+    if (!sourceTable.isSettled() || !source.agreesWith(assignment.sources())) {
+      beginIfNone(nowUs);
+    }
   }
 
   /** Sends the batch if it is due, and returns when to be called again. */
   long poll(Assignment assignment, long nowUs) {
     if (nowUs >= dueAtUs) {
-      RosterRequests requests = sourceTable.rosterRequests(assignment.sources(), sentAtUs, nowUs);
+      RosterRequests requests = sourceTable.rosterRequests(assignment.sources(), begunAtUs, nowUs);
       if (!requests.joining().isEmpty() || !requests.leaving().isEmpty()) {
         uplink.send(requests);
       }
@@ -42,9 +47,15 @@ final class RosterBatcher {
         uplink.send(new AgentAddresses(listings));
       }
       sourceTable.forgetUnenrolled(nowUs, assignment.timetable());
-      sentAtUs = nowUs;
       dueAtUs = Long.MAX_VALUE;
     }
     return dueAtUs;
+  }
+
+  private void beginIfNone(long nowUs) {
+    if (dueAtUs == Long.MAX_VALUE) {
+      begunAtUs = nowUs;
+      dueAtUs = nowUs + ReportTimes.ROSTER_BATCH_US;
+    }
   }
 }

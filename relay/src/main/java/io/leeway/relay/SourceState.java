@@ -218,6 +218,14 @@ final class SourceState {
     return leaving;
   }
 
+  /** Whether it is on the roster as its agent describes it, and means to stay. */
+  boolean agreesWith(List<Assignment.Enrolled> roster) {
+    return position >= 0
+        && !leaving
+        && current != null
+        && roster.get(position).fingerprint() == current.fingerprint();
+  }
+
   /** By metric; empty if none were ever ordered. */
   List<FilterRule> rules() {
     return rules;

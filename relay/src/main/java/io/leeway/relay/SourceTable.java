@@ -73,6 +73,11 @@ final class SourceTable {
     }
   }
 
+  /** Whether it holds only enrolled sources, and the coordinator has been told where each is. */
+  boolean isSettled() {
+    return byId.size() == roster.size() && unsentAddresses.isEmpty();
+  }
+
   /** A new coordinator knows no addresses. */
   void markAddressesUnsent() {
     unsentAddresses.addAll(byId.values());
