@@ -153,12 +153,15 @@ public final class LocalEvidence {
     boolean zonesChanged = describeRenewedZones(outliers);
     DividedSummaries divided = new DividedSummaries(workers, roster, this::summariseGauge);
     divided.summarise(
- requests.stream().filter(request -> running.of(request.term()) == null).toList(), heardZones, progress);
+        requests.stream().filter(request -> running.of(request.term()) == null).toList(),
+        heardZones,
+        progress);
     List<Entry> changed = new ArrayList<>();
     for (Request request : requests) {
       TermSummary summary = running.of(request.term());
       if (summary == null) {
-        summary = requireNonNullElseGet(divided.of(request), () -> summariseOrGiveUp(request, failures));
+        summary =
+            requireNonNullElseGet(divided.of(request), () -> summariseOrGiveUp(request, failures));
       }
       if (!summary.equals(summaryOf(request.term()))) {
         Entry entry = new Entry(request.term().key(), summary, request.demand());

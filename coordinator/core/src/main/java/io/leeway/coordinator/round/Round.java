@@ -65,7 +65,8 @@ final class Round {
     this.deadline = new AnswerDeadline(instantUs);
     this.times = context.answerTimes();
     this.own =
-        new LocalAggregator(instantUs, roster, index, context.outliers(), context, context.progress());
+        new LocalAggregator(
+            instantUs, roster, index, context.outliers(), context, context.progress());
     this.evaluator =
         new QueryEvaluator(queries, own, merger, deadline, context, registry, latestAnswers);
     registry.admit(roster);

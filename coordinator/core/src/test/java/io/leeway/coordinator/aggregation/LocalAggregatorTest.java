@@ -48,10 +48,20 @@ class LocalAggregatorTest {
   void aSupplementProvesNothingWithoutTheDigestThatItSupplements() {
     LocalAggregator missedTheFirst =
         new LocalAggregator(
-            BEAT_US, roster, TermsByZone.NONE, new OutlierRegistry(), FailureListener.RETHROW, Progress.IGNORED);
+            BEAT_US,
+            roster,
+            TermsByZone.NONE,
+            new OutlierRegistry(),
+            FailureListener.RETHROW,
+            Progress.IGNORED);
     LocalAggregator sawBoth =
         new LocalAggregator(
-            BEAT_US, roster, TermsByZone.NONE, new OutlierRegistry(), FailureListener.RETHROW, Progress.IGNORED);
+            BEAT_US,
+            roster,
+            TermsByZone.NONE,
+            new OutlierRegistry(),
+            FailureListener.RETHROW,
+            Progress.IGNORED);
 
     sawBoth.add(relaySession, applied(BEAT_US, true, List.of(update(100))), 0);
     applied(BEAT_US / 2, true, List.of(update(50)));
@@ -69,7 +79,12 @@ class LocalAggregatorTest {
   void aZoneWhoseDigestThrowsCountsAsNotHeard() {
     LocalAggregator own =
         new LocalAggregator(
-            BEAT_US, roster, TermsByZone.NONE, new OutlierRegistry(), FailureListener.RETHROW, Progress.IGNORED);
+            BEAT_US,
+            roster,
+            TermsByZone.NONE,
+            new OutlierRegistry(),
+            FailureListener.RETHROW,
+            Progress.IGNORED);
     own.add(relaySession, applied(BEAT_US, true, List.of(update(100))), 0);
     BitSet unknown = BitSet.valueOf(new long[] {2});
     Digest unchecked =
@@ -98,7 +113,12 @@ class LocalAggregatorTest {
   void aDigestThatChangesNothingCausesNoAmendment() {
     LocalAggregator own =
         new LocalAggregator(
-            BEAT_US, roster, TermsByZone.NONE, new OutlierRegistry(), FailureListener.RETHROW, Progress.IGNORED);
+            BEAT_US,
+            roster,
+            TermsByZone.NONE,
+            new OutlierRegistry(),
+            FailureListener.RETHROW,
+            Progress.IGNORED);
     own.add(relaySession, applied(BEAT_US, true, List.of(update(100))), 0);
     assertThat(own.amend(List.of(), Workers.NONE, 0)).isNotNull();
 
@@ -140,7 +160,12 @@ class LocalAggregatorTest {
   void endlessDigestsOfOneInstantStopCausingAmendments() {
     LocalAggregator own =
         new LocalAggregator(
-            BEAT_US, roster, TermsByZone.NONE, new OutlierRegistry(), FailureListener.RETHROW, Progress.IGNORED);
+            BEAT_US,
+            roster,
+            TermsByZone.NONE,
+            new OutlierRegistry(),
+            FailureListener.RETHROW,
+            Progress.IGNORED);
     for (int repeat = 0; repeat < 1_000; repeat++) {
       own.add(relaySession, applied(BEAT_US, true, List.of(update(repeat))), 0);
     }

@@ -114,7 +114,8 @@ class RunningSummariesTest {
     BitSet none = new BitSet();
     Digest digest =
         new Digest(
-            1, 0, BEAT_US, first, present, none, none, true, List.of(), updates, 0, none, List.of());
+            1, 0, BEAT_US, first, present, none, none, true, List.of(), updates, 0, none,
+            List.of());
     sessions.get(zone).apply(digest);
     return digest;
   }

@@ -49,7 +49,12 @@ class ProbePlannerTest {
     }
     own =
         new LocalAggregator(
-            BEAT_US, roster, TermsByZone.NONE, new OutlierRegistry(), FailureListener.RETHROW, Progress.IGNORED);
+            BEAT_US,
+            roster,
+            TermsByZone.NONE,
+            new OutlierRegistry(),
+            FailureListener.RETHROW,
+            Progress.IGNORED);
     for (Zone zone : roster.zones()) {
       RelaySession session = new RelaySession(1, zone, roster.metrics());
       Interval filter = new Interval(0, FILTER_WIDTHS[zone.number()]);
