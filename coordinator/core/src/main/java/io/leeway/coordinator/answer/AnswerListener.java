@@ -20,6 +20,11 @@ public interface AnswerListener {
 
   void onNotice(Notice notice);
 
+  /** Whether estimates of the query would reach anyone. If not, none follow its present answer. */
+  default boolean wantsEstimates(String query) {
+    return true;
+  }
+
   /** Each follows the latest answer to its query. */
   default void onEstimates(List<Estimate> estimates) {}
 

@@ -178,9 +178,13 @@ public final class Estimator implements AnswerListener {
     }
     Set<String> noted = new HashSet<>();
     for (int i = newAnswers.size() - 1; i >= 0; i--) {
-      // Only a query's newest answer can have estimates.
-      if (noted.add(newAnswers.get(i).query())) {
-        noteOrPutOff(newAnswers.get(i), nowUs);
+      Answer answer = newAnswers.get(i);
+      if (!clients.wantsEstimates(answer.query())) {
+        shown.forget(answer.query());
+        putOff.remove(answer.query());
+      } else if (noted.add(answer.query())) {
+        // Only a query's newest answer can have estimates.
+        noteOrPutOff(answer, nowUs);
       }
     }
     if (!isAnswering) {

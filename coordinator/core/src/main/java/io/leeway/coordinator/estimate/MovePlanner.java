@@ -12,10 +12,12 @@ import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,7 @@ final class MovePlanner {
   private final Deque<Runnable> steps = new ArrayDeque<>();
   private final Map<Integer, ZoneMoves> zones = new TreeMap<>();
   private Map<Long, TermEstimate> terms = Map.of();
+  private @Nullable PlanGroups groups;
   private long plannedForUs = Long.MIN_VALUE;
   private long plannedAtUs;
   private double budgetPerSecond;
@@ -97,28 +100,34 @@ final class MovePlanner {
     BitSet numbers = adoptSessions(roster);
     budgetPerSecond =
         budgetPerSource * zones.values().stream().mapToInt(z -> z.session().zone().size()).sum();
-    PlanBuilder plan = new PlanBuilder(roster, numbers, terms);
+    Map<Long, TermEstimate> followed = new LinkedHashMap<>();
     List<LiveTerm> all = budgetPerSource > 0 ? List.copyOf(registry.terms()) : List.of();
-    for (int from = 0; from < all.size(); from += TERMS_PER_STEP) {
-      List<LiveTerm> some = all.subList(from, Math.min(all.size(), from + TERMS_PER_STEP));
-      steps.add(() -> some.forEach(plan::add));
-    }
-    steps.add(() -> adopt(plan));
-    for (ZoneMoves zone : zones.values()) {
-      boolean hadGroups = zone.hasGroups();
-      steps.add(
-          () -> {
-            if (hadGroups || zone.hasGroups()) {
-              send(zone.session(), plan, multiple, budgetPerSource);
-            }
-          });
-    }
+    inSteps(all, term -> aim(term, roster, followed));
+    steps.add(
+        () -> {
+          regroup(roster, numbers, followed.values());
+          steps.add(() -> adopt(followed));
+          for (ZoneMoves zone : zones.values()) {
+            boolean hadGroups = zone.hasGroups();
+            steps.add(
+                () -> {
+                  if (hadGroups || zone.hasGroups()) {
+                    send(zone, multiple, budgetPerSource);
+                  }
+                });
+          }
+        });
   }
 
   /** Returns the numbers of the zones whose sessions are of this roster. */
   private BitSet adoptSessions(Roster roster) {
     Map<Integer, RelaySession> sessions = context.relaySessions();
-    zones.entrySet().removeIf(zone -> sessions.get(zone.getKey()) != zone.getValue().session());
+    if (zones
+        .entrySet()
+        .removeIf(zone -> sessions.get(zone.getKey()) != zone.getValue().session())) {
+      // The groups hold the values of the sessions that have ended.
+      groups = null;
+    }
     BitSet numbers = new BitSet();
     sessions.forEach(
         (number, session) -> {
@@ -128,21 +137,50 @@ final class MovePlanner {
     return numbers;
   }
 
-  private void adopt(PlanBuilder plan) {
-    zones.forEach((number, zone) -> zone.follow(plan.groupsOf(number)));
-    Map<Long, TermEstimate> next = new LinkedHashMap<>();
-    for (PlanBuilder.Planned term : plan.terms()) {
-      term.estimate().follow(term.target(), term.groups());
-      next.put(term.estimate().term().key(), term.estimate());
+  /** Sets the term's target, if it is to be followed. */
+  private void aim(LiveTerm term, Roster roster, Map<Long, TermEstimate> followed) {
+    TermEstimate estimate = terms.get(term.key());
+    Target target = Target.of(term, roster, estimate == null ? null : estimate.target());
+    if (target == null || term.metricIn(roster) < 0) {
+      return;
     }
-    terms = next;
-    onPlanned.accept(List.copyOf(next.values()));
+    if (estimate == null || !estimate.term().equals(term)) {
+      estimate = new TermEstimate(term, target);
+    }
+    estimate.aimAt(target);
+    followed.put(term.key(), estimate);
   }
 
-  private void send(RelaySession session, PlanBuilder plan, double multiple, double perSource) {
-    List<MovePlan.Group> groups =
-        plan.groupsOf(session.zone().number()).stream().map(ZoneGroup::toPlan).toList();
-    float budget = (float) (perSource * session.zone().size());
-    context.sendToRelay(session, new MovePlan((float) multiple, budget, groups));
+  /** Adds the steps that make new groups, unless the last plan's will do. */
+  private void regroup(Roster roster, BitSet numbers, Collection<TermEstimate> followed) {
+    if (groups != null && groups.areOf(roster, numbers, Set.copyOf(followed))) {
+      return;
+    }
+    groups = null;
+    PlanGroups next = new PlanGroups(roster, numbers);
+    inSteps(List.copyOf(followed), next::add);
+    steps.add(
+        () -> {
+          zones.forEach((number, zone) -> zone.follow(next.inZone(number)));
+          followed.forEach(term -> term.follow(next.of(term)));
+          groups = next;
+        });
+  }
+
+  private void adopt(Map<Long, TermEstimate> followed) {
+    terms = followed;
+    onPlanned.accept(List.copyOf(followed.values()));
+  }
+
+  private void send(ZoneMoves zone, double multiple, double perSource) {
+    float budget = (float) (perSource * zone.session().zone().size());
+    context.sendToRelay(zone.session(), new MovePlan((float) multiple, budget, zone.toPlan()));
+  }
+
+  private <T> void inSteps(List<T> items, Consumer<T> action) {
+    for (int from = 0; from < items.size(); from += TERMS_PER_STEP) {
+      List<T> some = items.subList(from, Math.min(items.size(), from + TERMS_PER_STEP));
+      steps.add(() -> some.forEach(action));
+    }
   }
 }

@@ -41,8 +41,11 @@ final class TermEstimate {
     return target.kind() == Kind.SUM;
   }
 
-  void follow(Target newTarget, List<ZoneGroup> newGroups) {
+  void aimAt(Target newTarget) {
     target = newTarget;
+  }
+
+  void follow(List<ZoneGroup> newGroups) {
     ownGroups = newGroups;
     if (!isSum()) {
       findOwnExtreme();

@@ -10,19 +10,18 @@ import java.util.function.IntToDoubleFunction;
 
 /** The members that one or more terms of one kind have in a zone. */
 final class ZoneGroup {
+  private final Kind kind;
   private final SourceSet members;
   private final List<TermEstimate> terms = new ArrayList<>(1);
-  private Target target;
   private double extreme = Double.NEGATIVE_INFINITY;
 
-  ZoneGroup(SourceSet members, Target target) {
+  ZoneGroup(Kind kind, SourceSet members) {
+    this.kind = kind;
     this.members = members;
-    this.target = target;
   }
 
-  void add(TermEstimate term, Target itsTarget) {
+  void add(TermEstimate term) {
     terms.add(term);
-    target = target.and(itsTarget);
   }
 
   List<TermEstimate> terms() {
@@ -30,7 +29,7 @@ final class ZoneGroup {
   }
 
   boolean isSum() {
-    return target.kind() == Kind.SUM;
+    return kind == Kind.SUM;
   }
 
   int metric() {
@@ -50,17 +49,17 @@ final class ZoneGroup {
   void findExtreme(IntToDoubleFunction valueOfSource) {
     extreme = Double.NEGATIVE_INFINITY;
     for (int i = 0; i < sources().size(); i++) {
-      double value = target.kind().oriented(valueOfSource.applyAsDouble(sources().get(i)));
+      double value = kind.oriented(valueOfSource.applyAsDouble(sources().get(i)));
       extreme = value > extreme ? value : extreme;
     }
   }
 
   MovePlan.Group toPlan() {
+    Target target = terms.get(0).target();
+    for (int i = 1; i < terms.size(); i++) {
+      target = target.and(terms.get(i).target());
+    }
     return new MovePlan.Group(
-        target.kind(),
-        members,
-        (float) target.bound(),
-        (float) target.level(),
-        (float) target.floor());
+        kind, members, (float) target.bound(), (float) target.level(), (float) target.floor());
   }
 }

@@ -1,6 +1,7 @@
 package io.leeway.coordinator.estimate;
 
 import io.leeway.coordinator.evidence.RelaySession;
+import io.leeway.link.MovePlan;
 import io.leeway.link.Moves;
 import io.leeway.link.Spike;
 import io.leeway.model.metric.Metric;
@@ -40,6 +41,10 @@ final class ZoneMoves {
   void follow(List<ZoneGroup> newGroups) {
     groups = newGroups;
     groups.stream().filter(group -> !group.isSum()).forEach(this::findExtreme);
+  }
+
+  List<MovePlan.Group> toPlan() {
+    return groups.stream().map(ZoneGroup::toPlan).toList();
   }
 
   /** Adds to {@code moved} the terms whose own parts may have changed. */

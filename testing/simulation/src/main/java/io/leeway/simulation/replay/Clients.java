@@ -81,6 +81,11 @@ final class Clients {
       }
 
       @Override
+      public boolean wantsEstimates(String query) {
+        return isWatched(query);
+      }
+
+      @Override
       public void onEstimates(List<Estimate> news) {
         news.stream()
             .filter(estimate -> isWatchedAt(host, estimate.query()))

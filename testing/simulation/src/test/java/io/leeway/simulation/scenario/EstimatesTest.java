@@ -29,6 +29,7 @@ import io.leeway.simulation.world.World;
 import io.leeway.simulation.world.Writes;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -54,6 +55,8 @@ class EstimatesTest {
 
   /** By query, each coordinator's latest estimate since its latest answer. */
   private final Map<String, Map<Host, Double>> estimates = new HashMap<>();
+
+  private final Set<String> unwatched = new HashSet<>();
 
   @BeforeEach
   void settle() {
@@ -158,6 +161,29 @@ class EstimatesTest {
     set("b3", 500);
     expect("max", 500);
     assertThat(estimates.get("private")).isNullOrEmpty();
+  }
+
+  @Test
+  void thereAreNoneOfAQueryUntilItIsWatched() {
+    unwatched.add("max");
+    passBeats(1);
+    set("b3", 500);
+    expect("sum", 4_500);
+    assertThat(estimates.get("max")).isNullOrEmpty();
+
+    unwatched.clear();
+    passBeats(1);
+    set("b3", 900);
+    expect("max", 900);
+  }
+
+  @Test
+  void aQueryThatIsPutLaterIsFollowedToo() {
+    put("later", "min(load{site=\"b\"}) within 5");
+    passBeats(12);
+
+    set("b7", 40);
+    expect("later", 40);
   }
 
   @Test
@@ -274,6 +300,11 @@ class EstimatesTest {
                 }
               });
         }
+      }
+
+      @Override
+      public boolean wantsEstimates(String query) {
+        return !unwatched.contains(query);
       }
 
       @Override

@@ -59,6 +59,11 @@ public final class AnswerFeed implements AnswerListener {
   }
 
   @Override
+  public boolean wantsEstimates(String query) {
+    return isWatched(query);
+  }
+
+  @Override
   public void onEstimates(List<Estimate> estimates) {
     List<Estimate> batch = List.copyOf(estimates);
     pass(batch.size(), follower -> follower.onEstimates(batch));

@@ -68,7 +68,9 @@ public final class Meters implements AnswerListener {
     notices =
         Counter.builder("leeway.notices").description("Notices published.").register(registry);
     estimates =
-        Counter.builder("leeway.estimates").description("Estimates published.").register(registry);
+        Counter.builder("leeway.estimates")
+            .description("Estimates of watched queries.")
+            .register(registry);
     answerAge =
         Timer.builder("leeway.answer.age")
             .description("How old answers were when they were published.")
