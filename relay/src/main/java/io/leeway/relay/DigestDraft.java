@@ -9,6 +9,7 @@ import io.leeway.link.evidence.PoolPlan.Pool;
 import io.leeway.link.evidence.Ranks;
 import io.leeway.link.evidence.Sample;
 import io.leeway.link.evidence.SourceSet;
+import io.leeway.link.evidence.ZoneValues;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Ticks;
 import io.leeway.model.reduction.Reduction;
@@ -160,9 +161,7 @@ final class DigestDraft {
       shifts.put(group(pool).metric(), 0L);
       open.clear(pool);
     }
-    sources.stream().forEach(source -> count(source, -1));
     shifts.replaceAll((metric, none) -> recentre(new SourceSet(metric, sources)));
-    sources.stream().forEach(source -> count(source, 1));
     List<PoolPlan.Window> windows = RankWindows.of(index.windowsOver(sources), samples);
     if (!shifts.isEmpty() || !filters.isEmpty() || !windows.isEmpty()) {
       groups.add(new GroupUpdate(sources, shifts, filters, windows));
@@ -192,7 +191,9 @@ final class DigestDraft {
     if (group.sources().size() >= LARGE_GROUP) {
       shift = (long) (LARGE_GROUP_SHIFT * shift);
     }
+    count(group, -1);
     centres.shift(group, shift, movable);
+    count(group, 1);
     return shift;
   }
 
@@ -206,19 +207,32 @@ final class DigestDraft {
     return above > 0 ? above : Math.min(0, leastDrifts[pool] - leastRemoved + slack);
   }
 
-  /** Adds a source to the totals of its pools, or with a sign of -1 takes it out. */
   private void count(int source, int sign) {
+    for (int metric = 0; metric < samples.metrics(); metric++) {
+      count(source, metric, sign);
+    }
+  }
+
+  private void count(SourceSet group, int sign) {
+    for (int i = 0; i < group.sources().size(); i++) {
+      count(group.sources().get(i), group.metric(), sign);
+    }
+  }
+
+  /** Adds a value to the totals of its pools, or with a sign of -1 takes it out. */
+  private void count(int source, int metric, int sign) {
+    ZoneValues readings = samples.readings(metric);
+    if (!readings.isKnown(source)) {
+      return;
+    }
     boolean passedOn = isPassedOn(source);
+    long counted = passedOn ? readings.lo(source) : centres.of(source, metric);
+    long mostDrift = passedOn ? 0 : readings.hi(source) - counted;
     for (int pool : index.containing(source)) {
-      int metric = group(pool).metric();
-      Interval reading = samples.reading(source, metric);
-      if (reading != null && passedOn) {
-        totals[pool] += sign * reading.lo();
-      } else if (reading != null) {
-        long centre = centres.of(source, metric);
-        totals[pool] += sign * centre;
-        leastDrifts[pool] += sign * (reading.lo() - centre);
-        mostDrifts[pool] += sign * (reading.hi() - centre);
+      if (index.metricOf(pool) == metric) {
+        totals[pool] += sign * counted;
+        leastDrifts[pool] += sign * (readings.lo(source) - counted);
+        mostDrifts[pool] += sign * mostDrift;
       }
     }
   }

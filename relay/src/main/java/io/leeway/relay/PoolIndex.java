@@ -20,6 +20,7 @@ final class PoolIndex {
   private final PoolPlan plan;
   private final List<Pool> pools;
   private final int[][] bySource;
+  private final int[] metricsByPool;
 
   /** By metric, the sources whose agents' filters are used. Most plans have none. */
   private final Map<Integer, BitSet> filtered = new HashMap<>();
@@ -39,6 +40,7 @@ final class PoolIndex {
       Positions members = pools.get(pool).group().sources();
       byGroup.computeIfAbsent(members, absent -> new ArrayList<>()).add(pool);
     }
+    this.metricsByPool = pools.stream().mapToInt(pool -> pool.group().metric()).toArray();
     this.bySource = indexBySource(pools, sources);
     for (Band band : plan.bands()) {
       bandsByGroup
@@ -93,6 +95,10 @@ final class PoolIndex {
   boolean isFiltered(int source, int metric) {
     BitSet sources = filtered.get(metric);
     return sources != null && sources.get(source);
+  }
+
+  int metricOf(int pool) {
+    return metricsByPool[pool];
   }
 
   int[] containing(int source) {

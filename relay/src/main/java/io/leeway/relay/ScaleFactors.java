@@ -2,6 +2,7 @@ package io.leeway.relay;
 
 import io.leeway.link.evidence.Digest.ScaleFactor;
 import io.leeway.link.evidence.SessionState;
+import io.leeway.link.evidence.ZoneValues;
 import io.leeway.model.metric.Interval;
 import io.leeway.relay.evidence.InstantSamples;
 import java.util.Arrays;
@@ -38,13 +39,14 @@ final class ScaleFactors {
   }
 
   private static double[] ratios(int metric, InstantSamples samples, SessionState sent) {
+    ZoneValues readings = samples.readings(metric);
     double[] ratios = new double[sent.sources()];
     int count = 0;
     for (int source = 0; source < ratios.length; source++) {
-      Interval reading = samples.reading(source, metric);
       long centre = sent.centre(source, metric);
-      if (reading != null && centre > 0) {
-        ratios[count++] = reading.middle() / (double) centre;
+      if (readings.isKnown(source) && centre > 0) {
+        ratios[count++] =
+            new Interval(readings.lo(source), readings.hi(source)).middle() / (double) centre;
       }
     }
     return Arrays.copyOf(ratios, count);

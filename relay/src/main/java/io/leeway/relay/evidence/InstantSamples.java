@@ -168,8 +168,12 @@ public final class InstantSamples {
     return (float) Math.sqrt(variance);
   }
 
-  /** Null if the source is absent or its value unknown. */
-  public @Nullable Interval reading(int source, int metric) {
-    return readings[metric].get(source);
+  public int metrics() {
+    return readings.length;
+  }
+
+  /** Not to be changed. */
+  public ZoneValues readings(int metric) {
+    return readings[metric];
   }
 }

@@ -44,39 +44,26 @@ public record SourceReport(
       if (gauge >= 0) {
         Reading reading = report.readings().get(gauge);
         samples[index] =
-            sample(
-                enrolled,
-                metric,
-                filtered.test(index) ? reading : unfiltered(reading),
-                forecasts.get(gauge));
+            sample(enrolled, metric, reading, filtered.test(index), forecasts.get(gauge));
       }
     }
     return samples;
   }
 
-  private static Reading unfiltered(Reading reading) {
-    return new Reading(
-        reading.lo(),
-        reading.hi(),
-        Float.NEGATIVE_INFINITY,
-        Float.POSITIVE_INFINITY,
-        reading.peak(),
-        reading.trough());
-  }
-
   private @Nullable Sample sample(
-      Enrolled enrolled, Metric metric, Reading reading, Forecast trend) {
+      Enrolled enrolled, Metric metric, Reading reading, boolean filtered, Forecast trend) {
     if (!reading.isKnown()) {
       return null;
     }
     Interval value = metric.ticks(reading.lo(), reading.hi());
     Interval filter = value;
     // Filters are cut to the roster's limits, which are known here only while the agent agrees.
-    if (reading.hasFilter() && fingerprint == enrolled.fingerprint()) {
+    if (fingerprint == enrolled.fingerprint() && (!filtered || reading.hasFilter())) {
+      Interval limits = limits(member.assumedRange(metric), value);
       filter =
-          metric
-              .ticks(reading.filterLo(), reading.filterHi())
-              .intersection(limits(member.assumedRange(metric), value));
+          filtered
+              ? metric.ticks(reading.filterLo(), reading.filterHi()).intersection(limits)
+              : limits;
     }
     // Extremes are claims that a value was reached, so they alone are rounded inwards.
     long trough = value.lo();

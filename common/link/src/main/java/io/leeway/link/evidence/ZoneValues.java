@@ -36,6 +36,16 @@ public final class ZoneValues {
     return known[source] ? new Interval(lows[source], highs[source]) : null;
   }
 
+  /** The lower end of a value that is known. */
+  public long lo(int source) {
+    return lows[source];
+  }
+
+  /** Its upper end. */
+  public long hi(int source) {
+    return highs[source];
+  }
+
   public void set(int source, Interval value) {
     knownCount += known[source] ? 0 : 1;
     known[source] = true;
