@@ -9,11 +9,15 @@ import io.leeway.coordinator.probe.ProbePlanner;
 import io.leeway.coordinator.probe.ProbePlanner.Pacing;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.model.metric.Interval;
+import io.leeway.model.reduction.Quantile;
 import io.leeway.model.reduction.Reduction;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Probes terms that are sure to be too wide before their answers can be built. Over long links
@@ -63,14 +67,32 @@ final class EarlyProbes {
     if (!result.isSettled() || result.summary().reporting() == 0) {
       return;
     }
+    Stream.concat(overReported(term, result).stream(), besideMissing(term, result))
+        .reduce(ProbeTarget::and)
+        .ifPresent(target -> planner.narrow(term, target.interval(), target.ticks(), pacing));
+  }
+
+  private Optional<ProbeTarget> overReported(LiveTerm term, TermResult result) {
     for (Interval shown : result.summary().partial().intervals()) {
       double allowed = term.allowance(shown, result.metric(), result.members()).ticks();
       if (shown.width() > allowed) {
         noteTooWide(term, shown.width() / allowed);
-        planner.narrow(term, result.summary().value(), allowedTicks(term, result), pacing);
-        return;
+        return Optional.of(new ProbeTarget(result.summary().value(), allowedTicks(term, result)));
       }
     }
+    return Optional.empty();
+  }
+
+  /** The missing move a quantile to other members, which no plan has left room for. */
+  private static Stream<ProbeTarget> besideMissing(LiveTerm term, TermResult result) {
+    if (result.missing() == 0 || !(term.reduction() instanceof Quantile)) {
+      return Stream.empty();
+    }
+    return term.groups().stream()
+        .filter(group -> group.isTooWideBesideMissing(term, result))
+        .map(
+            group ->
+                Shortfall.TOO_WIDE_BESIDE_MISSING.target(group, term, result, List.of(result)));
   }
 
   /** A sum is at least as wide as any part. What its bound allows is judged by the last beat. */
