@@ -75,7 +75,7 @@ final class TermTuner {
     if (leaders != null
         && queries.isBeat()
         && result.isSettled()
-        && leaders.observe(queries.instantUs(), result.overReported())) {
+        && leaders.observe(queries.instantUs(), result.overReported(), term.relativeBound())) {
       feedback.addLeaders(term, nowUs);
     }
   }

@@ -70,9 +70,10 @@ public final class LeaderTracker {
   /**
    * Takes the result over the members that reported. Only the first of a beat counts.
    *
+   * @param relativeBound the strictest of the rankings' bounds
    * @return whether to tell the listing to coordinators that do not see the results
    */
-  public boolean observe(long atUs, KeyedSummary result) {
+  public boolean observe(long atUs, KeyedSummary result, double relativeBound) {
     if (atUs <= beatUs || result.listed().isEmpty()) {
       return false;
     }
@@ -82,8 +83,29 @@ public final class LeaderTracker {
     List<KeyedValue> ranked = new ArrayList<>(result.listed());
     ranked.sort((one, other) -> Double.compare(other.lo(), one.lo()));
     Set<Key> watched = chooseWatched(ranked);
-    listing = new Listing(chooseDepth(ranked, watched, result), watched, Listing.EXACT);
+    int depth;
+    if (result.unlisted() != null && isAnyNewLeaderTooWide(ranked, relativeBound)) {
+      noteTooShallow(ranked);
+      depth = Listing.ALL.leaders();
+    } else {
+      depth = chooseDepth(ranked, watched, result);
+    }
+    listing = new Listing(depth, watched, Listing.EXACT);
     return ++beats % BEATS_BETWEEN_REPEATS == 0 || !listing.equals(before);
+  }
+
+  /** Watching it from now on does not help if other keys go on taking the lead by surprise. */
+  private boolean isAnyNewLeaderTooWide(List<KeyedValue> ranked, double relativeBound) {
+    return !listing.wanted().isEmpty()
+        && ranked.stream()
+            .limit(k)
+            .filter(leader -> !listing.wanted().contains(leader.key()))
+            .anyMatch(leader -> leader.hi() - leader.lo() > 2 * relativeBound * leader.lo());
+  }
+
+  private void noteTooShallow(List<KeyedValue> ranked) {
+    tooSmallDepth = Math.min(listing.leaders(), ranked.size());
+    beatsToWait = BEATS_BEFORE_RETRY;
   }
 
   /** The set is kept while it holds the leaders and their nearest rivals, to save new plans. */
@@ -109,8 +131,7 @@ public final class LeaderTracker {
     double gap = kth - rivalAtLeast;
     double filled = (rivalAtMost - rivalAtLeast) / gap;
     if (result.unlisted() != null && !(gap > 0 && filled < DEEPEN_AT)) {
-      tooSmallDepth = Math.min(depth, ranked.size());
-      beatsToWait = BEATS_BEFORE_RETRY;
+      noteTooShallow(ranked);
       return gap > 0 && filled < 1 ? (int) Math.ceil(tooSmallDepth / STEP) : Listing.ALL.leaders();
     }
     // With few keys in all, the depth costs nothing, and is ready for more.

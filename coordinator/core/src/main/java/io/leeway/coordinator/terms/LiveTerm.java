@@ -102,14 +102,16 @@ public final class LiveTerm extends ResolvedTerm {
     return most;
   }
 
-  /** Of a term that is only ranked, and so has its queries' relative bounds. */
+  /** The strictest among its queries. They are its own bounds only if it is only ranked. */
+  public double relativeBound() {
+    return groups.stream()
+        .mapToDouble(group -> group.query().standing().query().bound().relative())
+        .min()
+        .orElse(0);
+  }
+
   private int bitsNeeded() {
-    double share =
-        groups.stream()
-            .mapToDouble(group -> group.query().standing().query().bound().relative())
-            .min()
-            .orElse(0);
-    return Math.max(0, Math.min(Listing.EXACT, SPARE_BITS - Math.getExponent(share)));
+    return Math.max(0, Math.min(Listing.EXACT, SPARE_BITS - Math.getExponent(relativeBound())));
   }
 
   /** Whether it is one term, perhaps in another unit. */

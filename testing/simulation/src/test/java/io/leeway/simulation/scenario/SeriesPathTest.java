@@ -184,6 +184,23 @@ class SeriesPathTest {
     assertThat(answer.result().ranking()).map(Ranked::source).containsExactly("c250", "c1", "c2");
   }
 
+  /** Only one zone lists each newcomer, and the others' bound for the rest makes it too wide. */
+  @Test
+  void aRankingWithANewLeaderAtEveryBeatComesToListEnoughKeys() {
+    SERVERS.forEach(id -> pages.put(id, page(300, rank -> 1_000.0 / rank)));
+    scene.put("top", TOP);
+    scene.run(12 * BEAT_US);
+
+    for (int beat = 0; beat < 30; beat++) {
+      int newcomer = 300 - beat;
+      pages.put("c9", page(300, rank -> rank == newcomer ? 1_500 : 1_000.0 / rank));
+      List<Told> told = scene.run(BEAT_US);
+      if (beat >= 20) {
+        assertThat(last("top", told).status()).isEqualTo(Status.BOUNDED);
+      }
+    }
+  }
+
   @Test
   void aCloseRankingIsListedInFull() {
     for (String id : SERVERS) {
