@@ -57,6 +57,8 @@ network, a replay of `kestrel` with 6,000 sources pays for the second link with 
 - **That each zone's own report was enough.** It takes up to 20 s, and in that time the audit saw failovers give zones to a coordinator that no relay could reach.
   Now an eviction passes over a coordinator that *any* zone has found out of reach in the last 30 s, if there is another choice (`PlacementTest`).
   The cost, not measured: a zone that could have reached its successor must open new links, perhaps to a farther coordinator.
+- **That planned moves needed no such rule,** since they test the link first. The audit saw an owner lose one zone and take another 6 s later, while its
+  fault was still there. No answer suffered, but a coordinator whose network is failing is a poor place for more. Planned moves now wait out the same 30 s.
 - **That a complaint and a silent zone always mean a broken path.** On a starved machine, relays found running coordinators unreachable during enrolment, and their
   zones then avoided the nearest one. While a coordinator may only be busy, a complaint must now stand for two beats.
 - **That any relay's complaint should start an adoption.** If only the active relay is cut off, the other can take over and the zone need not move.

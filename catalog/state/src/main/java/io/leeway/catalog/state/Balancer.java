@@ -32,6 +32,7 @@ final class Balancer {
   private final List<String> eligible;
   private final long nowUs;
   private final Map<String, Integer> loads = new HashMap<>();
+  private final Map<String, Boolean> avoidedByAll = new HashMap<>();
   private final double fairShare;
 
   /**
@@ -75,8 +76,11 @@ final class Balancer {
   }
 
   private boolean isAvoidedByAll(String coordinator) {
-    return placements.stream()
-        .anyMatch(zone -> zone.wasUnreachableWithin(coordinator, AVOIDED_BY_ALL_US, nowUs));
+    return avoidedByAll.computeIfAbsent(
+        coordinator,
+        id ->
+            placements.stream()
+                .anyMatch(zone -> zone.wasUnreachableWithin(id, AVOIDED_BY_ALL_US, nowUs)));
   }
 
   /** Whether a planned move of the zone is worth making. From a draining owner, any is. */
@@ -86,6 +90,7 @@ final class Balancer {
       return eligible.contains(target);
     }
     return !of(zone).avoids(target, nowUs)
+        && !isAvoidedByAll(target)
         && cost(zone, target) + DISTANCE_TOLERANCE_MS < cost(zone, owner);
   }
 

@@ -16,6 +16,7 @@ import io.leeway.catalog.state.Outcome.Kind;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.RosterScanner;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.time.CatalogTimes;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -134,6 +135,21 @@ class PlacementTest {
     evict("a");
 
     assertThat(owners()).containsOnly("c");
+  }
+
+  @Test
+  void anOwnerThatOneZoneCouldNotReachTakesNoOthersForAWhile() {
+    adoptAZoneFromC();
+    measure("c", zone -> 0);
+    List.of("a", "b").forEach(id -> measure(id, zone -> 300));
+    int before = share("c");
+
+    settle();
+    assertThat(share("c")).isEqualTo(before);
+
+    nowUs += CatalogTimes.AVOIDED_BY_ALL_US + SECOND_US;
+    settle();
+    assertThat(share("c")).isGreaterThan(before);
   }
 
   @Test

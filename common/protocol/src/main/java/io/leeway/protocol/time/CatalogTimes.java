@@ -36,8 +36,9 @@ public final class CatalogTimes {
   public static final long AVOIDED_US = 300_000_000;
 
   /**
-   * A failover passes over a coordinator for this long after any zone could not reach it. By then
-   * the other zones' relays have tested their own links to it, which takes two idle heartbeats.
+   * Failovers and planned moves pass over a coordinator for this long after any zone could not
+   * reach it. By then the other zones' relays have tested their own links to it, which takes two
+   * idle heartbeats.
    */
   public static final long AVOIDED_BY_ALL_US = 3 * LivenessTimes.IDLE_HEARTBEAT_US;
 
