@@ -118,7 +118,10 @@ class Failovers(Drill):
         for fault in (self.pause, self.kill):
             self.settle()
             time.sleep(self.dice.uniform(0, BEAT_S))
-            fault([self.owner_of(self.dice.choice(workload.ZONES))], seconds=3, fails_over=True)
+            owners = self.owners()
+            victim = owners[self.dice.choice(workload.ZONES)]
+            failing = partial(fault, [victim], seconds=3, fails_over=True)
+            self._note_owners_during(failing, victim, "heirs", before=owners, victim=victim)
         self.settle()
         # For longer than any answer lasts, so that only the client can withdraw it.
         self.pause(self.coordinators, seconds=3.5)
@@ -143,14 +146,17 @@ class Failovers(Drill):
                 self._kill_noting_owners(victim, unreachable, 3)
 
     def _kill_noting_owners(self, victim, unreachable, seconds, **certain):
+        killing = partial(self.kill, [victim], seconds=seconds, **certain)
+        self._note_owners_during(killing, victim, "successors", unreachable=unreachable)
+
+    def _note_owners_during(self, fault, victim, kind, /, **fields):
         living = [c for c in self.cluster.near_coordinators if c != victim]
         with ThreadPoolExecutor(1) as threads:
-            killing = threads.submit(self.kill, [victim], seconds=seconds, **certain)
-            while not killing.done():
-                owners = self._owners_by(living)
-                self.journal.note("successors", owners=owners, unreachable=unreachable)
+            failing = threads.submit(fault)
+            while not failing.done():
+                self.journal.note(kind, owners=self._owners_by(living), **fields)
                 time.sleep(0.1)
-            killing.result()
+            failing.result()
 
     def _owners_by(self, coordinators):
         zones = self.api.insist(self.dice, "GET", "/v1/status", among=coordinators)["zones"]

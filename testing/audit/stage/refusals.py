@@ -11,7 +11,7 @@ from .workload import random_query
 _GOOD = {"query": "max(load) within 100"}
 _BAD = [
     {"query": "max(load) within"},
-    {"query": "max(undeclared) within 100"},
+    {"query": "stddev(load) within 100"},
     {**_GOOD, "unknown": 1},
     {"query": _GOOD["query"] + " " * (128 << 10)},
 ]
@@ -42,13 +42,16 @@ class RefusedWrites(Drill):
 
     def _flood(self, coordinator):
         context = multiprocessing.get_context("fork")
-        full = context.Event()
+        full, sent = context.Event(), context.Value("i")
 
         def flood():
             while not full.is_set():
                 self.api.abandon(coordinator, "/v1/settings")
+                with sent.get_lock():
+                    sent.value += 1
 
         def is_full():
+            self.journal.note("flood", requests=sent.value)
             return self.api.call(coordinator, "GET", "/v1/settings", timeout_s=0.3)["status"] == 503
 
         flooders = [context.Process(target=flood, daemon=True) for _ in range(_FLOODERS)]

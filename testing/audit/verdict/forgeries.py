@@ -204,12 +204,11 @@ def zones_given_back(record):
     record.placements = [before, before]
 
 
-def another_zone_gained(record):
-    """The stranded zone's old owner has every zone but that one."""
+def zone_left_to_the_stranded_owner(record):
     before = first(record.placements, lambda placement: placement["actor"] == "Failovers")
-    stranded = first(record.faults, lambda fault: "stranded" in fault)["stranded"]
-    owners = dict.fromkeys(before["owners"].keys() - {stranded}, before["owners"][stranded])
-    record.placements = [before, {**before, "owners": owners}]
+    old_owner = before["owners"][first(record.faults, lambda f: "stranded" in f)["stranded"]]
+    owners = dict.fromkeys(before["owners"], old_owner)
+    record.heirs = [{**seen, "owners": owners} for seen in record.heirs]
 
 
 def zone_given_to_the_unreachable(record):

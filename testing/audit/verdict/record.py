@@ -36,7 +36,7 @@ class Record:
         self.estimates, self.successors = of["estimate"], of["successors"]
         self.incidents, self.all_polls = of["incident"], of["alerts"]
         self.attacks, self.states, self.thefts = of["attack"], of["state"], of["theft"]
-        self.joiners = of["joining"]
+        self.joiners, self.heirs = of["joining"], of["heirs"]
         self.deploys = [note["window"] for note in of["maintenance"] if "by_deploy" in note]
         self.truth = Truth(folder / "record", self.begin, of)
 

@@ -6,6 +6,8 @@ from typing import NamedTuple
 from .timing import HANDOVER_US, PAST_THE_LEASE_US, is_whole
 from .truth import BEAT_US, LEASE_US
 
+PASSED_OVER_US = 30_000_000
+
 
 class Targets(NamedTuple):
     flagged_us: int
@@ -125,15 +127,18 @@ def adopted_zones_do_not_return(record):
             yield owners[zone] != before[zone], (zone, before, owners)
 
 
-def stranded_owners_gain_no_zone(record):
-    """An owner that was cut off from just one zone gains no other, even in that failover."""
-    placements = [p["owners"] for p in record.placements if p["actor"] == "Failovers"]
-    for stranded in (fault["stranded"] for fault in record.faults_with("stranded")):
-        before, *later = placements
-        for owners in later:
-            for zone in owners.keys() - {stranded}:
-                has_gained = before[zone] != owners[zone] == before[stranded]
-                yield not has_gained, (stranded, before, owners)
+def stranded_owners_inherit_no_zone(record):
+    """For 30 s, failovers pass over an owner that was cut off from just one zone. A planned move
+    tests the link first and may give it a zone, which `bystanders_stay_bounded` then judges."""
+    for fault in record.faults_with("stranded"):
+        before = next(p["owners"] for p in record.placements if p["actor"] == "Failovers")
+        inherited = set()
+        for seen in (s for s in record.heirs if s["at_us"] < fault["began_us"] + PASSED_OVER_US):
+            for zone, owner in seen["owners"].items():
+                failover = seen["victim"], zone
+                if seen["before"][zone] == seen["victim"] != owner and failover not in inherited:
+                    inherited.add(failover)
+                    yield owner != before[fault["stranded"]], (zone, before, seen)
 
 
 def the_unreachable_get_no_zone(record):
