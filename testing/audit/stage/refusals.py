@@ -16,6 +16,8 @@ _BAD = [
     {"query": _GOOD["query"] + " " * (128 << 10)},
 ]
 _FLOODERS = 3
+# Twice as many as may wait. How long they take to send depends on the machine.
+_MOST_REQUESTS = 40_000
 
 
 class RefusedWrites(Drill):
@@ -52,12 +54,14 @@ class RefusedWrites(Drill):
 
         def is_full():
             self.journal.note("flood", requests=sent.value)
+            if sent.value > _MOST_REQUESTS:
+                raise RuntimeError(f"{coordinator} has refused none of {sent.value} requests")
             return self.api.call(coordinator, "GET", "/v1/settings", timeout_s=0.3)["status"] == 503
 
         flooders = [context.Process(target=flood, daemon=True) for _ in range(_FLOODERS)]
         for flooder in flooders:
             flooder.start()
-        wait_until(is_full, f"{coordinator} to refuse requests")
+        wait_until(is_full, f"{coordinator} to refuse requests", limit_s=240)
         full.set()
         for flooder in flooders:
             flooder.join()
