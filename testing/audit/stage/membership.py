@@ -13,7 +13,15 @@ from .journal import now_us
 def start_maintenance(lane, name, seconds, **chosen):
     """Returns the reply, once the window is in effect."""
     body = {"duration_ms": int(seconds * 1000), **chosen}
-    window = lane.api.insist(lane.dice, "PUT", f"/v1/maintenance/{name}", body, timeout_s=8)
+    sent_us = now_us()
+    call = lane.api.decide(lane.dice, "PUT", f"/v1/maintenance/{name}", body, timeout_s=8)
+    if call["status"] == 200:
+        window = call["reply"]
+    elif call["status"] == 409 and now_us() - sent_us > seconds * 1e6:
+        # Faults delayed the reply until it had ended, so it was at some time in this span.
+        window = {"sources": chosen["sources"], "effective_us": sent_us, "until_us": now_us()}
+    else:
+        raise RuntimeError(f"gave up after {call}")
     lane.journal.note("maintenance", window=window, chosen=chosen)
     return window
 
