@@ -204,6 +204,14 @@ def zones_given_back(record):
     record.placements = [before, before]
 
 
+def another_zone_gained(record):
+    """The stranded zone's old owner has every zone but that one."""
+    before = first(record.placements, lambda placement: placement["actor"] == "Failovers")
+    stranded = first(record.faults, lambda fault: "stranded" in fault)["stranded"]
+    owners = dict.fromkeys(before["owners"].keys() - {stranded}, before["owners"][stranded])
+    record.placements = [before, {**before, "owners": owners}]
+
+
 def zone_left_to_the_stranded_owner(record):
     before = first(record.placements, lambda placement: placement["actor"] == "Failovers")
     old_owner = before["owners"][first(record.faults, lambda f: "stranded" in f)["stranded"]]

@@ -77,6 +77,7 @@ CHECKS = {
     speed.stranded_zones_move: forgeries.stranded_zone_stays_dark,
     speed.adoptions_are_quick: delivered_late("failed_over_us"),
     speed.adopted_zones_do_not_return: forgeries.zones_given_back,
+    speed.stranded_owners_gain_no_zone: forgeries.another_zone_gained,
     speed.stranded_owners_inherit_no_zone: forgeries.zone_left_to_the_stranded_owner,
     speed.the_unreachable_get_no_zone: forgeries.zone_given_to_the_unreachable,
     speed.lateness_hides_no_silence: forgeries.silences_left_to_expire,

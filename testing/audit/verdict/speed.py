@@ -127,9 +127,20 @@ def adopted_zones_do_not_return(record):
             yield owners[zone] != before[zone], (zone, before, owners)
 
 
+def stranded_owners_gain_no_zone(record):
+    """An owner that was cut off from just one zone gains no other, even in that failover."""
+    placements = [p["owners"] for p in record.placements if p["actor"] == "Failovers"]
+    for stranded in (fault["stranded"] for fault in record.faults_with("stranded")):
+        before, *later = placements
+        for owners in later:
+            for zone in owners.keys() - {stranded}:
+                has_gained = before[zone] != owners[zone] == before[stranded]
+                yield not has_gained, (stranded, before, owners)
+
+
 def stranded_owners_inherit_no_zone(record):
-    """For 30 s, failovers pass over an owner that was cut off from just one zone. A planned move
-    tests the link first and may give it a zone, which `bystanders_stay_bounded` then judges."""
+    """For 30 s, failovers pass over an owner that was cut off from just one zone, even if a planned
+    move would soon hide that they did not."""
     for fault in record.faults_with("stranded"):
         before = next(p["owners"] for p in record.placements if p["actor"] == "Failovers")
         inherited = set()
