@@ -1,0 +1,50 @@
+# Auditing series, alerts, restarts and hostile credentials
+
+## The problem
+
+Since d465f464 the documents promise true answers about series and formulas, alerts that Alertmanager neither loses nor keeps, restarts that are
+safe when the status says so, shared queries above five coordinators, and join tokens. [The audit](../docs/audit.md) checked none of that, and
+tried no valid credential beyond three refused requests.
+
+## Choices
+
+- **Two more clusters,** and not more faults in the old ones. Series need seven coordinators and watchers that take only some queries. An attack
+  must be the only thing wrong, so that any answer that it widens is its doing.
+- **Four cores for a cluster.** Each used 3.5 to 4, so a run takes only as many at once as it has cores for.
+- **Thieves use the real agent,** so the audit needs no copy of the wire format. Forged frames are left to the unit tests and the fuzzers.
+
+## Runs
+
+[The audit's page](../docs/audit.md#latest-results) lists every one. Seeds 41 to 45 had two clusters at a time on eight cores that they shared with builds.
+In seeds 44 and 45 those cores were 3% idle at the median, and the load of the 32-core machine reached 115.
+
+## Findings
+
+1. **One query from a `write` token hung every coordinator** (seed 43). `sum(load)` times thirty numbers was accepted and stored, and then
+   `Arithmetic.labels` took time exponential in its depth. Nothing was answered or written, so it could not be deleted. Fixed by 8203dfd8.
+2. **A page named innocent servers** (seed 43). After a zone's relays restarted, an alert of a temperature over 97 named servers at -12 and 29
+   for 1.5 s, since their intervals were wide. Fixed by 42964b4a.
+3. **An owner that was cut off from one zone took another** 6 s later, by a planned move (seed 44). No answer suffered. Only evictions passed over such an owner.
+4. **Two running servers were `source_silent` at the beat at which their maintenance ended** (seed 45, lossy), which widened 76 queries for that beat at every
+   coordinator. The intervals were true. Hostile queries were being put at the time, and the cause is not known.
+
+## Missed time limits
+
+None was excused or changed. All are likely to be the crowding's doing, which only a run on idle cores can show.
+
+| check | seed | by how much | evidence |
+| --- | --- | --- | --- |
+| `no_alert_is_lost` | 43 | one alert with a `for`, 0.6 s late | Seven coordinators took 12 of the 18 s to start. |
+| `everything_recovers` | 45 | 822 watches, up to about 3 s late | Seven processes took 12 of the 18 s to start, with no core idle. |
+| `library_withdraws_in_time` | 44, 45 | 1 and 229 answers, up to 0.3 s beyond the allowance | Nearly all came in three bursts. |
+| `doubt_recovers` | 44, 45 | 2 and 5 agents, 12.1 to 13.4 ms against 12 | Doubt includes round trips, which wait for a core. |
+| `bystanders_stay_bounded` | 45 | five single answers, apart from finding 4 | Three came while ten thieves' processes ran. |
+
+## Checks that were themselves wrong
+
+- The Python client gives empty labels where the API leaves them out, and two checks took that for a lost write (seed 42).
+- The checks of maintenance assumed one window at a time (seed 42).
+- `reported` takes each aggregate over the members that reported it, and the check of two new formulas took both over the same members (seed 43).
+- A put of an undeclared metric was expected to be refused, but is now a query of series (seed 44).
+- The drill that overloads a coordinator had 60 s to send 20,000 requests, and in seed 45 sent 19,033. It now fails if 40,000 draw no refusal.
+- The audit gave up when faults delayed the reply to a window's start until the window had ended (seed 45).
