@@ -50,7 +50,7 @@ of the older digests. "Far" has 12,000 sources at 20, 90, 180 and 300 ms from al
   uncertainty that always exceeded the lease, so each enrolment and takeover cost a beat. A hello now starts the lease.
 - A relay kept polled instants for a whole lease. At 60 s they filled its limit, and `every` queries went unanswered.
 - Probes waited for the catalog's confirmation (seeds 892, 948 and 1108) and for every peer's partial. `EarlyProbes` now probes what is sure
-  to be too wide. At 340 ms everywhere, a term that is too wide only once it is merged is still widened for about 0.1 s.
+  to be too wide, which includes a ranking's leaders and a quantile that missing members move. At 340 ms everywhere, a term that is too wide only once it is merged is still widened for about 0.1 s.
 - A grouped answer that could never be bounded waited for probes that could only decide its alert (seed 295).
 - Roster notice went from 0.5 s to 1 s. Every replica must compute the same beat, so it cannot be measured.
 

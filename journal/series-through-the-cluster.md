@@ -49,7 +49,7 @@ A report averaged 865 bytes, and 2 servers of 4,120 needed two datagrams. The fi
 
 Each server has about 40 of 5,000 customers, so a sum by customer has hundreds of keys in each of thousands of groups. A relay lists the last beat's leaders and its own highest
 keys, and gives one bound for the rest. The rest add up over the zones, so the depth is found from the results (`LeaderTracker`). It settled at about 84 keys a tally, where
-we had guessed 36: a small group's highest keys are mostly luck.
+we had guessed 36: a small group's highest keys are mostly luck. A new leader that comes out too wide also shows that the depth was too small.
 
 A relay's own highest keys alone are not enough. A leader that some zone does not have is then bounded there by the rest, and a quarter of the first answers were too wide. The
 second answer, which has the leaders, was bounded. After that 0 to 4 of about 500 rankings a beat were too wide, when a key leapt from outside the watched ones.

@@ -114,3 +114,30 @@ rule is now stated as a grace period with two shortcuts (`Failover`), and waits 
 
 The planted bug that lets a late report hide a lapse needs the report to arrive while a slow catalog holds the answer back. Few seeds
 have that, so a script catches it (`LateReports`).
+
+## Seeds from 100001
+
+| seed | invariant | cause | remedy |
+| --- | --- | --- | --- |
+| 77 `--large --series` | `LivingWithMissing` | A ranking was probed early only if its cut-off was too wide. A wide leader waited for a distant catalog. | Each leader counts too. `LongLinksTest` |
+| 101127 `--series` | `LivingWithMissing` | Likewise a quantile that fitted over those that reported, and not where a dead member could move it. | It is probed early. `LongLinksTest` |
+| 100588 `--series` | `Recovery` | A key from outside the watched set took the lead every few beats, and came out too wide. It was then watched, so the depth looked sufficient. | That counts as too small a depth. `SeriesPathTest` |
+| 101640 | `OwnRanges` | The check's own fault. A source was heard above a limit that was committed, and counted from the next beat. It must be remembered as an outlier. | The check counts that limit. It no longer accepts a value held long before a limit was declared. |
+| none | | The reverse, found by reading: a source that raised its limit was forgotten as an outlier, while answers between beats still assumed the old limit. **A widened interval could miss.** | It is held to both limits. `OutlierTest` |
+
+**A wrong guess:** that the lower of the two limits could simply stand in for the session's. Relays watch only the session's, so a quiet
+source is known only to be below that, and was taken for an outlier (seed 16 `--series`).
+
+## The cost of a seed
+
+Processor time, on a crowded machine and with the compiler's share included:
+
+| mode | seeds | seconds a seed |
+| --- | --- | --- |
+| plain | 2,000 | 0.30 |
+| `--large` | 1,000 | 0.90 |
+| `--series` | 600 | 1.08 |
+
+The checks took about 35% of the time. The true value of a query of series was worked out again for each of its groups, which alone was a sixth of a
+`--large --series` run, and a gauge's for each end of each interval. Each is now worked out once. The checks still take 31% of a plain run, and no
+single method takes over 5%, so we stopped there. Short runs overstate the cost: the compiler took half of a run of 250 seeds, and a fifth of one of 2,000.
