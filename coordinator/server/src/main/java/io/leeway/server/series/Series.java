@@ -14,6 +14,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,8 @@ public enum Series implements MetricFamily {
   static final String NAME_LABEL = "__name__";
   private static final String QUERY_LABEL = "query";
   private static final String NO_VALUE = "(none)";
+  private static final Pattern LEGAL_NAME = Pattern.compile("[a-zA-Z_]\\w*");
+  private static final Pattern ILLEGAL_CHARACTER = Pattern.compile("\\W");
 
   /** A point, and the labels of its track. */
   record Sample(Map<String, String> track, Point point) {}
@@ -115,14 +118,19 @@ public enum Series implements MetricFamily {
     return samples;
   }
 
-  /** Prometheus drops a whole scrape for a colon in a label's name, and reserves a leading __. */
+  /**
+   * Prometheus drops a whole scrape for one illegal name, and reserves a leading __. The names in a
+   * ranking of series come from agents, and so may be any text.
+   */
   private static boolean isExportable(String name) {
-    return !name.contains(":") && !name.startsWith("__") && !name.equals(QUERY_LABEL);
+    return LEGAL_NAME.matcher(name).matches()
+        && !name.startsWith("__")
+        && !name.equals(QUERY_LABEL);
   }
 
   /** Adds a prefix until the name is free, as Prometheus does when labels clash. */
   static String freeName(String name, Set<String> taken) {
-    String free = name.replace(':', '_');
+    String free = ILLEGAL_CHARACTER.matcher(name).replaceAll("_");
     while (!isExportable(free) || taken.contains(free)) {
       free = "exported_" + free;
     }

@@ -158,6 +158,14 @@ class HistoryTest {
   }
 
   @Test
+  void namesThatAnAgentMadeUpCannotBreakOrForgeAScrape() {
+    Map<String, String> labels = Map.of("x} 1\nforged{y", "1", "9", "2", "", "3");
+
+    assertThat(Series.trackOf("q", labels))
+        .containsOnlyKeys("query", "x__1_forged_y", "exported_9", "exported_");
+  }
+
+  @Test
   void labelsAreExportedUnderLegalNamesThatDoNotCollide() {
     Map<String, String> labels =
         Map.of("a:b", "1", "a_b", "2", "query", "3", "exported_query", "4", ":_x", "5");
