@@ -99,7 +99,12 @@ final class Splitter {
       throw reduce.refusal(
           "a quantile is of servers, not of groups: use min, max or avg, or group by instance");
     }
-    Formula operand = formula(reduce.operand(), need);
+    boolean zerosChangeNothing =
+        List.of(Aggregate.SUM, Aggregate.MAX, Aggregate.TOPK).contains(aggregate);
+    Formula operand =
+        zerosChangeNothing
+            ? formula(reduce.operand(), need)
+            : withoutZeroCounts(reduce.operand(), need);
     return aggregate.isRanking()
         ? Terms.ranking(reduce, operand)
         : new GroupAggregate(aggregate.onServer(), keys, operand);
@@ -110,11 +115,24 @@ final class Splitter {
       throw infix.refusal(infix.operator().symbol() + " needs series: write vector(0) for 0");
     }
     boolean isFallback = infix.operator() == Operator.OR && !Shapes.isCondition(infix);
-    Formula left = formula(infix.left(), isFallback ? Need.OPTIONAL : need);
+    Formula left = withoutZeroCounts(infix.left(), isFallback ? Need.OPTIONAL : need);
     boolean mayLackRight =
         infix.operator() == Operator.UNLESS || (isFallback && hasMetric(infix.left()));
-    Formula right = formula(infix.right(), mayLackRight ? Need.OPTIONAL : need);
+    Formula right = withoutZeroCounts(infix.right(), mayLackRight ? Need.OPTIONAL : need);
     return new SetOperation(infix.operator(), left, right, matchedLabels(infix, left, right));
+  }
+
+  /**
+   * For where it matters which groups there are. A count of series that all fail their test is 0
+   * here, but PromQL has no such group.
+   */
+  private Formula withoutZeroCounts(Syntax syntax, Need need) {
+    Formula formula = formula(syntax, need);
+    boolean mayBeZero =
+        syntax instanceof Reduce count
+            && count.aggregate() == Aggregate.COUNT
+            && Shapes.isCondition(count.operand());
+    return mayBeZero ? new Arithmetic(Operator.GREATER, formula, new Formula.Fixed(0)) : formula;
   }
 
   private Formula arithmetic(Infix infix, Need need) {
