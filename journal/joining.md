@@ -27,6 +27,10 @@ Only the chosen design was built. The others were judged by argument.
 A rotation used to revoke a stolen key, since the thief was not given the new files. Now the thief renews too. So the zone's key file counts
 revocations for each id, and the count goes into the derivation of that id's key. A revocation takes one file on two relays, and no rotation.
 
+That was not enough for a stolen token or relay folder, where the advice was still to rotate. While both keys are accepted, whoever has the zone's old key can
+renew as any server. We considered giving a token only the keys of its own generation. A thief could still enrol an id, renew its key and retire it.
+So `revoke-zone` replaces the key with no overlap, at the price of a token for each server and some seconds of missing servers.
+
 ## The weakness that is left
 
 The first plan was a different key for each join, with its own expiry. A relay that takes over must seal its first datagram to an agent that it

@@ -83,6 +83,15 @@ public final class KeysCommand {
     print("The real server then needs a token from 'leeway keys join --id', or a new key file.");
   }
 
+  @Command(
+      name = "revoke-zone",
+      description = "Revoke every server's key and every join token of a zone at once.")
+  void revokeZone(@Parameters(paramLabel = "ZONE") String zone) throws IOException {
+    Path file = authority().revokeZone(zone);
+    print("First give each real server a token from 'leeway keys join --id'.");
+    print("Then copy " + file + " to the zone's relays. A server without a token goes missing.");
+  }
+
   @Command(description = "List when each certificate and zone key expires.")
   void expiry() throws IOException {
     Table table = new Table("FOLDER", "KEY", "EXPIRES");

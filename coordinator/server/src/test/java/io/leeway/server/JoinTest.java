@@ -3,6 +3,7 @@ package io.leeway.server;
 import static io.leeway.server.Cluster.LOAD;
 import static io.leeway.server.Cluster.await;
 import static io.leeway.server.SecureCluster.ZONE;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.Agent;
@@ -75,6 +76,34 @@ class JoinTest {
   }
 
   @Test
+  void revokingAZoneShutsOutAKeyThatWasFetchedBeforeItsServerEnrolled() throws Exception {
+    try (SecureCluster cluster = new SecureCluster(dir)) {
+      cluster.admin.putQuery("all", "sum(load) within 1");
+      writeToken(cluster, null);
+      Path stolenToken = Files.copy(dir.resolve("join.token"), dir.resolve("stolen.token"));
+      SourceConfig.Builder thief =
+          config(cluster, "thief.key").keyFile(dir.resolve("thief.key"), stolenToken);
+      KeyRing fetched =
+          await(
+                  () -> JoinClient.ask(thief.build(), Purpose.GET_KEYS).get(0).outcome(),
+                  offer -> offer.keys() != null)
+              .keys();
+      Files.writeString(dir.resolve("thief.key"), requireNonNull(fetched).text());
+
+      try (Agent running = startAndAwaitAnswer(cluster, 10)) {
+        assertThat(check(thief)).isEqualTo(Verdict.ENROLLED);
+
+        cluster.authority.revokeZone(ZONE);
+        writeToken(cluster, ID);
+
+        await(() -> check(thief), Verdict.WRONG_KEY::equals);
+        running.gauge(LOAD.name()).set(20);
+        awaitAnswer(cluster, 20);
+      }
+    }
+  }
+
+  @Test
   void answersStayRightAndKeepComingDuringAFloodWithAStolenToken() throws Exception {
     try (SecureCluster cluster = new SecureCluster(dir);
         DatagramChannel thief = DatagramChannel.open().connect(cluster.relay.address())) {
@@ -120,10 +149,14 @@ class JoinTest {
   private Agent startAndAwaitAnswer(SecureCluster cluster, double load) throws Exception {
     Agent agent = cluster.own(Agent.start(config(cluster, "own.key").build()));
     agent.gauge(LOAD.name()).set(load);
+    awaitAnswer(cluster, load);
+    return agent;
+  }
+
+  private static void awaitAnswer(SecureCluster cluster, double load) throws Exception {
     await(
         () -> cluster.admin.answer("all").bounded(),
         sum -> sum.isPresent() && sum.get().lo() <= load && load <= sum.get().hi());
-    return agent;
   }
 
   private SourceConfig.Builder config(SecureCluster cluster, String keyFile) throws IOException {

@@ -100,6 +100,17 @@ public final class Authority {
     return folder.zoneKey(zone);
   }
 
+  /**
+   * Gives a zone a new key with no time in which both work, so that no old key or token can be
+   * exchanged for a new key. Returns the file that the zone's relays must be given.
+   */
+  public Path revokeZone(String zone) throws IOException {
+    KeyRing before = zoneKeys(zone);
+    int newest = before.keys().stream().mapToInt(KeyRing.Key::generation).max().orElseThrow();
+    saveZoneKeys(zone, new KeyRing(List.of(KeyRing.Key.random(newest + 1)), before.revocations()));
+    return folder.zoneKey(zone);
+  }
+
   /** Of every certificate and zone key, by the part of the folder that has it. */
   public Map<Path, List<Expiry>> expiries() throws IOException {
     Map<Path, List<Expiry>> expiries = new LinkedHashMap<>();
@@ -140,10 +151,7 @@ public final class Authority {
     KeyRing before = zoneKeys(zone);
     List<KeyRing.Key> keys =
         step.apply(before.keys(), KeyRing.Key::generation, KeyRing.Key::random);
-    writeDurably(folder.zoneKey(zone), new KeyRing(keys, before.revocations()).text());
-    for (String source : folder.sources(zone)) {
-      issueSource(zone, source);
-    }
+    saveZoneKeys(zone, new KeyRing(keys, before.revocations()));
   }
 
   /** Applies one step of a rotation to the authority's own key, and so to every certificate. */
@@ -171,6 +179,13 @@ public final class Authority {
       throw new IOException("there is no zone " + zone + " yet: make it with 'leeway keys zone'");
     }
     return KeyRing.parse(Files.readString(folder.zoneKey(zone)));
+  }
+
+  private void saveZoneKeys(String zone, KeyRing keys) throws IOException {
+    writeDurably(folder.zoneKey(zone), keys.text());
+    for (String source : folder.sources(zone)) {
+      issueSource(zone, source);
+    }
   }
 
   private Path issue(Path holder, Identity identity) throws IOException {
