@@ -20,5 +20,8 @@ The schema also says whether the metrics are gauges: they are if they are declar
 **A wrong guess.** At first `id` was a series label in every query of series, since cAdvisor uses it. A fuzz seed put `sum(load{id="b1"})` while the only enrolled agent had no such gauge, so it
 became a query of series that could never match. For declared metrics, `id` now always names the server.
 
-**What is left.** A query that is put before the servers come is right but costs more, or, for a declared metric that turns out to come from an exporter, has no members. Both carry a
-warning to put it again. Nothing does so by itself.
+**A manifest that comes before its servers.** Its labels are then read from series, which is right but costs more. Its declared metrics are taken for gauges, and one that came from an
+exporter summed to a bounded 0. Reading them as series instead would cost every fleet of gauges its pools. So a query of a gauge that no source has is now unavailable,
+the API marks a query that would be read otherwise as `outdated`, and `leeway apply` puts it again.
+
+**What is left.** The cluster puts nothing again by itself. A metric that is a gauge on some servers and a series on others is summed over the first kind only.

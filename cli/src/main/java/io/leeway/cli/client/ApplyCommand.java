@@ -117,7 +117,10 @@ public final class ApplyCommand implements Callable<Integer> {
     }
   }
 
-  /** Texts are compared in their canonical spelling, which is how the cluster lists them. */
+  /**
+   * Texts are compared in their canonical spelling, which is how the cluster lists them. An
+   * outdated query differs from its own text, and so is put again.
+   */
   private void planQueries(Manifest manifest, LeewayClient client) {
     Map<String, Query> registered = new TreeMap<>();
     client.listQueries().forEach(query -> registered.put(query.id(), query));
@@ -191,7 +194,8 @@ public final class ApplyCommand implements Callable<Integer> {
   }
 
   private static String spell(Query query) {
-    return spell(query.query(), Metadata.of(query.labels(), query.annotations()));
+    String text = spell(query.query(), Metadata.of(query.labels(), query.annotations()));
+    return query.outdated() ? text + ", as it was read for an earlier fleet" : text;
   }
 
   private static String spell(String query, Metadata metadata) {

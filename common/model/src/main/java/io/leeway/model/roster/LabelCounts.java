@@ -30,10 +30,12 @@ final class LabelCounts {
     return sourcesByLabelAndValue.keySet();
   }
 
-  /** How many sources have the label. */
+  /** How many sources have the label, with a value that is not empty. */
   int sourcesWith(String label) {
     Object2IntOpenHashMap<String> sourcesByValue = sourcesByLabelAndValue.get(label);
-    return sourcesByValue == null ? 0 : sourcesByValue.values().intStream().sum();
+    return sourcesByValue == null
+        ? 0
+        : sourcesByValue.values().intStream().sum() - sourcesByValue.getInt("");
   }
 
   Set<String> valuesOf(String label) {

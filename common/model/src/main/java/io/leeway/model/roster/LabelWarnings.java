@@ -62,13 +62,39 @@ public final class LabelWarnings {
       return warnings.stream().limit(MAX_PER_QUERY).toList();
     }
 
+    /** Whether its names would be read differently if it were put again now. */
+    public boolean isOutdated(Expression expression) {
+      synchronized (counts) {
+        counts.moveTo(roster);
+        return !schemaNow(expression).equals(expression.schema());
+      }
+    }
+
+    private Schema schemaNow(Expression expression) {
+      return Schemas.of(expression, roster, this::isAnyonesGauge, this::mostHave);
+    }
+
+    private boolean isAnyonesGauge(String metric) {
+      return isGauge.computeIfAbsent(metric, name -> Schemas.isGauge(name, roster));
+    }
+
+    private boolean mostHave(String label) {
+      return label.equals(Schema.INSTANCE) || 2 * sourcesWith(label) > sourcesWith(Schema.ID);
+    }
+
+    private int sourcesWith(String label) {
+      return sourcesByLabel.computeIfAbsent(label, counts::sourcesWith);
+    }
+
     private List<String> ofMetric(String metric, Expression expression) {
       if (roster.metricIndex(metric) < 0) {
         return ofUndeclared(metric);
       }
-      boolean isAnyonesGauge =
-          isGauge.computeIfAbsent(metric, name -> Schemas.isGauge(name, roster));
-      return expression.isOfGauges() && !isAnyonesGauge
+      if (!expression.schema().ofGauges() && schemaNow(expression).ofGauges()) {
+        return List.of(
+            "%s is now a gauge, but is read as series; put the query again".formatted(metric));
+      }
+      return expression.isOfGauges() && !isAnyonesGauge(metric)
           ? List.of(
               "no source has the gauge %s; if it comes from an exporter, put the query again"
                   .formatted(metric))
@@ -88,8 +114,8 @@ public final class LabelWarnings {
 
     /** The roster may have changed since the query was put, or the label may be misspelt. */
     private List<String> ofLabelOnSeries(String label, Expression expression) {
-      int having = sourcesByLabel.computeIfAbsent(label, counts::sourcesWith);
-      int lacking = sourcesByLabel.computeIfAbsent(Schema.ID, counts::sourcesWith) - having;
+      int having = sourcesWith(label);
+      int lacking = sourcesWith(Schema.ID) - having;
       if (!expression.schema().seriesLabels().contains(label)) {
         return having == 0 || lacking == 0
             ? List.of()

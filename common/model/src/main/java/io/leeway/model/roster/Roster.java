@@ -38,6 +38,8 @@ public final class Roster {
   /** Built on demand, like a zone's indexes, so only for the coordinator's thread. */
   private final Map<String, BitSet> zonesExcludingByMetric = new HashMap<>();
 
+  private final Map<String, Boolean> anyoneHasByMetric = new HashMap<>();
+
   Roster(long version, List<Metric> metrics, Zone[] byNumber) {
     this.version = version;
     this.metrics = metrics;
@@ -61,6 +63,17 @@ public final class Roster {
 
   public List<Zone> zones() {
     return zones;
+  }
+
+  /** Whether some source has the gauge or may have it, in maintenance or not. */
+  public boolean anyoneHas(String gauge) {
+    return !zones.isEmpty() && anyoneHasByMetric.computeIfAbsent(gauge, this::searchFor);
+  }
+
+  private boolean searchFor(String gauge) {
+    return zones.stream()
+        .flatMap(zone -> zone.members().stream())
+        .anyMatch(member -> member.metrics().includes(gauge));
   }
 
   /** Negative if there is no such metric. */

@@ -4,6 +4,7 @@ import io.leeway.model.query.Expression;
 import io.leeway.model.query.Schema;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Decides from a roster what the names in a query refer to. For the coordinator's thread. */
@@ -15,8 +16,14 @@ public final class Schemas {
    * labels taking precedence, so a few servers cannot change what a query means for the rest.
    */
   public static Schema of(Expression expression, Roster roster) {
-    if (expression.replacedLabels().isEmpty()
-        && expression.metrics().stream().allMatch(metric -> isGauge(metric, roster))) {
+    return of(
+        expression, roster, metric -> isGauge(metric, roster), label -> mostHave(label, roster));
+  }
+
+  /** The same on any thread, for a caller that has counted the gauges and the labels itself. */
+  static Schema of(
+      Expression expression, Roster roster, Predicate<String> isGauge, Predicate<String> mostHave) {
+    if (expression.replacedLabels().isEmpty() && expression.metrics().stream().allMatch(isGauge)) {
       return Schema.GAUGES;
     }
     List<String> seriesLabels = new ArrayList<>(expression.replacedLabels());
@@ -24,7 +31,7 @@ public final class Schemas {
     for (String label : expression.labels()) {
       // Exporters use "id" for other things, but it has always named the server of a declared
       // metric.
-      if (label.equals(Schema.ID) ? !areDeclared(expression, roster) : !mostHave(label, roster)) {
+      if (label.equals(Schema.ID) ? !areDeclared(expression, roster) : !mostHave.test(label)) {
         seriesLabels.add(label);
       }
     }

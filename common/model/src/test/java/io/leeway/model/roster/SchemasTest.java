@@ -70,6 +70,20 @@ class SchemasTest {
     assertThat(warningsOf(resolved("sum(bytes{mode='x'}) by (device, instance)"))).isEmpty();
   }
 
+  @Test
+  void aQueryIsOutdatedExactlyWhenItWouldNowBeReadDifferently() {
+    Member bare = new Member("a", new TreeMap<>()).withMetrics(MemberMetrics.of(List.of()));
+    Roster early = roster.withZone(4, 0, "ams", List.of(bare));
+    LabelWarnings.Check check = new LabelWarnings().against(roster);
+
+    for (String text : List.of("sum(load)", "sum(bytes{device='x', instance='a'}) by (region)")) {
+      assertThat(check.isOutdated(resolved(text, early))).isTrue();
+      assertThat(check.isOutdated(resolved(text))).isFalse();
+    }
+    assertThat(warningsOf(resolved("sum(load)", early)))
+        .containsExactly("load is now a gauge, but is read as series; put the query again");
+  }
+
   private Expression resolved(String text) {
     return resolved(text, roster);
   }

@@ -55,6 +55,12 @@ public final class Evaluation {
     return new FormulaResult(query, operands, members, instantUs).evaluation();
   }
 
+  /** Of a query of gauges of which nothing can be said. */
+  public static Evaluation unavailable(Reason reason) {
+    Value none = new Value(Labels.NONE, Result.unavailable(reason), null);
+    return new Evaluation(List.of(none), null, new BitSet());
+  }
+
   public static List<Operand> operandsOf(Expression expression, List<TermResult> terms) {
     List<Operand> operands = new ArrayList<>();
     for (int index = 0; index < terms.size(); index++) {

@@ -43,7 +43,7 @@ public enum Reason {
   /** No member that reported has such series: they do not exist yet, or a name is misspelt. */
   NO_SERIES,
 
-  /** The selector matches no source. */
+  /** The selector matches no source that has the metric. */
   NO_MEMBERS,
   /** There are more groups than a query may have, or than its answer lists. */
   TOO_MANY_GROUPS,

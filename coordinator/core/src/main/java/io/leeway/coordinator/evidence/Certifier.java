@@ -197,6 +197,9 @@ public final class Certifier {
         List<SeriesResult> terms = group.terms().stream().map(this::seriesResultOf).toList();
         return Evaluation.ofSeries(query, terms, MemberSet.countInAny(members), instantUs);
       }
+      if (group.terms().stream().anyMatch(term -> term.isOfUnknownGauge(answeredBy))) {
+        return Evaluation.unavailable(Reason.NO_MEMBERS);
+      }
       List<TermResult> terms = group.terms().stream().map(this::resultOf).toList();
       return Evaluation.ofGauges(query, terms, MemberSet.countInAny(members));
     }

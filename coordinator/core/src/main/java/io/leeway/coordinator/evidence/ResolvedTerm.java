@@ -80,6 +80,16 @@ public class ResolvedTerm {
     return membership.resolve(in).members() - resolveMembers(in).members();
   }
 
+  /**
+   * Whether it selects sources, and yet no source at all has its gauge. The metric may then come
+   * from their exporters, so its sum is not known to be zero.
+   */
+  final boolean isOfUnknownGauge(Roster in) {
+    return resolveMembers(in).members() == 0
+        && membership.resolve(in).members() > 0
+        && !in.anyoneHas(term.metric());
+  }
+
   /** The index of its gauge; negative if the roster has none of that name, or it is of series. */
   public final int metricIn(Roster in) {
     return in == roster ? metric : findMetric(in);

@@ -40,15 +40,17 @@ public final class CatalogEndpoints {
       long revision,
       @JsonInclude(Include.NON_EMPTY) Map<String, String> labels,
       @JsonInclude(Include.NON_EMPTY) Map<String, String> annotations,
-      @JsonInclude(Include.NON_EMPTY) List<String> warnings) {
-    static QueryJson of(StandingQuery standing, List<String> warnings) {
+      @JsonInclude(Include.NON_EMPTY) List<String> warnings,
+      @JsonInclude(Include.NON_DEFAULT) boolean outdated) {
+    static QueryJson of(StandingQuery standing, QueryWarnings.Findings found) {
       return new QueryJson(
           standing.id(),
           standing.query().toString(),
           standing.revision(),
           standing.metadata().labels(),
           standing.metadata().annotations(),
-          warnings);
+          found.warnings(),
+          found.outdated());
     }
   }
 
@@ -122,7 +124,10 @@ public final class CatalogEndpoints {
   private static Reply listing(List<StandingQuery> queries, LabelWarnings.Check check) {
     List<QueryJson> listed =
         queries.stream()
-            .map(standing -> QueryJson.of(standing, check.of(standing.query().expression())))
+            .map(
+                standing ->
+                    QueryJson.of(
+                        standing, QueryWarnings.Findings.of(standing.query().expression(), check)))
             .toList();
     return Reply.json(Map.of("queries", listed));
   }
@@ -133,7 +138,7 @@ public final class CatalogEndpoints {
         .compose(
             standing ->
                 warnings
-                    .of(request, standing.query())
+                    .ofRegistered(request, standing.query())
                     .map(found -> Reply.json(QueryJson.of(standing, found))));
   }
 

@@ -1,5 +1,6 @@
 package io.leeway.server.http.catalog;
 
+import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.LabelWarnings;
 import io.leeway.model.roster.Roster;
@@ -11,6 +12,19 @@ import java.util.List;
 
 /** Checks queries against the latest roster, on neither the coordinator's thread nor the API's. */
 public final class QueryWarnings {
+  /**
+   * What is found of one query.
+   *
+   * @param outdated whether its names would be read differently if it were put again
+   */
+  record Findings(List<String> warnings, boolean outdated) {
+    static final Findings NONE = new Findings(List.of(), false);
+
+    static Findings of(Expression expression, LabelWarnings.Check check) {
+      return new Findings(check.of(expression), check.isOutdated(expression));
+    }
+  }
+
   private final LabelWarnings labels = new LabelWarnings();
   private final CoordinatorGateway gateway;
   private final Routes routes;
@@ -31,12 +45,17 @@ public final class QueryWarnings {
    * For a query that the catalog admits. It has none if the coordinator is too busy to check, since
    * a write that was made must not be reported as failed.
    */
-  Future<List<String>> of(ApiRequest request, Query query) {
+  Future<Findings> of(ApiRequest request, Query query) {
     return gateway
-        .ask(coordinatorApi -> coordinatorApi.catalog().resolve(query).expression())
-        .compose(
-            expression ->
-                check().compose(check -> routes.offLoop(request, () -> check.of(expression))))
-        .otherwise(List.of());
+        .ask(coordinatorApi -> coordinatorApi.catalog().resolve(query))
+        .compose(resolved -> ofRegistered(request, resolved))
+        .otherwise(Findings.NONE);
+  }
+
+  /** The same for a query whose names are read as they were when it was put. */
+  Future<Findings> ofRegistered(ApiRequest request, Query query) {
+    return check()
+        .compose(check -> routes.offLoop(request, () -> Findings.of(query.expression(), check)))
+        .otherwise(Findings.NONE);
   }
 }
