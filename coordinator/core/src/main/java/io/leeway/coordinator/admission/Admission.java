@@ -116,7 +116,10 @@ public final class Admission {
       problem = impossibleValueIn(put.query());
     }
     if (problem == null) {
-      problem = budget.expressions().problemWith(put.query(), replica.catalog().rosters().latest());
+      problem =
+          budget
+              .expressions()
+              .problemWith(put.query(), put.owner(), replica.catalog().rosters().latest());
     }
     if (problem != null) {
       return problem;
@@ -128,10 +131,12 @@ public final class Admission {
       pending.remove(put.owner(), cost);
       return problem;
     }
+    budget.expressions().add(put.query(), put.owner());
     replica.submit(
         key,
         put,
         outcome -> {
+          budget.expressions().remove(put.query(), put.owner());
           pending.remove(put.owner(), cost);
           done.accept(outcome);
         });

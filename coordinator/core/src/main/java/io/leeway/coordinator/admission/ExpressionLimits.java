@@ -11,70 +11,125 @@ import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.keyed.EncodedReadings;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses a query that would give the cluster, or a server, too many server expressions. The check
- * of servers looks at only a few. Relays enforce the limit for all, in favour of the older queries.
+ * Refuses a query that would give the cluster, or a server, too many server expressions. As with
+ * memory, one token may have half of each limit. The check of servers looks at only a few. Relays
+ * enforce the limit for all, in favour of the older queries.
  */
 final class ExpressionLimits {
   static final int MAX_IN_ALL = 10_000;
   private static final int SERVERS_CHECKED = 8;
+  private static final String ADVICE = "delete some queries, or merge them with \"by\"";
 
-  /** For each expression in use, how many terms have each selector. */
-  private final Map<ServerExpression, Map<Selector, Integer>> uses = new HashMap<>();
+  /** The terms of some queries: for each expression, how many have each selector. */
+  private final class Uses {
+    private final Map<ServerExpression, Map<Selector, Integer>> counts = new HashMap<>();
 
-  private final RosterScanner scanner;
-
-  ExpressionLimits(RosterScanner scanner) {
-    this.scanner = scanner;
-  }
-
-  void add(Query query) {
-    for (Term term : seriesTermsOf(query)) {
-      uses.computeIfAbsent(term.expression(), first -> new HashMap<>())
+    void add(Term term) {
+      counts
+          .computeIfAbsent(term.expression(), first -> new HashMap<>())
           .merge(term.selector(), 1, Integer::sum);
     }
-  }
 
-  void remove(Query query) {
-    for (Term term : seriesTermsOf(query)) {
-      uses.computeIfPresent(
+    void remove(Term term) {
+      counts.computeIfPresent(
           term.expression(),
           (expression, selectors) -> {
             selectors.computeIfPresent(term.selector(), (same, n) -> n > 1 ? n - 1 : null);
             return selectors.isEmpty() ? null : selectors;
           });
     }
+
+    @Nullable String problemWith(List<Term> terms, Roster roster, Share share) {
+      List<Term> added = terms.stream().filter(term -> !has(term)).toList();
+      long inAll = counts.size() + countExpressions(added, this::isUnused);
+      if (inAll <= share.onAServer()) {
+        return null;
+      } else if (inAll > share.inAll() && inAll > counts.size()) {
+        return "the queries%s already have %d distinct server expressions; %s"
+            .formatted(share.whose(), counts.size(), ADVICE);
+      }
+      Map<String, Member> checked = new LinkedHashMap<>();
+      for (Term term : added) {
+        someMembersOf(term, roster).forEach(member -> checked.put(member.id(), member));
+      }
+      for (Member member : checked.values()) {
+        long held = counts.keySet().stream().filter(one -> isHeld(one, member)).count();
+        List<Term> ofMember =
+            added.stream().filter(term -> selects(term.selector(), member)).toList();
+        long more = countExpressions(ofMember, one -> !isHeld(one, member));
+        if (more > 0 && held + more > share.onAServer()) {
+          return "the server %s already evaluates %d expressions%s, and may have %d; %s"
+              .formatted(member.id(), held, share.whose(), share.onAServer(), ADVICE);
+        }
+      }
+      return null;
+    }
+
+    private boolean has(Term term) {
+      return counts.getOrDefault(term.expression(), Map.of()).containsKey(term.selector());
+    }
+
+    private boolean isUnused(ServerExpression expression) {
+      return !counts.containsKey(expression);
+    }
+
+    private boolean isHeld(ServerExpression expression, Member member) {
+      return counts.getOrDefault(expression, Map.of()).keySet().stream()
+          .anyMatch(selector -> selects(selector, member));
+    }
   }
 
-  /** Which limit the query would break, or null if none. */
-  @Nullable String problemWith(Query query, Roster roster) {
-    Set<ServerExpression> added = new HashSet<>();
-    List<Member> checked = new ArrayList<>();
+  /** How many expressions some queries may have. */
+  private record Share(String whose, int inAll, int onAServer) {
+    static final Share WHOLE = new Share("", MAX_IN_ALL, EncodedReadings.MAX_EXPRESSIONS);
+
+    static Share ofToken(String token) {
+      return new Share(" of the token " + token, WHOLE.inAll / 2, WHOLE.onAServer / 2);
+    }
+  }
+
+  private final Uses ofAll = new Uses();
+  private final Map<String, Uses> byOwner = new HashMap<>();
+  private final RosterScanner scanner;
+
+  ExpressionLimits(RosterScanner scanner) {
+    this.scanner = scanner;
+  }
+
+  void add(Query query, String owner) {
     for (Term term : seriesTermsOf(query)) {
-      if (!uses.containsKey(term.expression()) && added.add(term.expression())) {
-        checked.addAll(someMembersOf(term, roster));
-      }
+      ofAll.add(term);
+      byOwner.computeIfAbsent(owner, first -> new Uses()).add(term);
     }
-    if (uses.size() + added.size() <= EncodedReadings.MAX_EXPRESSIONS || added.isEmpty()) {
-      return null;
-    } else if (uses.size() + added.size() > MAX_IN_ALL) {
-      return "the queries already have %d distinct server expressions; delete some, or merge them with \"by\""
-          .formatted(uses.size());
+  }
+
+  void remove(Query query, String owner) {
+    for (Term term : seriesTermsOf(query)) {
+      ofAll.remove(term);
+      byOwner.computeIfPresent(
+          owner,
+          (same, uses) -> {
+            uses.remove(term);
+            return uses.counts.isEmpty() ? null : uses;
+          });
     }
-    for (Member member : checked) {
-      long held = countHeldBy(member);
-      if (held + added.size() > EncodedReadings.MAX_EXPRESSIONS) {
-        return "the server %s already evaluates %d expressions, and may have %d; delete some of its queries, or merge them with \"by\""
-            .formatted(member.id(), held, EncodedReadings.MAX_EXPRESSIONS);
-      }
-    }
-    return null;
+  }
+
+  /** Which limit the query would break, or null if none. Administrators have no owner. */
+  @Nullable String problemWith(Query query, String owner, Roster roster) {
+    List<Term> terms = seriesTermsOf(query);
+    String problem = ofAll.problemWith(terms, roster, Share.WHOLE);
+    Uses owned = byOwner.get(owner);
+    return problem != null || owner.isEmpty() || owned == null
+        ? problem
+        : owned.problemWith(terms, roster, Share.ofToken(owner));
   }
 
   private List<Member> someMembersOf(Term term, Roster roster) {
@@ -86,10 +141,8 @@ final class ExpressionLimits {
     return some;
   }
 
-  private long countHeldBy(Member member) {
-    return uses.values().stream()
-        .filter(selectors -> selectors.keySet().stream().anyMatch(one -> selects(one, member)))
-        .count();
+  private static long countExpressions(List<Term> terms, Predicate<ServerExpression> test) {
+    return terms.stream().map(Term::expression).distinct().filter(test).count();
   }
 
   private static boolean selects(Selector selector, Member member) {

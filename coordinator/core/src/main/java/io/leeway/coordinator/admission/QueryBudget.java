@@ -80,7 +80,7 @@ public final class QueryBudget {
   public void put(StandingQuery standing) {
     remove(standing.id());
     pricing.track(standing.id(), standing.query());
-    expressions.add(standing.query());
+    expressions.add(standing.query(), standing.owner());
     Entry entry = price(standing);
     entries.put(entry.id(), entry);
     registered.add(entry.owner(), entry.cost());
@@ -92,7 +92,7 @@ public final class QueryBudget {
     Entry entry = entries.remove(id);
     if (entry != null) {
       pricing.untrack(id, entry.standing().query());
-      expressions.remove(entry.standing().query());
+      expressions.remove(entry.standing().query(), entry.owner());
       credit(entry);
       suspended.remove(id);
       needsReview |= !suspended.isEmpty();
