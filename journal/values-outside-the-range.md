@@ -20,6 +20,19 @@ not notice.
   reporting must not clear the alert. Its last value would be a narrower guess, but nothing supports it. Every coordinator learns
   this from the partials. It is not in the catalog, since nothing on the path of a report writes to disk.
 
+## Series
+
+At first each term of series opened its own range once its result had been beyond it. A newer query, or a coordinator that had not been answering that one, still took a
+silent server to be inside, and a sum hid one negative member among the positive ones.
+
+| option | why not |
+| --- | --- |
+| Use no declared range for series. | Sound, but a `max` over exporters could then never be decided while a server is missing. |
+| Share what any term has seen, for each metric. | One server would open the range for the whole fleet, and a sum still hides it. |
+| **Chosen:** the relay checks each source's values, and names the outliers to the same registry. | |
+
+Such a source stays an outlier, since an expression seldom shows that all of a metric's series are back inside. `SeriesPathTest` has both cases.
+
 ## A sum below zero
 
 A widened sum of a metric with a minimum of 0 had `lo` = -0.79. A zone's sum has up to three intervals: its members' filters added up,

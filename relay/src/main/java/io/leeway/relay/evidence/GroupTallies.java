@@ -73,11 +73,13 @@ public final class GroupTallies {
   private record Draft(Positions sources, Positions absent, List<Running> tallies) {}
 
   private final Reports reports;
+  private final OutlierFinder outliers;
   private final List<Draft> drafts = new ArrayList<>();
   private final Map<Integer, List<Running>> bySource = new TreeMap<>();
 
-  public GroupTallies(Reports reports) {
+  public GroupTallies(Reports reports, OutlierFinder outliers) {
     this.reports = reports;
+    this.outliers = outliers;
   }
 
   public void addGroup(Positions sources, Map<Question, Listing> questions) {
@@ -107,7 +109,7 @@ public final class GroupTallies {
       List<Tally> tallies = draft.tallies().stream().map(one -> one.tally(share)).toList();
       groups.add(new Group(draft.sources(), draft.absent(), tallies));
     }
-    return encoder.encode(instantUs, groups);
+    return encoder.encode(instantUs, groups).with(outliers.take());
   }
 
   /** The most weight that any tally may have. Only the heaviest are cut, and all of them alike. */
@@ -133,7 +135,9 @@ public final class GroupTallies {
     String id = reports.idOf(source);
     LongFunction<ExpressionReading> readings = reports.readingsOf(source);
     for (Running tally : tallies) {
-      tally.add(source, id, readings.apply(tally.question.expression()));
+      ExpressionReading reading = readings.apply(tally.question.expression());
+      tally.add(source, id, reading);
+      outliers.inspect(source, tally.question.expression(), reading.values());
     }
   }
 }

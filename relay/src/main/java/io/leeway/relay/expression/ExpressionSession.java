@@ -14,6 +14,7 @@ import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.ExpressionReading;
 import io.leeway.relay.evidence.GroupTallies;
+import io.leeway.relay.evidence.OutlierFinder;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -51,6 +52,7 @@ public final class ExpressionSession {
   private final Assignment assignment;
   private final IntFunction<@Nullable RunningAgent> agents;
   private final TallyEncoder encoder;
+  private final OutlierFinder outliers;
   private final DatagramPort port;
   private final Consumer<Frame> uplink;
   private final NavigableMap<Long, InstantState> byInstant = new TreeMap<>();
@@ -68,6 +70,7 @@ public final class ExpressionSession {
       Consumer<Frame> uplink) {
     this.assignment = assignment;
     this.encoder = new TallyEncoder(assignment.session());
+    this.outliers = new OutlierFinder(assignment.metrics());
     this.agents = agents;
     this.port = port;
     this.uplink = uplink;
@@ -77,6 +80,7 @@ public final class ExpressionSession {
     PlanIndex previous = plan;
     PlanIndex index = new PlanIndex(next, assignment.sources().size());
     plan = index;
+    outliers.watch(index.expressions());
     if (previous == null) {
       // The session's first digest may have gone before its plan came.
       byInstant.forEach((instantUs, state) -> passOn(index, instantUs, state));
@@ -139,7 +143,7 @@ public final class ExpressionSession {
 
   private void passOn(PlanIndex index, long instantUs, InstantState state) {
     boolean isBeat = assignment.timetable().isBeat(instantUs);
-    GroupTallies tallies = new GroupTallies(new Reports(index, instantUs, state.present));
+    GroupTallies tallies = new GroupTallies(new Reports(index, instantUs, state.present), outliers);
     index
         .groups()
         .forEach(

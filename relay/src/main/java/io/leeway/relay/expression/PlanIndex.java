@@ -35,6 +35,10 @@ final class PlanIndex {
     return groups;
   }
 
+  List<EncodedExpression> expressions() {
+    return expressions;
+  }
+
   List<EncodedExpression> expressionsOf(int source) {
     return bySource[source].stream().mapToObj(expressions::get).toList();
   }

@@ -16,8 +16,10 @@ import java.util.List;
  *
  * @param groups how many of its groups are given with values, and not only as unchanged
  * @param body as the session's {@link TallyEncoder} wrote it
+ * @param outliers the sources whose values show a metric to be outside its declared range
  */
-public record ExpressionDigest(long session, long instantUs, int groups, Bytes body)
+public record ExpressionDigest(
+    long session, long instantUs, int groups, Bytes body, List<Outliers> outliers)
     implements Frame {
   /**
    * Some sources reported as one. It replaces any earlier report of them for this instant.
@@ -55,6 +57,10 @@ public record ExpressionDigest(long session, long instantUs, int groups, Bytes b
     }
   }
 
+  public ExpressionDigest with(List<Outliers> found) {
+    return new ExpressionDigest(session, instantUs, groups, body, found);
+  }
+
   @Override
   public int reports() {
     return groups;
@@ -63,9 +69,11 @@ public record ExpressionDigest(long session, long instantUs, int groups, Bytes b
   @Override
   public void write(WireWriter out) {
     body.write(out.unsigned(session).signed(instantUs).unsigned(groups));
+    out.list(outliers, Outliers::write);
   }
 
   public static ExpressionDigest read(WireReader in) {
-    return new ExpressionDigest(in.unsigned(), in.signed(), in.index(), Bytes.read(in));
+    return new ExpressionDigest(
+        in.unsigned(), in.signed(), in.index(), Bytes.read(in), in.list(Outliers::read));
   }
 }

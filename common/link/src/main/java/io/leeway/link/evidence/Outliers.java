@@ -14,6 +14,19 @@ public record Outliers(int metric, BitSet above, BitSet below) {
     return all;
   }
 
+  /** These and some others of the same metric. */
+  public Outliers and(Outliers others) {
+    Outliers both = new Outliers(metric, (BitSet) above.clone(), (BitSet) below.clone());
+    both.above.or(others.above);
+    both.below.or(others.below);
+    return both;
+  }
+
+  /** Whether there are some, and a zone with so many metrics and sources has them all. */
+  public boolean areAmong(int metrics, int sources) {
+    return metric < metrics && !isEmpty() && all().length() <= sources;
+  }
+
   public boolean isEmpty() {
     return above.isEmpty() && below.isEmpty();
   }

@@ -64,7 +64,7 @@ public final class TallyEncoder {
     byte[] spelt = names.toBytes();
     bytesOfNames += spelt.length;
     byte[] body = new WireWriter().flag(emptied).bytes(spelt).append(tallies).toBytes();
-    return new ExpressionDigest(session, instantUs, groupsWithValues, Bytes.of(body));
+    return new ExpressionDigest(session, instantUs, groupsWithValues, Bytes.of(body), List.of());
   }
 
   /** Both ends keep the last of each group if it is small. One with keys is seldom the same. */

@@ -1,6 +1,5 @@
 package io.leeway.model.keyed;
 
-import io.leeway.model.metric.Metric;
 import io.leeway.model.metric.Range;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Binary;
@@ -11,6 +10,7 @@ import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.WindowCall;
 import java.util.List;
+import java.util.Map;
 import java.util.function.DoubleBinaryOperator;
 
 /**
@@ -29,14 +29,15 @@ public final class ExpressionRange {
   /** More than the rounding in an average of a million values. */
   private static final double ROUNDING = 1e-9;
 
-  private final List<Metric> declared;
+  private final Map<String, Range> byMetric;
 
-  private ExpressionRange(List<Metric> declared) {
-    this.declared = declared;
+  private ExpressionRange(Map<String, Range> byMetric) {
+    this.byMetric = byMetric;
   }
 
-  public static Range of(ServerExpression expression, List<Metric> declared) {
-    return new ExpressionRange(declared).of(expression);
+  /** A metric that has no range here may have any value. */
+  public static Range of(ServerExpression expression, Map<String, Range> byMetric) {
+    return new ExpressionRange(byMetric).of(expression);
   }
 
   private Range of(ServerExpression expression) {
@@ -58,11 +59,7 @@ public final class ExpressionRange {
   }
 
   private Range of(SeriesSelector selector) {
-    return declared.stream()
-        .filter(metric -> metric.name().equals(selector.metric()))
-        .map(metric -> new Range(metric.min(), metric.max()))
-        .findFirst()
-        .orElse(Range.ALL);
+    return byMetric.getOrDefault(selector.metric(), Range.ALL);
   }
 
   private Range of(WindowCall call) {

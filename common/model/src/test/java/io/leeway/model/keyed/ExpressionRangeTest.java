@@ -2,18 +2,18 @@ package io.leeway.model.keyed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leeway.model.metric.Metric;
 import io.leeway.model.metric.Range;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Schema;
 import io.leeway.protocol.expression.ServerExpression;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ExpressionRangeTest {
-  private static final List<Metric> DECLARED =
-      List.of(new Metric("free", "", 0, 100, 1), new Metric("size", "", 50, 100, 1));
+  private static final Map<String, Range> DECLARED =
+      Map.of("free", new Range(0, 100), "size", new Range(50, 100));
 
   @ParameterizedTest
   @CsvSource(

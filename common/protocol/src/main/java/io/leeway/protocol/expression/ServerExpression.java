@@ -30,4 +30,13 @@ public sealed interface ServerExpression
     operands().forEach(operand -> parts.addAll(operand.parts()));
     return parts;
   }
+
+  /** The metrics that it names. */
+  default List<String> metrics() {
+    return parts().stream()
+        .filter(SeriesSelector.class::isInstance)
+        .map(part -> ((SeriesSelector) part).metric())
+        .distinct()
+        .toList();
+  }
 }

@@ -68,7 +68,7 @@ public final class OutlierRegistry {
     List<Outliers> described = new ArrayList<>();
     for (int metric = 0; metric < metrics.size(); metric++) {
       Outliers earlier = remembered(inSession, metrics.get(metric));
-      Outliers found = find(evidence, metric, earlier);
+      Outliers found = find(evidence, metric, earlier).and(ofSeries(evidence, metric));
       if (inSession.version() != zone.version()) {
         found.above().or(aboveLimitsOf(zone, evidence, metric, earlier));
       }
@@ -147,6 +147,26 @@ public final class OutlierRegistry {
     return above;
   }
 
+  /**
+   * Those whose series were outside the range. They stay so, since an expression seldom shows that
+   * all of a metric's series are back inside. A gauge is judged by its own value.
+   */
+  private static Outliers ofSeries(ZoneEvidence evidence, int metric) {
+    RelaySession session = evidence.relaySession();
+    Outliers found = new Outliers(metric, new BitSet(), new BitSet());
+    Outliers told = session.seriesOutliers(metric);
+    if (told != null) {
+      String name = session.metrics().get(metric).name();
+      for (int source : told.all().stream().toArray()) {
+        if (!session.zone().members().get(source).metrics().includes(name)) {
+          found.above().set(source, told.above().get(source));
+          found.below().set(source, told.below().get(source));
+        }
+      }
+    }
+    return found;
+  }
+
   private void replace(Zone zone, long instantUs, List<Outliers> latest, List<Metric> metrics) {
     if (latest.isEmpty()) {
       entries.remove(zone.number());
@@ -154,15 +174,12 @@ public final class OutlierRegistry {
     }
     Map<Metric, Outliers> byMetric = new HashMap<>();
     for (Outliers outliers : latest) {
-      BitSet all = outliers.all();
-      WireReader.require(
-          outliers.metric() < metrics.size() && !all.isEmpty() && all.length() <= zone.size(),
-          "an unknown outlier");
+      WireReader.require(outliers.areAmong(metrics.size(), zone.size()), "an unknown outlier");
       Metric metric = metrics.get(outliers.metric());
       byMetric.put(metric, outliers);
       if (logged.add(metric)) {
         logged.retainAll(metrics);
-        Member member = zone.members().get(all.nextSetBit(0));
+        Member member = zone.members().get(outliers.all().nextSetBit(0));
         Range range = metric.range(member.assumedRange(metric));
         LOG.warn(
             "{} of source {} is outside its declared range, {} to {}. It counts as it is, but"

@@ -4,6 +4,7 @@ import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Digest.Update;
 import io.leeway.link.evidence.ExpressionDigest;
 import io.leeway.link.evidence.GroupExtreme;
+import io.leeway.link.evidence.Outliers;
 import io.leeway.link.evidence.PoolPlan;
 import io.leeway.link.evidence.Sample;
 import io.leeway.link.evidence.SessionState;
@@ -17,6 +18,7 @@ import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.wire.WireReader;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -39,6 +41,7 @@ public final class RelaySession {
 
   private final SessionState state;
   private final TallyDecoder tallies = new TallyDecoder();
+  private final Map<Integer, Outliers> seriesOutliers = new HashMap<>();
   private final int[] escapes;
   private @Nullable PositionMap translation;
   private @Nullable Digest lastApplied;
@@ -154,7 +157,16 @@ public final class RelaySession {
 
   /** Likewise, every one of these must be decoded, in order. */
   public Tallies decode(ExpressionDigest digest, KeyPool keys) {
+    for (Outliers found : digest.outliers()) {
+      WireReader.require(found.areAmong(metrics.size(), zone.size()), "an unknown outlier");
+      seriesOutliers.merge(found.metric(), found, Outliers::and);
+    }
     return new Tallies(this, digest.instantUs(), tallies.decode(digest, keys));
+  }
+
+  /** Those that the relay has ever found in server expressions; null if there are none. */
+  @Nullable Outliers seriesOutliers(int metric) {
+    return seriesOutliers.get(metric);
   }
 
   /** The state as a digest left it. That digest must be the last one applied. */

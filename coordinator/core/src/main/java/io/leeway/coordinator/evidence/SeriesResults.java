@@ -21,6 +21,7 @@ import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /** Completes the merged summary of a term over a server expression with the members it lacks. */
@@ -31,14 +32,19 @@ final class SeriesResults {
    * Every member that the summary does not count is taken to be missing, whether listed or not.
    *
    * @param absences those that are known to be missing
+   * @param ofMissing where the missing are taken to be in the declared metric with an index
    */
   static SeriesResult of(
-      ResolvedTerm term, Roster roster, TermSummary summary, List<Absence> absences) {
+      ResolvedTerm term,
+      Roster roster,
+      TermSummary summary,
+      List<Absence> absences,
+      IntFunction<Range> ofMissing) {
     int members = term.resolveMembers(roster).members();
     int missing = members - summary.reporting();
     KeyedSummary reported =
         summary.partial() instanceof Keyed keyed ? keyed.summary() : KeyedSummary.EMPTY;
-    Range assumed = term.series().assumedRange(roster, reported);
+    Range assumed = missing == 0 ? Range.ALL : term.series().assumedRange(roster, ofMissing);
     List<Part> parts = new ArrayList<>();
     int listed = 0;
     int givenUp = 0;

@@ -3,10 +3,7 @@ package io.leeway.coordinator.evidence;
 import io.leeway.link.evidence.ExpressionDigest.Question;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.ExpressionRange;
-import io.leeway.model.keyed.KeyedSummary;
-import io.leeway.model.metric.Metric;
 import io.leeway.model.metric.Range;
-import io.leeway.model.metric.Sides;
 import io.leeway.model.query.Term;
 import io.leeway.model.reduction.Extreme;
 import io.leeway.model.reduction.Quantile;
@@ -15,8 +12,10 @@ import io.leeway.model.reduction.TopK;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.keyed.EncodedExpression;
-import io.leeway.protocol.keyed.KeyedValue;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
 
 /** What a term over a server expression asks of relays, and what it assumes of missing members. */
 public final class SeriesTerm {
@@ -24,17 +23,14 @@ public final class SeriesTerm {
   private final String text;
   private final EncodedExpression encoded;
   private final Question question;
-
-  // For these declarations. Each side is opened for good once a result has been beyond it.
-  private List<Metric> declared = List.of();
-  private Range assumed;
+  private final List<String> metrics;
 
   SeriesTerm(Term term) {
     this.expression = term.expression();
     this.text = expression.text();
     this.encoded = EncodedExpression.of(expression);
     this.question = new Question(encoded.id(), combinationOf(term.reduction()));
-    this.assumed = ExpressionRange.of(expression, declared);
+    this.metrics = expression.metrics();
   }
 
   public EncodedExpression encoded() {
@@ -49,30 +45,20 @@ public final class SeriesTerm {
     return text;
   }
 
-  /** Where each value of a missing member is taken to be, now that others have reported these. */
-  Range assumedRange(Roster roster, KeyedSummary reported) {
-    if (!roster.metrics().equals(declared)) {
-      declared = roster.metrics();
-      assumed = ExpressionRange.of(expression, declared);
-    }
-    if (question.combination() != Combination.DISTRIBUTION) {
-      for (KeyedValue value : reported.listed()) {
-        assumed = sidesExceededBy(value).open(assumed);
+  /**
+   * Where each value of a missing member is taken to be.
+   *
+   * @param ofMissing where the missing are taken to be in the declared metric with an index
+   */
+  Range assumedRange(Roster roster, IntFunction<Range> ofMissing) {
+    Map<String, Range> byMetric = new HashMap<>();
+    for (String metric : metrics) {
+      int index = roster.metricIndex(metric);
+      if (index >= 0) {
+        byMetric.put(metric, ofMissing.apply(index));
       }
     }
-    return assumed;
-  }
-
-  /** A sum of n values that are each in the range is within n times it. */
-  private Sides sidesExceededBy(KeyedValue value) {
-    if (value.surely() == 0) {
-      return Sides.NONE;
-    }
-    int most = question.combination() == Combination.SUM ? value.possibly() : 1;
-    Sides below =
-        value.hi() < Math.min(assumed.lo(), most * assumed.lo()) ? Sides.BELOW : Sides.NONE;
-    return below.or(
-        value.lo() > Math.max(assumed.hi(), most * assumed.hi()) ? Sides.ABOVE : Sides.NONE);
+    return ExpressionRange.of(expression, byMetric);
   }
 
   private static Combination combinationOf(Reduction reduction) {

@@ -11,6 +11,7 @@ import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Certifier.AbsentZones;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
+import io.leeway.model.metric.Range;
 import io.leeway.model.reduction.AssumedValues;
 import io.leeway.model.reduction.Readings;
 import io.leeway.model.reduction.UniformValues;
@@ -24,6 +25,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,8 +87,15 @@ final class TermResults {
     TermSummary summary = merger.merge(term);
     MemberSet scope = term.resolveMembers(roster);
     boolean complete = summary.reporting() == scope.members();
-    return SeriesResults.of(
-        term, roster, summary, complete ? List.of() : absences(summary, scope, new BitSet()));
+    List<Absence> absences = complete ? List.of() : absences(summary, scope, new BitSet());
+    int listed = absences.stream().mapToInt(absence -> absence.sources().size()).sum();
+    boolean listsAll = summary.reporting() + listed == scope.members();
+    IntFunction<Range> ofMissing =
+        metric -> {
+          Interval widest = listsAll ? widestRange(absences, metric) : widestRange(scope, metric);
+          return roster.metrics().get(metric).rangeOfOne(widest);
+        };
+    return SeriesResults.of(term, roster, summary, absences, ofMissing);
   }
 
   private TermResult complete(ResolvedTerm term, TermSummary summary) {
@@ -158,6 +167,15 @@ final class TermResults {
   private Interval widestRange(MemberSet scope, int metric) {
     return scope.slices().stream()
         .map(slice -> assume(slice.zone(), slice.positions(), metric).hull())
+        .reduce(Interval::hull)
+        .orElseThrow();
+  }
+
+  private Interval widestRange(List<Absence> absences, int metric) {
+    return absences.stream()
+        .filter(absence -> absence.sources().size() > 0)
+        .map(absence -> assume(roster.zones().get(absence.zone()), absence.sources(), metric))
+        .map(AssumedValues::hull)
         .reduce(Interval::hull)
         .orElseThrow();
   }

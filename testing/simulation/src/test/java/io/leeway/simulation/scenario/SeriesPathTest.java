@@ -150,6 +150,39 @@ class SeriesPathTest {
   }
 
   @Test
+  void aSeriesLastHeardOutsideItsRangeIsNotAssumedInsideByAnyQuery() {
+    scene.submit(new Command.DeclareMetric(new Metric("sessions", "", 0, 5_000, 1)));
+    pages.put("b9", page(1, rank -> 9_000));
+    scene.run(2 * BEAT_US);
+    scene.put("most", "quantile(1, sessions) within 1%");
+    scene.run(4 * BEAT_US);
+
+    host("b9").kill();
+    host("c9").kill();
+    scene.run(3 * BEAT_US);
+    scene.put("later", "max(sessions * 2) within 1%");
+    scene.put("others", "max(sessions{site!=\"b\"}) within 1%");
+    List<Told> told = scene.run(4 * BEAT_US);
+
+    assertHolds(last("most", told), 9_000);
+    assertHolds(last("later", told), 18_000);
+    assertThat(last("others", told).range()).isEqualTo(new Range(1_000, 5_000));
+  }
+
+  @Test
+  void aSumDoesNotHideAMemberThatWasBelowItsRange() {
+    scene.submit(new Command.DeclareMetric(new Metric("sessions", "", 0, 5_000, 1)));
+    SERVERS.forEach(id -> pages.put(id, page(1, rank -> id.equals("a9") ? -50 : 100)));
+    scene.run(2 * BEAT_US);
+    scene.put("total", "sum(sessions) within 1%");
+    scene.run(4 * BEAT_US);
+
+    host("a9").kill();
+
+    assertHolds(last("total", scene.run(3 * BEAT_US)), 250);
+  }
+
+  @Test
   void anExplosionOfLabelsCostsOnlyThatServersPartInThatExpression() {
     scene.put("top", TOP);
     scene.put("total", "sum(sessions) within 1%");
@@ -267,6 +300,50 @@ class SeriesPathTest {
     scene.run(SECOND_US / 2);
 
     assertThat(outcomes).singleElement().asString().contains("a1 already evaluates 256");
+  }
+
+  @Test
+  void oneTokenMayUseOnlyHalfOfAServersExpressionsHoweverItPutsThem() {
+    List<String> ofNobody = sumsOver("{site=\"none\"}");
+    assertThat(putAtOnce("idle", "greedy", ofNobody)).hasSameSizeAs(ofNobody);
+
+    assertThat(putAtOnce("wide", "greedy", sumsOver(""))).hasSize(128);
+    assertThat(putAtOnce("top", "modest", List.of(TOP))).hasSize(1);
+    assertThat(last("top0", scene.run(3 * BEAT_US)).status()).isEqualTo(Status.BOUNDED);
+  }
+
+  @Test
+  void theOlderQueriesKeepTheirExpressionsWhenACoordinatorRestarts() {
+    scene.put("top", TOP);
+    scene.run(BEAT_US);
+    List<String> newer = sumsOver("");
+    IntStream.range(0, newer.size()).forEach(n -> scene.put("a" + n, newer.get(n)));
+    scene.run(BEAT_US);
+
+    scene.world.log().compact(scene.ownerOf("a").coordinatorApi().catalog().toSnapshot());
+    scene.world.coordinators().forEach(Host::kill);
+    scene.world.coordinators().forEach(Host::start);
+
+    assertThat(last("top", scene.run(6 * BEAT_US)).status()).isEqualTo(Status.BOUNDED);
+  }
+
+  /** More than a server can evaluate. */
+  private static List<String> sumsOver(String selector) {
+    return IntStream.rangeClosed(0, EncodedReadings.MAX_EXPRESSIONS)
+        .mapToObj(n -> "sum(m%d%s) within 1".formatted(n, selector))
+        .toList();
+  }
+
+  /** Returns the outcomes of those that were accepted. */
+  private List<Outcome> putAtOnce(String prefix, String owner, List<String> texts) {
+    List<Outcome> outcomes = new ArrayList<>();
+    for (int n = 0; n < texts.size(); n++) {
+      Command.PutQuery put = new Command.PutQuery(prefix + n, Query.parse(texts.get(n)), owner);
+      scene.ownerOf("a").request(api -> api.submit(put.id(), put, outcomes::add));
+    }
+    scene.run(BEAT_US);
+    assertThat(outcomes).hasSameSizeAs(texts);
+    return outcomes.stream().filter(outcome -> outcome.kind() == Outcome.Kind.DONE).toList();
   }
 
   private static Report withBlankKeys(Report report) {
