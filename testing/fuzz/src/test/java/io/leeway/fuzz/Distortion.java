@@ -6,7 +6,9 @@ import io.leeway.link.evidence.Sample;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.datagram.Datagram;
+import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.MalformedMessageException;
 import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.protocol.wire.MessageCodec.Message;
@@ -78,6 +80,12 @@ record Distortion(Choices choices) {
       return !flag;
     } else if (value instanceof String) {
       return choices.oneOf(TEXTS);
+    } else if (value instanceof Bytes bytes && bytes.length() > 0) {
+      byte[] changed = bytes.toArray();
+      changed[choices.below(changed.length)] = (byte) choices.below(256);
+      return Bytes.of(changed);
+    } else if (value instanceof Key) {
+      return Key.of(choices.oneOf(TEXTS), choices.oneOf(TEXTS));
     } else if (value instanceof BitSet bits) {
       return flipOne((BitSet) bits.clone());
     } else if (value instanceof Sample && choices.below(2) == 0) {

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
  * listened to, but the input has them drop, repeat and distort what they say. No other process may
  * throw or spin, and the answer about the other zone must be right and keep coming.
  */
-final class LiarTarget implements Target {
+record LiarTarget(List<String> queries) implements Target {
   private static final int BEATS_OF_LIES = 6;
   private static final int SEEDS = 32;
   private static final int SEED_BYTES = 600;
@@ -21,7 +21,7 @@ final class LiarTarget implements Target {
   @Override
   public void accept(byte[] input) {
     Choices choices = new Choices(input);
-    SmallCluster cluster = new SmallCluster();
+    SmallCluster cluster = new SmallCluster(queries);
     cluster.runBeats(choices.below(SmallCluster.BEATS_TO_SETTLE + 1));
     boolean relaysLie = choices.below(3) > 0;
     for (Host liar : relaysLie ? cluster.restlessRelays() : cluster.restlessAgents()) {

@@ -41,6 +41,14 @@ final class SmallCluster implements AnswerListener {
           "sum by (site) (load) / sum by (site) (load{id!=\"a1\"}) within 1%",
           "max(load) > 500",
           "sum(load) < 300 for 2s");
+  static final List<String> QUERIES_OF_SERIES =
+      List.of(
+          "sum(rate(load[2s])) / avg(load * 2) within 5%",
+          "topk(2, load * 2) within 1",
+          "topk(1, sum by (site, le) (load * 2)) within 1%",
+          "quantile(0.5, load * 2) within 1 every 900ms",
+          "histogram_quantile(0.5, sum by (le) (label_replace(load, 'le', '$1', 'instance', 'a(.)'))) within 5%",
+          "load > 105 for 2s");
 
   private static final long BEAT_US = Timetable.DEFAULT.beatUs();
   private static final long CLOCK_ERROR_US = 1_000;
@@ -55,6 +63,10 @@ final class SmallCluster implements AnswerListener {
   private String firstZoneOfHonestId = "";
 
   SmallCluster() {
+    this(QUERIES);
+  }
+
+  SmallCluster(List<String> queries) {
     world.addCoordinator(CLOCK_ERROR_US, Allocator.POOLED, host -> this).start();
     world.addCoordinator(CLOCK_ERROR_US, Allocator.POOLED, host -> this).start();
     List.of("a", "a", "b").forEach(zone -> world.addRelay(zone, OptionalLong.empty()).start());
@@ -67,7 +79,7 @@ final class SmallCluster implements AnswerListener {
     }
     world.timeline().every(LOOK_EVERY_US, this::noteFirstZoneOfHonestId);
     Writes writes = new Writes(world);
-    writes.submit(new Command.DeclareMetric(LOAD), declared -> register(writes));
+    writes.submit(new Command.DeclareMetric(LOAD), declared -> register(queries, writes));
   }
 
   Network network() {
@@ -123,12 +135,12 @@ final class SmallCluster implements AnswerListener {
   @Override
   public void onDeleted(String query) {}
 
-  private void register(Writes writes) {
+  private void register(List<String> queries, Writes writes) {
     Query honest = Query.parse("sum(load{id=\"b1\"}) within 1");
     writes.submit(new Command.PutQuery(HONEST_QUERY, honest), done -> {});
-    for (String text : QUERIES) {
+    for (String text : queries) {
       writes.submit(
-          new Command.PutQuery("q" + QUERIES.indexOf(text), Query.parse(text)), done -> {});
+          new Command.PutQuery("q" + queries.indexOf(text), Query.parse(text)), done -> {});
     }
   }
 

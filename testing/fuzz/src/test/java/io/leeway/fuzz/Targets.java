@@ -30,7 +30,9 @@ public final class Targets {
           Map.entry("otlp", new OtlpTarget()),
           Map.entry("expression", new ExpressionTarget()),
           Map.entry("regex", new RegexTarget()),
-          Map.entry("liar", new LiarTarget()));
+          Map.entry("tally", new TallyTarget()),
+          Map.entry("liar", new LiarTarget(SmallCluster.QUERIES)),
+          Map.entry("series-liar", new LiarTarget(SmallCluster.QUERIES_OF_SERIES)));
 
   private Targets() {}
 
