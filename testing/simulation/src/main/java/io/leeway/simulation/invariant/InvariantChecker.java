@@ -33,6 +33,7 @@ public final class InvariantChecker implements AnswerListener {
   private final List<Invariant> invariants;
   private final Lease lease;
   private final TrueSeries series;
+  private final GaugesAsSeries gaugesAsSeries;
   private final TrueSeriesAlerts seriesAlerts;
   private final TrueFormulas formulas;
   private final TrueNotices notices;
@@ -52,6 +53,7 @@ public final class InvariantChecker implements AnswerListener {
     this.estimates = new EstimatesFollowAnswers(truth);
     this.groups = new TrueGroups();
     this.series = new TrueSeries(truth);
+    this.gaugesAsSeries = new GaugesAsSeries(truth);
     this.seriesAlerts = new TrueSeriesAlerts(truth);
     this.formulas = new TrueFormulas(truth);
     this.lease = new Lease(truth);
@@ -139,6 +141,7 @@ public final class InvariantChecker implements AnswerListener {
     Claim claim = new Claim(answer, revision, ungrouped, Map.of(), rosters, List.of());
     ofAnyAnswer.forEach(invariant -> invariant.check(claim));
     series.check(answer, query, rosters);
+    gaugesAsSeries.check(answer, query, rosters);
     seriesAlerts.check(answer, query);
     formulas.check(claim);
     lease.check(claim);

@@ -152,6 +152,12 @@ public final class MemberValues {
     return new MemberValues(query, metric, rest, limits, denominator);
   }
 
+  /** Each sum without the members whose values are unknown. */
+  public MemberValues known() {
+    MemberValues rest = without(values.keySet().stream().filter(this::isUnknown).toList());
+    return denominator == null ? rest : rest.over(denominator.known());
+  }
+
   /** Each sum without the members that lack its metric. */
   public MemberValues without(Function<String, Set<String>> missingByMetric) {
     MemberValues rest = without(missingByMetric.apply(metric.name()));
