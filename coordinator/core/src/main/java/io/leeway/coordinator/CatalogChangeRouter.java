@@ -22,6 +22,7 @@ import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.coordinator.zone.RelayManager;
 import io.leeway.protocol.time.Clock;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -65,7 +66,10 @@ record CatalogChangeRouter(
     budget.setCapacity(capacity.get());
     registry.admit(replica.catalog().rosters().latest());
     List.copyOf(registry.queryIds()).forEach(this::syncQuery);
-    replica.catalog().queries().keySet().forEach(this::syncQuery);
+    // In the order in which they were put, since a server at its limit keeps the older expressions.
+    replica.catalog().queries().values().stream()
+        .sorted(Comparator.comparingLong(StandingQuery::revision))
+        .forEach(query -> syncQuery(query.id()));
     syncPlacement();
   }
 
