@@ -32,6 +32,10 @@ final class Normalizer {
       return call(call);
     } else if (isUnaggregated(syntax)) {
       return byItsOwnLabels(syntax);
+    } else if (syntax instanceof Infix infix && matchesAcrossServers(infix)) {
+      throw infix.refusal(
+          "this matches the series of different servers: match on instance too, or put each side"
+              + " inside an aggregate");
     } else if (syntax instanceof Infix infix) {
       return infix.with(normalize(infix.left()), normalize(infix.right()));
     }
@@ -123,6 +127,11 @@ final class Normalizer {
     List<String> labels = new ArrayList<>(sum.by().labels());
     labels.add(isClassic ? HistogramQuantile.EDGE : HistogramQuantile.SPAN);
     return sum.with(LabelChoice.only(labels), sum.operand());
+  }
+
+  private boolean matchesAcrossServers(Infix infix) {
+    return infix.operands().stream()
+        .allMatch(side -> isUnaggregated(side) && Shapes.labelsOf(side) == null);
   }
 
   private boolean isUnaggregated(Syntax syntax) {

@@ -218,6 +218,8 @@ final class Splitter {
     List<Double> parameters = call.operands().stream().skip(1).map(Constants::valueOf).toList();
     if (function == Call.Function.ROUND && parameters.get(0) <= 0) {
       throw call.refusal("round to a number that is more than zero");
+    } else if (function == Call.Function.CLAMP && parameters.get(0) > parameters.get(1)) {
+      throw call.refusal("write the lower limit first");
     }
     return new MathFunction(function, formula(call.operands().get(0), need), parameters);
   }

@@ -122,6 +122,8 @@ class SplitterTest {
       textBlock =
           """
       sum without (instance) (m)                  | list those to keep with "by"
+      sum(m * on (device) n)                      | match on instance too
+      clamp(sum(m), 5, 1)                         | the lower limit first
       m / sum(m)                                  | put it inside an aggregate
       max_over_time(sum(m)[1h:])                  | put the window on the metric
       rate(sum(m))                                | write it inside the aggregate
