@@ -73,7 +73,10 @@ public record ExpressionDigest(
   }
 
   public static ExpressionDigest read(WireReader in) {
-    return new ExpressionDigest(
-        in.unsigned(), in.signed(), in.index(), Bytes.read(in), in.list(Outliers::read));
+    ExpressionDigest digest =
+        new ExpressionDigest(
+            in.unsigned(), in.signed(), in.index(), Bytes.read(in), in.list(Outliers::read));
+    WireReader.require(digest.groups <= digest.body.length(), "a digest claims too many groups");
+    return digest;
   }
 }
