@@ -21,7 +21,10 @@ import java.util.TreeSet;
  */
 public final class LeaderTracker {
   /** In multiples of k. At first there are no recent leaders, so the depth must find them. */
-  private static final int FIRST_DEPTH = 16;
+  private static final int FIRST_DEPTH = 64;
+
+  /** In multiples of k: the depth that follows, if the first was enough. */
+  private static final int SECOND_DEPTH = 16;
 
   /** In multiples of k: how many of the highest keys every relay lists. */
   private static final int WATCHED = 2;
@@ -134,8 +137,11 @@ public final class LeaderTracker {
       noteTooShallow(ranked);
       return gap > 0 && filled < 1 ? (int) Math.ceil(tooSmallDepth / STEP) : Listing.ALL.leaders();
     }
+    if (listing.wanted().isEmpty()) {
+      return SECOND_DEPTH * k;
+    }
     // With few keys in all, the depth costs nothing, and is ready for more.
-    int less = (int) (STEP * Math.min(depth, Math.max(2 * FIRST_DEPTH * k, ranked.size())));
+    int less = (int) (STEP * Math.min(depth, Math.max(2 * SECOND_DEPTH * k, ranked.size())));
     boolean hasRoom =
         gap > LEAST_GAP * kth && filled < SHALLOW_AT && ranked.size() > watched.size();
     return hasRoom && less > tooSmallDepth && less >= k ? less : depth;

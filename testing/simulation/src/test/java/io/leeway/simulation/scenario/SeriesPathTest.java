@@ -217,6 +217,18 @@ class SeriesPathTest {
     assertThat(answer.result().ranking()).map(Ranked::source).containsExactly("c250", "c1", "c2");
   }
 
+  @Test
+  void aRankingsFirstAnswerIsBoundedThoughOnlyOneZoneHasItsLeader() {
+    SERVERS.forEach(id -> pages.put(id, page(300, rank -> 1_000.0 / rank)));
+    pages.put("c9", page(300, rank -> rank == 250 ? 1_400 : 1_000.0 / rank));
+    scene.put("top", TOP);
+
+    assertThat(answers("top", scene.run(5 * SECOND_US)))
+        .filteredOn(answer -> answer.status() != Status.UNAVAILABLE && answer.missing() == 0)
+        .isNotEmpty()
+        .allMatch(answer -> answer.status() == Status.BOUNDED);
+  }
+
   /** Only one zone lists each newcomer, and the others' bound for the rest makes it too wide. */
   @Test
   void aRankingWithANewLeaderAtEveryBeatComesToListEnoughKeys() {
