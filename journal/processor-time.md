@@ -97,15 +97,84 @@ Leeway made those beats worse. Relays took the late reports for lost, and sent a
 
 A start is the weak point: on 10 or 12 cores it took 13 to 31 s after the first queries until all were bounded, while every JVM was compiling.
 
-## What is left
+## A second attempt
 
-- **Ask only a few sources while many are overdue,** and the rest once those have answered promptly.
-- **Heartbeats to standby relays** cost about 0.07 cores. Without them a zone whose path is cut would be adopted 0.3 s later, so we kept them.
-- **Plans for estimates** cost about 0.12 cores, and plans of pools and bands are sent whole at every beat, about 8 KB a zone.
-- **A coordinator's collector** works three times as long as at `fa388a0`, probably because more of each beat's data survives a collection.
-- **Summaries are made term by term after the last digest,** which is about 25 ms of every answer's age. They could be added up zone by zone as digests come.
+It began at `f8072840` and ended at `f8a8a079`. **It took about 30 ms off the way from the last digest to a client, and about a tenth off
+a coordinator's time. Both targets are still missed.**
 
-Even all of these would not reach 1 core on this machine.
+These runs had 16 cores, and so a spread of 165 ms. The machine's load average was between 26 and 110, and the same code varied by a quarter.
+The simulated fleet ran late: the last digest came 235 to 310 ms after the beat. So an age says more of the machine than of the code, and
+the time **after the last digest** is the figure to compare. It came from logging that was not kept.
+
+### What we changed
+
+Times are ms of processor time a beat for one coordinator, from runs in which two coordinators had the change and two did not.
+
+| change | without | with |
+| --- | --- | --- |
+| Sums, maxes and mins are added up as each zone's first digest arrives (`RunningSummaries`, `e306db25`) | 35 to 42 after the last digest | 4 or 5 after it, and 15 before it |
+| Prices settle in flat arrays (`Market`, `305731d3`) | 54 | under 7 |
+| Estimates are made only of watched queries (`5167e2ae`) | 41 | 18 |
+| A plan for estimates keeps the last one's groups (the same commit) | 42 | 28 |
+| the coordinator's own thread, in cores | 0.291, 0.289 | 0.267, 0.259 |
+| its whole process, in cores | 0.502, 0.501 | 0.472, 0.453 |
+
+- A running summary is dropped once one of its zones sends a second digest. So a beat with late reports costs what it did, and the 15 ms as well.
+- A new watch may have no estimates until its next answer. Before, it had none until the value next moved.
+- A relay recounts only the pools whose centres a group's report moves (`f8a8a079`), which had made a quarter of its garbage. And it looks
+  through its sources for roster requests only when a report brings news (`2255ff70`), which had been 1% of its time.
+  With 30,000 sources, a process was collected every 23 to 29 s, against 12 to 18 s in an earlier run. **No run could show that the relays' threads gained anything.**
+
+A replay of `kestrel` with 9,600 sources prints the same before and after. Replays of `planet` and `weathered` with 6,000 differ by under 0.01 points in
+`coordinator_reports`, 0.0003 in `off_share_all` and 4 ms in any recovery.
+
+### Whole runs
+
+| in this order | load | coordinators | relays | the fleet | age p50 | of it, after the last digest | age p99 | bounded | reports | off share |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| after, profiled, with other collectors in three processes | 65 | 1.72 | 1.51 | 2.01 | 0.305 s | 42 ms | 0.374 s | 100% | 2.03% | 1.35% |
+| `fa388a0` | 110 | 0.81 | 0.70 | 1.42 | 0.230 s | | 0.305 s | 100% | 1.67% | |
+| after | 66 | 1.49 | 1.37 | 2.12 | 0.302 s | | 0.349 s | 100% | 1.75% | 1.45% |
+| before | 27 | 1.52 | 1.23 | 1.88 | 0.279 s | | 0.344 s | 100% | 1.80% | 1.34% |
+| after | 55 | 1.77 | 1.54 | 2.12 | 0.371 s | | 0.563 s | 99.91% | 2.15% | 1.53% |
+| before | 30 | 1.87 | 1.58 | 2.19 | 0.335 s | | 0.398 s | 100% | 1.88% | 1.49% |
+| after | 67 | 1.41 | 1.25 | 1.87 | 0.296 s | 43 ms | 0.416 s | 100% | 1.87% | 1.46% |
+| before | 96 | 1.92 | 1.65 | 2.21 | 0.373 s | 79 ms | 0.477 s | 100% | 1.87% | 1.42% |
+| after | 88 | 1.71 | 1.52 | 2.16 | 0.364 s | 56 ms | 0.470 s | 100% | 1.83% | 1.46% |
+| before | 44 | 1.97 | 1.62 | 2.28 | 0.354 s | 79 ms | 0.462 s | **96.7%** | 1.98% | 1.40% |
+| after, with `c1` starved | 96 | 2.29 | 1.85 | 2.16 | 0.451 s | | 0.975 s | **93.1%** | 3.23% | 1.76% |
+
+The load is the machine's, at the end of the run. Over the four pairs, coordinators took 1.60 cores against 1.82, and relays 1.42 against 1.52, while the fleet
+took 2.07 against 2.14. **The pairs show no gain in whole ages:** the mean p50 is 0.333 s against 0.335 s. The first two runs of the pairs that are marked "after", and the starved one, also
+had the earlier hand-over of answers that is listed below.
+
+Four profiled runs with mixed builds or flags were 100%, 1.4%, 86.9% and 96.6% bounded. The second and third shared their cores with a test suite. No run broke a promise that the bench
+checks, except that the second fell 11 s behind and is void.
+
+### What did not work
+
+| tried | result |
+| --- | --- |
+| Coalescing wake-ups: a loop that goes idle twice in a millisecond sleeps for the rest of it | A process of relays woke 3,900 times a beat, against 6,500, but waking cost no less: 106 ms a beat for 22,000 sources, against 125 for 38,000. A coordinator woke a quarter more often. Reports already arrive in bursts here. It might help a relay that has a machine to itself, which we did not measure |
+| Shenandoah with huge pages for relays, beside ZGC in the same run | opening and filing reports took 276 ms a beat, against 283. So it is not the size of pages |
+| ZGC with `ZAllocationSpikeTolerance=1` | no fewer collections |
+| Shenandoah for a coordinator | 0.52 cores, against 0.40 |
+| A heap of 1 GB for a coordinator, in place of 512 MB | 0.387 cores against 0.398, for 400 MB more |
+| Three threads for its collector, in place of eight | the same |
+| Handing a turn's answers to clients before its statistics and probes | worth about 4 ms by the profile, which no run could show. Left out |
+
+### What is left
+
+These are from the last profiles, as shares of coordinators and relays together. None is large, and all of them would not reach 1 core.
+
+- **Opening and filing reports, about 10%.** We count some 40 objects that a report touches in a relay, all cold. Flat arrays in roster order would
+  have to reach into the authenticated channels as well.
+- **Making digests, 7%, and the relays' part in estimates, 5%.** Kestrel's 3,134 terms have 147,000 slices and 114,000 distinct groups, so little is shared.
+- **The coordinators' compilers and collectors, 15%.** The compilers are still busy 70 s after the start.
+- **Planning filters, 6%.** Sending only what changed would save about a third of it, with the relays' reading of plans, and needs a new frame.
+- **Heartbeats to relays and clients, 4% at the coordinators.** Few could be left out for other traffic, since an active relay gets one plan a beat, and a client's estimates come in bunches.
+  Without those to standby relays, a zone whose path is cut would be adopted 0.3 s later.
+- **Estimates cannot be flushed together.** There is about one for each query in a beat, so holding each for 10 ms would add about 0.5 points to the off share.
 
 The bench's figure for relays differs from a deployment's in two ways. It holds 272 relays in a JVM, so it leaves out the idle cost of a JVM for each.
 And each of those JVMs reads 272 key files a second, which is 0.03 cores in all.
@@ -116,4 +185,4 @@ And each of those JVMs reads 272 key files a second, which is 0.03 cores in all.
     ./leeway bench --workload k/workload --starve c1
     ./leeway bench --workload k/workload --starve relays-0 --starved-cores 4
 
-Runs of `c9324813` other than the paired one, the first of `fa388a0`, the first starved one and the trials of collectors had seed 502 and 62 s. Times for each thread came from `/proc`, by a script that was not kept.
+The second attempt had seed 601 and 70 s. Runs of `c9324813` other than the paired one, the first of `fa388a0`, the first starved one and the trials of collectors had seed 502 and 62 s. Times for each thread came from `/proc`, by a script that was not kept.
