@@ -10,7 +10,8 @@ import java.util.Locale;
  * @param sources whom it strikes, unless it strikes a process
  * @param ms how far the clocks are off, for {@link Kind#SKEW_SOURCES}
  * @param percent how many messages are lost, for {@link Kind#LOSS}
- * @param wipe whether a killed process comes back with an empty disk
+ * @param wipe whether a killed process comes back with an empty disk, or a restarted source as a
+ *     new machine
  * @param background whether it is part of an ordinary day, and so gets no figures of its own
  */
 public record Fault(

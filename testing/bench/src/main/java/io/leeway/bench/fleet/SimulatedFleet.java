@@ -39,6 +39,12 @@ public final class SimulatedFleet implements AutoCloseable {
   /** An agent keeps this much of each gauge's past. */
   private static final long HISTORY_US = 3_000_000;
 
+  /**
+   * Tells a new machine from the one whose place it took. It must therefore enrol, and the roster
+   * changes, but no query's members do.
+   */
+  private static final String REPLACEMENT_LABEL = "replacement";
+
   /** How to run the agents. */
   public record Options(
       RelayLayout relays,
@@ -79,7 +85,7 @@ public final class SimulatedFleet implements AutoCloseable {
     }
     addServers(options);
     inPhaseOrder.sort(Comparator.comparingLong(server -> server.phaseUs));
-    inPhaseOrder.forEach(SimulatedServer::start);
+    inPhaseOrder.forEach(server -> server.start(0));
   }
 
   /** Hands over so many steps, each value at its time. After its last step a workload repeats. */
@@ -135,7 +141,7 @@ public final class SimulatedFleet implements AutoCloseable {
       if (server.sourceFaults.isDownAt(step)) {
         server.crash();
       } else if (!server.isRunning()) {
-        server.start();
+        server.start(step);
         load(step - 1, server); // What the server still holds, until its phase comes.
         server.take(row);
       }
@@ -167,12 +173,19 @@ public final class SimulatedFleet implements AutoCloseable {
                 .filter(fault -> fault.kind().strikesSources())
                 .toList();
         Server server = workload.fleet().server(source);
+        SourceFaults sourceFaults = new SourceFaults(own, timeline);
         inPhaseOrder.add(
             new SimulatedServer(
                 source,
                 server.phaseUs(),
-                config(source, relays, zoneKeys, options.clockError()),
-                new SourceFaults(own, timeline),
+                step ->
+                    config(
+                        source,
+                        sourceFaults.replacementsBy(step),
+                        relays,
+                        zoneKeys,
+                        options.clockError()),
+                sourceFaults,
                 loops.get(inPhaseOrder.size() % loops.size()),
                 exporters.map(all -> input(all.create(source)))));
       }
@@ -188,6 +201,7 @@ public final class SimulatedFleet implements AutoCloseable {
 
   private SourceConfig config(
       int source,
+      long replacements,
       List<RelayLayout.Seat> relays,
       @Nullable Supplier<KeyRing> zoneKeys,
       Optional<Duration> clockError) {
@@ -197,6 +211,9 @@ public final class SimulatedFleet implements AutoCloseable {
     SourceConfig.Builder config = SourceConfig.builder(server.id()).historySlots(slots);
     clockError.ifPresent(config::clockError);
     server.labels().forEach(config::label);
+    if (replacements > 0) {
+      config.label(REPLACEMENT_LABEL, String.valueOf(replacements));
+    }
     relays.forEach(relay -> config.relay(relay.address()));
     workload.outline().metrics().forEach(metric -> config.gauges(metric.name()));
     workload.limitsOf(source).forEach(config::limit);

@@ -5,6 +5,7 @@ import io.leeway.agent.Gauge;
 import io.leeway.agent.Source;
 import io.leeway.agent.SourceConfig;
 import java.util.Optional;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One server, whose agent may be stopped and started. Used by the thread that plays the fleet. */
@@ -15,7 +16,7 @@ final class SimulatedServer {
   final long phaseUs;
   final SourceFaults sourceFaults;
 
-  private final SourceConfig config;
+  private final LongFunction<SourceConfig> configAtStep;
   private final AgentLoop loop;
   private final Optional<ExporterInput> series;
   private @Nullable Source agent;
@@ -24,13 +25,13 @@ final class SimulatedServer {
   SimulatedServer(
       int index,
       long phaseUs,
-      SourceConfig config,
+      LongFunction<SourceConfig> configAtStep,
       SourceFaults sourceFaults,
       AgentLoop loop,
       Optional<ExporterInput> series) {
     this.index = index;
     this.phaseUs = phaseUs;
-    this.config = config;
+    this.configAtStep = configAtStep;
     this.sourceFaults = sourceFaults;
     this.loop = loop;
     this.series = series;
@@ -41,7 +42,8 @@ final class SimulatedServer {
   }
 
   /** Starts an agent that remembers nothing. */
-  void start() {
+  void start(int step) {
+    SourceConfig config = configAtStep.apply(step);
     Source started = loop.add(config, sourceFaults, sourceFaults::passes);
     series.ifPresent(input -> input.connect(started.series()));
     agent = started;

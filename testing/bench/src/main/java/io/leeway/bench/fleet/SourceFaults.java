@@ -31,6 +31,13 @@ record SourceFaults(List<Fault> faults, Timeline timeline) implements Clock {
             f -> f.kind() == Fault.Kind.RESTART_SOURCES && f.step() <= step && step < f.endStep());
   }
 
+  /** How many times a new machine has taken the source's place, by this step. */
+  long replacementsBy(long step) {
+    return faults.stream()
+        .filter(f -> f.kind() == Fault.Kind.RESTART_SOURCES && f.wipe() && f.endStep() <= step)
+        .count();
+  }
+
   @Override
   public long monotonicUs() {
     return Clock.SYSTEM.monotonicUs();
