@@ -10,6 +10,8 @@ import java.util.SplittableRandom;
 public class LoneReplica implements CatalogLog, CatalogReplica.Observer {
   public final List<byte[]> appended = new ArrayList<>();
   public final CatalogReplica replica;
+  public int commandsApplied;
+  public int confirmationsAsked;
 
   public LoneReplica(Clock clock) {
     this(clock, Versions.SUPPORTED);
@@ -25,13 +27,17 @@ public class LoneReplica implements CatalogLog, CatalogReplica.Observer {
   }
 
   @Override
-  public void confirm(long token) {}
+  public void confirm(long token) {
+    confirmationsAsked++;
+  }
 
   @Override
   public void compact(long index, byte[] snapshot) {}
 
   @Override
-  public void onApplied(Command command) {}
+  public void onApplied(Command command) {
+    commandsApplied++;
+  }
 
   @Override
   public void onReplaced() {}

@@ -8,17 +8,18 @@ import org.apache.zookeeper.data.Stat;
  * Where the log lives in ZooKeeper.
  *
  * <pre>
- * /leeway/log                       written, with no data, to confirm that a view is current
+ * /leeway                           written, with no data, to confirm that a view is current
  * /leeway/log/e0000000041           entry 42: a sequential node, so the leader does the numbering
  * /leeway/snapshot                  names the snapshot in force
  * /leeway/snapshot/40_AUTHOR_0      the first chunk of a snapshot as of entry 40
  * </pre>
  */
 final class Nodes {
-  static final String LOG = "/leeway/log";
+  static final String ROOT = "/leeway";
+  static final String LOG = ROOT + "/log";
   static final String ENTRY_PREFIX = LOG + "/e";
-  static final String SNAPSHOT = "/leeway/snapshot";
-  static final List<String> FIXED = List.of("/leeway", SNAPSHOT, LOG);
+  static final String SNAPSHOT = ROOT + "/snapshot";
+  static final List<String> FIXED = List.of(ROOT, SNAPSHOT, LOG);
   static final int ANY_VERSION = -1;
 
   private Nodes() {}

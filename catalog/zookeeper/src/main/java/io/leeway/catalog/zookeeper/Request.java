@@ -87,9 +87,25 @@ interface Request<T> {
             path, data, version, (code, at, context, stat) -> settle(reply, code, at, stat), null);
   }
 
-  /** A write that changes nothing. Its reply says how many entries were committed before it. */
+  /**
+   * A write that changes nothing, and a read of the log's node. A member handles a session's
+   * requests in order, so the read counts every entry that was committed before the write. The
+   * write is to a node that nobody watches, or every member would announce it to every coordinator.
+   */
   static Request<Stat> confirmation() {
-    return write(Nodes.LOG, new byte[0], Nodes.ANY_VERSION);
+    return (session, reply) -> {
+      CompletableFuture<Stat> written =
+          write(Nodes.ROOT, new byte[0], Nodes.ANY_VERSION).sendTo(session);
+      CompletableFuture<Stat> read = stat(Nodes.LOG).sendTo(session);
+      written.whenComplete(
+          (root, failure) -> {
+            if (failure == null) {
+              passOn(read, reply);
+            } else {
+              reply.completeExceptionally(failure);
+            }
+          });
+    };
   }
 
   /** Deletes all of the nodes, or none. */
@@ -100,6 +116,18 @@ interface Request<T> {
             deletions,
             (code, at, context, results) -> settle(reply, code, paths.get(0), paths),
             null);
+  }
+
+  /** Unlike a dependent stage, it does not wrap a failure. */
+  private static <T> void passOn(CompletableFuture<T> from, CompletableFuture<T> to) {
+    from.whenComplete(
+        (value, failure) -> {
+          if (failure == null) {
+            to.complete(value);
+          } else {
+            to.completeExceptionally(failure);
+          }
+        });
   }
 
   private static <T> void settle(CompletableFuture<T> reply, int code, String path, T value) {

@@ -63,7 +63,7 @@ final class Session {
     return onLoop;
   }
 
-  /** Writes to the log's node. A read goes ahead of the write, to measure the link by itself. */
+  /** A read goes ahead of the confirmation, to measure the link by itself. */
   CompletableFuture<Stat> confirm() {
     long sentUs = Clock.SYSTEM.monotonicUs();
     send(Request.stat(Nodes.LOG))

@@ -25,9 +25,9 @@ import org.slf4j.LoggerFactory;
  * The catalog's log in a ZooKeeper ensemble, bundled or the user's own.
  *
  * <p>An entry is a sequential node, so that concurrent writers neither collide nor leave gaps. A
- * confirm is a write to the entries' parent, whose reply says how many entries were committed
- * before it. That number comes from the quorum, so it is right whichever member or session brought
- * it, and the view is current once that many entries have been delivered.
+ * confirm is a write and then a read, which counts at least the entries that were committed before
+ * the write. The write goes through the quorum, so that holds whichever member or session brought
+ * them, and the view is current once that many entries have been delivered.
  *
  * <p>Any thread may call, and none is blocked. The work is done on the log's own thread.
  */

@@ -65,6 +65,17 @@ class ZooKeeperLogTest {
     }
   }
 
+  /** Every coordinator watches that node at every member, so each write would be told to all. */
+  @Test
+  void aConfirmationDoesNotWriteToTheLogsNode() throws Exception {
+    startMembers(Ports.forMembers(1), "data");
+    newClient().read();
+
+    try (ZooKeeper zooKeeper = new ZooKeeper(connectString, 30_000, event -> {})) {
+      assertThat(zooKeeper.exists(Nodes.LOG, false).getVersion()).isZero();
+    }
+  }
+
   @Test
   void aDistantWriterDoesNotSendEachEntryThroughEveryMember() throws IOException {
     List<InetSocketAddress> addresses = Ports.forMembers(3);

@@ -2,6 +2,8 @@ package io.leeway.coordinator.notice;
 
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.protocol.time.WallClock;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -12,6 +14,11 @@ public final class CatalogConfirmations {
   private final CatalogReplica replica;
   private final WallClock clock;
   private long currentAsOfUs = Long.MIN_VALUE;
+
+  /** They share the latest confirmation, or a slow catalog would be asked again for every spike. */
+  private List<Runnable> waiting = new ArrayList<>();
+
+  private long waitingSinceUs;
 
   public CatalogConfirmations(CatalogReplica replica, WallClock clock) {
     this.replica = replica;
@@ -33,15 +40,25 @@ public final class CatalogConfirmations {
    * after a beat. It never acts if the catalog does not answer.
    */
   public void onceRosterIsKnown(long instantUs, Runnable action) {
-    if (currentAsOfUs >= replica.catalog().settings().timetable().beatAtOrBefore(instantUs)) {
+    long beatUs = replica.catalog().settings().timetable().beatAtOrBefore(instantUs);
+    if (currentAsOfUs >= beatUs) {
       action.run();
-      return;
+    } else if (waiting.isEmpty() || waitingSinceUs < beatUs) {
+      confirmFor(action);
+    } else {
+      waiting.add(action);
     }
+  }
+
+  private void confirmFor(Runnable first) {
+    List<Runnable> actions = new ArrayList<>(List.of(first));
+    waiting = actions;
+    waitingSinceUs = clock.read().time().earliestUs();
     whenCurrent(
         current -> {
-          if (current) {
-            action.run();
-          }
+          List<Runnable> due = current ? List.copyOf(actions) : List.of();
+          actions.clear();
+          due.forEach(Runnable::run);
         });
   }
 }
