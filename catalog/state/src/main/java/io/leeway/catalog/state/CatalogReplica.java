@@ -75,7 +75,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
   private final RoundTrip writeTime = new RoundTrip();
   private Catalog catalog;
   private long ticket;
-  private long appendedAtUs;
+  private long appendAgainAtUs;
   private long lastToken;
   private long confirmedToken;
   private long askedAtUs;
@@ -172,9 +172,8 @@ public final class CatalogReplica implements CatalogLog.Listener {
   }
 
   private long pollWrites(long nowUs, long stampUs) {
-    long retryUs = CatalogTimes.appendRetryUs(writeTime.leastUs());
-    if (!inFlight.isEmpty() && nowUs - appendedAtUs < retryUs) {
-      return appendedAtUs + retryUs;
+    if (!inFlight.isEmpty() && nowUs < appendAgainAtUs) {
+      return appendAgainAtUs;
     }
     if (!inFlight.isEmpty() && inFlight.get(0).deadlineUs() <= nowUs) {
       for (int i = inFlight.size() - 1; i >= 0; i--) {
@@ -190,10 +189,11 @@ public final class CatalogReplica implements CatalogLog.Listener {
     if (inFlight.isEmpty()) {
       return Long.MAX_VALUE;
     }
-    appendedAtUs = nowUs;
     List<Request> requests = inFlight.stream().map(Write::request).toList();
-    log.append(new LogEntry(ticket, stampUs, requests).encode(writtenVersion()));
-    return nowUs + retryUs;
+    byte[] entry = new LogEntry(ticket, stampUs, requests).encode(writtenVersion());
+    appendAgainAtUs = nowUs + CatalogTimes.appendRetryUs(writeTime.leastUs(), entry.length);
+    log.append(entry);
+    return appendAgainAtUs;
   }
 
   private int writtenVersion() {

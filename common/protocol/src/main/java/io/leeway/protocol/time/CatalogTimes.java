@@ -13,6 +13,11 @@ public final class CatalogTimes {
    */
   public static final long RETRY_US = 300_000;
 
+  /** What each of its bytes adds to the wait for an entry, and the most that they add. */
+  private static final long ENTRY_BYTE_US = 20;
+
+  private static final long LARGE_ENTRY_US = 1_200_000;
+
   /** While a confirmation is on its way, callers that need a later one share one this often. */
   public static final long CONFIRMATION_GAP_US = 25_000;
 
@@ -79,9 +84,12 @@ public final class CatalogTimes {
     return 100_000 + writeUs * 3 / 2;
   }
 
-  /** When an entry is appended again. It takes a write, and then a read to fetch it back. */
-  public static long appendRetryUs(long writeUs) {
-    return RETRY_US + 2 * writeUs;
+  /**
+   * When an entry is appended again. It takes a write, and then a read to fetch it back. A large
+   * one is given longer, since every copy is read by every coordinator, and would delay the next.
+   */
+  public static long appendRetryUs(long writeUs, int bytes) {
+    return RETRY_US + 2 * writeUs + Math.min(LARGE_ENTRY_US, bytes * ENTRY_BYTE_US);
   }
 
   /** When a caller is told that the outcome is uncertain. It may have queued behind one entry. */

@@ -43,6 +43,12 @@ public final class RosterUpdater {
 
   private static final int BYTES_PER_SECOND = 64 << 10;
 
+  /**
+   * Further applications are dropped until the log has taken these. A whole fleet applies at once,
+   * and again every second, which is far more than the coordinators can apply.
+   */
+  private static final int MAX_PROPOSED_MEMBERS = 1_000;
+
   private record Allowance(TokenBucket commands, TokenBucket bytes) {
     Allowance(long nowUs) {
       this(
@@ -58,6 +64,10 @@ public final class RosterUpdater {
   private final CatalogReplica replica;
 
   private final Set<String> opening = new HashSet<>();
+
+  /** The ids of the sources whose enrolments have been proposed, and have no outcome yet. */
+  private final Set<String> proposed = new HashSet<>();
+
   private final Map<String, Allowance> allowances = new HashMap<>();
   private final TokenBucket warnings;
 
@@ -73,19 +83,30 @@ public final class RosterUpdater {
   }
 
   void onApplications(String zone, RosterRequests applications, long nowUs) {
+    Allowance allowance = allowances.computeIfAbsent(zone, first -> new Allowance(nowUs));
     List<Member> joining =
         applications.joining().stream()
+            .filter(member -> !proposed.contains(member.id()))
             .filter(member -> needsEnrolling(member, zone, nowUs))
+            .limit(Math.max(0, MAX_PROPOSED_MEMBERS - proposed.size()))
             .toList();
-    List<String> leaving = applications.leaving().stream().filter(id -> isIn(id, zone)).toList();
-    List<Command> commands = inBatches(joining, members -> new Enrol(zone, members));
-    commands.addAll(inBatches(leaving, Retire::new));
-    Allowance allowance = allowances.computeIfAbsent(zone, first -> new Allowance(nowUs));
-    for (Command command : commands) {
-      if (allowance.tryTake(command, nowUs)) {
-        replica.propose(command);
+    for (Enrol enrol : inBatches(joining, members -> new Enrol(zone, members))) {
+      if (allowance.tryTake(enrol, nowUs)) {
+        propose(enrol);
       }
     }
+    List<String> leaving = applications.leaving().stream().filter(id -> isIn(id, zone)).toList();
+    for (Retire retire : inBatches(leaving, Retire::new)) {
+      if (allowance.tryTake(retire, nowUs)) {
+        replica.propose(retire);
+      }
+    }
+  }
+
+  private void propose(Enrol enrol) {
+    List<String> ids = enrol.members().stream().map(Member::id).toList();
+    proposed.addAll(ids);
+    replica.submit("", enrol, outcome -> ids.forEach(proposed::remove));
   }
 
   private boolean needsEnrolling(Member member, String zone, long nowUs) {
@@ -109,8 +130,8 @@ public final class RosterUpdater {
     return home != null && home.name().equals(zone);
   }
 
-  static <T> List<Command> inBatches(List<T> items, Function<List<T>, Command> command) {
-    List<Command> commands = new ArrayList<>();
+  static <T, C extends Command> List<C> inBatches(List<T> items, Function<List<T>, C> command) {
+    List<C> commands = new ArrayList<>();
     for (int from = 0; from < items.size(); from += MEMBERS_PER_COMMAND) {
       int to = Math.min(items.size(), from + MEMBERS_PER_COMMAND);
       commands.add(command.apply(List.copyOf(items.subList(from, to))));

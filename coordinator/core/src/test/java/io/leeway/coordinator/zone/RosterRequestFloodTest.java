@@ -8,6 +8,7 @@ import io.leeway.link.RosterRequests;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.time.ManualClock;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -17,6 +18,7 @@ class RosterRequestFloodTest {
   private final LoneReplica lone = new LoneReplica(new ManualClock());
   private final CatalogReplica replica = lone.replica;
   private final RosterUpdater rosterUpdater = new RosterUpdater(replica, 0);
+  private int entriesApplied;
 
   @Test
   void aRelayThatAppliesWithoutEndDoesNotCrowdOutAnotherZone() {
@@ -38,18 +40,62 @@ class RosterRequestFloodTest {
   void aRelayThatAppliesWithLongLabelsPutsLimitedBytesInTheLog() {
     SortedMap<String, String> labels = new TreeMap<>();
     IntStream.range(0, 12).forEach(label -> labels.put("l" + label, "x".repeat(100)));
-    List<Member> joining =
-        IntStream.range(0, 300).mapToObj(number -> new Member("g" + number, labels)).toList();
     for (int repeat = 0; repeat < 200; repeat++) {
-      rosterUpdater.onApplications("greedy", new RosterRequests(joining, List.of()), 0);
-    }
-
-    for (int index = 0; replica.poll(0) != Long.MAX_VALUE; index++) {
-      replica.onEntry(index + 1, lone.appended.get(index));
+      labels.put("repeat", String.valueOf(repeat));
+      rosterUpdater.onApplications("greedy", applications("g", 300, labels), 0);
+      applyAllEntries();
     }
 
     assertThat(lone.appended.stream().mapToInt(entry -> entry.length).sum())
         .isBetween(30 << 20, 33 << 20);
+  }
+
+  @Test
+  void aSourceThatAppliesAgainIsProposedOnce() {
+    for (int repeat = 0; repeat < 5; repeat++) {
+      rosterUpdater.onApplications("z", applications("s", 100, new TreeMap<>()), 0);
+    }
+    applyAllEntries();
+
+    assertThat(lone.commandsApplied).isOne();
+  }
+
+  @Test
+  void aWholeFleetThatAppliesAtOnceIsEnrolledALittleAtATime() {
+    for (int round = 1; round <= 10; round++) {
+      for (int zone = 0; zone < 50; zone++) {
+        rosterUpdater.onApplications("z" + zone, applications(zone + "-", 200, new TreeMap<>()), 0);
+      }
+      applyAllEntries();
+
+      assertThat(replica.catalog().rosters().latest().sources()).isEqualTo(round * 1_000);
+    }
+  }
+
+  @Test
+  void aLargeEntryIsGivenLongerBeforeItIsAppendedAgain() {
+    apply("z", "first", 0);
+    long smallUs = replica.poll(0);
+    replica.onEntry(++entriesApplied, lone.appended.get(0));
+
+    rosterUpdater.onApplications(
+        "z", applications("s", 1_000, new TreeMap<>(Map.of("rack", "x".repeat(50)))), 0);
+
+    assertThat(replica.poll(0)).isGreaterThan(3 * smallUs);
+  }
+
+  private static RosterRequests applications(
+      String prefix, int count, SortedMap<String, String> labels) {
+    return new RosterRequests(
+        IntStream.range(0, count).mapToObj(number -> new Member(prefix + number, labels)).toList(),
+        List.of());
+  }
+
+  private void applyAllEntries() {
+    while (replica.poll(0) != Long.MAX_VALUE) {
+      byte[] entry = lone.appended.get(entriesApplied++);
+      replica.onEntry(entriesApplied, entry);
+    }
   }
 
   private void apply(String zone, String id, long nowUs) {
