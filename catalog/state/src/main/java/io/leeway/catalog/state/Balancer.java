@@ -4,6 +4,7 @@ import static io.leeway.catalog.state.ZonePlacement.NOBODY;
 import static io.leeway.protocol.time.CatalogTimes.AVOIDED_BY_ALL_US;
 import static io.leeway.protocol.time.CatalogTimes.DISTANCE_PER_SHARE_MS;
 import static io.leeway.protocol.time.CatalogTimes.DISTANCE_TOLERANCE_MS;
+import static java.util.Objects.requireNonNull;
 
 import io.leeway.model.roster.Zone;
 import java.util.ArrayList;
@@ -30,6 +31,10 @@ final class Balancer {
   private final List<Zone> zones;
   private final List<ZonePlacement> placements;
   private final List<String> eligible;
+
+  /** Each one's place among the eligible. */
+  private final Map<String, Integer> indexes = new HashMap<>();
+
   private final long nowUs;
   private final Map<String, Integer> loads = new HashMap<>();
   private final Map<String, Boolean> avoidedByAll = new HashMap<>();
@@ -44,6 +49,7 @@ final class Balancer {
     this.zones = zones;
     this.placements = placements;
     this.eligible = eligible;
+    eligible.forEach(id -> indexes.put(id, indexes.size()));
     this.nowUs = nowUs;
     zones.forEach(zone -> loads.merge(of(zone).owner(), load(zone), Integer::sum));
     double total = zones.stream().mapToInt(Balancer::load).sum();
@@ -128,29 +134,50 @@ final class Balancer {
    * nearly as good is kept, since a change has the relays open new links.
    */
   void chooseSuccessors(List<Zone> some) {
-    Map<String, Map<String, Integer>> inheritedByOwner = new HashMap<>();
+    Map<String, int[]> inheritedByOwner = new HashMap<>();
     for (Zone zone : zones) {
-      inheritedByOwner
-          .computeIfAbsent(of(zone).owner(), owner -> new HashMap<>())
-          .merge(of(zone).successor(), load(zone), Integer::sum);
+      inherit(
+          inheritedByOwner.computeIfAbsent(of(zone).owner(), owner -> new int[eligible.size()]),
+          zone,
+          load(zone));
     }
+    double[] chargesMs =
+        eligible.stream().mapToDouble(id -> chargeMs(loads.getOrDefault(id, 0))).toArray();
     for (Zone zone : some) {
-      ZonePlacement placed = of(zone);
-      Map<String, Integer> inherited = inheritedByOwner.getOrDefault(placed.owner(), Map.of());
-      inherited.merge(placed.successor(), -load(zone), Integer::sum);
-      List<String> choices =
-          eligible.stream()
-              .filter(id -> !id.equals(placed.owner()) && !placed.avoids(id, nowUs))
-              .toList();
-      placed.succeedWith(
-          cheapest(
-              choices,
-              id ->
-                  cost(zone, id)
-                      + chargeMs(inherited.getOrDefault(id, 0))
-                      - (id.equals(placed.successor()) ? DISTANCE_TOLERANCE_MS : 0)));
-      inherited.merge(placed.successor(), load(zone), Integer::sum);
+      int[] inherited = requireNonNull(inheritedByOwner.get(of(zone).owner()));
+      inherit(inherited, zone, -load(zone));
+      of(zone).succeedWith(cheapestSuccessor(of(zone), chargesMs, inherited));
+      inherit(inherited, zone, load(zone));
     }
+  }
+
+  /** Adds to the load that the zone's successor would take over from its owner. */
+  private void inherit(int[] inherited, Zone zone, int load) {
+    int successor = indexes.getOrDefault(of(zone).successor(), -1);
+    if (successor >= 0) {
+      inherited[successor] += load;
+    }
+  }
+
+  /** Every move runs this for every zone, so it works on arrays in the order of the eligible. */
+  private String cheapestSuccessor(ZonePlacement placed, double[] chargesMs, int[] inherited) {
+    int owner = indexes.getOrDefault(placed.owner(), -1);
+    int successor = indexes.getOrDefault(placed.successor(), -1);
+    int[] distancesMs = placed.distancesMs(indexes);
+    String cheapest = NOBODY;
+    double leastMs = Double.POSITIVE_INFINITY;
+    for (int index = 0; index < distancesMs.length; index++) {
+      double costMs =
+          distancesMs[index]
+              + chargesMs[index]
+              + chargeMs(inherited[index])
+              - (index == successor ? DISTANCE_TOLERANCE_MS : 0);
+      if (costMs < leastMs && index != owner && !placed.avoids(eligible.get(index), nowUs)) {
+        cheapest = eligible.get(index);
+        leastMs = costMs;
+      }
+    }
+    return cheapest;
   }
 
   /** In steps of the tolerance, so that noise in the measurements does not decide the order. */

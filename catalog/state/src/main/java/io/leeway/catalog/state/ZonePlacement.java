@@ -6,6 +6,8 @@ import io.leeway.protocol.time.Backoff;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.util.Arrays;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -59,9 +61,24 @@ public final class ZonePlacement {
   /** A coordinator that has not been measured is taken to be as far as the farthest that has. */
   int distanceMs(String coordinator) {
     Measurement measured = measurements.get(coordinator);
-    if (measured != null) {
-      return measured.roundTripMs();
-    }
+    return measured != null ? measured.roundTripMs() : farthestMs();
+  }
+
+  /** The same for several coordinators, each at its index. */
+  int[] distancesMs(Map<String, Integer> indexes) {
+    int[] distancesMs = new int[indexes.size()];
+    Arrays.fill(distancesMs, farthestMs());
+    measurements.forEach(
+        (coordinator, measured) -> {
+          Integer index = indexes.get(coordinator);
+          if (index != null) {
+            distancesMs[index] = measured.roundTripMs();
+          }
+        });
+    return distancesMs;
+  }
+
+  private int farthestMs() {
     int farthestMs = 0;
     for (Measurement other : measurements.values()) {
       farthestMs = Math.max(farthestMs, other.roundTripMs());
