@@ -1,23 +1,17 @@
 package io.leeway.model.roster;
 
-import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Selector;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
- * How many members, slices and groups a selection has in one roster. It keeps only the counts, so
- * it can measure a query whose groups would not fit in memory.
+ * How many members, slices and groups a selection has in one roster. It keeps only a count for each
+ * zone, so it can measure a query whose groups would not fit in memory.
  */
 public final class Cardinalities {
-  /** Counts are updated zone by zone if fewer than one zone in this many has changed. */
-  private static final int ZONES_PER_CHANGE = 16;
-
   /** A selector's members, divided into groups by some labels or by none. */
   public record Selection(Selector selector, List<String> by) {}
 
@@ -35,22 +29,9 @@ public final class Cardinalities {
     }
   }
 
-  /** The part of a size that can be added up over zones. */
-  private record Count(long members, long slices) {
-    static final Count ZERO = new Count(0, 0);
-
-    Count plus(Count other) {
-      return new Count(members + other.members, slices + other.slices);
-    }
-
-    Count minus(Count other) {
-      return new Count(members - other.members, slices - other.slices);
-    }
-  }
-
   private final Roster roster;
   private final RosterScanner scanner;
-  private final Map<Selection, Count> counts = new HashMap<>();
+  private final Map<Selection, MemberSet> members = new HashMap<>();
   private final Map<String, Integer> valuesByLabel = new HashMap<>();
 
   public Cardinalities(Roster roster, RosterScanner scanner) {
@@ -61,36 +42,33 @@ public final class Cardinalities {
   /** The same selections in another roster, with the same counts as if they were made afresh. */
   public Cardinalities movedTo(Roster other) {
     Cardinalities moved = new Cardinalities(other, scanner);
-    int[] changed = other.zonesUnlike(roster);
-    if (changed.length * ZONES_PER_CHANGE <= other.zones().size()) {
-      counts.forEach(
-          (selection, count) -> {
-            Count added = countIn(other, changed, selection);
-            moved.counts.put(
-                selection, count.plus(added).minus(countIn(roster, changed, selection)));
-          });
-    }
+    members.forEach(
+        (selection, known) ->
+            moved.members.put(selection, scanner.findMembers(selection.selector(), other, known)));
     return moved;
   }
 
   /** The count is kept until {@link #forget}. */
   public Size measure(Selection selection) {
-    Count count =
-        counts.computeIfAbsent(
-            selection, s -> countIn(roster, scanner.findCandidateZones(s.selector(), roster), s));
+    MemberSet found =
+        members.computeIfAbsent(selection, s -> scanner.findMembers(s.selector(), roster));
     if (selection.by().isEmpty()) {
-      return new Size(count.members(), count.slices(), 1);
+      return new Size(found.members(), found.zoneNumbers().size(), 1);
     }
     long groups = 1;
     for (String label : selection.by()) {
       int values = valuesByLabel.computeIfAbsent(label, this::countValues);
       groups = Math.min(groups * values, Grouping.MAX_GROUPS);
     }
-    return new Size(count.members(), count.slices(), Math.min(groups, count.slices()));
+    long slices = 0;
+    for (int number : scanner.scan(found.zoneNumbers())) {
+      slices += slicesIn(roster.zones().get(number), found.membersInZone(number), selection.by());
+    }
+    return new Size(found.members(), slices, Math.min(groups, slices));
   }
 
   public void forget(Selection selection) {
-    counts.remove(selection);
+    members.remove(selection);
     selection.by().forEach(valuesByLabel::remove);
   }
 
@@ -107,38 +85,11 @@ public final class Cardinalities {
     return values.size();
   }
 
-  private Count countIn(Roster roster, int[] zones, Selection selection) {
-    Count total = Count.ZERO;
-    for (int number : scanner.scan(IntList.of(zones))) {
-      total = total.plus(countIn(roster.zone(number), selection));
-    }
-    return total;
-  }
-
-  private static Count countIn(@Nullable Zone zone, Selection selection) {
-    if (zone == null) {
-      return Count.ZERO;
-    }
-    long members = membersIn(zone, selection.selector());
-    long slices = Math.min(members, 1);
-    for (String label : selection.by()) {
+  private static long slicesIn(Zone zone, int members, List<String> by) {
+    long slices = 1;
+    for (String label : by) {
       slices = Math.min(members, slices * zone.byValueOf(label).size());
     }
-    return new Count(members, slices);
-  }
-
-  private static int membersIn(Zone zone, Selector selector) {
-    for (Matcher matcher : selector.matchers()) {
-      String value = matcher.onlyValue();
-      if (value != null) {
-        Positions having = zone.byValueOf(matcher.label()).get(value);
-        if (having == null) {
-          return 0;
-        } else if (selector.matchers().size() == 1) {
-          return having.size();
-        }
-      }
-    }
-    return zone.select(selector).cardinality();
+    return slices;
   }
 }

@@ -1,58 +1,89 @@
 package io.leeway.model.roster;
 
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.model.query.Selector;
 import io.leeway.model.query.Term;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The members of a selector in one roster, zone by zone. */
+/**
+ * The members of a selector in one roster, zone by zone. It knows how many each zone has, and finds
+ * out who they are only when asked, since a coordinator seldom needs that of a zone not its own.
+ * Any thread may ask for slices.
+ */
 public final class MemberSet {
-  public static final MemberSet NONE = new Builder().build(Roster.EMPTY);
+  public static final MemberSet NONE =
+      new MemberSet(new Selector(List.of()), Roster.EMPTY, new int[0], new int[0]);
 
   /** The members in one zone. */
   public record Slice(Zone zone, Positions positions) {}
 
+  private final Selector selector;
   private final Roster roster;
-  private final List<Slice> slices;
   private final int members;
 
-  /** Of each slice, so that a coordinator finds its own without visiting everyone else's. */
+  /** Of the zones that have members, rising. */
   private final int[] zoneNumbers;
 
-  /** Of each slice too, so that the members of many zones are counted without visiting any. */
+  /** By index in {@link #zoneNumbers}, like the next. */
   private final int[] sizes;
+
+  /** Null where none has been asked for. Two threads that race make equal ones. */
+  private final @Nullable Slice[] slices;
 
   /** The results of {@link #countingFor} that differ from this set. Most sets have none. */
   private @Nullable Map<String, MemberSet> byMetric;
 
-  private MemberSet(
-      Roster roster, List<Slice> slices, int[] zoneNumbers, int[] sizes, int members) {
+  private MemberSet(Selector selector, Roster roster, int[] zoneNumbers, int[] sizes) {
+    this.selector = selector;
     this.roster = roster;
-    this.slices = slices;
     this.zoneNumbers = zoneNumbers;
     this.sizes = sizes;
-    this.members = members;
+    this.slices = new Slice[sizes.length];
+    this.members = Arrays.stream(sizes).sum();
   }
 
   public Roster roster() {
     return roster;
   }
 
-  /** In order of zone number, and none empty. */
+  /** In order of zone number, and none empty. Each is found when it is first read. */
   public List<Slice> slices() {
-    return Collections.unmodifiableList(slices);
+    return new AbstractList<>() {
+      @Override
+      public Slice get(int index) {
+        return sliceAt(index);
+      }
+
+      @Override
+      public int size() {
+        return sizes.length;
+      }
+    };
+  }
+
+  /** The numbers, rising, of the zones that have members. */
+  public IntList zoneNumbers() {
+    return IntList.of(zoneNumbers);
   }
 
   public int members() {
     return members;
+  }
+
+  int membersInZone(int zoneNumber) {
+    int index = Arrays.binarySearch(zoneNumbers, zoneNumber);
+    return index < 0 ? 0 : sizes[index];
   }
 
   /** Those that are members of a term. Any source may have any series. */
@@ -71,19 +102,29 @@ public final class MemberSet {
     return byMetric.computeIfAbsent(metric, this::findCounting);
   }
 
+  /** Its slices in the zones that exclude anyone are made here, and so never from the selector. */
   private MemberSet findCounting(String metric) {
     Update update = new Update();
+    List<Slice> narrowed = new ArrayList<>();
     for (Slice slice : slicesIn(roster.zonesExcluding(metric))) {
       Zone zone = slice.zone();
       Positions counting = slice.positions().within(zone.countingFor(metric));
-      update.replace(zone.number(), counting.size() == 0 ? null : zone.sliceOf(counting));
+      update.setSize(zone.number(), counting.size());
+      if (counting.size() > 0) {
+        narrowed.add(zone.sliceOf(counting));
+      }
     }
-    return update.build(roster);
+    MemberSet counting = update.build(selector, roster);
+    narrowed.forEach(counting::keep);
+    return counting;
   }
 
   public boolean touches(BitSet zones) {
-    for (int number : zoneNumbers) {
-      if (zones.get(number)) {
+    int end = zones.length();
+    for (int index = firstIndexIn(zones);
+        index < sizes.length && zoneNumbers[index] < end;
+        index++) {
+      if (zones.get(zoneNumbers[index])) {
         return true;
       }
     }
@@ -98,7 +139,7 @@ public final class MemberSet {
     }
     Map<Zone, BitSet> byZone = new IdentityHashMap<>();
     for (MemberSet set : sets) {
-      for (Slice slice : set.slices) {
+      for (Slice slice : set.slices()) {
         slice.positions().addTo(byZone.computeIfAbsent(slice.zone(), zone -> new BitSet()));
       }
     }
@@ -118,7 +159,7 @@ public final class MemberSet {
     List<Slice> found = new ArrayList<>();
     for (int index = 0; index < zoneNumbers.length; index++) {
       if (!zones.get(zoneNumbers[index])) {
-        found.add(slices.get(index));
+        found.add(sliceAt(index));
       }
     }
     return found;
@@ -126,81 +167,94 @@ public final class MemberSet {
 
   public List<Slice> slicesIn(BitSet zones) {
     List<Slice> found = new ArrayList<>();
-    int first = Arrays.binarySearch(zoneNumbers, zones.nextSetBit(0));
     int end = zones.length();
-    for (int index = first < 0 ? -first - 1 : first;
+    for (int index = firstIndexIn(zones);
         index < zoneNumbers.length && zoneNumbers[index] < end;
         index++) {
       if (zones.get(zoneNumbers[index])) {
-        found.add(slices.get(index));
+        found.add(sliceAt(index));
       }
     }
     return found;
+  }
+
+  public @Nullable Slice slice(int zoneNumber) {
+    int index = Arrays.binarySearch(zoneNumbers, zoneNumber);
+    return index < 0 ? null : sliceAt(index);
+  }
+
+  boolean isOf(Selector other) {
+    return this != NONE && selector.equals(other);
   }
 
   Update newUpdate() {
     return new Update();
   }
 
-  public @Nullable Slice slice(int zoneNumber) {
-    int index = Arrays.binarySearch(zoneNumbers, zoneNumber);
-    return index < 0 ? null : slices.get(index);
+  private int firstIndexIn(BitSet zones) {
+    int first = Arrays.binarySearch(zoneNumbers, zones.nextSetBit(0));
+    return first < 0 ? -first - 1 : first;
   }
 
-  /** Makes a copy of this set in which some zones have other members. */
-  final class Update {
-    private final Builder changed = new Builder();
+  private Slice sliceAt(int index) {
+    Slice slice = slices[index];
+    if (slice == null) {
+      Zone zone = requireNonNull(roster.zone(zoneNumbers[index]));
+      slice = zone.sliceOf(requireNonNull(zone.select(selector)));
+      slices[index] = slice;
+    }
+    return slice;
+  }
 
-    /** The slices before this index have been copied or replaced. */
+  /** Takes a slice that is already made, if it is of this roster's version of its zone. */
+  private void keep(@Nullable Slice slice) {
+    if (slice != null && slice.zone() == roster.zone(slice.zone().number())) {
+      int index = Arrays.binarySearch(zoneNumbers, slice.zone().number());
+      if (index >= 0) {
+        slices[index] = slice;
+      }
+    }
+  }
+
+  /** Makes a copy of this set in which some zones have other numbers of members. */
+  final class Update {
+    private final IntList newNumbers = new IntArrayList();
+    private final IntList newSizes = new IntArrayList();
+
+    /** The zones before this index have been copied or replaced. */
     private int done;
 
-    /** Call it in order of zone number, with null for a zone that has no members. */
-    void replace(int zoneNumber, @Nullable Slice slice) {
+    /** Call it in order of zone number. */
+    void setSize(int zoneNumber, int size) {
       int index = Arrays.binarySearch(zoneNumbers, zoneNumber);
-      if (slice != null || index >= 0) {
-        changed.copy(MemberSet.this, done, index >= 0 ? index : -index - 1);
-        changed.add(slice);
-        done = index >= 0 ? index + 1 : -index - 1;
+      if (size != (index < 0 ? 0 : sizes[index])) {
+        copyUpTo(index >= 0 ? index : -index - 1);
+        done += index >= 0 ? 1 : 0;
+        if (size > 0) {
+          newNumbers.add(zoneNumber);
+          newSizes.add(size);
+        }
       }
     }
 
-    MemberSet build(Roster other) {
-      if (done == 0 && changed.slices.isEmpty()) {
-        return new MemberSet(other, slices, zoneNumbers, sizes, members);
+    MemberSet build(Selector same, Roster other) {
+      MemberSet built;
+      if (done == 0 && newSizes.isEmpty()) {
+        built = new MemberSet(same, other, zoneNumbers, sizes);
+      } else {
+        copyUpTo(sizes.length);
+        built = new MemberSet(same, other, newNumbers.toIntArray(), newSizes.toIntArray());
       }
-      changed.copy(MemberSet.this, done, zoneNumbers.length);
-      return changed.build(other);
-    }
-  }
-
-  /** Takes slices in order of zone number. Those that it copies, it does not visit. */
-  private static final class Builder {
-    final List<Slice> slices = new ArrayList<>();
-    final IntList zoneNumbers = new IntArrayList();
-    final IntList sizes = new IntArrayList();
-
-    void add(@Nullable Slice slice) {
-      if (slice != null) {
-        slices.add(slice);
-        zoneNumbers.add(slice.zone().number());
-        sizes.add(slice.positions().size());
+      for (Slice slice : slices) {
+        built.keep(slice);
       }
+      return built;
     }
 
-    void copy(MemberSet source, int from, int to) {
-      slices.addAll(source.slices.subList(from, to));
-      zoneNumbers.addElements(zoneNumbers.size(), source.zoneNumbers, from, to - from);
-      sizes.addElements(sizes.size(), source.sizes, from, to - from);
-    }
-
-    MemberSet build(Roster roster) {
-      int[] counts = sizes.toIntArray();
-      return new MemberSet(
-          roster,
-          new ArrayList<>(slices),
-          zoneNumbers.toIntArray(),
-          counts,
-          Arrays.stream(counts).sum());
+    private void copyUpTo(int end) {
+      newNumbers.addElements(newNumbers.size(), zoneNumbers, done, end - done);
+      newSizes.addElements(newSizes.size(), sizes, done, end - done);
+      done = end;
     }
   }
 }

@@ -31,6 +31,11 @@ public final class Positions {
     return new Positions(new int[] {position});
   }
 
+  /** All that are below a limit. */
+  static Positions upTo(int limit) {
+    return new Positions(IntStream.range(0, limit).toArray());
+  }
+
   public int size() {
     return positions.length;
   }
@@ -63,6 +68,11 @@ public final class Positions {
   /** Those that are in a set. */
   public Positions within(BitSet set) {
     return allIn(set) ? this : where(set::get);
+  }
+
+  /** Those that are in both. */
+  Positions alsoIn(Positions other) {
+    return size() <= other.size() ? where(other::contains) : other.where(this::contains);
   }
 
   /** Those that pass a test. It is this same object if all do. */

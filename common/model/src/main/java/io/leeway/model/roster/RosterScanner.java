@@ -4,16 +4,15 @@ import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Selector;
 import io.leeway.model.query.Term;
-import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.BitSet;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Does the work on rosters that grows with the fleet: searching, encoding and decoding. A {@link
@@ -23,8 +22,18 @@ import org.jspecify.annotations.Nullable;
  * zone. It keeps an index for each label that it has searched by. Use it on one thread.
  */
 public final class RosterScanner {
+  /** Between the few rosters that are in use at once. */
+  private static final int DIFFERENCES_KEPT = 6;
+
   private final Map<String, ZoneIndex> indexByLabel = new HashMap<>();
+  private final Deque<RosterDifference> newestDifferences = new ArrayDeque<>();
   private final Progress progress;
+
+  /** The newest roster that has been searched. The indexes are of it, or are brought up to it. */
+  private Roster searched = Roster.EMPTY;
+
+  /** A put asks for the same selector several times running. */
+  private MemberSet lastFound = MemberSet.NONE;
 
   public RosterScanner(Progress progress) {
     this.progress = progress;
@@ -40,22 +49,17 @@ public final class RosterScanner {
   }
 
   /**
-   * Searches only the zones that differ between the two rosters.
+   * Looks only at what differs between the two rosters.
    *
    * @param known the same selector's members in another roster, or {@link MemberSet#NONE}
    */
   public MemberSet findMembers(Selector selector, Roster roster, MemberSet known) {
-    int[] toSearch =
-        known == MemberSet.NONE
-            ? findCandidateZones(selector, roster)
-            : roster.zonesUnlike(known.roster());
-    MemberSet.Update update = known.newUpdate();
-    for (int number : toSearch) {
-      Zone zone = roster.zone(number);
-      update.replace(number, zone == null ? null : select(zone, selector));
-      progress.onStep();
+    if (known != MemberSet.NONE) {
+      return move(selector, known, roster);
     }
-    return update.build(roster);
+    lastFound =
+        move(selector, lastFound.isOf(selector) ? lastFound : search(selector, roster), roster);
+    return lastFound;
   }
 
   /**
@@ -109,11 +113,60 @@ public final class RosterScanner {
       progress.onStep();
     }
     indexByLabel.clear();
+    newestDifferences.clear();
+    searched = Roster.EMPTY;
+    lastFound = MemberSet.NONE;
     return new Roster(version, metrics, zones);
   }
 
+  /** In this roster or a newer one, so that the indexes never move back. */
+  private MemberSet search(Selector selector, Roster roster) {
+    searched = roster.version() >= searched.version() ? roster : searched;
+    return recount(selector, MemberSet.NONE, searched, findCandidateZones(selector, searched));
+  }
+
+  /** A regular expression is run by zone, on each value once, which is what a put is charged. */
+  private MemberSet move(Selector selector, MemberSet known, Roster roster) {
+    if (known.roster() == roster) {
+      return known;
+    }
+    RosterDifference difference = differenceBetween(known.roster(), roster);
+    if (selector.matchers().stream().anyMatch(matcher -> matcher.instructions() > 0)) {
+      return recount(selector, known, roster, difference.zones());
+    }
+    MemberSet.Update update = known.newUpdate();
+    difference
+        .gainsOf(selector)
+        .forEach((zone, gain) -> update.setSize(zone, known.membersInZone(zone) + gain));
+    return update.build(selector, roster);
+  }
+
+  private MemberSet recount(Selector selector, MemberSet known, Roster roster, int[] zones) {
+    MemberSet.Update update = known.newUpdate();
+    for (int number : zones) {
+      Zone zone = roster.zone(number);
+      Positions members = zone == null ? null : zone.select(selector);
+      update.setSize(number, members == null ? 0 : members.size());
+      progress.onStep();
+    }
+    return update.build(selector, roster);
+  }
+
+  private RosterDifference differenceBetween(Roster before, Roster after) {
+    for (RosterDifference known : newestDifferences) {
+      if (known.isBetween(before, after)) {
+        return known;
+      }
+    }
+    newestDifferences.addFirst(new RosterDifference(before, after, progress));
+    if (newestDifferences.size() > DIFFERENCES_KEPT) {
+      newestDifferences.removeLast();
+    }
+    return newestDifferences.getFirst();
+  }
+
   /** The numbers, rising, of some zones outside which the selector has no members. */
-  int[] findCandidateZones(Selector selector, Roster roster) {
+  private int[] findCandidateZones(Selector selector, Roster roster) {
     IntList fewest = null;
     for (Matcher matcher : selector.matchers()) {
       String value = matcher.onlyValue();
@@ -135,22 +188,5 @@ public final class RosterScanner {
       indexByLabel.remove(label);
     }
     return index.zonesWith(value);
-  }
-
-  private static @Nullable Slice select(Zone zone, Selector selector) {
-    // Most selectors ask for one value, which most of thousands of zones do not have.
-    for (Matcher matcher : selector.matchers()) {
-      String value = matcher.onlyValue();
-      if (value != null) {
-        Positions having = zone.byValueOf(matcher.label()).get(value);
-        if (having == null) {
-          return null;
-        } else if (selector.matchers().size() == 1) {
-          return zone.sliceOf(having);
-        }
-      }
-    }
-    BitSet chosen = zone.select(selector);
-    return chosen.isEmpty() ? null : zone.sliceOf(Positions.of(chosen));
   }
 }

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One version of what a pair of relays serves: a site, or several small ones. It is the unit that
- * coordinators own. Not thread-safe, since it builds its label index on demand.
+ * coordinators own. It builds its indexes on demand. Any thread may select members, since an answer
+ * lists its missing ones only when asked; the rest is for one thread.
  */
 public final class Zone {
   public static final int MAX_SOURCES = 20_000;
@@ -163,8 +164,11 @@ public final class Zone {
   }
 
   /** The members that have each value of a label. */
-  public Map<String, Positions> byValueOf(String label) {
-    return byLabel.computeIfAbsent(hasLabel(label) ? label : ABSENT_LABEL, this::index);
+  public synchronized Map<String, Positions> byValueOf(String label) {
+    Map<String, Positions> known = byLabel.get(label);
+    return known != null
+        ? known
+        : byLabel.computeIfAbsent(hasLabel(label) ? label : ABSENT_LABEL, this::index);
   }
 
   private boolean hasLabel(String label) {
@@ -178,7 +182,7 @@ public final class Zone {
   }
 
   /** Selectors that pick the same members here share one slice, and so the work done on it. */
-  Slice sliceOf(Positions positions) {
+  synchronized Slice sliceOf(Positions positions) {
     WeakReference<Slice> known = slices.get(positions);
     Slice slice = known == null ? null : known.get();
     if (slice == null) {
@@ -190,15 +194,26 @@ public final class Zone {
     return slice;
   }
 
-  BitSet select(Selector selector) {
-    BitSet chosen = new BitSet();
-    chosen.set(0, size());
+  /** Null if it picks nobody. */
+  synchronized @Nullable Positions select(Selector selector) {
+    Positions chosen = null;
     for (Matcher matcher : selector.matchers()) {
-      if (!chosen.isEmpty()) {
-        chosen.and(passing(matcher));
+      String value = matcher.onlyValue();
+      if (value != null) {
+        Positions having = byValueOf(matcher.label()).get(value);
+        if (having == null) {
+          return null;
+        }
+        chosen = chosen == null ? having : chosen.alsoIn(having);
       }
     }
-    return chosen;
+    chosen = chosen == null ? Positions.upTo(size()) : chosen;
+    for (Matcher matcher : selector.matchers()) {
+      if (matcher.onlyValue() == null && chosen.size() > 0) {
+        chosen = chosen.within(passing(matcher));
+      }
+    }
+    return chosen.size() == 0 ? null : chosen;
   }
 
   private BitSet passing(Matcher matcher) {
@@ -214,14 +229,13 @@ public final class Zone {
 
   private BitSet match(Matcher matcher) {
     BitSet passing = new BitSet();
-    Map<String, Positions> byValue = byValueOf(matcher.label());
-    String onlyValue = matcher.onlyValue();
-    for (String value : onlyValue == null ? byValue.keySet() : Set.of(onlyValue)) {
-      Positions positions = byValue.get(value);
-      if (positions != null && matcher.accepts(value)) {
-        positions.addTo(passing);
-      }
-    }
+    byValueOf(matcher.label())
+        .forEach(
+            (value, positions) -> {
+              if (matcher.accepts(value)) {
+                positions.addTo(passing);
+              }
+            });
     return passing;
   }
 

@@ -94,7 +94,37 @@ class MemberSetTest {
     steps = 0;
     Roster changed = roster.withZone(501, 9, "z9", List.of(member("moved", 7, "0")));
     assertThat(scanner.findMembers(first, changed, scope).members()).isEqualTo(2);
-    assertThat(steps).isOne();
+    assertThat(steps)
+        .as("for one zone, and the source that left it and the one that came")
+        .isLessThan(10);
+  }
+
+  @Test
+  void aChangeInEveryZoneCostsASelectorOnlyTheSourcesThatItPicks() {
+    Roster before = Roster.EMPTY;
+    for (int zone = 0; zone < 500; zone++) {
+      before = before.withZone(zone + 1, zone, "z" + zone, List.of(member("s" + zone, zone, "0")));
+    }
+    Roster after = before;
+    for (int zone = 0; zone < 500; zone++) {
+      after =
+          after.withZone(
+              501,
+              zone,
+              "z" + zone,
+              List.of(member("s" + zone, zone, "0"), member("t" + zone, zone, "new" + zone)));
+    }
+    Selector everywhere = Selector.parse("{pool=\"0\"}");
+    Selector gaining = Selector.parse("{pool=\"new7\"}");
+    MemberSet known = scanner.findMembers(everywhere, before);
+    assertThat(scanner.findMembers(gaining, after, scanner.findMembers(gaining, before)).members())
+        .isOne();
+
+    steps = 0;
+    MemberSet moved = scanner.findMembers(everywhere, after, known);
+
+    assertThat(steps).isZero();
+    assertThat(idsOf(moved)).isEqualTo(searchEverySource(after, everywhere));
   }
 
   private static List<String> searchEverySource(Roster roster, Selector selector) {

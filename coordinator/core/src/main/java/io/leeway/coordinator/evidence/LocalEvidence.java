@@ -78,6 +78,11 @@ public final class LocalEvidence {
     return number < byZone.length ? byZone[number] : null;
   }
 
+  /** Not to be changed. */
+  public BitSet heardZones() {
+    return heardZones;
+  }
+
   public boolean hasZones() {
     return !heardZones.isEmpty();
   }

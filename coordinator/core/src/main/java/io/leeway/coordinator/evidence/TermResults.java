@@ -1,5 +1,7 @@
 package io.leeway.coordinator.evidence;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.coordinator.answer.Absence;
 import io.leeway.coordinator.answer.Assumption.OfGauge;
 import io.leeway.coordinator.answer.MissingMembers;
@@ -46,6 +48,9 @@ final class TermResults {
   private final Map<ResolvedTerm, SeriesResult> seriesResults = new HashMap<>();
   private final Map<Key, AssumedValues> assumptions = new HashMap<>();
   private final Map<Integer, SilentZones> silentByMetric = new HashMap<>();
+
+  /** By metric and zone: the range in which all its sources are taken to be, if there is one. */
+  private final Map<Integer, @Nullable Interval[]> commonRanges = new HashMap<>();
 
   TermResults(
       long instantUs,
@@ -165,8 +170,10 @@ final class TermResults {
 
   /** A partial may cover a zone and have no summary yet. Then it is not known who is missing. */
   private Interval widestRange(MemberSet scope, int metric) {
-    return scope.slices().stream()
-        .map(slice -> assume(slice.zone(), slice.positions(), metric).hull())
+    return scope
+        .zoneNumbers()
+        .intStream()
+        .mapToObj(zone -> widestRangeIn(zone, scope, metric))
         .reduce(Interval::hull)
         .orElseThrow();
   }
@@ -178,6 +185,21 @@ final class TermResults {
         .map(AssumedValues::hull)
         .reduce(Interval::hull)
         .orElseThrow();
+  }
+
+  private Interval widestRangeIn(int zone, MemberSet scope, int metric) {
+    Interval common = commonRanges.computeIfAbsent(metric, this::findCommonRanges)[zone];
+    if (common != null) {
+      return common;
+    }
+    Slice slice = requireNonNull(scope.slice(zone));
+    return assume(slice.zone(), slice.positions(), metric).hull();
+  }
+
+  private @Nullable Interval[] findCommonRanges(int metric) {
+    return roster.zones().stream()
+        .map(zone -> outliers.assumeOfAll(zone, roster.metrics().get(metric)))
+        .toArray(Interval[]::new);
   }
 
   private AssumedValues assume(Zone zone, Positions sources, int metric) {

@@ -1,5 +1,7 @@
 package io.leeway.coordinator.probe;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.coordinator.aggregation.LocalAggregator;
 import io.leeway.coordinator.evidence.ZoneEvidence;
 import io.leeway.coordinator.terms.LiveTerm;
@@ -16,11 +18,9 @@ record LocalGroups(LiveTerm term, LocalAggregator own) {
 
   void forEach(BiConsumer<ZoneEvidence, SourceSet> action) {
     int metric = term.metricIn(own.roster());
-    for (Slice slice : term.resolveMembers(own.roster()).slices()) {
-      ZoneEvidence zone = own.evidence(slice.zone().number());
-      if (zone != null) {
-        action.accept(zone, new SourceSet(metric, zone.relaySession().positionsOf(slice)));
-      }
+    for (Slice slice : term.resolveMembers(own.roster()).slicesIn(own.heardZones())) {
+      ZoneEvidence zone = requireNonNull(own.evidence(slice.zone().number()));
+      action.accept(zone, new SourceSet(metric, zone.relaySession().positionsOf(slice)));
     }
   }
 }

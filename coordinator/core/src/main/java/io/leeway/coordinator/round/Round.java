@@ -314,8 +314,10 @@ final class Round {
   private void poll(
       Collection<LiveTerm> terms, Map<Integer, RelaySession> relaySessions, long nowUs) {
     Map<RelaySession, Poll> polls = new LinkedHashMap<>();
+    BitSet zones = new BitSet();
+    relaySessions.keySet().forEach(zones::set);
     for (LiveTerm term : terms) {
-      for (Slice slice : term.resolveMembers(roster()).slices()) {
+      for (Slice slice : term.resolveMembers(roster()).slicesIn(zones)) {
         RelaySession relaySession = relaySessions.get(slice.zone().number());
         if (relaySession != null && accepts(relaySession)) {
           Positions members = relaySession.positionsOf(slice);

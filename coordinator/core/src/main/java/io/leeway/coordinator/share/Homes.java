@@ -4,8 +4,8 @@ import io.leeway.catalog.state.Placement;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
-import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Roster;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -53,18 +53,18 @@ final class Homes {
   /** It depends only on the terms, so queries that differ only in their bounds share a home. */
   private static int zoneOf(LiveQuery query, Roster roster) {
     long key = query.standing().id().hashCode();
-    List<Slice> slices = List.of();
+    IntList zones = IntList.of();
     for (LiveTerm term : query.terms()) {
-      if (slices.isEmpty() || term.key() < key) {
-        List<Slice> ofTerm = term.resolveMembers(roster).slices();
+      if (zones.isEmpty() || term.key() < key) {
+        IntList ofTerm = term.resolveMembers(roster).zoneNumbers();
         if (!ofTerm.isEmpty()) {
           key = term.key();
-          slices = ofTerm;
+          zones = ofTerm;
         }
       }
     }
-    return slices.isEmpty()
+    return zones.isEmpty()
         ? Math.floorMod(key, Math.max(1, roster.zones().size()))
-        : slices.get(Math.floorMod(key, slices.size())).zone().number();
+        : zones.getInt(Math.floorMod(key, zones.size()));
   }
 }
