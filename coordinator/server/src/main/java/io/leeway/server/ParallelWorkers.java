@@ -6,7 +6,7 @@ import java.util.List;
 /** Runs a coordinator's jobs on its own thread and those of the JVM's common pool. */
 final class ParallelWorkers implements Workers {
   /** Some tens of milliseconds' work. Dividing less would cost more than it saves. */
-  private static final long LEAST_WORK_PER_JOB = 400_000;
+  private static final long LEAST_WORK_PER_JOB = 150_000;
 
   /** Each job visits every term, so more gain little. */
   private static final int MOST_JOBS = 6;
@@ -14,8 +14,8 @@ final class ParallelWorkers implements Workers {
   private final int mostJobs = Math.min(MOST_JOBS, Runtime.getRuntime().availableProcessors());
 
   @Override
-  public int jobsFor(long termsTimesZones) {
-    return (int) Math.max(1, Math.min(mostJobs, termsTimesZones / LEAST_WORK_PER_JOB));
+  public int jobsFor(long members) {
+    return (int) Math.max(1, Math.min(mostJobs, members / LEAST_WORK_PER_JOB));
   }
 
   @Override

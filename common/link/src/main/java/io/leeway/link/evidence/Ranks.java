@@ -5,9 +5,10 @@ import io.leeway.model.metric.Ticks;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.function.ToLongFunction;
 
 /**
  * How a group's readings of a metric lie about a window, which is all that a quantile needs. The
@@ -60,20 +61,26 @@ public record Ranks(int metric, Interval window, int below, int within, List<Int
 
   /** What two accounts of the same values, each in any order, together say of each rank. */
   static List<Interval> intersectByRank(List<Interval> first, List<Interval> second) {
-    List<Interval> one = byRank(first);
-    List<Interval> other = byRank(second);
-    return IntStream.range(0, one.size())
-        .mapToObj(rank -> Claims.intersect(one.get(rank), other.get(rank)))
-        .toList();
+    long[] lows = sorted(first, Interval::lo);
+    long[] highs = sorted(first, Interval::hi);
+    long[] otherLows = sorted(second, Interval::lo);
+    long[] otherHighs = sorted(second, Interval::hi);
+    List<Interval> byRank = new ArrayList<>(lows.length);
+    for (int rank = 0; rank < lows.length; rank++) {
+      // The k-th value lies between the k-th lower end and the k-th upper end.
+      byRank.add(
+          Claims.intersect(
+              new Interval(lows[rank], highs[rank]),
+              new Interval(otherLows[rank], otherHighs[rank])));
+    }
+    return byRank;
   }
 
-  /** The k-th value lies between the k-th lower end and the k-th upper end. */
-  private static List<Interval> byRank(List<Interval> values) {
-    long[] lows = values.stream().mapToLong(Interval::lo).sorted().toArray();
-    long[] highs = values.stream().mapToLong(Interval::hi).sorted().toArray();
-    return IntStream.range(0, lows.length)
-        .mapToObj(rank -> new Interval(lows[rank], highs[rank]))
-        .toList();
+  private static long[] sorted(List<Interval> values, ToLongFunction<Interval> end) {
+    long[] ends = new long[values.size()];
+    Arrays.setAll(ends, index -> end.applyAsLong(values.get(index)));
+    Arrays.sort(ends);
+    return ends;
   }
 
   void write(WireWriter out) {

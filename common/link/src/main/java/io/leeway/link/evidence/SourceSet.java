@@ -3,11 +3,25 @@ package io.leeway.link.evidence;
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /** One metric of some sources in one zone. */
 public record SourceSet(int metric, Positions sources) {
   public boolean fits(int zoneSize, int metrics) {
     return metric < metrics && sources.allBelow(zoneSize);
+  }
+
+  // A record's own go through method handles, which the compiler leaves as calls in a map's code.
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof SourceSet that
+        && metric == that.metric
+        && (sources == that.sources || sources.equals(that.sources));
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * metric + sources.hashCode();
   }
 
   public void write(WireWriter out) {

@@ -65,6 +65,15 @@ public final class Positions {
     return true;
   }
 
+  public boolean anyIn(BitSet set) {
+    for (int position : positions) {
+      if (set.get(position)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Those that are in a set. */
   public Positions within(BitSet set) {
     return allIn(set) ? this : where(set::get);
@@ -116,7 +125,9 @@ public final class Positions {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Positions that && Arrays.equals(positions, that.positions);
+    return other instanceof Positions that
+        && hash == that.hash
+        && Arrays.equals(positions, that.positions);
   }
 
   @Override

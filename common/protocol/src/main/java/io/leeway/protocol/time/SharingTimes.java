@@ -12,7 +12,7 @@ public final class SharingTimes {
   public static final long KEEP_WATCHED_US = 2_000_000;
 
   /** While the queries or the zones' owners keep changing, homes are found again this often. */
-  public static final long REVIEW_GAP_US = 250_000;
+  private static final long REVIEW_GAP_US = 250_000;
 
   /** Feedback that asks for no probe waits this long for more to go with it. */
   public static final long FEEDBACK_BATCH_US = 100_000;
@@ -21,6 +21,11 @@ public final class SharingTimes {
   private static final long CATCH_UP_WORK_US = 500_000;
 
   private SharingTimes() {}
+
+  /** A review visits every query, so with many there are fewer. */
+  public static long reviewGapUs(int queries) {
+    return Math.max(REVIEW_GAP_US, 20L * queries);
+  }
 
   /** How long a read waits for the first answer to a query that was not being answered. */
   public static long firstAnswerUs(long peerRoundTripUs) {

@@ -41,6 +41,10 @@ public final class LocalAggregator {
   private final PartialSchedule schedule;
   private final BitSet changedZones = new BitSet();
   private final BitSet sharpenedZones = new BitSet();
+
+  /** Those of them that have had a digest since the last partial. */
+  private final BitSet newlySharpenedZones = new BitSet();
+
   private final Set<LiveTerm> probedTerms = new LinkedHashSet<>();
   private final Set<LiveTerm> addedTerms = new LinkedHashSet<>();
   private final Map<LiveTerm, Interval> focuses = new HashMap<>();
@@ -124,7 +128,12 @@ public final class LocalAggregator {
       onDiscarded(zone, nowUs);
       throw e;
     }
-    (changesMembers ? changedZones : sharpenedZones).set(zone);
+    if (changesMembers) {
+      changedZones.set(zone);
+    } else {
+      sharpenedZones.set(zone);
+      newlySharpenedZones.set(zone);
+    }
     schedule.onDigest(zone, nowUs);
   }
 
@@ -184,6 +193,7 @@ public final class LocalAggregator {
                 .toList();
     Partial partial = evidence.amend(stale, outliers, failures, progress, workers);
     changedZones.clear();
+    newlySharpenedZones.clear();
     addedTerms.clear();
     schedule.onPublished(nowUs);
     return partial;
@@ -218,7 +228,7 @@ public final class LocalAggregator {
     progress.onStep();
     return touches(term, changedZones)
         || addedTerms.contains(term)
-        || (probedTerms.contains(term) && touches(term, sharpenedZones));
+        || (probedTerms.contains(term) && touches(term, newlySharpenedZones));
   }
 
   private boolean touches(LiveTerm term, BitSet zones) {

@@ -40,7 +40,7 @@ final class DividedSummaries {
 
   /** Does nothing if the work is too little to divide. */
   void summarise(List<Request> requests, BitSet zones, Progress progress) {
-    int jobs = workers.jobsFor((long) requests.size() * zones.cardinality());
+    int jobs = workers.jobsFor(estimateMembers(requests, zones));
     if (jobs == 1 || zones.isEmpty()) {
       return;
     }
@@ -57,6 +57,15 @@ final class DividedSummaries {
   /** Null if it is left to the caller, who will then meet any exception that a job has met. */
   @Nullable TermSummary of(Request request) {
     return summaries.get(request);
+  }
+
+  /** Counting a source once for each of its terms. */
+  private long estimateMembers(List<Request> requests, BitSet zones) {
+    long inFleet =
+        requests.stream()
+            .mapToLong(request -> request.term().resolveMembers(roster).members())
+            .sum();
+    return inFleet * zones.cardinality() / Math.max(1, roster.zones().size());
   }
 
   private void summariseSome(List<Request> requests, List<BitSet> shares) {

@@ -1,6 +1,7 @@
 package io.leeway.coordinator.evidence;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import io.leeway.coordinator.answer.Absence;
 import io.leeway.link.evidence.GroupExtreme;
@@ -29,6 +30,7 @@ public final class GroupEvidence implements Readings {
 
   // Many terms read one group, so these are worked out once.
   private @Nullable Interval sum;
+  private @Nullable List<Interval> unordered;
   private final @Nullable Peaked[] furthest = new Peaked[2];
 
   GroupEvidence(ZoneEvidence zone, SourceSet group) {
@@ -71,8 +73,10 @@ public final class GroupEvidence implements Readings {
 
   @Override
   public List<Interval> unordered() {
-    List<Interval> ranked = zone.ranked(group);
-    return ranked == null ? Readings.super.unordered() : ranked;
+    if (unordered == null) {
+      unordered = requireNonNullElseGet(zone.ranked(group), Readings.super::unordered);
+    }
+    return unordered;
   }
 
   @Override

@@ -14,7 +14,7 @@ public interface Workers {
   static Workers inTurn(int jobs) {
     return new Workers() {
       @Override
-      public int jobsFor(long termsTimesZones) {
+      public int jobsFor(long members) {
         return jobs;
       }
 
@@ -25,8 +25,8 @@ public interface Workers {
     };
   }
 
-  /** Into how many jobs to divide the summaries of some terms over some zones; at least one. */
-  int jobsFor(long termsTimesZones);
+  /** Into how many jobs to divide summaries that have so many members in all; at least one. */
+  int jobsFor(long members);
 
   /** Returns when all have ended. */
   void runAll(List<Runnable> jobs);

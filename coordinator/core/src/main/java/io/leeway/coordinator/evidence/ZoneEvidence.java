@@ -23,8 +23,11 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** All that one session's digests have said of one instant. */
@@ -68,25 +71,39 @@ public final class ZoneEvidence {
   /** Takes in a digest that the session has just applied. */
   void add(Digest digest) {
     relaySession.stateAfter(digest);
+    Predicate<SourceSet> affected =
+        digest.first() || changesSilentSources(digest) ? group -> true : affectedBy(digest);
     latest = digest;
     claims.add(digest.present(), digest.updates(), digest.groups());
     digest.updates().forEach(update -> updates[update.position()] = update);
-    groups.clear();
+    groups.keySet().removeIf(affected);
     PoolPlan plan = relaySession.plan(digest.plan());
     int index = 0;
     for (Pool pool : plan.pools()) {
-      if (digest.kept().get(index++)) {
+      if (digest.kept().get(index++) && affected.test(pool.group())) {
         of(pool.group())
             .keepSum(Claims.intersect(claims.sum(pool.group()), claims.sumIfKept(pool)));
       }
     }
     for (Band band : plan.bands()) {
-      if (digest.kept().get(index++)) {
+      if (digest.kept().get(index++) && affected.test(band.of().group())) {
         Interval value =
             Claims.intersect(claims.extreme(band.of()), claims.extremeIfKept(band.of()));
         of(band.of().group()).keepFurthest(band.of().extreme(), withPeak(band.of(), value));
       }
     }
+  }
+
+  /**
+   * The groups of which a later digest has news. What was worked out for the others stays true, and
+   * the answer to a probe concerns few of a zone's thousands.
+   */
+  private static Predicate<SourceSet> affectedBy(Digest digest) {
+    BitSet updated = new BitSet();
+    digest.updates().forEach(update -> updated.set(update.position()));
+    Set<Positions> reported = new HashSet<>();
+    digest.groups().forEach(report -> reported.add(report.sources()));
+    return group -> reported.contains(group.sources()) || group.sources().anyIn(updated);
   }
 
   /**
@@ -121,7 +138,7 @@ public final class ZoneEvidence {
     return claims.extremum(of) != null || claims.areAllUpdated(of.group());
   }
 
-  /** Valid until the next digest. Terms that have the same members here share it. */
+  /** Valid until a digest has news of the group. Terms that have the same members here share it. */
   public GroupEvidence of(SourceSet group) {
     return groups.computeIfAbsent(group, absent -> new GroupEvidence(this, group));
   }

@@ -122,7 +122,7 @@ public final class AnsweredQueries {
   BitSet update(Roster roster, Placement placement, long nowUs) {
     boolean isSmall = placement.coordinators().size() <= LARGEST_SMALL_CLUSTER;
     if (!isSmall && nowUs >= mayReviewAtUs && areHomesStale(roster)) {
-      mayReviewAtUs = nowUs + SharingTimes.REVIEW_GAP_US;
+      mayReviewAtUs = nowUs + SharingTimes.reviewGapUs(registry.queries().size());
       placementChanged = false;
       homesRegistryVersion = registry.version();
       homesRosterVersion = roster.version();

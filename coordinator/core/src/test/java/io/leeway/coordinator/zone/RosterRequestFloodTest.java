@@ -81,7 +81,7 @@ class RosterRequestFloodTest {
     rosterUpdater.onApplications(
         "z", applications("s", 1_000, new TreeMap<>(Map.of("rack", "x".repeat(50)))), 0);
 
-    assertThat(replica.poll(0)).isGreaterThan(3 * smallUs);
+    assertThat(replica.poll(0)).isGreaterThan(smallUs + 1_000_000);
   }
 
   private static RosterRequests applications(
