@@ -105,18 +105,11 @@ public final class MemberSet {
   /** Its slices in the zones that exclude anyone are made here, and so never from the selector. */
   private MemberSet findCounting(String metric) {
     Update update = new Update();
-    List<Slice> narrowed = new ArrayList<>();
     for (Slice slice : slicesIn(roster.zonesExcluding(metric))) {
       Zone zone = slice.zone();
-      Positions counting = slice.positions().within(zone.countingFor(metric));
-      update.setSize(zone.number(), counting.size());
-      if (counting.size() > 0) {
-        narrowed.add(zone.sliceOf(counting));
-      }
+      update.set(zone.sliceOf(slice.positions().within(zone.countingFor(metric))));
     }
-    MemberSet counting = update.build(selector, roster);
-    narrowed.forEach(counting::keep);
-    return counting;
+    return update.build(selector, roster);
   }
 
   public boolean touches(BitSet zones) {
@@ -220,9 +213,16 @@ public final class MemberSet {
   final class Update {
     private final IntList newNumbers = new IntArrayList();
     private final IntList newSizes = new IntArrayList();
+    private final List<Slice> newSlices = new ArrayList<>();
 
     /** The zones before this index have been copied or replaced. */
     private int done;
+
+    /** Like {@link #setSize}, with the members themselves. They may be none. */
+    void set(Slice slice) {
+      setSize(slice.zone().number(), slice.positions().size());
+      newSlices.add(slice);
+    }
 
     /** Call it in order of zone number. */
     void setSize(int zoneNumber, int size) {
@@ -248,6 +248,7 @@ public final class MemberSet {
       for (Slice slice : slices) {
         built.keep(slice);
       }
+      newSlices.forEach(built::keep);
       return built;
     }
 

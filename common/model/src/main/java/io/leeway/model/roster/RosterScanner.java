@@ -131,7 +131,7 @@ public final class RosterScanner {
       return known;
     }
     RosterDifference difference = differenceBetween(known.roster(), roster);
-    if (selector.matchers().stream().anyMatch(matcher -> matcher.instructions() > 0)) {
+    if (hasPattern(selector)) {
       return recount(selector, known, roster, difference.zones());
     }
     MemberSet.Update update = known.newUpdate();
@@ -141,15 +141,25 @@ public final class RosterScanner {
     return update.build(selector, roster);
   }
 
+  /** The slices of a regular expression are made at once, or it would run again during a beat. */
   private MemberSet recount(Selector selector, MemberSet known, Roster roster, int[] zones) {
     MemberSet.Update update = known.newUpdate();
+    boolean makesSlices = hasPattern(selector);
     for (int number : zones) {
       Zone zone = roster.zone(number);
       Positions members = zone == null ? null : zone.select(selector);
-      update.setSize(number, members == null ? 0 : members.size());
+      if (zone != null && members != null && makesSlices) {
+        update.set(zone.sliceOf(members));
+      } else {
+        update.setSize(number, members == null ? 0 : members.size());
+      }
       progress.onStep();
     }
     return update.build(selector, roster);
+  }
+
+  private static boolean hasPattern(Selector selector) {
+    return selector.matchers().stream().anyMatch(matcher -> matcher.instructions() > 0);
   }
 
   private RosterDifference differenceBetween(Roster before, Roster after) {

@@ -22,7 +22,10 @@ public final class SharingTimes {
 
   private SharingTimes() {}
 
-  /** A review visits every query, so with many there are fewer. */
+  /**
+   * A review visits every query, so with many there are fewer, and a new one may wait a beat
+   * longer.
+   */
   public static long reviewGapUs(int queries) {
     return Math.max(REVIEW_GAP_US, 20L * queries);
   }

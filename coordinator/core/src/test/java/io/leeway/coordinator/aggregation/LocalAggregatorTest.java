@@ -8,21 +8,25 @@ import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.admission.Capacity;
 import io.leeway.coordinator.admission.QueryBudget;
 import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.evidence.GroupEvidence;
 import io.leeway.coordinator.evidence.LocalEvidence;
 import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.evidence.TermsByZone;
 import io.leeway.coordinator.evidence.Workers;
+import io.leeway.coordinator.evidence.ZoneEvidence;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Digest.Update;
 import io.leeway.link.evidence.Sample;
+import io.leeway.link.evidence.SourceSet;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
@@ -125,6 +129,28 @@ class LocalAggregatorTest {
     own.add(relaySession, applied(BEAT_US, false, List.of()), 0);
 
     assertThat(own.amend(List.of(), Workers.NONE, 0)).isNull();
+  }
+
+  @Test
+  void aLaterDigestHasOnlyTheGroupsThatItTouchesWorkedOutAgain() {
+    LocalAggregator own =
+        new LocalAggregator(
+            BEAT_US,
+            roster,
+            TermsByZone.NONE,
+            new OutlierRegistry(),
+            FailureListener.RETHROW,
+            Progress.IGNORED);
+    SourceSet group = new SourceSet(0, Positions.only(0));
+    own.add(relaySession, applied(BEAT_US, true, List.of(update(100))), 0);
+    ZoneEvidence zone = requireNonNull(own.evidence(0));
+    GroupEvidence first = zone.of(group);
+
+    own.add(relaySession, applied(BEAT_US, false, List.of()), 0);
+    assertThat(zone.of(group)).isSameAs(first);
+
+    own.add(relaySession, applied(BEAT_US, false, List.of(update(100))), 0);
+    assertThat(zone.of(group)).isNotSameAs(first);
   }
 
   @ParameterizedTest
