@@ -47,5 +47,5 @@ updates and once to check.
 [Group reports](group-reports.md) added `Centres` and `GroupReport` to the path, and answers with missing members made several of
 its files longer. The same list with those two came to 38 files and 4,231 lines, without the new classes for missing members.
 
-After series, formulas and shared queries, those 38 files have 4,781 lines. That is 70% of the 6,827 that we began with, so the aim of half is
-no longer met. The trusted packages as a whole have 161 files and about 14,100 lines, of which `model` has 7,800.
+At `d44aaec1`, after series, formulas and shared queries, those 38 files and `RunningSummaries` have 4,933 lines. That is 72% of the 6,827 that we began with, so the aim of half is
+no longer met. The trusted packages as a whole have 164 files and about 14,700 lines, of which `model` has 8,000.
