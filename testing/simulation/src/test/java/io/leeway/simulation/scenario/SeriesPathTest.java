@@ -36,6 +36,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -83,6 +84,21 @@ class SeriesPathTest {
         .filteredOn(answer -> !answer.query().equals("top"))
         .allMatch(answer -> answer.status() == Status.BOUNDED);
     assertHolds(last("rate", told), 4 * 7);
+  }
+
+  @Test
+  void aFewHundredQueriesAreAnsweredInSeveralTurns() {
+    for (int number = 1; number <= 200; number++) {
+      scene.put("q" + number, "sum(sessions) / max(sessions) * " + number + " within 1%");
+    }
+    scene.run(3 * BEAT_US);
+    Host owner = scene.ownerOf("a");
+
+    assertThat(scene.run(BEAT_US))
+        .filteredOn(told -> told.by() == owner && told.answer().query().startsWith("q"))
+        .hasSize(200)
+        .map(Told::atUs)
+        .satisfies(times -> assertThat(Set.copyOf(times)).hasSizeGreaterThan(1));
   }
 
   @Test
