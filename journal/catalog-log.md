@@ -19,7 +19,7 @@ This was decided by argument; the tree was not built.
 
 An entry is a sequential node. The leader does the numbering, so writers neither collide nor leave gaps. A confirm is
 a write to the entries' parent. Its reply gives the number of entries committed before it, so it takes one round
-trip, and it is true whichever member or session carried it. (It is now a write elsewhere and a read, in the same one round trip.)
+trip, and it is true whichever member or session carried it. (It is now [a write elsewhere and a read](many-queries.md#what-was-mended), in the same one round trip.)
 
 ## Why not Curator
 

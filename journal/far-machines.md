@@ -93,6 +93,28 @@ its own zones, and gave a `reported` interval that included them. The interval w
 
 `FarRegionsTest` has the case.
 
+## Kestrel with weather and three failures
+
+60,000 sources and 5,000 queries for 120 s, seed 711: `weathered`'s absences, and `storm`'s surge, crash and two cuts. Five places had `planet`'s round trips, jitter and loss between them.
+Three of its eight regions stood in another's place: eu-central in eu-west, apac-south in apac-east, and latam in mea. The four coordinators, the catalog and the clients were where `planet` has them.
+Both runs were on the changes that became `79e69cc7`, and were judged by both judges with a slack of 2 ms. Clocks were 0.7 ms apart at p99, and single readings reached 1.3 ms.
+
+| | target | 40 one-core machines of servers and relays | 49 four-core machines, with a profiler on the coordinators |
+| --- | --- | --- | --- |
+| offences | 0 | 0 | 0 |
+| usable | 99% | **91.24%** | 99.49% |
+| counting each report | under 4% | **6.65%** | 3.28% |
+| missing without cause (the referee's) | | 87% | 0 |
+| sources send | | 11.71% | 12.03% |
+| age, p50 and p99 | | 0.43, 1.21 s | 0.30, 0.66 s |
+| the two cuts were flagged in | | 2.2, 1.5 s | 1.0, 2.4 s |
+
+**The first run's miss** was nearly all in the two regions whose 4,000 or 5,000 servers were played by one core, which also ran its tunnel. Thousands of them were missing at every beat.
+The second is another deployment, and not a mended run.
+
+**The judges give no time to recover** here, since they wait for 99% to be bounded, and a quarter of the queries always lack a server. In the second run the beat 0.6 s after the crash had
+as many bounded answers as its neighbours, at an age of 1.4 s at p99, which makes about 2 s. Before that, 401 answers had expired or been unavailable.
+
 ## Not run
 
 The rows with no loss and with 0.1% were not repeated after `6fa27c35`. Nor did we combine loss with a fault, or use Cubic.
