@@ -55,6 +55,11 @@ Sixteen coordinators do not carry the first, so the second would need well over 
 
 Not tried: 32 coordinators; answering and planning on several threads; and treating a small group's members in many zones as one group at their coordinator.
 
+## Unexplained
+
+After these changes `HostileClientIT.moreQueriesThanFit` failed in 2 runs of 4, and before them in none of 3, with the same processor time. In both failures the bystander lost one or more beats about
+22 s into the test. The machine was shared, and we did not find the cause.
+
 ## Wrong guesses
 
 - **That the coordinators would be the first limit.** In the first two runs they were mostly idle.
