@@ -204,6 +204,16 @@ With the repairs, 650 new seeds were run with `--series` at about 556016d2: 1001
 | 2463 | With a 60 s lease and a query that was polled often, a relay's store of an agent's readings filled, and each report pushed out the one before. That server stayed `warming_up` for good. No interval was wrong. | The reading that is farthest in time goes (1b2eccff). `AgentExpressionsTest` |
 | 2128 | The check's own fault. An inventory expected a server at another site than its agent named, and the truth grouped it by the agent's. | The truth goes by the roster, as queries do (aeb2bb52). |
 
+These later changes were read by one more reviewer, who wrote none of them:
+
+| change | as strict? |
+| --- | --- |
+| The truth groups series by the roster's `site` (aeb2bb52). | **Yes.** Members were already chosen by the roster, there is one page for each in the same order, and a series label of that name still comes from the page. |
+| The judge of series and a step that is being handed over (52b0be73). | **Yes,** as above. Steps before the one that fills the window are left out, so the range of true values gains nothing else. |
+| `stranded_owners_gain_no_zone` is back, beside the new check (317a47c6). | **Stricter.** The check and its forgery are as they were before 98384372. |
+| The audit goes on after a 409 to a start of maintenance that took longer than the window (0bc53a40). | **Not quite.** The run used to stop there. Now that window's servers may be in or out until the reply, so neither its start nor its stated end is checked, and any 409 passes. Other windows are checked as before. It can also fail wrongly: the catalog drops a window a beat before its end, so the 409 can come while it is still in effect. |
+| `GaugesAsSeries` (d034ee69), and two fuzz targets (dd7f2d56). | **Yes.** They only add. The invariant has no planted bug, so it has not been seen to fail in a build. `Distortion` has two more cases, so the inputs of `liar` may make other choices. |
+
 ## Late changes to the system
 
 These were read, by someone who wrote none of them, for anything that could give a wrong answer or hide a lapsed lease.
