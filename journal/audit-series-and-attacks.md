@@ -26,7 +26,8 @@ In seeds 44 and 45 those cores were 3% idle at the median, and the load of the 3
    for 1.5 s, since their intervals were wide. Fixed by 42964b4a.
 3. **An owner that was cut off from one zone took another** 6 s later, by a planned move (seed 44). No answer suffered. Only evictions passed over such an owner. Fixed by 68ae2eac.
 4. **Two running servers were `source_silent` at the beat at which their maintenance ended** (seed 45, lossy), which widened 76 queries for that beat at every
-   coordinator. The intervals were true. Hostile queries were being put at the time, and the cause is not known.
+   coordinator. The intervals were true. Hostile queries were being put at the time, and the reports were probably late. Polls had renewed every lease
+   but those two. [They now renew those too](planned-absence.md#a-server-was-missing-at-the-beat-at-which-its-window-ended).
 
 ## Missed time limits
 

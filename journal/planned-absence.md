@@ -52,6 +52,29 @@ their own with no relay, so relays are unchanged and no answer waits for them. E
 
 **Who fetches.** The command line does. Coordinators have no leader to do it, and should not fetch URLs that a client names.
 
+## A server was missing at the beat at which its window ended
+
+[The audit](audit-series-and-attacks.md#findings) saw two running servers `source_silent` at that beat, and no others of their zones.
+
+**The first guess was wrong:** that the new roster reached the relay late. That would lose whole zones, and in the simulation a window's
+end widens nothing with 400 ms to the relays and 800 ms to the catalog and back.
+
+**The cause.** The two were also missing at the instants 0.9 s and 1.6 s after the beat, which is how a lapsed lease shows. The
+agents' processes were stalling for up to 0.16 s at a time, and the beat's answers were about 0.5 s late. The record has no arrival times, so that
+the reports missed the lease's 0.2 s of grace is an inference. Queries with `every 900ms` had polled all the other servers, which renewed
+their leases. Nothing polled the two in maintenance. In the simulation, a pause of 0.3 s then gives the same answers as the audit had.
+
+| option | why not |
+| --- | --- |
+| Change nothing: the lease did run out. | Without the window, the same delay would have cost no answer. |
+| Excuse the lapse of a source that was not a member at the last beat. | Relays would have to know of maintenance, and it is an exception to a safety rule in trusted code. |
+| Poll every source in maintenance. | Most of them are rebooting, and a poll's digest waits for a source that has just died. |
+| **Chosen:** a zone's polls also ask for the sources that count again at the next beat (`Round`). | |
+
+Other changes of the roster need nothing: a server that enrols or changes its labels had no place in the polls to lose.
+A report that is over 0.2 s late still ends a lease that no poll has renewed. That includes a zone that is not polled because all
+of a frequent query's members there are in maintenance, and a window that is ended early after the last poll. `AbsenceTest` has the cases.
+
 ## Checks
 
 `MaintenanceEnds`, `RetirementLimits`, `ExpectedSources` and `Membership` check these claims, each with a planted bug in

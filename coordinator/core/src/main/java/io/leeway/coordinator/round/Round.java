@@ -1,5 +1,7 @@
 package io.leeway.coordinator.round;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.leeway.coordinator.aggregation.LocalAggregator;
 import io.leeway.coordinator.delivery.LatestAnswers;
 import io.leeway.coordinator.evaluation.AnswerDeadline;
@@ -332,7 +334,25 @@ final class Round {
         }
       }
     }
+    polls.forEach((relaySession, poll) -> poll.sources().or(findReturning(relaySession.zone())));
     polls.forEach(context::sendToRelay);
+  }
+
+  /**
+   * The positions of the sources whose maintenance ends at the next beat. A poll renews leases, so
+   * if they were left out, a delay that their neighbours can afford would make them missing then.
+   */
+  private BitSet findReturning(Zone inSession) {
+    long nextBeatUs = timetable().beatAfter(instantUs);
+    Roster next = requireNonNullElse(context.catalog().rosters().at(nextBeatUs), roster());
+    Map<String, Long> untilUs = next.versionOf(inSession).maintenance();
+    BitSet returning = new BitSet();
+    roster().versionOf(inSession).maintenance().keySet().stream()
+        .filter(id -> untilUs.getOrDefault(id, nextBeatUs) <= nextBeatUs)
+        .mapToInt(inSession::positionOf)
+        .filter(position -> position >= 0)
+        .forEach(returning::set);
+    return returning;
   }
 
   private Timetable timetable() {
