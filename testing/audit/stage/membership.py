@@ -9,21 +9,38 @@ from .drills import BEAT_S, Drill, sleep_until
 from .faults import Lane
 from .journal import now_us
 
+_BEAT_US = round(BEAT_S * 1e6)
+_ALREADY_ENDED = "the window was started, but has already ended"
+
 
 def start_maintenance(lane, name, seconds, **chosen):
-    """Returns the reply, once the window is in effect."""
+    """Returns the reply, once the window is in effect. If faults delay the reply until the window
+    has ended, its times are never stated. It is then started again, to have times to check."""
     body = {"duration_ms": int(seconds * 1000), **chosen}
-    sent_us = now_us()
-    call = lane.api.decide(lane.dice, "PUT", f"/v1/maintenance/{name}", body, timeout_s=8)
-    if call["status"] == 200:
-        window = call["reply"]
-    elif call["status"] == 409 and now_us() - sent_us > seconds * 1e6:
-        # Faults delayed the reply until it had ended, so it was at some time in this span.
-        window = {"sources": chosen["sources"], "effective_us": sent_us, "until_us": now_us()}
-    else:
-        raise RuntimeError(f"gave up after {call}")
+    while True:
+        sent_us = now_us()
+        call = lane.api.decide(lane.dice, "PUT", f"/v1/maintenance/{name}", body, timeout_s=8)
+        if call["status"] == 200:
+            lane.journal.note("maintenance", window=call["reply"], chosen=chosen)
+            return call["reply"]
+        # The catalog drops a window at most one beat before its end.
+        latest_end_us = (now_us() // _BEAT_US + 1) * _BEAT_US
+        can_have_ended = sent_us + body["duration_ms"] * 1000 <= latest_end_us
+        if not (_says_already_ended(call) and can_have_ended and "sources" in chosen):
+            raise RuntimeError(f"gave up after {call}")
+        _outlast(lane, chosen, sent_us, latest_end_us)
+
+
+def _says_already_ended(call):
+    return call["status"] == 409 and call["reply"]["error"]["message"] == _ALREADY_ENDED
+
+
+def _outlast(lane, chosen, sent_us, latest_end_us):
+    """Its servers may be in or out until its latest possible end, and must count from that beat."""
+    sleep_until(latest_end_us / 1000)
+    window = {"sources": chosen["sources"], "effective_us": sent_us, "until_us": latest_end_us}
     lane.journal.note("maintenance", window=window, chosen=chosen)
-    return window
+    time.sleep(BEAT_S)
 
 
 class Membership(Drill):
