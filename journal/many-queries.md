@@ -55,10 +55,12 @@ Sixteen coordinators do not carry the first, so the second would need well over 
 
 Not tried: 32 coordinators; answering and planning on several threads; and treating a small group's members in many zones as one group at their coordinator.
 
-## Unexplained
+## A failure that came from elsewhere
 
-After these changes `HostileClientIT.moreQueriesThanFit` failed in 2 runs of 4, and before them in none of 3, with the same processor time. In both failures the bystander lost one or more beats about
-22 s into the test. The machine was shared, and we did not find the cause.
+After these changes `HostileClientIT.moreQueriesThanFit` failed in 2 runs of 4, and before them in none of 3: the bystander lost beats about 22 s in. We suspected the
+member sets. A profile showed the history's thread instead, with 45% of all samples. Its index was keyed by maps of labels, whose hash codes are sums, so a hundred numbered
+queries with a thousand numbered groups collided by the hundred. The thread fell behind, and the answers that waited for it filled the heap. `TrackKey` mends that.
+The limit on waiting answers still counts an answer as one, however many groups it has.
 
 ## Wrong guesses
 

@@ -148,7 +148,8 @@ final class Terms {
         Threshold threshold = Constants.thresholdOf(reduce.operand());
         yield threshold == null ? Reduction.SUM : new Count(threshold);
       }
-      case SUM, AVG, STDDEV, STDVAR -> Reduction.SUM;
+      case SUM, AVG -> Reduction.SUM;
+      case STDDEV, STDVAR -> throw new IllegalStateException("no reduction for " + reduce);
     };
   }
 

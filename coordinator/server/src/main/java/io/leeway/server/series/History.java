@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The most recent answers, in a fixed number of bytes. Any thread may call.
@@ -36,7 +37,7 @@ public final class History implements AnswerListener {
   private final int capacity;
   private final RecentRankings rankings = new RecentRankings();
   private final List<Page> pages = new ArrayList<>();
-  private final Map<Map<String, String>, Track> tracks = new HashMap<>();
+  private final Map<TrackKey, Track> tracks = new HashMap<>();
 
   /** Points are numbered as they come, and the ring holds the last of them. */
   private long count;
@@ -67,7 +68,7 @@ public final class History implements AnswerListener {
   @Override
   public synchronized void onDeleted(String query) {
     rankings.remove(query);
-    Track track = tracks.get(Series.trackOf(query));
+    Track track = find(Series.trackOf(query));
     if (track != null) {
       track.deleted = true;
     }
@@ -90,7 +91,7 @@ public final class History implements AnswerListener {
   }
 
   synchronized List<Map<String, String>> tracks() {
-    return List.copyOf(tracks.keySet());
+    return tracks.keySet().stream().map(TrackKey::labels).toList();
   }
 
   synchronized List<RecentRankings.Shown> rankings() {
@@ -98,13 +99,13 @@ public final class History implements AnswerListener {
   }
 
   synchronized boolean isDeleted(Map<String, String> labels) {
-    Track track = tracks.get(Series.wholeOf(labels));
+    Track track = find(Series.wholeOf(labels));
     return track == null || track.deleted;
   }
 
   /** Shows a track's points, newest first, for as long as the visitor returns true. */
   synchronized void walkBack(Map<String, String> labels, Predicate<Point> visitor) {
-    Track track = tracks.get(labels);
+    Track track = find(labels);
     if (track == null) {
       return;
     }
@@ -118,8 +119,12 @@ public final class History implements AnswerListener {
     }
   }
 
+  private @Nullable Track find(Map<String, String> labels) {
+    return tracks.get(new TrackKey(labels));
+  }
+
   private void add(Map<String, String> labels, Point point) {
-    Track track = tracks.get(labels);
+    Track track = find(labels);
     // An answer for the same instant is a better one, and takes the earlier one's place.
     if (track == null || track.newestUs != point.timestampUs()) {
       track = extend(labels);
@@ -139,8 +144,9 @@ public final class History implements AnswerListener {
       pages.add(new Page());
     }
     Page page = page(number);
-    boolean known = tracks.containsKey(labels);
-    Track track = tracks.computeIfAbsent(labels, Track::new);
+    TrackKey key = new TrackKey(labels);
+    boolean known = tracks.containsKey(key);
+    Track track = tracks.computeIfAbsent(key, first -> new Track(labels));
     labelCount += known ? 0 : labels.size();
     page.tracks[slot(number)] = track;
     page.distancesBack[slot(number)] = known ? (int) (number - track.newest) : 0;
@@ -151,7 +157,7 @@ public final class History implements AnswerListener {
   private void dropOldest() {
     Track track = page(oldest).removeTrack(slot(oldest));
     if (track.newest == oldest) {
-      tracks.remove(track.labels);
+      tracks.remove(new TrackKey(track.labels));
       labelCount -= track.labels.size();
     }
     oldest++;
