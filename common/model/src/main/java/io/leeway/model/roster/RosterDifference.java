@@ -4,6 +4,7 @@ import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Selector;
 import it.unimi.dsi.fastutil.ints.Int2IntRBTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2IntSortedMap;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,19 +22,18 @@ final class RosterDifference {
 
   private final Roster before;
   private final Roster after;
-  private final Progress progress;
+  private final RosterScanner scanner;
   private final int[] zones;
   private final List<Change> changes = new ArrayList<>();
   private final Map<String, Map<String, List<Change>>> byLabel = new HashMap<>();
 
-  RosterDifference(Roster before, Roster after, Progress progress) {
+  RosterDifference(Roster before, Roster after, RosterScanner scanner) {
     this.before = before;
     this.after = after;
-    this.progress = progress;
+    this.scanner = scanner;
     this.zones = after.zonesUnlike(before);
-    for (int number : zones) {
+    for (int number : scanner.scan(IntList.of(zones))) {
       compare(number, membersOf(before.zone(number)), membersOf(after.zone(number)));
-      progress.onStep();
     }
   }
 
@@ -49,11 +49,10 @@ final class RosterDifference {
   /** How many members a selector gains, by zone number. A loss is negative. */
   Int2IntSortedMap gainsOf(Selector selector) {
     Int2IntSortedMap gains = new Int2IntRBTreeMap();
-    for (Change change : candidatesFor(selector)) {
+    for (Change change : scanner.scan(candidatesFor(selector))) {
       if (picks(selector, change.member())) {
         gains.mergeInt(change.zone(), change.count(), Integer::sum);
       }
-      progress.onStep();
     }
     return gains;
   }
@@ -94,12 +93,11 @@ final class RosterDifference {
   /** Without the empty value, so that a name that a client has made up takes no room. */
   private Map<String, List<Change>> index(String label) {
     Map<String, List<Change>> byValue = new HashMap<>();
-    for (Change change : changes) {
+    for (Change change : scanner.scan(changes)) {
       String value = change.member().label(label);
       if (!value.isEmpty()) {
         byValue.computeIfAbsent(value, first -> new ArrayList<>()).add(change);
       }
-      progress.onStep();
     }
     return byValue;
   }

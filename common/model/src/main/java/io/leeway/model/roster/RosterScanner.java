@@ -168,7 +168,7 @@ public final class RosterScanner {
         return known;
       }
     }
-    newestDifferences.addFirst(new RosterDifference(before, after, progress));
+    newestDifferences.addFirst(new RosterDifference(before, after, this));
     if (newestDifferences.size() > DIFFERENCES_KEPT) {
       newestDifferences.removeLast();
     }
