@@ -93,8 +93,9 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
-          <!-- Queries are admitted by the size of the heap, so give it a coordinator's usual one. -->
-          <argLine>${argLine} -Xmx512m</argLine>
+          <!-- A coordinator's usual heap, by which queries are admitted, and its usual collector.
+               The serial one stops the agents in this process for long enough to end their leases. -->
+          <argLine>${argLine} -Xmx512m -XX:-UseSerialGC -XX:+UseG1GC</argLine>
         </configuration>
         <executions>
           <execution>
