@@ -46,7 +46,7 @@ public final class GroupTallies {
     Running(Question question, Listing listing) {
       this.question = question;
       this.listing = listing;
-      this.combiner = new Combiner(question.combination());
+      this.combiner = new Combiner(question.combination(), listing.bits());
     }
 
     void add(int source, String id, ExpressionReading reading) {

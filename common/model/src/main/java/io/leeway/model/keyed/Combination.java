@@ -1,6 +1,7 @@
 package io.leeway.model.keyed;
 
 import io.leeway.model.metric.Range;
+import io.leeway.protocol.keyed.FloatGrid;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import java.util.ArrayList;
@@ -29,11 +30,11 @@ public enum Combination {
   }
 
   /** What one server's value contributes. */
-  KeyedValue partOf(String server, KeyedValue value) {
+  KeyedValue partOf(String server, KeyedValue value, FloatGrid cells) {
     return switch (this) {
       case SUM, MAX, MIN -> value;
       case HIGHEST, LOWEST -> value.withKey(prefixed(server, value.key()));
-      case DISTRIBUTION -> Distribution.countOf(value);
+      case DISTRIBUTION -> Distribution.countOf(value, cells);
     };
   }
 

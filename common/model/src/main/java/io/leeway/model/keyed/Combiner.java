@@ -1,5 +1,6 @@
 package io.leeway.model.keyed;
 
+import io.leeway.protocol.keyed.FloatGrid;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import java.util.ArrayList;
@@ -72,6 +73,7 @@ public final class Combiner {
   }
 
   private final Combination combination;
+  private final FloatGrid cells;
   private final Map<Key, Running> byKey = new HashMap<>();
   private final List<Running> inOrder = new ArrayList<>();
   private final Running unlisted = new Running(Key.NONE);
@@ -79,13 +81,19 @@ public final class Combiner {
   private int weight;
 
   public Combiner(Combination combination) {
+    this(combination, Distribution.COARSEST_BITS);
+  }
+
+  /** A {@link Distribution} counts servers' values in cells of this precision. */
+  public Combiner(Combination combination, int cellBits) {
     this.combination = combination;
+    this.cells = new FloatGrid(cellBits);
   }
 
   /** Adds all of one server's values. */
   public void add(String server, List<KeyedValue> values) {
     for (KeyedValue value : values) {
-      KeyedValue part = combination.partOf(server, value);
+      KeyedValue part = combination.partOf(server, value, cells);
       runningOf(part.key()).add(part);
     }
   }
@@ -136,9 +144,8 @@ public final class Combiner {
     rest.cover(unlisted);
     List<Running> candidates = keepCandidates(listing, rest);
     // Rounded values are written as steps, which are short if they are in order.
-    if (candidates.size() > listing.leaders()
-        || weight > weightLeft
-        || listing.bits() < Listing.EXACT) {
+    boolean rounds = listing.bits() < Listing.EXACT && combination != Combination.DISTRIBUTION;
+    if (candidates.size() > listing.leaders() || weight > weightLeft || rounds) {
       candidates.sort((one, other) -> Double.compare(one.place(), other.place()));
     }
     List<KeyedValue> listed = new ArrayList<>(candidates.size());
@@ -153,7 +160,7 @@ public final class Combiner {
       }
     }
     KeyedSummary summary = new KeyedSummary(listed, rest.possibly == 0 ? null : rest.value());
-    return listing.bits() < Listing.EXACT ? summary.rounded(listing.bits()) : summary;
+    return rounds ? summary.rounded(listing.bits()) : summary;
   }
 
   /** Returns the keys that may be listed, which are few to sort. The rest covers the others. */

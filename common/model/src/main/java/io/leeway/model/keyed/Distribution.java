@@ -13,11 +13,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How many values lie in each of some narrow intervals, which is all that a quantile needs. It is
- * kept as a sum whose keys are the intervals. They are 0.2% wide, as in DDSketch (Masson, Rim and
- * Lee, 2019), and whole numbers up to 1,024 are exact.
+ * kept as a sum whose keys are the intervals. They are cells of a {@link FloatGrid}, as in DDSketch
+ * (Masson, Rim and Lee, 2019). Each key names its grid, so summaries of different precisions can be
+ * merged.
  */
 public final class Distribution {
-  private static final FloatGrid GRID = new FloatGrid(9);
+  /** Cells are then 0.2% wide, and whole numbers up to 1,024 are exact. */
+  public static final int COARSEST_BITS = 9;
 
   /** Stands for any number of values. It is more than all servers together can report. */
   private static final long COUNTLESS = 1L << 40;
@@ -37,11 +39,12 @@ public final class Distribution {
     }
   }
 
-  static KeyedValue countOf(KeyedValue value) {
+  static KeyedValue countOf(KeyedValue value, FloatGrid grid) {
+    long first = grid.floor(value.lo());
     Key cell =
         Key.of(
-            Long.toString(GRID.floor(value.lo()), Character.MAX_RADIX),
-            Long.toString(GRID.ceiling(value.hi()) - GRID.floor(value.lo())));
+            Long.toString(first, Character.MAX_RADIX),
+            (grid.ceiling(value.hi()) - first) + "/" + grid.bits());
     return new KeyedValue(cell, 1, 1, value.surely(), value.possibly());
   }
 
@@ -113,8 +116,14 @@ public final class Distribution {
   private static Range rangeOf(Key cell) {
     try {
       long first = Long.parseLong(cell.values().get(0), Character.MAX_RADIX);
-      long width = Math.max(0, Long.parseLong(cell.values().get(1)));
-      return new Range(GRID.valueAt(first), GRID.valueAt(first + width));
+      String[] widthAndBits = cell.values().get(1).split("/");
+      long width = Long.parseLong(widthAndBits[0]);
+      int bits = Integer.parseInt(widthAndBits[1]);
+      if (width < 0 || first + width < first || bits < 0 || bits > FloatGrid.BITS_OF_A_DOUBLE) {
+        return Range.ALL;
+      }
+      FloatGrid grid = new FloatGrid(bits);
+      return new Range(grid.valueAt(first), grid.valueAt(first + width));
     } catch (NumberFormatException | IndexOutOfBoundsException | MalformedMessageException e) {
       return Range.ALL;
     }

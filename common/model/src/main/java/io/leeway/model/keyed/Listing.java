@@ -15,7 +15,8 @@ import java.util.TreeSet;
  *
  * @param leaders how many of the highest to list, or of the lowest for a min
  * @param wanted these are listed besides, even if no server has them
- * @param bits the precision to which to round the values outwards, or {@link #EXACT}
+ * @param bits the precision to which to round the values outwards, or {@link #EXACT}. Of a {@link
+ *     Distribution} it is that of the cells, whose counts stay exact
  */
 public record Listing(int leaders, Set<Key> wanted, int bits) {
   public static final int EXACT = FloatGrid.BITS_OF_A_DOUBLE;

@@ -244,7 +244,7 @@ public final class QueryEvaluator {
     results.forEach((term, result) -> tuner.isolate(term, () -> tuner.remember(term, result)));
     builder
         .seriesResults()
-        .forEach((term, result) -> tuner.followLeaders(term, result, pacing.nowUs()));
+        .forEach((term, result) -> tuner.adaptListing(term, result, pacing.nowUs()));
     if (isConfirmed()) {
       results.forEach(
           (term, result) -> tuner.isolate(term, () -> narrow(term, result, builder, pacing)));

@@ -8,7 +8,6 @@ import io.leeway.coordinator.evidence.PartialMerger;
 import io.leeway.coordinator.frame.Feedback;
 import io.leeway.coordinator.probe.ProbePlanner;
 import io.leeway.coordinator.probe.ProbePlanner.Pacing;
-import io.leeway.coordinator.terms.LeaderTracker;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
@@ -69,13 +68,11 @@ final class TermTuner {
     }
   }
 
-  /** Has relays list the keys that are likely to lead at the next beat. */
-  void followLeaders(LiveTerm term, SeriesResult result, long nowUs) {
-    LeaderTracker leaders = term.leaders();
-    if (leaders != null
-        && queries.isBeat()
+  /** Has relays list the keys that the next beat is likely to need, and precisely enough. */
+  void adaptListing(LiveTerm term, SeriesResult result, long nowUs) {
+    if (queries.isBeat()
         && result.isSettled()
-        && leaders.observe(queries.instantUs(), result.overReported(), term.relativeBound())) {
+        && term.adaptListing(queries.instantUs(), result.overReported())) {
       feedback.addLeaders(term, nowUs);
     }
   }
@@ -121,9 +118,8 @@ final class TermTuner {
     }
     for (Feedback.Leaders chosen : received.leaders()) {
       LiveTerm term = registry.withKey(chosen.term());
-      LeaderTracker leaders = term == null ? null : term.leaders();
-      if (leaders != null) {
-        leaders.adopt(chosen.listing());
+      if (term != null) {
+        term.adoptListing(chosen.listing());
       }
     }
     for (Feedback.Pass pass : received.passes()) {

@@ -68,7 +68,7 @@ public record Feedback(
     }
   }
 
-  /** Which keys relays are to list of a term that is only ranked. */
+  /** What relays are to list of a term of series that is only ranked, or is a quantile. */
   public record Leaders(long term, Listing listing) {
     void write(WireWriter out) {
       listing.write(out.fixed64(term));

@@ -6,9 +6,11 @@ import io.leeway.coordinator.evidence.ResolvedTerm;
 import io.leeway.model.formula.Arithmetic;
 import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.Ranking;
+import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
+import io.leeway.model.metric.Range;
 import io.leeway.model.query.Term;
 import io.leeway.model.reduction.AllowedWidth;
 import io.leeway.model.reduction.Quantile;
@@ -35,6 +37,7 @@ public final class LiveTerm extends ResolvedTerm {
   private final List<LiveGroup> groups = new ArrayList<>(1);
   private final TermStatistics statistics = new TermStatistics();
 
+  private final QuantilePrecision precision = new QuantilePrecision();
   private @Nullable LeaderTracker leaders;
 
   LiveTerm(Term term, long serial, MemberSetCache membership) {
@@ -64,6 +67,9 @@ public final class LiveTerm extends ResolvedTerm {
   /** Of a term that only rankings use, relays list only the keys that may lead. */
   @Override
   public Listing listing() {
+    if (reduction() instanceof Quantile) {
+      return precision.listing();
+    }
     LeaderTracker tracker = leaders();
     if (tracker != null) {
       return tracker.listing().withBits(bitsNeeded());
@@ -73,8 +79,41 @@ public final class LiveTerm extends ResolvedTerm {
     return k > 0 ? Listing.of(k) : super.listing();
   }
 
+  /**
+   * Adapts the listing of a term of series to a beat's result over the members that reported.
+   *
+   * @return whether to tell the listing to coordinators that do not see the results
+   */
+  public boolean adaptListing(long beatUs, KeyedSummary result) {
+    if (reduction() instanceof Quantile) {
+      return precision.observe(beatUs, result, this::allowedWidthAlone);
+    }
+    LeaderTracker tracker = leaders();
+    return tracker != null && tracker.observe(beatUs, result, relativeBound());
+  }
+
+  /** Takes the choice of a coordinator that sees the results. */
+  public void adoptListing(Listing chosen) {
+    LeaderTracker tracker = leaders();
+    if (tracker != null) {
+      tracker.adopt(chosen);
+    } else if (reduction() instanceof Quantile) {
+      precision.adopt(chosen);
+    }
+  }
+
+  /** The least that is allowed by the queries that ask for this term and nothing else. */
+  private double allowedWidthAlone(Range value) {
+    return groups.stream()
+        .map(group -> group.query().standing().query())
+        .filter(query -> query.expression().formula() instanceof Formula.Leaf)
+        .mapToDouble(query -> query.bound().allowedWidth(value))
+        .min()
+        .orElse(Double.POSITIVE_INFINITY);
+  }
+
   /** Null unless it is a sum of series that only rankings of the highest use. */
-  public @Nullable LeaderTracker leaders() {
+  private @Nullable LeaderTracker leaders() {
     int k = reduction() == Reduction.SUM ? leadersNeeded() : 0;
     if (k == 0) {
       leaders = null;
@@ -103,7 +142,7 @@ public final class LiveTerm extends ResolvedTerm {
   }
 
   /** The strictest among its queries. They are its own bounds only if it is only ranked. */
-  public double relativeBound() {
+  private double relativeBound() {
     return groups.stream()
         .mapToDouble(group -> group.query().standing().query().bound().relative())
         .min()

@@ -263,6 +263,18 @@ class SeriesPathTest {
   }
 
   @Test
+  void aQuantileIsAsPreciseAsItsBoundAsks() {
+    SERVERS.forEach(id -> pages.put(id, page(5, rank -> 453_240_440_381.0122 + 1e6 * rank)));
+    scene.put("median", "quantile(0.5, sessions) within 31500");
+    scene.run(4 * BEAT_US);
+
+    List<Told> told = scene.run(3 * BEAT_US);
+
+    assertThat(answers("median", told)).allMatch(answer -> answer.status() == Status.BOUNDED);
+    assertHolds(last("median", told), 453_243_440_381.0122);
+  }
+
+  @Test
   void aCloseRankingIsListedInFull() {
     for (String id : SERVERS) {
       int shift = 75 * SERVERS.indexOf(id);
