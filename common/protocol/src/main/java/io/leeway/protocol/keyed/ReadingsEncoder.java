@@ -19,6 +19,9 @@ public final class ReadingsEncoder {
   /** Up to this many values fit one datagram at the finest precision. */
   private static final int FEW_VALUES = 100;
 
+  /** So many expressions with one value are exact among many values, for about 4 bytes each. */
+  private static final int FEW_SINGLE_VALUES = 16;
+
   /** For an expression with one value, among many values. It takes one more byte. */
   private static final int SINGLE_VALUE_BITS = KeyedValueCodec.COARSEST_BITS + 7;
 
@@ -61,13 +64,15 @@ public final class ReadingsEncoder {
     int firstExpression = expressions.size();
     int firstKey = keys.size();
     int values = countValues(readings);
+    long singles = readings.values().stream().filter(one -> one.values().size() == 1).count();
     WireWriter body = new WireWriter();
     expressions.write(new ArrayList<>(readings.keySet()), body);
     for (ExpressionReading reading : readings.values()) {
       Unknown unknown = reading.reason();
       body.octet(unknown == null ? 0 : 1 + unknown.ordinal());
       if (unknown == null) {
-        KeyedValueCodec.write(reading.values(), bitsFor(reading.values(), values), keys, body);
+        KeyedValueCodec.write(
+            reading.values(), bitsFor(reading.values(), values, singles), keys, body);
       }
     }
     return new EncodedReadings(
@@ -81,8 +86,8 @@ public final class ReadingsEncoder {
     return readings.values().stream().mapToInt(reading -> reading.values().size()).sum();
   }
 
-  private static int bitsFor(List<KeyedValue> values, int inAll) {
-    if (inAll <= FEW_VALUES) {
+  private static int bitsFor(List<KeyedValue> values, int inAll, long singles) {
+    if (inAll <= FEW_VALUES || (values.size() == 1 && singles <= FEW_SINGLE_VALUES)) {
       return KeyedValueCodec.FINEST_BITS;
     }
     return values.size() == 1 ? SINGLE_VALUE_BITS : KeyedValueCodec.COARSEST_BITS;

@@ -212,6 +212,15 @@ class SeriesPathTest {
   }
 
   @Test
+  void aTotalStaysPreciseBesideAnExpressionWithManyKeys() {
+    SERVERS.forEach(id -> pages.put(id, page(300, rank -> 1e9 + rank / 11.0)));
+    scene.put("top", TOP);
+    scene.put("total", "sum(sessions) within 26000");
+
+    assertThat(last("total", scene.run(4 * BEAT_US)).status()).isEqualTo(Status.BOUNDED);
+  }
+
+  @Test
   void aRankingSoonListsFewKeysAndFollowsANewLeader() {
     SERVERS.forEach(id -> pages.put(id, page(300, rank -> 1_000.0 / rank)));
     scene.put("top", TOP);
