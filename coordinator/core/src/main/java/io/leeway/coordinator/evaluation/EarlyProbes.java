@@ -69,7 +69,7 @@ final class EarlyProbes {
     }
     Stream.concat(overReported(term, result).stream(), besideMissing(term, result))
         .reduce(ProbeTarget::and)
-        .ifPresent(target -> planner.narrow(term, target.interval(), target.ticks(), pacing));
+        .ifPresent(target -> planner.narrow(term, target.interval(), target.aim(pacing), pacing));
   }
 
   private Optional<ProbeTarget> overReported(LiveTerm term, TermResult result) {

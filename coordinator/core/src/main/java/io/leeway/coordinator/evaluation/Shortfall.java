@@ -82,10 +82,12 @@ enum Shortfall {
       case TOO_WIDE_OVER_REPORTED ->
           new ProbeTarget(reported, group.roomOverReported(term, result));
       case TOO_WIDE_BESIDE_MISSING -> {
-        // The missing move a quantile to other members, and it is those that must be sharp.
-        Interval interval =
-            term.reduction() instanceof Quantile ? result.whole(term.reduction()) : reported;
-        yield new ProbeTarget(interval, Math.max(0, group.roomBesideMissing(term, result)));
+        double room = Math.max(0, group.roomBesideMissing(term, result));
+        // The missing move a quantile to other members, and it is those that must be sharp. Each
+        // end may then be that of a different member, so at worst the two share the room.
+        yield term.reduction() instanceof Quantile
+            ? new ProbeTarget(result.whole(term.reduction()), room, room / 2)
+            : new ProbeTarget(reported, room);
       }
     };
   }

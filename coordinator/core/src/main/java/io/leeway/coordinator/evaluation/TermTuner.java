@@ -94,7 +94,7 @@ final class TermTuner {
     long againAtUs = Long.MAX_VALUE;
     ProbeTarget target = builder.targetOf(term);
     if (target != null) {
-      againAtUs = probePlanner.narrow(term, target.interval(), target.ticks(), pacing);
+      againAtUs = probePlanner.narrow(term, target.interval(), target.aim(pacing), pacing);
       context.progress().onStep();
     }
     if (queries.isBeat()) {

@@ -25,7 +25,7 @@ public final class ProbePlanner {
    * @param passUs how long one pass takes to show its effect
    */
   public record Pacing(long nowUs, long passUs, long deadlineAtUs) {
-    boolean hasTimeForTwoPasses() {
+    public boolean hasTimeForTwoPasses() {
       return nowUs + 2 * passUs <= deadlineAtUs;
     }
   }

@@ -120,6 +120,25 @@ class LongLinksTest {
         .allMatch(told -> told.answer().result().withinBound());
   }
 
+  /** Each neighbour's filter meets the bound, and there is time for only one pass of probes. */
+  @Test
+  void aQuantileThatADeadMemberSpreadsOverTwoFiltersIsProbedInTime() {
+    ScenarioCluster scene = farApart(340);
+    scene.world.log().impair((host, way) -> true, Conditions.delayed(200 * MS, 0));
+    List.of("all", "a").forEach(id -> scene.submit(new Command.DeleteQuery(id)));
+    List.of(780, 800, 990, 995).forEach(value -> scene.startRun("v" + value, "a", 1, value));
+    scene.put("median", "quantile(0.5, load{run=\"r1\"}) within 50");
+    scene.run(10 * BEAT_US);
+
+    scene.source("v995").kill();
+    scene.runPastBeat(BEAT_US - 10 * MS);
+
+    assertThat(scene.run(3 * BEAT_US))
+        .filteredOn(told -> isOf(told, "median"))
+        .isNotEmpty()
+        .allMatch(told -> told.answer().result().withinBound());
+  }
+
   @Test
   void aJumpWhileTheClockIsUncertainCostsNoAnswer() {
     ScenarioCluster scene = farApart(150);
