@@ -39,6 +39,12 @@ public final class LeaderTracker {
   /** The depth is not cut while the gap is a smaller share of the k-th value than this. */
   private static final double LEAST_GAP = 0.1;
 
+  /** The k-th may fall by so many times its last fall before the depth can be raised. */
+  private static final int FALL_MARGIN = 2;
+
+  /** The least depth while such a fall would meet the unlisted. It takes about 50 bytes. */
+  private static final int DEPTH_IN_A_FALL = 16;
+
   /** A depth that was too small is not tried again for so many beats. */
   private static final int BEATS_BEFORE_RETRY = 300;
 
@@ -51,6 +57,7 @@ public final class LeaderTracker {
   private int beats;
   private int tooSmallDepth;
   private int beatsToWait;
+  private double lastKth = Double.NEGATIVE_INFINITY;
 
   LeaderTracker(int k) {
     this.k = k;
@@ -93,6 +100,7 @@ public final class LeaderTracker {
     } else {
       depth = chooseDepth(ranked, watched, result);
     }
+    lastKth = kthOf(ranked);
     listing = new Listing(depth, watched, Listing.EXACT);
     return ++beats % BEATS_BETWEEN_REPEATS == 0 || !listing.equals(before);
   }
@@ -121,7 +129,7 @@ public final class LeaderTracker {
 
   private int chooseDepth(List<KeyedValue> ranked, Set<Key> watched, KeyedSummary result) {
     int depth = listing.leaders();
-    double kth = ranked.get(Math.min(k, ranked.size()) - 1).lo();
+    double kth = kthOf(ranked);
     double rivalAtLeast = 0;
     double rivalAtMost = result.unlisted() == null ? 0 : result.unlisted().hi();
     for (KeyedValue value : ranked) {
@@ -140,11 +148,19 @@ public final class LeaderTracker {
     if (listing.wanted().isEmpty()) {
       return SECOND_DEPTH * k;
     }
+    double fall = lastKth - kth;
+    if (result.unlisted() != null && fall > 0 && kth - FALL_MARGIN * fall < rivalAtMost) {
+      return Math.max(depth, DEPTH_IN_A_FALL);
+    }
     // With few keys in all, the depth costs nothing, and is ready for more.
     int less = (int) (STEP * Math.min(depth, Math.max(2 * SECOND_DEPTH * k, ranked.size())));
     boolean hasRoom =
         gap > LEAST_GAP * kth && filled < SHALLOW_AT && ranked.size() > watched.size();
     return hasRoom && less > tooSmallDepth && less >= k ? less : depth;
+  }
+
+  private double kthOf(List<KeyedValue> ranked) {
+    return ranked.get(Math.min(k, ranked.size()) - 1).lo();
   }
 
   private static Set<Key> keysOf(List<KeyedValue> ranked, int count) {

@@ -283,6 +283,27 @@ class SeriesPathTest {
     assertHolds(last("median", told), 453_243_440_381.0122);
   }
 
+  /** Each server has the other keys in an order of its own, so their bound far exceeds them. */
+  @Test
+  void aRankingListsMoreKeysBeforeItsFallingLeaderMeetsTheBoundOfTheRest() {
+    scene.put("top", "topk(1, sum by (customer) (sessions)) within 1%");
+    setLeader(1_000);
+    scene.run(30 * BEAT_US);
+    scene.runPastBeat(SECOND_US / 2);
+
+    for (double leader : List.of(700.0, 390.0, 80.0)) {
+      setLeader(leader);
+      assertThat(last("top", scene.run(BEAT_US)).status()).isEqualTo(Status.BOUNDED);
+    }
+  }
+
+  private void setLeader(double sessions) {
+    for (String id : SERVERS) {
+      int own = SERVERS.indexOf(id);
+      pages.put(id, page(33, rank -> rank == 1 ? sessions : rank % 4 == own ? 200 - rank : 0));
+    }
+  }
+
   @Test
   void aCloseRankingIsListedInFull() {
     for (String id : SERVERS) {
