@@ -124,6 +124,20 @@ have that, so a script catches it (`LateReports`).
 | 100588 `--series` | `Recovery` | A key from outside the watched set took the lead every few beats, and came out too wide. It was then watched, so the depth looked sufficient. | That counts as too small a depth. `SeriesPathTest` |
 | 101640 | `OwnRanges` | The check's own fault. A source was heard above a limit that was committed, and counted from the next beat. It must be remembered as an outlier. | The check counts that limit. It no longer accepts a value held long before a limit was declared. |
 | none | | The reverse, found by reading: a source that raised its limit was forgotten as an outlier, while answers between beats still assumed the old limit. **A widened interval could miss.** | It is held to both limits. `OutlierTest` |
+| 710010 `--large` | `Recovery` | A query of a gauge that no agent had yet was read as one of series, whose quantiles were always rounded by 0.2%. | The cells are as fine as the bound needs (`QuantilePrecision`). `SeriesPathTest` |
+| 100912 `--series` | `Recovery` | Likewise a sum. An agent with over 100 values rounded even its totals to 21 bits. | Up to 16 totals keep 28 bits or more. `SeriesPathTest` |
+| 101111 `--series` | `LivingWithMissing` | A dead member spread a median over two members' filters. Each fitted the bound, so the only pass of probes that had time left them out. | With time for one pass, each may take half the room. `LongLinksTest` |
+| 102106 `--large --series` | `Recovery` | A ranking listed only two keys besides its leaders, and its k-th value fell below the bound of the rest. | It lists at least 16 while two more such falls would do that. `SeriesPathTest` |
+
+Seeds 100270 `--large` and 101640 pass at d44aaec1.
+
+Three of these remedies move a limit and do not remove it, so other seeds can fail in the same ways, with answers that are true but too wide:
+
+- **A query that is put before its gauge exists stays one of series** until it is put again. Series keep 28 bits at best, and a quantile of over
+  2,000 values or inside a formula keeps 9. We did not make such a query change by itself: one server could then change what it means for the rest.
+- **Series have no probes.** A ranking whose k-th value falls with no warning, or past a deeper listing, is too wide for one beat. The cure is a second round, as in TPUT.
+
+Their cost in bytes has not been measured at full size. Halving the room in every first pass was tried too, and probed twice as many sources at once in `MissingMembersTest`.
 
 **A wrong guess:** that the lower of the two limits could simply stand in for the session's. Relays watch only the session's, so a quiet
 source is known only to be below that, and was taken for an outlier (seed 16 `--series`).
