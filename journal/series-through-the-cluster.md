@@ -54,10 +54,71 @@ we had guessed 36: a small group's highest keys are mostly luck. A new leader th
 A relay's own highest keys alone are not enough. A leader that some zone does not have is then bounded there by the rest, and a quarter of the first answers were too wide. The
 second answer, which has the leaders, was bounded. After that 0 to 4 of about 500 rankings a beat were too wide, when a key leapt from outside the watched ones.
 
+## At full size
+
+The first run of 60,000 servers collapsed. The machine was full, but on separate machines each coordinator's thread was full too. Its profile showed:
+
+| what | share of a core | change |
+| --- | --- | --- |
+| A partial was copied whole for each term that was appended to it. | 0.10 | The buffer grows by doubling. |
+| Each term's keys were sorted at each pairwise merge, again by name, and again for a ranking. | 0.15 | One merge for all partials. Only the keys that may lead are sorted. |
+| An answer that lacked members, or had wide buckets, was made again at the end of each wait. | not measured apart | It is made again only for new evidence. |
+| A turn had 1,500 queries of any kind, and a late beat took turns with the next. | | A term of series counts as five queries, and the newest beat goes first. |
+
+Every run follows, with 5,000 queries and no faults. Bounded leaves out the queries whose buckets are too wide. Traffic is in percent of streaming. Lag is the replay's
+worst: over 0.5 s the bench fails a run, so **it failed every one that it judged**. The runs of 20,000 and 12,000 had 16 cores of a crowded machine.
+
+| servers, seed | machines | code | coordinators | bounded | new query, longest | sources | reports | lag | |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 60,000, 611 | one, of 32 cores | `f8072840` | 4 | 0% | | | | 17 s | 1,040 writes unacknowledged. The fleet took 18 cores. |
+| 60,000, 612 | 17, with 64 cores for fleet and relays | `e419dea9` | 4 | about a third, late | | | | | Not judged. The fleet started 35 s late. |
+| 20,000, 613 | one | the first three changes | 4 | 0% | never | 19.3 | 18.6 | 35.5 s | Collecting the fleet's garbage filled the cores. Four false offences: see below. |
+| 12,000, 614 | one, with G1 everywhere | all four | 4 | 93.7% | 5.5 s | 11.5 | 10.7 | 2.6 s | Servers were late at four beats. |
+| 12,000, 616 | one | and the deeper first ranking | 4 | 84.1% | 8.0 s | 11.4 | 11.9 | 2.9 s | Servers were late at many beats. |
+| 60,000, 617 | 17, as above | `eb091a15` | 4 | 25.1% | 48 of 95 never | 11.5 | 11.9 | 4.9 s | Too few cores for the relays. Each coordinator's thread was 96% busy. |
+| 60,000, 618 | 33, with 160 cores for fleet and relays | `eb091a15` | 8 | 99.43% | 5.06 s | 11.13 | 10.01 | 0.503 s | Threads 38% busy. |
+| 60,000, 619 | the same | `eb091a15` | 4 | 96.00% | 6.01 s | 11.16 | 9.45 | 0.521 s | Threads 73% busy. |
+
+A deterministic replay of 60,000 (seed 615) was stopped unfinished after ten minutes. The last three runs had a profiler in each coordinator, which had 4 cores and a heap of 4 GB.
+The last two had a spread of 200 ms, three processes of agents with ZGC on each machine, and relays with G1. The other two on several machines had 310 ms, and ZGC for both.
+
+Why answers were not bounded, in the last two:
+
+- **With eight,** one beat of 33 lacked three zones and 22 more servers for a moment. We did not find what held them up. The other loss was about four
+  answers a beat that were too wide, most of them quantiles. Only 4 in the whole run were rankings.
+- **With four,** the median answer took about 1.05 s at most beats, so many came after the last had expired at 1.2 s. Sources were late at two beats.
+- **A new query** waits up to a beat for the agents' next reading, up to a beat for the next instant, and 0.6 s for its answer. A window of 10 s fills in 10.8 s. The bench's agents read half as often as the daemon does.
+- **Reports** are mostly groups, whose number follows from the queries: 6.9% and 6.5% in these two. The rest is bytes, which differ little between four coordinators and eight.
+
+The lag of seed 618 was in the first two steps, while the agents' code was cold. After them it was under 0.1 s.
+
+In the run of 20,000 the judge found four `reported` offences at one instant. It took a server to have no value until the handover of its first step had ended. In the
+case that we traced, that handover spanned the instant, and either value counts during one. The judge now allows that step's value, and no other.
+
+### Overload
+
+With 6,000 servers (seed 620), all four coordinators were confined for 20 s to one core, beside a busy loop. That is about a quarter of what they need.
+
+| | bounded answers of those 20 s, however late | whole again after | evictions, offences, lost writes |
+| --- | --- | --- | --- |
+| long turns, the oldest beat first | 4,085, and none at all for 9 s | 2.6 s | none |
+| short turns, the newest first | 18,526, fewer at each beat | 2.4 s | none |
+
+That is one run each, and other changes lay between the two builds. No test pins the order of beats, since the simulation's turns take no time.
+
+### A new ranking
+
+With a first depth of 16k, 50 of 833 first answers were too wide, and cost a new query one more beat. With 64k, 5 were, on another seed. The depth then drops to 16k at once.
+Listing every key at first was not tried, since all rankings may start at the same beat.
+
 ## What is left
 
+- Four coordinators are too few for this workload on those machines. Of a thread's 0.73, answering takes 0.22, summarising 0.20 and planning 0.11. Series are summarised
+  on one core, after the last digest. A zone's whole plan is sent again whenever one ranking's listing changes, which is at nearly every beat.
+- A relay takes about 0.15 ms a server to make its tallies, so relays that share processors need far more of them than their mean suggests.
+- No run at full size had faults.
 - A server that joins or restarts is missing from each rate until its window has filled.
-- A ranking that is too wide is mended at the next beat, and not by a probe. So is a new ranking's first answer.
+- A ranking that is too wide is mended at the next beat, and not by a probe. So is, rarely, a new ranking's first answer.
 - Rounding to 14 bits now and then makes a 99th percentile straddle two buckets: 0 to 3 of about 500 a beat.
 - A ranking of an expression over several terms lists all its keys.
 
