@@ -97,7 +97,7 @@ case that we traced, that handover spanned the instant, and either value counts 
 
 ### Overload
 
-With 6,000 servers (seed 620), all four coordinators were confined for 20 s to one core, beside a busy loop. That is about a quarter of what they need.
+With 6,000 servers (seed 620), all four coordinators were confined for 20 s to one core, beside a busy loop. Over the run they used 1.8 cores.
 
 | | bounded answers of those 20 s, however late | whole again after | evictions, offences, lost writes |
 | --- | --- | --- | --- |
