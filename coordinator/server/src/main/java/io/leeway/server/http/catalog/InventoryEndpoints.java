@@ -65,11 +65,18 @@ public final class InventoryEndpoints {
         .compose(current -> routes.offLoop(request, () -> new InventoryChange(current, listed)));
   }
 
+  /**
+   * The reply is made first, since a refusal for want of a worker says that nothing was changed.
+   */
   private Future<Reply> apply(ApiRequest request, InventoryChange change) {
     return routes
-        .offLoop(request, change::commands)
-        .compose(commands -> gateway.writeAll(request, commands))
-        .compose(done -> routes.offLoop(request, () -> Reply.json(change.summary())));
+        .offLoop(request, () -> Reply.json(change.summary()))
+        .compose(
+            reply ->
+                routes
+                    .offLoop(request, change::commands)
+                    .compose(commands -> gateway.writeAll(request, commands))
+                    .map(reply));
   }
 
   private static SortedMap<String, Member> requireSome(SortedMap<String, Member> listed) {
