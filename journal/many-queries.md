@@ -58,9 +58,17 @@ Not tried: 32 coordinators; answering and planning on several threads; and treat
 ## A failure that came from elsewhere
 
 After these changes `HostileClientIT.moreQueriesThanFit` failed in 2 runs of 4, and before them in none of 3: the bystander lost beats about 22 s in. We suspected the
-member sets. A profile showed the history's thread instead, with 45% of all samples. Its index was keyed by maps of labels, whose hash codes are sums, so a hundred numbered
-queries with a thousand numbered groups collided by the hundred. The thread fell behind, and the answers that waited for it filled the heap. `TrackKey` mends that.
-The limit on waiting answers still counts an answer as one, however many groups it has.
+member sets, and found two other things.
+
+- **The history's thread had 45% of all samples.** Its index was keyed by maps of labels, whose hash codes are sums, so numbered queries with numbered groups collided
+  by the hundred. `TrackKey` mends that. We took it for the cause, but the test then still failed in 3 runs of 6.
+- **The test's JVM had the serial collector.** The 60,000 admitted groups make enough garbage for a full collection every 12 s, of 0.4 to 0.8 s, with the live heap flat at
+  140 to 170 MB. That stops the bystander's own agent and relay, which are in the same process, and so ends its lease. The `leeway` script now gives a coordinator G1 even on a small
+  machine, and the test uses it too. The test also fails if the heap fills during an attack, which the serial collector's pauses would have shown.
+
+Six copies with G1 on a machine loaded to four times its cores all failed, with answers that came late. They forced a collection every 5 s, which we then dropped.
+So a token's share of memory can still take much of a beat on a slow machine: [the budget is not of time](query-admission.md). And the limit on answers that wait
+for the history counts an answer as one, however many groups it has.
 
 ## Wrong guesses
 

@@ -69,7 +69,12 @@ class HostileClientIT {
       SoftAssertions softly = new SoftAssertions();
       for (Attack attack : attacks) {
         long before = liveBytes(seen);
+        long fullCollections = fullCollections();
         softly.assertThat(hostile.run(attack)).as(attack.name()).doesNotContain(401, 403, 500);
+        softly
+            .assertThat(fullCollections())
+            .as("during " + attack.name())
+            .isEqualTo(fullCollections);
         await(hostile::openWatches, watches -> watches <= 1);
         softly.assertThat(liveBytes(seen) - before).as(attack.name()).isLessThan(maxGrowthBytes);
         softly.assertThat(bystander.listQueries()).as(attack.name()).isNotEmpty();
@@ -102,6 +107,15 @@ class HostileClientIT {
         new Attack("status", 1, n -> new HostileClient.Request("GET", "/v1/status", ""));
     await(() -> holder.run(status), statuses -> statuses.contains(200));
     return token;
+  }
+
+  /** G1 makes one only when the heap has filled, as it would with a backlog that later drains. */
+  private static long fullCollections() {
+    return ManagementFactory.getGarbageCollectorMXBeans().stream()
+        .filter(collector -> collector.getName().equals("G1 Old Generation"))
+        .findFirst()
+        .orElseThrow(() -> new IllegalStateException("run this test with G1"))
+        .getCollectionCount();
   }
 
   /**
