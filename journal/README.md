@@ -127,7 +127,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [bench-network](bench-network.md) | Long, lossy links are made from network namespaces and a small router. |
 | [traffic-counters](traffic-counters.md) | The traffic counters were checked against the kernel's. |
 | [two-cores](two-cores.md) | Clients limit their concurrent handshakes, so the fault tests pass on two cores. |
-| [earlier-figures](earlier-figures.md) | The first version's runs of the reference workloads, on quiet and on starved machines. |
+| [earlier-figures](earlier-figures.md) | Earlier versions' runs of the reference workloads, on quiet and on starved machines. |
 | [separate-machines](separate-machines.md) | Runs on up to 1,000 machines, and what they missed. |
 | [far-machines](far-machines.md) | Long, lossy links, power failures and cut regions, on two dozen separate machines. |
 | [protocol-versions](protocol-versions.md) | Each message names its version, so processes can be upgraded one at a time. |
