@@ -214,12 +214,13 @@ These later changes were read by one more reviewer, who wrote none of them:
 | The audit goes on after a 409 to a start of maintenance that took longer than the window (0bc53a40). | **Not quite.** The run used to stop there. Now that window's servers may be in or out until the reply, so neither its start nor its stated end is checked, and any 409 passes. Other windows are checked as before. It can also fail wrongly: the catalog drops a window a beat before its end, so the 409 can come while it is still in effect. |
 | `GaugesAsSeries` (d034ee69), and two fuzz targets (dd7f2d56). | **Yes.** They only add. The invariant has no planted bug, so it has not been seen to fail in a build. `Distortion` has two more cases, so the inputs of `liar` may make other choices. |
 
-The auditor of seeds 46 and 47 wrote the first of these, and read the second:
+The auditor of seeds 46 and 47 wrote the first of these, and read the others:
 
 | change | as strict? |
 | --- | --- |
 | A late 409 to a start of maintenance, in place of 0bc53a40. | Only "has already ended" passes, and only if the duration can have elapsed. The servers must count from the next beat, which is the latest that the window can end. It is then started again, so every episode has a stated start and end to check. The first window's own times are stated to nobody, and so cannot be checked more closely. **Not yet read by anyone else.** |
-| The server's integration tests use G1, and not the serial collector. | **No.** The limits and attacks are the same, but full pauses were how `HostileClientIT` noticed a real fault: [a backlog that filled the heap](many-queries.md). It measures the heap only after an attack, and has not been seen to catch that fault under G1. A coordinator gets G1 only as the JVM's default, which is the serial collector on one core or under 2 GB. |
+| The server's integration tests use G1, and not the serial collector (0e63f5fc). | **Not by itself.** The limits and attacks are the same, but `HostileClientIT` measured the heap only after an attack, so only the pauses would have shown one that filled meanwhile. And a coordinator on a small machine got the serial collector. |
+| The `leeway` script gives a coordinator G1, and that test fails on any full collection during an attack (0f2dea57, 4e9e09d3). | **Yes,** for what is now shipped. The system was changed to match, and a heap that fills is now checked directly. The new assertion has not been seen to fail, and the reviewer did not repeat [the measurements](many-queries.md) of a flat heap. The test no longer covers a coordinator that is given the serial collector, as the audit's are. |
 
 ## Late changes to the system
 
@@ -238,7 +239,7 @@ These were read, by someone who wrote none of them, for anything that could give
 | A busy coordinator sends heartbeats from the middle of its work, and keeps its zones while it is behind (e9cdaa9, c478d59). | **Safe.** That decides only who owns a zone. Its own answers still need the catalog, a partial for an old roster is set aside, and entries and confirmations stay in order. A turn of work that never ends now holds up a failover for 3 s more. |
 | Members are found through an index of zones (e9cdaa9). | **Safe.** It leaves out only zones that the search refused anyway. Every search is on the coordinator's thread, as it must be, though nothing enforces that. |
 | Relays dial sooner, blame an owner differently, and are kept while they complain (572304d, d37c87b, 1d24298). | **Safe.** No lease or evidence is touched, and a zone with two owners still counts once. A standby that is alone is slower to be adopted. |
-| Work that has waited 20 s for its turn is refused (bbec4c74). | **Safe for answers and data.** Refused work is not begun, and a put's warnings are dropped rather than fail it. But an inventory's summary is queued after its write, so that reply can be `unavailable`, which means that nothing changed, although it was loaded. The wait is tested only when the turn comes, so one job that never ends still leaves those behind it unanswered. |
+| Work that has waited 20 s for its turn is refused (bbec4c74). | **Safe for answers and data.** Refused work is not begun, and a put's warnings are dropped rather than fail it. But an inventory's summary was queued after its write, so that reply could be `unavailable`, which means that nothing changed, although it was loaded. 37011c22 mends that, with no test. The wait is tested only when the turn comes, so one job that never ends still leaves those behind it unanswered. |
 
 ## The guard against old disks
 
