@@ -218,7 +218,9 @@ The auditor of seeds 46 and 47 wrote the first of these, and read the others:
 
 | change | as strict? |
 | --- | --- |
-| A late 409 to a start of maintenance, in place of 0bc53a40. | Only "has already ended" passes, and only if the duration can have elapsed. The servers must count from the next beat, which is the latest that the window can end. It is then started again, so every episode has a stated start and end to check. The first window's own times are stated to nobody, and so cannot be checked more closely. **Not yet read by anyone else.** |
+| A late 409 to a start of maintenance, in place of 0bc53a40. | Only "has already ended" passes, and only if the duration can have elapsed. The servers must count from the next beat, which is the latest that the window can end. It is then started again, so every episode has a stated start and end to check. The first window's own times are stated to nobody, and so cannot be checked more closely. A second reader found it **not quite** as strict as before 0bc53a40: the restarts had no limit, and a slow reply needed no fault to excuse it. Now only the storm's windows are restarted, at most twice; that has not been run yet. The old check could return unchanged if a retry of a start that succeeded got its first reply. |
+| `MemberSetTest` allowed fewer than 10 steps of progress, and not exactly one (93148332). | **Looser,** since it allowed none. It is exact again. |
+| A new case of `RosterRequestFloodTest` expects a large entry to wait a second longer, and not three times as long (c5d52ac7). | **Looser, but the case was wrong:** it asked for more than the longest wait that there is. |
 | The server's integration tests use G1, and not the serial collector (0e63f5fc). | **Not by itself.** The limits and attacks are the same, but `HostileClientIT` measured the heap only after an attack, so only the pauses would have shown one that filled meanwhile. And a coordinator on a small machine got the serial collector. |
 | The `leeway` script gives a coordinator G1, and that test fails on any full collection during an attack (0f2dea57, 4e9e09d3). | **Yes,** for what is now shipped. The system was changed to match, and a heap that fills is now checked directly. The new assertion has not been seen to fail, and the reviewer did not repeat [the measurements](many-queries.md) of a flat heap. The test no longer covers a coordinator that is given the serial collector, as the audit's are. |
 

@@ -13,9 +13,10 @@ _BEAT_US = round(BEAT_S * 1e6)
 _ALREADY_ENDED = "the window was started, but has already ended"
 
 
-def start_maintenance(lane, name, seconds, **chosen):
+def start_maintenance(lane, name, seconds, restarts=0, **chosen):
     """Returns the reply, once the window is in effect. If faults delay the reply until the window
-    has ended, its times are never stated. It is then started again, to have times to check."""
+    has ended, its times are never stated. It may then be started again so many times, to have times
+    to check."""
     body = {"duration_ms": int(seconds * 1000), **chosen}
     while True:
         sent_us = now_us()
@@ -26,8 +27,9 @@ def start_maintenance(lane, name, seconds, **chosen):
         # The catalog drops a window at most one beat before its end.
         latest_end_us = (now_us() // _BEAT_US + 1) * _BEAT_US
         can_have_ended = sent_us + body["duration_ms"] * 1000 <= latest_end_us
-        if not (_says_already_ended(call) and can_have_ended and "sources" in chosen):
+        if not (restarts and _says_already_ended(call) and can_have_ended):
             raise RuntimeError(f"gave up after {call}")
+        restarts -= 1
         _outlast(lane, chosen, sent_us, latest_end_us)
 
 
@@ -150,7 +152,7 @@ class Chores(Lane):
 
     def _maintain(self, name):
         servers = [self._unused.pop() for _ in range(2)]
-        window = start_maintenance(self, name, self.dice.uniform(5, 9), sources=servers)
+        window = start_maintenance(self, name, self.dice.uniform(5, 9), restarts=2, sources=servers)
         sleep_until(window["until_us"] / 1000)
 
     def _leave_the_range(self):

@@ -96,7 +96,7 @@ class MemberSetTest {
     assertThat(scanner.findMembers(first, changed, scope).members()).isEqualTo(2);
     assertThat(steps)
         .as("for one zone, and the source that left it and the one that came")
-        .isLessThan(10);
+        .isEqualTo(6);
   }
 
   @Test
