@@ -50,22 +50,8 @@ class LocalAggregatorTest {
 
   @Test
   void aSupplementProvesNothingWithoutTheDigestThatItSupplements() {
-    LocalAggregator missedTheFirst =
-        new LocalAggregator(
-            BEAT_US,
-            roster,
-            TermsByZone.NONE,
-            new OutlierRegistry(),
-            FailureListener.RETHROW,
-            Progress.IGNORED);
-    LocalAggregator sawBoth =
-        new LocalAggregator(
-            BEAT_US,
-            roster,
-            TermsByZone.NONE,
-            new OutlierRegistry(),
-            FailureListener.RETHROW,
-            Progress.IGNORED);
+    LocalAggregator missedTheFirst = newAggregator();
+    LocalAggregator sawBoth = newAggregator();
 
     sawBoth.add(relaySession, applied(BEAT_US, true, List.of(update(100))), 0);
     applied(BEAT_US / 2, true, List.of(update(50)));
@@ -81,14 +67,7 @@ class LocalAggregatorTest {
 
   @Test
   void aZoneWhoseDigestThrowsCountsAsNotHeard() {
-    LocalAggregator own =
-        new LocalAggregator(
-            BEAT_US,
-            roster,
-            TermsByZone.NONE,
-            new OutlierRegistry(),
-            FailureListener.RETHROW,
-            Progress.IGNORED);
+    LocalAggregator own = newAggregator();
     own.add(relaySession, applied(BEAT_US, true, List.of(update(100))), 0);
     BitSet unknown = BitSet.valueOf(new long[] {2});
     Digest unchecked =
@@ -115,14 +94,7 @@ class LocalAggregatorTest {
 
   @Test
   void aDigestThatChangesNothingCausesNoAmendment() {
-    LocalAggregator own =
-        new LocalAggregator(
-            BEAT_US,
-            roster,
-            TermsByZone.NONE,
-            new OutlierRegistry(),
-            FailureListener.RETHROW,
-            Progress.IGNORED);
+    LocalAggregator own = newAggregator();
     own.add(relaySession, applied(BEAT_US, true, List.of(update(100))), 0);
     assertThat(own.amend(List.of(), Workers.NONE, 0)).isNotNull();
 
@@ -133,14 +105,7 @@ class LocalAggregatorTest {
 
   @Test
   void aLaterDigestHasOnlyTheGroupsThatItTouchesWorkedOutAgain() {
-    LocalAggregator own =
-        new LocalAggregator(
-            BEAT_US,
-            roster,
-            TermsByZone.NONE,
-            new OutlierRegistry(),
-            FailureListener.RETHROW,
-            Progress.IGNORED);
+    LocalAggregator own = newAggregator();
     SourceSet group = new SourceSet(0, Positions.only(0));
     own.add(relaySession, applied(BEAT_US, true, List.of(update(100))), 0);
     ZoneEvidence zone = requireNonNull(own.evidence(0));
@@ -184,14 +149,7 @@ class LocalAggregatorTest {
 
   @Test
   void endlessDigestsOfOneInstantStopCausingAmendments() {
-    LocalAggregator own =
-        new LocalAggregator(
-            BEAT_US,
-            roster,
-            TermsByZone.NONE,
-            new OutlierRegistry(),
-            FailureListener.RETHROW,
-            Progress.IGNORED);
+    LocalAggregator own = newAggregator();
     for (int repeat = 0; repeat < 1_000; repeat++) {
       own.add(relaySession, applied(BEAT_US, true, List.of(update(repeat))), 0);
     }
@@ -220,5 +178,15 @@ class LocalAggregatorTest {
   private static Update update(long ticks) {
     Interval exactly = new Interval(ticks, ticks);
     return new Update(0, List.of(new Sample(exactly, exactly, ticks, 0, exactly)));
+  }
+
+  private LocalAggregator newAggregator() {
+    return new LocalAggregator(
+        BEAT_US,
+        roster,
+        TermsByZone.NONE,
+        new OutlierRegistry(),
+        FailureListener.RETHROW,
+        Progress.IGNORED);
   }
 }
