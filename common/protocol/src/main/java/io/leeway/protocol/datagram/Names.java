@@ -1,5 +1,6 @@
 package io.leeway.protocol.datagram;
 
+import io.leeway.protocol.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 
@@ -43,7 +44,7 @@ public final class Names {
         return false;
       }
     }
-    return true;
+    return WireWriter.isWellFormed(text);
   }
 
   public static void checkSource(String id, Map<String, String> labels) {

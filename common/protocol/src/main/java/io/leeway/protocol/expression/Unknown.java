@@ -9,7 +9,8 @@ public enum Unknown {
   AMBIGUOUS("several series stand where there must be one"),
   TOO_MANY_SERIES("a metric has too many series"),
   TOO_MANY_KEYS("the expression has too many groups"),
-  TOO_MANY_EXPRESSIONS("the server has too many expressions");
+  TOO_MANY_EXPRESSIONS("the server has too many expressions"),
+  KEY_TOO_LARGE("a group's labels are too many, too long or not valid Unicode");
 
   private final String explanation;
 

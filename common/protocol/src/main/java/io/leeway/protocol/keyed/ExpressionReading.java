@@ -14,10 +14,17 @@ public record ExpressionReading(@Nullable Unknown reason, List<KeyedValue> value
   /** The most keys that one server may have in one expression. */
   public static final int MAX_KEYS = 500;
 
+  /** Agents and relays both make readings here, so a reading over a limit is unknown to both. */
   public static ExpressionReading of(List<KeyedValue> values) {
-    return values.size() > MAX_KEYS
-        ? unknown(Unknown.TOO_MANY_KEYS)
-        : new ExpressionReading(null, values);
+    if (values.size() > MAX_KEYS) {
+      return unknown(Unknown.TOO_MANY_KEYS);
+    }
+    for (KeyedValue value : values) {
+      if (!value.key().isReportable()) {
+        return unknown(Unknown.KEY_TOO_LARGE);
+      }
+    }
+    return new ExpressionReading(null, values);
   }
 
   public static ExpressionReading unknown(Unknown why) {

@@ -1,5 +1,6 @@
 package io.leeway.protocol.keyed;
 
+import io.leeway.protocol.datagram.Names;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
@@ -10,17 +11,25 @@ public final class Key implements Comparable<Key> {
   /** The one key of an expression that has no {@code by}. */
   public static final Key NONE = new Key(List.of());
 
+  /** The most values in a key that a server reports: the names and values of 64 labels. */
+  public static final int MAX_VALUES = 128;
+
+  /** The greatest {@link #length} of a key that a server reports. */
+  public static final int MAX_LENGTH = 1_500;
+
   private final List<String> values;
 
   /** Kept, since a relay looks up every key of every report several times. */
   private final int hash;
 
   private final int length;
+  private final boolean isWellFormed;
 
   public Key(List<String> values) {
     this.values = List.copyOf(values);
     this.hash = this.values.hashCode();
     this.length = values.stream().mapToInt(value -> 1 + value.length()).sum();
+    this.isWellFormed = values.stream().allMatch(WireWriter::isWellFormed);
   }
 
   public static Key of(String... values) {
@@ -36,12 +45,22 @@ public final class Key implements Comparable<Key> {
     return length;
   }
 
+  /** Whether a server may report this key: it is within the limits, and UTF-8 can spell it. */
+  public boolean isReportable() {
+    return values.size() <= MAX_VALUES && length <= MAX_LENGTH && isWellFormed;
+  }
+
   public void write(WireWriter out) {
     out.texts(values);
   }
 
+  /** Refuses a key that is larger than a reportable one with a server's id in front of it. */
   public static Key read(WireReader in) {
-    return new Key(in.texts());
+    Key key = new Key(in.texts());
+    WireReader.require(
+        key.values.size() <= 1 + MAX_VALUES && key.length <= 1 + Names.MAX_LENGTH + MAX_LENGTH,
+        "a key is too large");
+    return key;
   }
 
   /** For a message in which the same keys come again and again. */

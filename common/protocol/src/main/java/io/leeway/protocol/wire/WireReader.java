@@ -5,6 +5,7 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * that remain, so a message cannot make its reader allocate much more than its own size.
  */
 public final class WireReader {
+  /** The JDK decodes a byte that is not UTF-8 to this character. */
+  private static final int REPLACEMENT = 0xFFFD;
+
   private final ByteBuffer bytes;
   private int version = Versions.SUPPORTED.oldest();
 
@@ -165,8 +169,15 @@ public final class WireReader {
     bytes.position(bytes.limit());
   }
 
+  /** Refuses bytes that are not UTF-8, since different ones would decode to the same text. */
   public String text() {
-    return new String(bytes(), StandardCharsets.UTF_8);
+    byte[] encoded = bytes();
+    String text = new String(encoded, StandardCharsets.UTF_8);
+    require(
+        text.indexOf(REPLACEMENT) < 0
+            || Arrays.equals(encoded, text.getBytes(StandardCharsets.UTF_8)),
+        "a text is not UTF-8");
+    return text;
   }
 
   public BitSet bits() {

@@ -82,6 +82,16 @@ public final class WireWriter {
     return this;
   }
 
+  /** Whether the text has no unpaired surrogate, which {@link #text} would write as "?". */
+  public static boolean isWellFormed(String text) {
+    for (int i = 0; i < text.length(); i += Character.charCount(text.codePointAt(i))) {
+      if (Character.getType(text.codePointAt(i)) == Character.SURROGATE) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   public WireWriter text(String value) {
     return bytes(value.getBytes(StandardCharsets.UTF_8));
   }

@@ -3,6 +3,7 @@ package io.leeway.protocol.keyed;
 import static java.util.Objects.requireNonNull;
 import static java.util.function.UnaryOperator.identity;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.Fragment;
@@ -10,7 +11,9 @@ import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.ReadingsDecoder.Readings;
 import io.leeway.protocol.wire.Bytes;
+import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -74,6 +77,32 @@ class ReadingsCodecTest {
     readings.put(1L, ExpressionReading.unknown(Unknown.TOO_MANY_KEYS));
     assertHolds(
         requireNonNull(new ReadingsDecoder().accept(encoded, identity())).decode(), readings);
+  }
+
+  @Example
+  void aReadingWithAKeyThatCannotBeReportedIsUnknown() {
+    Key many = new Key(Collections.nCopies(Key.MAX_VALUES + 1, ""));
+    Key halfAPair = Key.of("a" + Character.MIN_SURROGATE);
+
+    for (Key key : List.of(many, Key.of("x".repeat(Key.MAX_LENGTH)), halfAPair)) {
+      List<KeyedValue> values = List.of(KeyedValue.of(key, 1, 1));
+      assertThat(ExpressionReading.of(values).reason()).isEqualTo(Unknown.KEY_TOO_LARGE);
+    }
+    assertThat(Key.of(Character.toString(0x1F600)).isReportable()).isTrue();
+  }
+
+  @Example
+  void aRelayHoldsAnAgentThatRunsOtherCodeToTheLimitsOfAKey() {
+    Key key = Key.of("x".repeat(Key.MAX_LENGTH));
+    ExpressionReading unchecked = new ExpressionReading(null, List.of(KeyedValue.of(key, 1, 1)));
+    EncodedReadings encoded = new ReadingsEncoder().encode(Map.of(1L, unchecked));
+    WireWriter huge = new WireWriter();
+    new Key(Collections.nCopies(6_000, "x")).write(huge);
+
+    assertThat(requireNonNull(new ReadingsDecoder().accept(encoded, identity())).decode())
+        .containsEntry(1L, ExpressionReading.unknown(Unknown.KEY_TOO_LARGE));
+    assertThatThrownBy(() -> Bytes.of(huge.toBytes()).decode(Key::read))
+        .hasMessage("a key is too large");
   }
 
   @Example

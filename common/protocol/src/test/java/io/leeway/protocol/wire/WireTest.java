@@ -59,6 +59,8 @@ class WireTest {
     assertRefused("8080808080808080808000", WireReader::signed, "a number does not end");
     assertRefused("02ffffffffffffffff7f", WireReader::bracket, "a time overflows");
     assertRefused("06", in -> in.choice(Thread.State.values()), "an unknown choice");
+    assertRefused("0261ff", WireReader::text, "a text is not UTF-8");
+    assertRefused("03eda080", WireReader::text, "a text is not UTF-8");
     assertRefused("0000", WireReader::octet, "bytes are left over");
     assertRefused("000000", WireReader::float32, "the message is cut short");
   }
