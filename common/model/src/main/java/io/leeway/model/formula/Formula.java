@@ -1,8 +1,8 @@
 package io.leeway.model.formula;
 
-import io.leeway.model.metric.Range;
 import io.leeway.protocol.expression.LabelReplace;
 import io.leeway.protocol.expression.Regex;
+import io.leeway.protocol.number.Range;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -2,8 +2,8 @@ package io.leeway.model.formula;
 
 import static java.util.Objects.requireNonNull;
 
-import io.leeway.model.metric.Range;
 import io.leeway.protocol.expression.Aggregation;
+import io.leeway.protocol.number.Range;
 import java.util.List;
 
 /**

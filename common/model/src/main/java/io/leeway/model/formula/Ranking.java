@@ -1,6 +1,6 @@
 package io.leeway.model.formula;
 
-import io.leeway.model.metric.Range;
+import io.leeway.protocol.number.Range;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,6 +1,6 @@
 package io.leeway.model.formula;
 
-import io.leeway.model.metric.Range;
+import io.leeway.protocol.number.Range;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package io.leeway.model.formula;
 
-import io.leeway.model.metric.Range;
 import io.leeway.protocol.expression.Operator;
+import io.leeway.protocol.number.Range;
 
 /**
  * Shares the width that a bound allows a formula among its terms, by how strongly each moves the

@@ -1,7 +1,7 @@
 package io.leeway.model.formula;
 
-import io.leeway.model.metric.Range;
 import io.leeway.protocol.expression.Operator;
+import io.leeway.protocol.number.Range;
 import org.jspecify.annotations.Nullable;
 
 /** A value of Kleene's three-valued logic. */

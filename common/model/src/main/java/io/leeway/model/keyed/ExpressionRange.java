@@ -1,6 +1,5 @@
 package io.leeway.model.keyed;
 
-import io.leeway.model.metric.Range;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.Call;
@@ -9,6 +8,7 @@ import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.WindowCall;
+import io.leeway.protocol.number.Range;
 import java.util.List;
 import java.util.Map;
 import java.util.function.DoubleBinaryOperator;

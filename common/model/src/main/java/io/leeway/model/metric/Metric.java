@@ -1,6 +1,7 @@
 package io.leeway.model.metric;
 
 import io.leeway.protocol.datagram.Names;
+import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 

@@ -1,5 +1,7 @@
 package io.leeway.model.metric;
 
+import io.leeway.protocol.number.Range;
+
 /** The sides on which an interval is open, that is, has no bound. */
 public enum Sides {
   NONE,

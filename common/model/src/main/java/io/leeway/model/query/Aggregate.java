@@ -2,9 +2,9 @@ package io.leeway.model.query;
 
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
-import io.leeway.model.metric.Range;
 import io.leeway.model.metric.Sides;
 import io.leeway.protocol.expression.Aggregation;
+import io.leeway.protocol.number.Range;
 import java.util.Arrays;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;

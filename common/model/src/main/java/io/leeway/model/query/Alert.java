@@ -2,8 +2,8 @@ package io.leeway.model.query;
 
 import io.leeway.model.formula.Sample;
 import io.leeway.model.formula.Truth;
-import io.leeway.model.metric.Range;
 import io.leeway.model.metric.Threshold;
+import io.leeway.protocol.number.Range;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,6 @@
 package io.leeway.model.query;
 
-import io.leeway.model.metric.Range;
+import io.leeway.protocol.number.Range;
 import java.math.BigDecimal;
 import java.util.StringJoiner;
 

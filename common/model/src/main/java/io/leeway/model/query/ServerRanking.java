@@ -2,8 +2,8 @@ package io.leeway.model.query;
 
 import static java.util.Objects.requireNonNull;
 
-import io.leeway.model.metric.Range;
 import io.leeway.model.metric.Threshold;
+import io.leeway.protocol.number.Range;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 

@@ -5,7 +5,7 @@ import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Sample;
 import io.leeway.model.formula.Sensitivity;
 import io.leeway.model.formula.Vector;
-import io.leeway.model.metric.Range;
+import io.leeway.protocol.number.Range;
 
 /** How wide each term of an expression of gauges may be, for its value to meet a bound. */
 public final class TermWidths {

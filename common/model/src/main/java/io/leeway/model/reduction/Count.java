@@ -2,11 +2,11 @@ package io.leeway.model.reduction;
 
 import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
-import io.leeway.model.metric.Range;
 import io.leeway.model.metric.Threshold;
 import io.leeway.model.reduction.PartialAggregate.Total;
 import io.leeway.protocol.datagram.Floats;
 import io.leeway.protocol.datagram.HalfWidth;
+import io.leeway.protocol.number.Range;
 import java.util.List;
 import java.util.function.Predicate;
 

@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import io.leeway.model.metric.Range;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.QuerySyntaxException;
 import io.leeway.model.query.Schema;
 import io.leeway.protocol.expression.Operator;
+import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;

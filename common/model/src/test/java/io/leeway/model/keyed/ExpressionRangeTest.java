@@ -2,10 +2,10 @@ package io.leeway.model.keyed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leeway.model.metric.Range;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Schema;
 import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.number.Range;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;

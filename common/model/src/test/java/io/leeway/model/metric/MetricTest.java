@@ -3,6 +3,7 @@ package io.leeway.model.metric;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.leeway.protocol.number.Range;
 import java.math.BigDecimal;
 import java.util.List;
 import net.jqwik.api.ForAll;

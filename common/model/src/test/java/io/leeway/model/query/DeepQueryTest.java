@@ -7,7 +7,7 @@ import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Sample;
 import io.leeway.model.formula.Vector;
-import io.leeway.model.metric.Range;
+import io.leeway.protocol.number.Range;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;

@@ -2,7 +2,7 @@ package io.leeway.model.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leeway.model.metric.Range;
+import io.leeway.protocol.number.Range;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

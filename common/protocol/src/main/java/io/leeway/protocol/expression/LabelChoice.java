@@ -1,5 +1,6 @@
 package io.leeway.protocol.expression;
 
+import java.util.Collections;
 import java.util.List;
 
 /** Some of a series' labels: {@code by} and {@code on}, or {@code without} and {@code ignoring}. */
@@ -26,7 +27,7 @@ public record LabelChoice(Mode mode, List<String> labels) {
   }
 
   public boolean keeps(String label) {
-    return labels.contains(label) == (mode == Mode.ONLY);
+    return (Collections.binarySearch(labels, label) >= 0) == (mode == Mode.ONLY);
   }
 
   public String text(String onlyWord, String allButWord) {

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,11 @@ public final class Regex {
 
   /** The whole text and then each group's part of it, or null if it does not match. */
   public @Nullable List<String> groups(String text) {
+    return groups(text, steps -> {});
+  }
+
+  /** Matches the text, and tells the meter how many steps that took. */
+  public @Nullable List<String> groups(String text, IntConsumer meter) {
     int[] unset = new int[2 * groups];
     BitSet tried = new BitSet();
     Deque<Attempt> attempts = new ArrayDeque<>();
@@ -62,6 +68,7 @@ public final class Regex {
       int state = attempt.position() * (program.size() + 1) + attempt.step();
       if (attempt.step() == program.size()) {
         if (attempt.position() == text.length()) {
+          meter.accept(tried.cardinality());
           return captured(text, attempt.saved());
         }
       } else if (!tried.get(state)) {
@@ -69,6 +76,7 @@ public final class Regex {
         advance(attempt, text, attempts);
       }
     }
+    meter.accept(tried.cardinality());
     return null;
   }
 

@@ -1,7 +1,7 @@
 package io.leeway.coordinator.answer;
 
 import io.leeway.catalog.state.StandingQuery;
-import io.leeway.model.metric.Range;
+import io.leeway.protocol.number.Range;
 import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package io.leeway.coordinator.answer;
 
 import io.leeway.model.metric.Metric;
-import io.leeway.model.metric.Range;
 import io.leeway.model.reduction.AssumedValues;
+import io.leeway.protocol.number.Range;
 
 /** Where an answer takes the values of some missing members to be. */
 public sealed interface Assumption {

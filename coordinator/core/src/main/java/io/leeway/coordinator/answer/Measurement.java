@@ -1,7 +1,7 @@
 package io.leeway.coordinator.answer;
 
-import io.leeway.model.metric.Range;
 import io.leeway.model.query.Bound;
+import io.leeway.protocol.number.Range;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package io.leeway.coordinator.answer;
 
-import io.leeway.model.metric.Range;
+import io.leeway.protocol.number.Range;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package io.leeway.coordinator.answer;
 
 import io.leeway.model.formula.Truth;
-import io.leeway.model.metric.Range;
+import io.leeway.protocol.number.Range;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;

@@ -4,8 +4,8 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Estimate;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.terms.LiveGroup;
-import io.leeway.model.metric.Range;
 import io.leeway.model.query.Aggregate;
+import io.leeway.protocol.number.Range;
 import org.jspecify.annotations.Nullable;
 
 /** One value of a bounded answer, and the number that clients have for it now. */

@@ -7,7 +7,7 @@ import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.terms.LiveGroup;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
-import io.leeway.model.metric.Range;
+import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

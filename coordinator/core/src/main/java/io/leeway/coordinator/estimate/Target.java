@@ -4,11 +4,11 @@ import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.terms.LiveGroup;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.link.MovePlan.Kind;
-import io.leeway.model.metric.Range;
 import io.leeway.model.query.Aggregate;
 import io.leeway.model.query.Query;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.model.roster.Roster;
+import io.leeway.protocol.number.Range;
 import org.jspecify.annotations.Nullable;
 
 /**

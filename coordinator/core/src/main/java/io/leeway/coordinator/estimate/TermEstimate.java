@@ -3,7 +3,7 @@ package io.leeway.coordinator.estimate;
 import io.leeway.coordinator.frame.PeerMoves.Part;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.link.MovePlan.Kind;
-import io.leeway.model.metric.Range;
+import io.leeway.protocol.number.Range;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

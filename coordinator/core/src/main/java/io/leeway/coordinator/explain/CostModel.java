@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.Labels;
-import io.leeway.model.metric.Range;
 import io.leeway.model.query.Aggregate;
 import io.leeway.model.query.Bound;
 import io.leeway.model.query.Expression;
@@ -12,6 +11,7 @@ import io.leeway.model.query.TermWidths;
 import io.leeway.model.reduction.Count;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.model.reduction.TopK;
+import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;

@@ -3,9 +3,9 @@ package io.leeway.coordinator.terms;
 import io.leeway.model.keyed.Distribution;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
-import io.leeway.model.metric.Range;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.KeyedValueCodec;
+import io.leeway.protocol.number.Range;
 import java.util.function.ToDoubleFunction;
 
 /**

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.coordinator.answer.Sampled.Member;
 import io.leeway.model.metric.Interval;
-import io.leeway.model.metric.Range;
 import io.leeway.model.query.Query;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.model.reduction.SelectiveReduction;
 import io.leeway.model.reduction.TopK;
+import io.leeway.protocol.number.Range;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;

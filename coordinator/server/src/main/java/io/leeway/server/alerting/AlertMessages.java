@@ -4,7 +4,7 @@ import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.Result;
-import io.leeway.model.metric.Range;
+import io.leeway.protocol.number.Range;
 import io.leeway.server.series.Series;
 import java.math.BigDecimal;
 import java.math.MathContext;

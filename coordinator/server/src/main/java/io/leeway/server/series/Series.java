@@ -7,7 +7,7 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Ranked;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
-import io.leeway.model.metric.Range;
+import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

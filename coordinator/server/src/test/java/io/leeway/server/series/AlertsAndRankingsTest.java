@@ -12,7 +12,7 @@ import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Ranked;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
-import io.leeway.model.metric.Range;
+import io.leeway.protocol.number.Range;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

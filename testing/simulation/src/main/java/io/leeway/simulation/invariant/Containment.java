@@ -1,7 +1,7 @@
 package io.leeway.simulation.invariant;
 
 import io.leeway.coordinator.answer.Answer;
-import io.leeway.model.metric.Range;
+import io.leeway.protocol.number.Range;
 import io.leeway.simulation.truth.MemberValues;
 import io.leeway.simulation.truth.TrueValue;
 import java.util.List;

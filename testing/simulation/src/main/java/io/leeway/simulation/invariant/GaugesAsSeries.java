@@ -2,10 +2,10 @@ package io.leeway.simulation.invariant;
 
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Result;
-import io.leeway.model.metric.Range;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Schema;
 import io.leeway.model.roster.Roster;
+import io.leeway.protocol.number.Range;
 import io.leeway.simulation.truth.MemberValues;
 import io.leeway.simulation.truth.TrueValue;
 import io.leeway.simulation.truth.Truth;

@@ -3,7 +3,7 @@ package io.leeway.simulation.invariant;
 import io.leeway.coordinator.answer.Assumption.OfGauge;
 import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.model.metric.Metric;
-import io.leeway.model.metric.Range;
+import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.simulation.truth.CatalogHistory.Enrolment;
 import io.leeway.simulation.truth.MemberValues;

@@ -2,9 +2,9 @@ package io.leeway.simulation.invariant;
 
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Ranked;
-import io.leeway.model.metric.Range;
 import io.leeway.model.query.Aggregate;
 import io.leeway.model.reduction.TopK;
+import io.leeway.protocol.number.Range;
 import io.leeway.simulation.truth.MemberValues;
 import java.util.List;
 import java.util.Set;

@@ -3,7 +3,7 @@ package io.leeway.simulation.invariant;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
-import io.leeway.model.metric.Range;
+import io.leeway.protocol.number.Range;
 
 /**
  * An answer by a catalog that was not confirmed promises nothing of the true value, and gives the

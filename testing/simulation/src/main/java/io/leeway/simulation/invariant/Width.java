@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Status;
-import io.leeway.model.metric.Range;
 import io.leeway.model.query.Bound;
+import io.leeway.protocol.number.Range;
 
 /**
  * A bounded answer is no wider than its revision asks, and any other says why it is not bounded.

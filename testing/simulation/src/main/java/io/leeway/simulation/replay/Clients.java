@@ -9,7 +9,7 @@ import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.answer.Estimate;
 import io.leeway.coordinator.answer.Notice;
 import io.leeway.coordinator.answer.Status;
-import io.leeway.model.metric.Range;
+import io.leeway.protocol.number.Range;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.World;
 import io.leeway.workload.Workload;

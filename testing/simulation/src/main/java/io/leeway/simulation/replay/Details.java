@@ -3,7 +3,7 @@ package io.leeway.simulation.replay;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Ranked;
 import io.leeway.coordinator.answer.Result;
-import io.leeway.model.metric.Range;
+import io.leeway.protocol.number.Range;
 import io.leeway.workload.record.AnswerDetails;
 import io.leeway.workload.record.AnswerDetails.Leader;
 import io.leeway.workload.record.AnswerRow;

@@ -1,9 +1,9 @@
 package io.leeway.simulation.trial;
 
 import io.leeway.model.metric.Metric;
-import io.leeway.model.metric.Range;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Roster;
+import io.leeway.protocol.number.Range;
 import io.leeway.simulation.truth.GaugeFormula;
 import io.leeway.simulation.truth.GaugeFormula.Operation;
 import io.leeway.simulation.truth.SeriesQuestion;

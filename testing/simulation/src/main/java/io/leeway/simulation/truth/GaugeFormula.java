@@ -1,8 +1,8 @@
 package io.leeway.simulation.truth;
 
-import io.leeway.model.metric.Range;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Roster;
+import io.leeway.protocol.number.Range;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.function.DoubleBinaryOperator;

@@ -1,8 +1,8 @@
 package io.leeway.simulation.truth;
 
 import io.leeway.model.metric.Metric;
-import io.leeway.model.metric.Range;
 import io.leeway.model.query.Query;
+import io.leeway.protocol.number.Range;
 import java.math.BigDecimal;
 import java.util.Collection;
 import java.util.Comparator;

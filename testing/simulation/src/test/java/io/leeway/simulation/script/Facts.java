@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Ranked;
 import io.leeway.coordinator.answer.Result;
-import io.leeway.model.metric.Range;
+import io.leeway.protocol.number.Range;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

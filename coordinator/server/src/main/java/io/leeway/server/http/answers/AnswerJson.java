@@ -11,7 +11,7 @@ import io.leeway.coordinator.answer.Ranked;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
-import io.leeway.model.metric.Range;
+import io.leeway.protocol.number.Range;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -3,7 +3,7 @@ package io.leeway.server.http.answers;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.coordinator.answer.Reason;
-import io.leeway.model.metric.Range;
+import io.leeway.protocol.number.Range;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

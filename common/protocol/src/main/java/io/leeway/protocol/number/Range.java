@@ -1,10 +1,8 @@
-package io.leeway.model.metric;
+package io.leeway.protocol.number;
 
 import org.jspecify.annotations.Nullable;
 
-/**
- * An interval in a metric's own unit, whose ends may be infinite. Its arithmetic rounds outwards.
- */
+/** An interval whose ends may be infinite. Its arithmetic rounds outwards. */
 public record Range(double lo, double hi) {
   public static final Range ALL = new Range(Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY);
 
@@ -30,6 +28,10 @@ public record Range(double lo, double hi) {
     return lo / 2 + hi / 2;
   }
 
+  public boolean isExact() {
+    return lo == hi;
+  }
+
   public boolean isOpen() {
     return Double.isInfinite(lo) || Double.isInfinite(hi);
   }
@@ -41,6 +43,21 @@ public record Range(double lo, double hi) {
 
   public Range hull(Range other) {
     return new Range(Math.min(lo, other.lo), Math.max(hi, other.hi));
+  }
+
+  /** Returns the range of the lesser of two values. */
+  public Range min(Range other) {
+    return new Range(Math.min(lo, other.lo), Math.min(hi, other.hi));
+  }
+
+  /** Returns the range of the greater of two values. */
+  public Range max(Range other) {
+    return new Range(Math.max(lo, other.lo), Math.max(hi, other.hi));
+  }
+
+  /** Moves each end out to the next double. */
+  public Range roundedOut() {
+    return new Range(Math.nextDown(lo), Math.nextUp(hi));
   }
 
   public Range negated() {

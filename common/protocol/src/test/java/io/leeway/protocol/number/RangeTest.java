@@ -1,4 +1,4 @@
-package io.leeway.model.metric;
+package io.leeway.protocol.number;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,0 +1,2 @@
+/** Intervals of doubles, with arithmetic that rounds outwards. */
+package io.leeway.protocol.number;
