@@ -18,10 +18,12 @@ public final class FakeEndpoint implements AutoCloseable {
   }
 
   private final HttpServer server;
-  private volatile String page = "";
+  private volatile byte[] page = {};
   private volatile Fault fault = Fault.NONE;
 
   public FakeEndpoint() {
+    // Otherwise each page waits 40 ms for the acknowledgement of its header.
+    System.setProperty("sun.net.httpserver.nodelay", "true");
     try {
       server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
     } catch (IOException e) {
@@ -31,7 +33,7 @@ public final class FakeEndpoint implements AutoCloseable {
         "/",
         exchange -> {
           if (fault != Fault.HANG) {
-            byte[] body = page.getBytes(UTF_8);
+            byte[] body = page;
             exchange.sendResponseHeaders(
                 fault == Fault.ERROR ? 500 : 200, body.length + (fault == Fault.CUT_SHORT ? 9 : 0));
             exchange.getResponseBody().write(body);
@@ -47,7 +49,11 @@ public final class FakeEndpoint implements AutoCloseable {
   }
 
   public void serve(String text) {
-    page = text;
+    serve(text.getBytes(UTF_8));
+  }
+
+  public void serve(byte[] bytes) {
+    page = bytes;
     fault = Fault.NONE;
   }
 

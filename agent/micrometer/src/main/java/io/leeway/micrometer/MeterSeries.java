@@ -9,9 +9,11 @@ import io.leeway.agent.instrument.PrometheusNames;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
 import io.micrometer.core.instrument.Clock;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Measurement;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.Statistic;
+import io.micrometer.core.instrument.Tag;
 import io.micrometer.core.instrument.cumulative.CumulativeDistributionSummary;
 import io.micrometer.core.instrument.cumulative.CumulativeTimer;
 import io.micrometer.core.instrument.distribution.DistributionStatisticConfig;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** A registry's meters as series, with the names that Micrometer gives them for Prometheus. */
 final class MeterSeries implements Instrument {
@@ -55,7 +58,14 @@ final class MeterSeries implements Instrument {
             }
           });
     }
-    return scrape -> parts.forEach(part -> part.collect(scrape));
+    // A meter that reads a function may find a total that had been rising before it was registered.
+    AtomicBoolean mayBeOld = new AtomicBoolean(!(meter instanceof Counter));
+    return scrape -> {
+      if (mayBeOld.getAndSet(false)) {
+        scrape.mayRevealOldCounters();
+      }
+      parts.forEach(part -> part.collect(scrape));
+    };
   }
 
   private static String nameOf(Meter.Id id, Statistic statistic) {
@@ -84,7 +94,9 @@ final class MeterSeries implements Instrument {
 
   private static Labels labelsOf(Meter.Id id) {
     Map<String, String> labels = new HashMap<>();
-    id.getTags().forEach(tag -> labels.put(PrometheusNames.of(tag.getKey()), tag.getValue()));
+    for (Tag tag : id.getTags()) {
+      labels.merge(PrometheusNames.of(tag.getKey()), tag.getValue(), PrometheusNames::join);
+    }
     return Labels.of(labels);
   }
 

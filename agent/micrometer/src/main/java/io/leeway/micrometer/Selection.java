@@ -1,6 +1,7 @@
 package io.leeway.micrometer;
 
 import io.leeway.agent.Rate;
+import io.leeway.agent.instrument.ExactSum;
 import io.micrometer.core.instrument.Measurement;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -21,9 +22,8 @@ record Selection(String metric, String meterName, Tags tags, @Nullable Rate rate
     if (rate != null) {
       return rate.update(nowUs, measure(registry, Statistic.COUNT));
     }
-    return measure(registry, Statistic.VALUE).values().stream()
-        .reduce(Double::sum)
-        .orElse(Double.NaN);
+    Map<Meter.Id, Double> values = measure(registry, Statistic.VALUE);
+    return values.isEmpty() ? Double.NaN : ExactSum.of(values.values());
   }
 
   private Map<Meter.Id, Double> measure(MeterRegistry registry, Statistic statistic) {

@@ -1,12 +1,24 @@
 package io.leeway.daemon.input;
 
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CodingErrorAction;
 import java.nio.charset.StandardCharsets;
 import java.util.function.Consumer;
 
-/** Cuts bytes, as they arrive, into lines, in fixed memory. An overlong line loses its end. */
+/**
+ * Cuts bytes, as they arrive, into lines, in fixed memory. Bytes that are not UTF-8 become {@link
+ * #DAMAGE}, and so does the end of an overlong line. No label or number with that in it is taken.
+ */
 final class LineSplitter {
-  /** Twice the longest request line that nginx takes by default. */
-  private static final int MAX_LINE_BYTES = 16 << 10;
+  /** Half of a surrogate pair, which no valid text has alone. */
+  private static final String DAMAGE = String.valueOf(Character.MIN_LOW_SURROGATE);
+
+  /** What the JDK puts for bytes that are not UTF-8, though valid text may have it too. */
+  private static final char REPLACEMENT = '\uFFFD';
+
+  /** A whole datagram fits in this. */
+  private static final int MAX_LINE_BYTES = 64 << 10;
 
   private final byte[] line = new byte[MAX_LINE_BYTES];
   private int length;
@@ -28,8 +40,22 @@ final class LineSplitter {
     int finished = length;
     length = 0;
     if (finished > 0) {
-      lines.accept(new String(line, 0, finished, StandardCharsets.UTF_8));
+      lines.accept(finished == MAX_LINE_BYTES ? decode(finished) + DAMAGE : decode(finished));
     }
+  }
+
+  private String decode(int count) {
+    String text = new String(line, 0, count, StandardCharsets.UTF_8);
+    if (text.indexOf(REPLACEMENT) < 0) {
+      return text;
+    }
+    CharBuffer marked = CharBuffer.allocate(count);
+    StandardCharsets.UTF_8
+        .newDecoder()
+        .onMalformedInput(CodingErrorAction.REPLACE)
+        .replaceWith(DAMAGE)
+        .decode(ByteBuffer.wrap(line, 0, count), marked, true);
+    return marked.flip().toString();
   }
 
   private void keep(byte[] bytes, int from, int to) {

@@ -48,7 +48,7 @@ final class PageParser {
         readSeries(line, nameEnd);
       } catch (IllegalArgumentException e) {
         problem = "a line of " + metric + " is wrong: " + e.getMessage();
-        scrape.unknown(metric, Unknown.INPUT_FAILED);
+        scrape.unknown(metric, Unknown.MALFORMED);
       }
       wanted = scrape.accepts(metric);
     }

@@ -4,6 +4,7 @@ import static io.leeway.daemon.input.PageParser.UP;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.agent.Rate;
+import io.leeway.agent.instrument.ExactSum;
 import io.leeway.agent.series.Feed;
 import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.Labels;
@@ -96,10 +97,14 @@ public final class PrometheusInput implements Input {
     if (parser.problem() != null) {
       problems.add(parser.problem());
     }
-    scrape.metrics().entrySet().stream()
-        .filter(metric -> metric.getValue().problem() == Unknown.TOO_MANY_SERIES)
+    scrape
+        .metrics()
         .forEach(
-            metric -> problems.add(metric.getKey() + " has too many series, or too long a one"));
+            (metric, family) -> {
+              if (family.problem() != null && family.problem() != Unknown.NOT_EVALUATED) {
+                problems.add(metric + " is unknown, because " + family.problem().explanation());
+              }
+            });
     for (Choice choice : choices) {
       if (!putGauge(choice, scrape.family(choice.selector().name()), sample)) {
         problems.add("the page has no series for " + choice.gauge());
@@ -128,15 +133,14 @@ public final class PrometheusInput implements Input {
     Map<Labels, Double> values = new LinkedHashMap<>();
     for (int i = 0; i < family.series().size(); i++) {
       if (choice.selector().selects(family.series().get(i))) {
-        // An infinite value can be no more use in a sum than an unknown one.
-        double value = family.values()[i];
-        values.putIfAbsent(family.series().get(i), Double.isFinite(value) ? value : Double.NaN);
+        // A series that is on the page twice has no one value.
+        values.merge(family.series().get(i), family.values()[i], (first, second) -> Double.NaN);
       }
     }
     if (values.isEmpty()) {
       return false;
     }
-    double sum = values.values().stream().mapToDouble(value -> value).sum();
+    double sum = ExactSum.of(values.values());
     Rate rate = choice.rate();
     sample.put(choice.gauge(), rate == null ? sum : rate.update(sample.atUs(), values));
     return true;

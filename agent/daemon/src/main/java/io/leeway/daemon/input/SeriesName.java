@@ -36,7 +36,7 @@ public record SeriesName(String name, Map<String, String> labels) {
         while (!accept('}')) {
           String label = identifier();
           require(accept('=') && accept('"'));
-          labels.put(label.intern(), restOfQuoted());
+          require(labels.put(label.intern(), restOfQuoted()) == null);
           accept(',');
         }
       }
@@ -69,13 +69,21 @@ public record SeriesName(String name, Map<String, String> labels) {
       StringBuilder value = new StringBuilder();
       for (char c = next(); c != '"'; c = next()) {
         if (c == '\\') {
-          char escaped = next();
-          value.append(escaped == 'n' ? '\n' : escaped);
+          value.append(unescaped(next()));
         } else {
           value.append(c);
         }
       }
       return value.toString();
+    }
+
+    /** As in Prometheus, a backslash before any other character is a backslash. */
+    private static String unescaped(char escaped) {
+      return switch (escaped) {
+        case 'n' -> "\n";
+        case '"', '\\' -> String.valueOf(escaped);
+        default -> "\\" + escaped;
+      };
     }
 
     private char next() {

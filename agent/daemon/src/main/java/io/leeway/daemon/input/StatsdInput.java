@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -109,11 +108,11 @@ public final class StatsdInput implements Input {
       throw new IOException("its socket has failed: restart the agent");
     }
     Scrape.Builder scrape = new Scrape.Builder(requireNonNull(feed)::wants);
-    Set<String> refused = series.collect(scrape, sample.atUs());
+    List<String> refused = series.collect(scrape, sample.atUs());
     sample.putSeries(scrape.build());
     readGauges(sample);
     if (!refused.isEmpty()) {
-      throw new IOException("there are too many series of " + refused);
+      throw new IOException(String.join("; ", refused));
     }
   }
 

@@ -1,11 +1,15 @@
 package io.leeway.daemon.input;
 
+import io.leeway.agent.instrument.ExactSum;
 import io.leeway.agent.instrument.PrometheusNames;
 import io.leeway.agent.series.Labels;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +30,8 @@ record StatsdLine(String name, String tags, Type type, List<String> values, doub
     TIMER,
     DISTRIBUTION
   }
+
+  private static final Pattern SEPARATOR = Pattern.compile("[:=]");
 
   private static final Map<String, Type> TYPES =
       Map.of(
@@ -58,40 +64,48 @@ record StatsdLine(String name, String tags, Type type, List<String> values, doub
     return new StatsdLine(head[0], String.join(",", tags), type, values, sampleRate);
   }
 
-  /** A tag without a value is left out. */
-  Labels labels() {
+  /** Returns its labels, or null if two tags make one label. A tag without a value is left out. */
+  @Nullable Labels labels() {
     Map<String, String> labels = new HashMap<>();
-    for (String tag : tags.split(",", -1)) {
-      for (int at = 0; at < tag.length(); at++) {
-        if (tag.charAt(at) == ':' || tag.charAt(at) == '=') {
-          labels.put(PrometheusNames.of(tag.substring(0, at)), tag.substring(at + 1));
-          break;
-        }
+    for (String tag : tagSet()) {
+      String[] nameAndValue = SEPARATOR.split(tag, 2);
+      if (nameAndValue.length == 2
+          && labels.put(PrometheusNames.of(nameAndValue[0]), nameAndValue[1]) != null) {
+        return null;
       }
     }
     return Labels.of(labels);
   }
 
-  /** A gauge's new value. A change to one that is unknown leaves it unknown. */
-  double appliedTo(double gauge) {
-    double result = gauge;
+  /** Returns its tags as the sender has them, in no order. */
+  Set<String> tagSet() {
+    return Set.copyOf(Arrays.asList(tags.split(",", -1)));
+  }
+
+  /** Returns a gauge's new value. A change to one that is unknown, or null, leaves it unknown. */
+  @Nullable ExactSum appliedTo(@Nullable ExactSum gauge) {
+    ExactSum result = gauge;
     for (String value : values) {
-      boolean isChange = value.startsWith("+") || value.startsWith("-");
-      result = isChange ? result + number(value) : number(value);
+      if (!value.startsWith("+") && !value.startsWith("-")) {
+        result = new ExactSum();
+      }
+      if (result != null) {
+        result.add(number(value));
+      }
     }
     return result;
   }
 
   /** What it adds to a counter, allowing for sampling. NaN if it is nonsense. */
   double rise() {
-    double sum = 0;
-    for (String value : values) {
-      sum += number(value);
-    }
-    return sum / sampleRate;
+    return ExactSum.of(numbers()) / sampleRate;
   }
 
-  static double number(String text) {
+  List<Double> numbers() {
+    return values.stream().map(StatsdLine::number).toList();
+  }
+
+  private static double number(String text) {
     try {
       return Double.parseDouble(text);
     } catch (NumberFormatException e) {

@@ -1,24 +1,36 @@
 package io.leeway.daemon.input;
 
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.agent.instrument.ExactSum;
 import io.leeway.agent.instrument.Histogram;
 import io.leeway.agent.instrument.PrometheusNames;
 import io.leeway.agent.instrument.SeriesTable;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
+import io.leeway.agent.series.SeriesLimits;
 import io.leeway.daemon.input.StatsdLine.Type;
 import io.leeway.protocol.expression.Unknown;
-import java.util.Set;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Every StatsD name as a metric, with its tags as labels. Counters and histograms are totals of
  * what has arrived, so silence adds nothing to them. A gauge that is silent too long is unknown,
- * and so is its metric. Any thread may call.
+ * and so is its metric. So is a metric that gets a line which makes no sense, because leaving the
+ * line out would pass a part for the whole. Any thread may call.
  */
 final class StatsdSeries {
+  private static final int LONGEST_TAGS = 2 * SeriesLimits.LABEL_CHARACTERS;
   private static final double SECONDS_PER_MILLISECOND = 1e-3;
 
-  private record Id(Type type, Labels labels) {}
+  /**
+   * What tells a metric's entries apart.
+   *
+   * @param spelling a gauge's name and tags as they were sent, so that two gauges which come out
+   *     with equal labels do not overwrite each other. Totals can be added, and have none.
+   */
+  private record Id(Type type, Labels labels, List<?> spelling) {}
 
   private final Staleness staleness;
   private final SeriesTable<Id, Entry> table = new SeriesTable<>();
@@ -31,18 +43,24 @@ final class StatsdSeries {
 
   synchronized void onLine(StatsdLine line, long nowUs) {
     String metric = PrometheusNames.of(line.name());
-    Id id = new Id(line.type(), line.labels());
-    if (id.labels().areTooLong()) {
-      table.refuse(metric);
+    Labels labels = line.labels();
+    if (labels == null || !makesSense(line)) {
+      table.refuse(metric, Unknown.MALFORMED);
+      return;
+    } else if (labels.areTooLong() || line.tags().length() > LONGEST_TAGS) {
+      table.refuse(metric, Unknown.TOO_MANY_SERIES);
+      return;
     }
+    List<?> spelling = line.type() == Type.GAUGE ? List.of(line.name(), line.tagSet()) : List.of();
+    Id id = new Id(line.type(), labels, spelling);
     Entry entry = table.find(metric, id, 1, () -> new Entry(metric, id));
     if (entry != null) {
       entry.take(line, nowUs);
     }
   }
 
-  /** Returns the metrics that are over a limit. */
-  synchronized Set<String> collect(Scrape.Builder scrape, long nowUs) {
+  /** Adds the series to a scrape, and returns a sentence about each metric that was refused. */
+  synchronized List<String> collect(Scrape.Builder scrape, long nowUs) {
     if (rounds.advanceTo(nowUs)) {
       table.readmit();
     }
@@ -55,11 +73,23 @@ final class StatsdSeries {
     return table.reportRefused(scrape);
   }
 
+  /** A counter that is sent a fall is a level, which cannot be had from its changes alone. */
+  private static boolean makesSense(StatsdLine line) {
+    return switch (line.type()) {
+      case GAUGE -> true;
+      case COUNTER -> line.rise() >= 0 && Double.isFinite(line.rise());
+      case TIMER, DISTRIBUTION -> Double.isFinite(line.rise());
+    };
+  }
+
   private final class Entry {
     final String metric;
     final Id id;
     final @Nullable Histogram histogram;
-    double value;
+
+    /** A counter's total or a gauge's value, which is null while it is unknown. */
+    @Nullable ExactSum value;
+
     long heardAtUs;
 
     Entry(String metric, Id id) {
@@ -67,35 +97,31 @@ final class StatsdSeries {
       this.id = id;
       boolean distributed = id.type() == Type.TIMER || id.type() == Type.DISTRIBUTION;
       this.histogram = distributed ? new Histogram(metric, id.labels()) : null;
-      this.value = id.type() == Type.GAUGE ? Double.NaN : 0;
+      this.value = id.type() == Type.COUNTER ? new ExactSum() : null;
     }
 
     void take(StatsdLine line, long nowUs) {
       if (id.type() == Type.GAUGE) {
-        value = line.appliedTo(isSilent(nowUs) ? Double.NaN : value);
+        value = line.appliedTo(isSilent(nowUs) ? null : value);
       } else if (histogram != null) {
-        observe(line, histogram);
-      } else if (line.rise() > 0 && Double.isFinite(line.rise())) {
-        value += line.rise();
+        double unit = id.type() == Type.TIMER ? SECONDS_PER_MILLISECOND : 1;
+        line.numbers().forEach(number -> histogram.observe(unit * number, 1 / line.sampleRate()));
+      } else {
+        requireNonNull(value).add(line.rise());
       }
       heardAtUs = nowUs;
     }
 
+    /** A value that is not known is never given as NaN, which {@code max} would pass over. */
     void collect(Scrape.Builder scrape, long nowUs) {
       if (histogram != null) {
         histogram.collect(scrape);
       } else if (id.type() == Type.GAUGE && isSilent(nowUs)) {
         scrape.unknown(metric, Unknown.INPUT_FAILED);
+      } else if (value == null || Double.isNaN(value.value())) {
+        scrape.unknown(metric, Unknown.MALFORMED);
       } else {
-        scrape.add(metric, id.labels(), value);
-      }
-    }
-
-    private void observe(StatsdLine line, Histogram into) {
-      double unit = id.type() == Type.TIMER ? SECONDS_PER_MILLISECOND : 1;
-      if (!Double.isNaN(line.sampleRate())) {
-        line.values()
-            .forEach(it -> into.observe(unit * StatsdLine.number(it), 1 / line.sampleRate()));
+        scrape.add(metric, id.labels(), value.value());
       }
     }
 

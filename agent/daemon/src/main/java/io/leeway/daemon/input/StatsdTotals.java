@@ -1,13 +1,15 @@
 package io.leeway.daemon.input;
 
+import io.leeway.agent.instrument.ExactSum;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What StatsD lines have said of the names chosen for gauges, whatever their tags. Any thread. */
 final class StatsdTotals {
-  private record Heard(double value, long atUs) {}
+  private record Heard(@Nullable ExactSum value, long atUs) {}
 
   private final Set<String> chosen;
   private final long maxSilenceUs;
@@ -25,7 +27,7 @@ final class StatsdTotals {
       return;
     }
     if (line.type() == StatsdLine.Type.GAUGE) {
-      gauges.put(name, new Heard(line.appliedTo(gauge(name, nowUs)), nowUs));
+      gauges.put(name, new Heard(line.appliedTo(unlessSilent(gauges, name, nowUs)), nowUs));
     } else if (line.type() == StatsdLine.Type.COUNTER) {
       count(name, line.rise(), nowUs);
     }
@@ -33,23 +35,36 @@ final class StatsdTotals {
 
   /** NaN if it has been silent too long. */
   synchronized double gauge(String name, long nowUs) {
-    return unlessSilent(gauges, name, nowUs);
+    return valueOf(unlessSilent(gauges, name, nowUs));
   }
 
   /** The running total, or NaN if it has been silent too long. */
   synchronized double counter(String name, long nowUs) {
-    return unlessSilent(counters, name, nowUs);
+    return valueOf(unlessSilent(counters, name, nowUs));
   }
 
+  /** A rise that makes no sense leaves the total unknown, until it starts again from zero. */
   private void count(String name, double rise, long nowUs) {
-    if (Double.isFinite(rise)) {
-      Heard before = counters.get(name);
-      counters.put(name, new Heard(before == null ? rise : before.value() + rise, nowUs));
+    Heard before = counters.get(name);
+    if (!Double.isFinite(rise)) {
+      counters.put(name, new Heard(null, nowUs));
+    } else if (before == null || before.value() != null || isOld(before, nowUs)) {
+      ExactSum total = before == null || before.value() == null ? new ExactSum() : before.value();
+      total.add(rise);
+      counters.put(name, new Heard(total, nowUs));
     }
   }
 
-  private double unlessSilent(Map<String, Heard> kind, String name, long nowUs) {
+  private boolean isOld(Heard heard, long nowUs) {
+    return nowUs - heard.atUs() > maxSilenceUs;
+  }
+
+  private @Nullable ExactSum unlessSilent(Map<String, Heard> kind, String name, long nowUs) {
     Heard heard = kind.get(name);
-    return heard == null || nowUs - heard.atUs() > maxSilenceUs ? Double.NaN : heard.value();
+    return heard == null || isOld(heard, nowUs) ? null : heard.value();
+  }
+
+  private static double valueOf(@Nullable ExactSum sum) {
+    return sum == null ? Double.NaN : sum.value();
   }
 }

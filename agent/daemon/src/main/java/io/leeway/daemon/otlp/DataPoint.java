@@ -14,10 +14,17 @@ import java.util.stream.Stream;
 /**
  * What OTLP's four kinds of data point have in common.
  *
+ * @param fingerprint a hash of the whole message, which tells a repeat from another sample
  * @param weight about how many series it makes
  */
 record DataPoint(
-    List<KeyValue> attributes, long timeNs, int flags, int weight, Consumer<Point> update) {
+    List<KeyValue> attributes,
+    long startNs,
+    long timeNs,
+    int flags,
+    int fingerprint,
+    int weight,
+    Consumer<Point> update) {
 
   /** An exponential histogram gains buckets as it goes, so its first data point says little. */
   private static final int EXPONENTIAL_WEIGHT = 20;
@@ -42,15 +49,23 @@ record DataPoint(
 
   private static DataPoint of(NumberDataPoint data) {
     return new DataPoint(
-        data.getAttributesList(), data.getTimeUnixNano(), data.getFlags(), 1, it -> it.take(data));
+        data.getAttributesList(),
+        data.getStartTimeUnixNano(),
+        data.getTimeUnixNano(),
+        data.getFlags(),
+        data.hashCode(),
+        1,
+        it -> it.take(data));
   }
 
   private static DataPoint of(SummaryDataPoint data) {
     int weight = 2 + data.getQuantileValuesCount();
     return new DataPoint(
         data.getAttributesList(),
+        data.getStartTimeUnixNano(),
         data.getTimeUnixNano(),
         data.getFlags(),
+        data.hashCode(),
         weight,
         it -> it.take(data));
   }
@@ -59,8 +74,10 @@ record DataPoint(
     int weight = 1 + data.getExplicitBoundsCount();
     return new DataPoint(
         data.getAttributesList(),
+        data.getStartTimeUnixNano(),
         data.getTimeUnixNano(),
         data.getFlags(),
+        data.hashCode(),
         weight,
         it -> it.take(data));
   }
@@ -68,8 +85,10 @@ record DataPoint(
   private static DataPoint of(ExponentialHistogramDataPoint data) {
     return new DataPoint(
         data.getAttributesList(),
+        data.getStartTimeUnixNano(),
         data.getTimeUnixNano(),
         data.getFlags(),
+        data.hashCode(),
         EXPONENTIAL_WEIGHT,
         it -> it.take(data));
   }

@@ -6,25 +6,41 @@ import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.FeedConfig.NewCounters;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
-import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.expression.Unknown;
 import io.opentelemetry.proto.metrics.v1.AggregationTemporality;
 import io.opentelemetry.proto.metrics.v1.Metric;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One metric from one sender. It has a feed of its own, which is published once for each push and
- * at the sender's own time. A rate is thus measured from push to push, however they are delayed.
+ * One metric from one sender. It has a feed of its own, which is published once for each of the
+ * sender's collections, at the sender's own time. A rate is thus measured from one collection to
+ * the next, however they are delayed.
+ *
+ * <p>A collection may come in several requests, and nothing marks its end. So it stays open, and
+ * unpublished, until its requests have stopped and no series is awaited.
+ *
+ * <pre>
+ * state    event                                  what follows
+ * any      a later collection begins              the last one closes if it can, and that one opens
+ * open     its requests stop, and none is awaited it closes, and is published at the next sample
+ * open     it has been open too long              the metric is unknown until it closes
+ * closed   more of it comes                       it opens again, and the windows start again
+ * </pre>
+ *
+ * <p>A series that a collection leaves out is awaited until the sender has gone on without it for
+ * {@code max_silence}. Deltas are the exception, since a sender leaves out those that are zero.
+ * They are awaited only once one has come late.
  */
 final class MetricStream {
   enum Kind {
-    /** Each push has all the series that there are. */
+    /** Each collection has all the series that there are. */
     GAUGE,
-    /** Totals. One that a push leaves out has not risen. */
+    /** Totals. Each collection has all the series that there are. */
     CUMULATIVE,
-    /** What was added since the last push. The sender leaves out what has not risen. */
+    /** What was added since the last collection. The sender leaves out what has not risen. */
     DELTA,
     /** Changes to a level, which cannot be known without all those since the sender started. */
     DELTA_OF_A_LEVEL;
@@ -59,67 +75,113 @@ final class MetricStream {
    * What tells streams apart.
    *
    * @param sender all the attributes of its resource
+   * @param spelling its scope, name, unit and type as they were sent, which {@code name} may lose
    */
-  record Id(Labels sender, String scope, String name, Kind kind) {}
+  record Id(Labels sender, List<?> spelling, String name, Kind kind) {}
+
+  /** A collection that has closed, and is yet to be published. */
+  private record Closed(Scrape scrape, long timeNs) {}
+
+  /** Requests whose times differ by no more than this are of one collection. */
+  private static final long SKEW_NS = 10_000_000;
+
+  /** A collection's requests have stopped when none has come for this long. */
+  static final long QUIET_US = 500_000;
+
+  /** The collection before stands while one has been open for no longer than this. */
+  private static final long PATIENCE_US = 2 * QUIET_US;
 
   private final Id id;
-  private final Labels origin;
-  private @Nullable Feed feed;
-  private long timeNs;
-  private long publishedTimeNs;
-  private long heardAtUs;
-  private long push;
+  private final Feed feed;
+  private final Supplier<List<Point>> points;
+  private final long maxSilenceUs;
 
-  /** The origin is the labels that its resource gives to every series. */
-  MetricStream(Id id, Labels origin) {
+  /** The sender's time of its latest collection. */
+  private long timeNs = -SKEW_NS;
+
+  private long closedTimeNs = -SKEW_NS;
+  private long beganAtUs;
+  private long lastRequestAtUs;
+  private long openedAtUs;
+  private boolean isOpen;
+  private @Nullable Closed closed;
+
+  /** Whether every collection so far has come whole, in one request. */
+  private boolean comesWhole = true;
+
+  private boolean hasComeLate;
+  private boolean mustStartAgain;
+
+  MetricStream(Id id, Feed feed, Supplier<List<Point>> points, long maxSilenceUs) {
     this.id = id;
-    this.origin = origin;
+    this.feed = feed;
+    this.points = points;
+    this.maxSilenceUs = maxSilenceUs;
   }
 
-  /**
-   * Notes a push, or the rest of one that was split between requests.
-   *
-   * @return false if it is older than the last, and must be ignored
-   */
-  boolean onPush(long pushTimeNs, long nowUs) {
-    if (pushTimeNs > timeNs) {
-      push++;
-      timeNs = pushTimeNs;
-      heardAtUs = nowUs;
-    }
-    return pushTimeNs == timeNs || kind() == Kind.DELTA;
-  }
-
-  /** Publishes if there has been a push since it last did. */
-  void publish(List<Point> points, SeriesStore store, Duration maxAge) {
-    if (feed == null) {
-      feed = store.addFeed(feedConfig(maxAge));
-    }
-    if (timeNs != publishedTimeNs) {
-      publishedTimeNs = timeNs;
-      Scrape.Builder scrape = new Scrape.Builder(feed::wants);
-      if (kind() == Kind.DELTA_OF_A_LEVEL) {
-        scrape.unknown(name(), Unknown.INPUT_FAILED);
-      }
-      points.forEach(point -> point.collect(scrape));
-      feed.publish(scrape.build(), timeNs / 1_000);
-    }
-  }
-
-  private FeedConfig feedConfig(Duration maxAge) {
+  /** Describes a stream's feed. The origin is the labels that its resource gives every series. */
+  static FeedConfig feedConfig(Id id, Labels origin, Duration maxAge) {
     NewCounters newCounters =
-        kind() == Kind.GAUGE ? NewCounters.START_AT_FIRST_VALUE : NewCounters.START_AT_ZERO;
-    return new FeedConfig(maxAge, Histogram.metricsOf(name())::contains, origin, newCounters);
+        id.kind() == Kind.GAUGE ? NewCounters.START_AT_FIRST_VALUE : NewCounters.START_AT_ZERO;
+    return new FeedConfig(maxAge, Histogram.metricsOf(id.name())::contains, origin, newCounters);
   }
 
-  void markUnknown(Scrape.Builder scrape, Unknown reason) {
-    Histogram.metricsOf(name()).forEach(metric -> scrape.unknown(metric, reason));
+  /** Notes a request that has this metric, before its data points are taken. */
+  void onRequest(long requestTimeNs, long nowUs) {
+    if (requestTimeNs - timeNs > SKEW_NS) {
+      closeIfWhole();
+      open(nowUs);
+      timeNs = requestTimeNs;
+      beganAtUs = nowUs;
+    }
+    if (isOfLatestCollection(requestTimeNs)) {
+      lastRequestAtUs = nowUs;
+    }
+  }
+
+  /** Notes a request of the same sender that has only other metrics. */
+  void onOtherRequest(long requestTimeNs, long nowUs) {
+    if (kind() == Kind.DELTA || requestTimeNs - timeNs <= SKEW_NS) {
+      onRequest(requestTimeNs, nowUs);
+    }
+  }
+
+  /** Notes that a request had a data point which was not a repeat. */
+  void onNewData(long requestTimeNs, long nowUs) {
+    comesWhole &= nowUs == beganAtUs;
+    if (requestTimeNs - closedTimeNs <= SKEW_NS) {
+      hasComeLate = true;
+      mustStartAgain = true;
+      closed = null;
+    }
+    open(nowUs);
+  }
+
+  /** Publishes the latest collection that has closed, or that the metric is unknown. */
+  void publish(long nowUs) {
+    if (nowUs - lastRequestAtUs >= QUIET_US) {
+      closeIfWhole();
+    }
+    if (mustStartAgain) {
+      mustStartAgain = false;
+      feed.publish(new Scrape.Builder(feed::wants).othersUnknown(Unknown.INPUT_FAILED).build(), 0);
+    }
+    if (closed != null) {
+      feed.publish(closed.scrape(), closed.timeNs() / 1_000);
+      closed = null;
+    }
+    if (isOverdue(nowUs)) {
+      feed.fail();
+    }
+  }
+
+  /** Whether the latest collection has been open for so long that the metric is unknown. */
+  boolean isOverdue(long nowUs) {
+    return isOpen && nowUs - openedAtUs > PATIENCE_US;
   }
 
   void close() {
-    if (feed != null) {
-      feed.close();
-    }
+    feed.close();
   }
 
   Id id() {
@@ -134,11 +196,62 @@ final class MetricStream {
     return id.kind();
   }
 
-  long push() {
-    return push;
+  long silenceUs(long nowUs) {
+    return nowUs - beganAtUs;
   }
 
-  long silenceUs(long nowUs) {
-    return nowUs - heardAtUs;
+  /** Returns for how long the sender has gone on without a series. */
+  long leftOutForUs(Point point) {
+    return isInLatestCollection(point) ? 0 : beganAtUs - point.arrivals.heardAtUs();
+  }
+
+  private void open(long nowUs) {
+    if (!isOpen) {
+      isOpen = true;
+      openedAtUs = nowUs;
+    }
+  }
+
+  private void closeIfWhole() {
+    if (!isOpen) {
+      return;
+    }
+    List<Point> own = points.get().stream().filter(point -> point.stream == this).toList();
+    comesWhole &= own.stream().allMatch(this::isInLatestCollection);
+    if (own.stream().noneMatch(this::isAwaited)) {
+      closed = new Closed(scrapeOf(own), timeNs);
+      closedTimeNs = timeNs;
+      isOpen = false;
+    }
+  }
+
+  private Scrape scrapeOf(List<Point> own) {
+    Scrape.Builder scrape = new Scrape.Builder(feed::wants);
+    if (kind() == Kind.DELTA_OF_A_LEVEL) {
+      scrape.unknown(name(), Unknown.INPUT_FAILED);
+    } else if (kind() == Kind.CUMULATIVE && !comesWhole) {
+      scrape.mayRevealOldCounters();
+    }
+    for (Point point : own) {
+      if (kind() == Kind.DELTA || (isInLatestCollection(point) && !point.arrivals.hasEnded())) {
+        point.collect(scrape);
+      }
+    }
+    return scrape.build();
+  }
+
+  private boolean isAwaited(Point point) {
+    return (kind() != Kind.DELTA || hasComeLate)
+        && !isInLatestCollection(point)
+        && !point.arrivals.hasEnded()
+        && leftOutForUs(point) <= maxSilenceUs;
+  }
+
+  private boolean isInLatestCollection(Point point) {
+    return isOfLatestCollection(point.arrivals.requestTimeNs());
+  }
+
+  private boolean isOfLatestCollection(long requestTimeNs) {
+    return timeNs - requestTimeNs <= SKEW_NS;
   }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import io.opentelemetry.proto.metrics.v1.MetricsData;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads OTLP's JSON into the same messages as its protobuf. Protobuf's own JSON reader would bring
  * Guava and Gson with it, and builds a tree of the whole request first. Unknown fields are skipped,
- * and so are bytes, which only exemplars' trace ids are.
+ * and so are exemplars, whose ids are written in another way than other bytes.
  */
 final class OtlpJson {
   private static final int MAX_DEPTH = 64;
@@ -57,7 +58,7 @@ final class OtlpJson {
   private static @Nullable FieldDescriptor fieldNamed(String name, Message.Builder message) {
     for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
       if (field.getJsonName().equals(name) || field.getName().equals(name)) {
-        return field.getJavaType() == FieldDescriptor.JavaType.BYTE_STRING ? null : field;
+        return field.getName().equals("exemplars") ? null : field;
       }
     }
     return null;
@@ -75,6 +76,7 @@ final class OtlpJson {
       case LONG -> text.startsWith("-") ? Long.parseLong(text) : Long.parseUnsignedLong(text);
       case DOUBLE -> Double.valueOf(text);
       case BOOLEAN -> Boolean.valueOf(text);
+      case BYTE_STRING -> ByteString.copyFrom(in.getBinaryValue());
       case ENUM -> readEnum(text, field);
       default -> text;
     };

@@ -9,6 +9,7 @@ import io.opentelemetry.proto.common.v1.KeyValue;
 import io.opentelemetry.proto.metrics.v1.Metric;
 import io.opentelemetry.proto.resource.v1.Resource;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -84,7 +85,7 @@ final class OtlpNames {
     Map<String, String> labels = new HashMap<>();
     for (KeyValue attribute : attributes) {
       String name = PrometheusNames.of(attribute.getKey()).intern();
-      labels.merge(name, text(attribute.getValue()), (first, second) -> first + ";" + second);
+      labels.merge(name, text(attribute.getValue()), PrometheusNames::join);
     }
     return Labels.of(labels);
   }
@@ -100,7 +101,7 @@ final class OtlpNames {
               .map(OtlpNames::text)
               .collect(Collectors.joining(",", "[", "]"));
       case KVLIST_VALUE -> of(value.getKvlistValue().getValuesList()).toString();
-      case BYTES_VALUE -> value.getBytesValue().toStringUtf8();
+      case BYTES_VALUE -> Base64.getEncoder().encodeToString(value.getBytesValue().toByteArray());
       case VALUE_NOT_SET -> "";
     };
   }

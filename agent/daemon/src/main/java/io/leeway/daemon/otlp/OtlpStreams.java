@@ -18,9 +18,12 @@ import io.opentelemetry.proto.metrics.v1.ScopeMetrics;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +46,7 @@ final class OtlpStreams {
   private final SeriesTable<PointId, Point> points = new SeriesTable<>();
   private final Map<MetricStream.Id, MetricStream> streams = new HashMap<>();
   private @Nullable Feeds feeds;
-  private Set<String> refused = Set.of();
+  private List<String> refusals = List.of();
 
   /** When a request was last too large to read, and so to know which metrics were in it. */
   private long tooLargeAtUs = Long.MIN_VALUE;
@@ -61,21 +64,7 @@ final class OtlpStreams {
   }
 
   synchronized void take(MetricsData data, long nowUs) {
-    for (ResourceMetrics resource : data.getResourceMetricsList()) {
-      Labels sender = OtlpNames.of(resource.getResource().getAttributesList());
-      Labels origin = OtlpNames.of(resource.getResource());
-      long latestNs = 0;
-      for (ScopeMetrics scope : resource.getScopeMetricsList()) {
-        for (Metric metric : scope.getMetricsList()) {
-          String name = OtlpNames.of(metric);
-          MetricStream.Id id =
-              new MetricStream.Id(
-                  sender, scope.getScope().getName(), name, MetricStream.Kind.of(metric));
-          latestNs = Math.max(latestNs, take(id, origin, DataPoint.allOf(metric), nowUs));
-        }
-      }
-      advanceIdleDeltas(sender, latestNs, nowUs);
-    }
+    data.getResourceMetricsList().forEach(resource -> take(resource, nowUs));
   }
 
   synchronized void onRequestTooLarge(long nowUs) {
@@ -88,92 +77,125 @@ final class OtlpStreams {
       points.readmit();
     }
     points.removeIf(point -> isGone(point, nowUs));
-    Map<MetricStream, List<Point>> live =
-        points.entries().stream().collect(Collectors.groupingBy(point -> point.stream));
-    for (MetricStream stream : streams.values()) {
-      List<Point> own = live.getOrDefault(stream, List.of());
-      if (!own.isEmpty()) {
-        stream.publish(own, requireNonNull(feeds).store(), staleness.maxSilence().plus(maxAge));
-      }
-    }
+    Set<MetricStream> live =
+        points.entries().stream().map(point -> point.stream).collect(Collectors.toSet());
+    streams.values().stream().filter(live::contains).forEach(stream -> stream.publish(nowUs));
     publishRest(nowUs);
-    streams.values().stream()
-        .filter(stream -> !live.containsKey(stream))
-        .forEach(MetricStream::close);
-    streams.values().retainAll(live.keySet());
+    streams.values().stream().filter(stream -> !live.contains(stream)).forEach(MetricStream::close);
+    streams.values().retainAll(live);
   }
 
   /** What an operator should be told. */
   synchronized List<String> problems(long nowUs) {
-    List<String> problems = new ArrayList<>();
+    List<String> problems = new ArrayList<>(refusals);
     if (wasTooLarge(nowUs)) {
       problems.add("a request was over 2 MiB: have its sender make smaller batches");
     }
-    if (!refused.isEmpty()) {
-      problems.add("there are too many series of " + refused);
-    }
-    streams.values().stream()
-        .filter(stream -> stream.silenceUs(nowUs) > staleness.maxSilenceUs())
-        .map(MetricStream::name)
-        .min(String::compareTo)
-        .ifPresent(
-            name ->
-                problems.add(name + " has not come lately: push it more often than max_silence"));
+    firstName(stream -> stream.silenceUs(nowUs) > staleness.maxSilenceUs())
+        .map(name -> name + " has not come lately: push it more often than max_silence")
+        .ifPresent(problems::add);
+    firstName(stream -> stream.isOverdue(nowUs))
+        .map(name -> name + " lacks series that it had, which are awaited for max_silence")
+        .ifPresent(problems::add);
     return problems;
   }
 
-  /** Returns the time of the push. */
-  private long take(MetricStream.Id id, Labels origin, List<DataPoint> data, long nowUs) {
-    if (data.isEmpty()) {
-      return 0;
-    }
-    if (streams.size() >= MAX_STREAMS && !streams.containsKey(id)) {
-      points.refuse(id.name());
-      return 0;
-    }
-    MetricStream stream = streams.computeIfAbsent(id, first -> new MetricStream(id, origin));
-    long timeNs = data.stream().mapToLong(DataPoint::timeNs).max().orElseThrow();
-    if (stream.onPush(timeNs, nowUs)) {
-      data.stream().filter(DataPoint::hasValue).forEach(one -> take(stream, one));
-    }
-    return timeNs;
+  private Optional<String> firstName(Predicate<MetricStream> chosen) {
+    return streams.values().stream().filter(chosen).map(MetricStream::name).min(String::compareTo);
   }
 
-  /** A data point that is no newer than the last is a retry, and a delta must not count twice. */
-  private void take(MetricStream stream, DataPoint data) {
+  private void take(ResourceMetrics resource, long nowUs) {
+    Labels sender = OtlpNames.of(resource.getResource().getAttributesList());
+    Labels origin = OtlpNames.of(resource.getResource());
+    Map<MetricStream.Id, List<DataPoint>> data = new LinkedHashMap<>();
+    for (ScopeMetrics scope : resource.getScopeMetricsList()) {
+      for (Metric metric : scope.getMetricsList()) {
+        MetricStream.Id id = idOf(sender, scope, metric);
+        DataPoint.allOf(metric)
+            .forEach(one -> data.computeIfAbsent(id, first -> new ArrayList<>()).add(one));
+      }
+    }
+    long latestNs = latestTimeNs(data.values().stream().flatMap(List::stream).toList());
+    data.forEach((id, ofStream) -> take(id, origin, ofStream, nowUs));
+    for (MetricStream stream : streams.values()) {
+      if (stream.id().sender().equals(sender) && !data.containsKey(stream.id())) {
+        stream.onOtherRequest(latestNs, nowUs);
+      }
+    }
+  }
+
+  private static MetricStream.Id idOf(Labels sender, ScopeMetrics scope, Metric metric) {
+    List<?> spelling =
+        List.of(scope.getScope(), metric.getName(), metric.getUnit(), metric.getDataCase());
+    return new MetricStream.Id(
+        sender, spelling, OtlpNames.of(metric), MetricStream.Kind.of(metric));
+  }
+
+  private static long latestTimeNs(List<DataPoint> data) {
+    return data.stream().mapToLong(DataPoint::timeNs).max().orElse(0);
+  }
+
+  private void take(MetricStream.Id id, Labels origin, List<DataPoint> data, long nowUs) {
+    if (origin.areTooLong() || (streams.size() >= MAX_STREAMS && !streams.containsKey(id))) {
+      points.refuse(id.name(), Unknown.TOO_MANY_SERIES);
+      return;
+    }
+    MetricStream stream = streams.computeIfAbsent(id, first -> newStream(id, origin));
+    long requestTimeNs = latestTimeNs(data);
+    stream.onRequest(requestTimeNs, nowUs);
+    for (DataPoint one : data) {
+      Unknown problem = take(stream, one, requestTimeNs, nowUs);
+      if (problem != null) {
+        points.refuse(id.name(), problem);
+      }
+    }
+  }
+
+  private MetricStream newStream(MetricStream.Id id, Labels origin) {
+    FeedConfig config = MetricStream.feedConfig(id, origin, staleness.maxSilence().plus(maxAge));
+    Feed feed = requireNonNull(feeds).store().addFeed(config);
+    return new MetricStream(id, feed, () -> points.entriesOf(id.name()), staleness.maxSilenceUs());
+  }
+
+  /** Takes one data point. Returns why its metric must be given up, or null if it need not be. */
+  private @Nullable Unknown take(
+      MetricStream stream, DataPoint data, long requestTimeNs, long nowUs) {
     Labels labels = OtlpNames.of(data.attributes());
     if (labels.areTooLong()) {
-      points.refuse(stream.name());
+      return Unknown.TOO_MANY_SERIES;
+    } else if (data.timeNs() <= 0) {
+      return Unknown.MALFORMED;
     }
     PointId id = new PointId(stream, labels);
     Point point = points.find(stream.name(), id, data.weight(), () -> new Point(stream, labels));
-    if (point != null) {
-      point.push = stream.push();
-      if (data.timeNs() > point.timeNs) {
-        point.timeNs = data.timeNs();
+    if (point == null) {
+      return null;
+    }
+    Arrivals.Outcome outcome = point.arrivals.take(data, requestTimeNs, nowUs);
+    if (outcome == Arrivals.Outcome.NEW) {
+      stream.onNewData(requestTimeNs, nowUs);
+      if (data.hasValue()) {
         data.update().accept(point);
       }
     }
+    return outcome == Arrivals.Outcome.CONFLICT ? Unknown.AMBIGUOUS : point.problem();
   }
 
-  /** A sender that is alive, and leaves a delta out, says that it was zero. */
-  private void advanceIdleDeltas(Labels sender, long timeNs, long nowUs) {
-    for (MetricStream stream : streams.values()) {
-      if (stream.kind() == MetricStream.Kind.DELTA && stream.id().sender().equals(sender)) {
-        stream.onPush(timeNs, nowUs);
-      }
-    }
-  }
-
+  /** A total that is left out is kept for longer than a gauge, in case it comes back. */
   private boolean isGone(Point point, long nowUs) {
     MetricStream stream = point.stream;
+    long leftOutUs = stream.leftOutForUs(point);
     return stream.silenceUs(nowUs) > staleness.forgetAfterUs()
-        || (stream.kind() == MetricStream.Kind.GAUGE && point.push != stream.push());
+        || switch (stream.kind()) {
+          case GAUGE -> point.arrivals.hasEnded() || leftOutUs > staleness.maxSilenceUs();
+          case CUMULATIVE, DELTA_OF_A_LEVEL -> leftOutUs > staleness.forgetAfterUs();
+          case DELTA -> false;
+        };
   }
 
   private void publishRest(long nowUs) {
     Scrape.Builder scrape = new Scrape.Builder(metric -> false);
-    refused = points.reportRefused(scrape);
+    refusals = points.reportRefused(scrape);
     if (wasTooLarge(nowUs)) {
       scrape.othersUnknown(Unknown.TOO_MANY_SERIES);
     } else if (rounds.isFirst()) {

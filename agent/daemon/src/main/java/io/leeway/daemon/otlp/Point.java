@@ -1,6 +1,7 @@
 package io.leeway.daemon.otlp;
 
 import io.leeway.agent.instrument.Buckets;
+import io.leeway.agent.instrument.ExactSum;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
 import io.leeway.protocol.expression.Unknown;
@@ -9,6 +10,7 @@ import io.opentelemetry.proto.metrics.v1.HistogramDataPoint;
 import io.opentelemetry.proto.metrics.v1.NumberDataPoint;
 import io.opentelemetry.proto.metrics.v1.SummaryDataPoint;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -24,35 +26,50 @@ final class Point {
   private static final class Value {
     double number;
 
+    /** The sum of what has been added to it, if it is of deltas. */
+    @Nullable ExactSum total;
+
     /** Made when a query first wants it. */
     @Nullable Labels labels;
+
+    void add(double amount) {
+      total = total == null ? new ExactSum() : total;
+      total.add(amount);
+      number = total.value();
+    }
   }
 
   /** More than OpenTelemetry's 160 buckets for each sign, with some changes of scale. */
   private static final int MAX_PARTS = 1_000;
 
   final MetricStream stream;
+  final Arrivals arrivals;
   private final Labels labels;
   private final Map<Part, Value> values = new LinkedHashMap<>();
+  private @Nullable List<Double> bounds;
   private @Nullable ExponentialHistogramDataPoint lastCumulative;
   private @Nullable Unknown problem;
 
-  /** The sender's time of the last data point. */
-  long timeNs;
-
-  /** The number of the stream's last push that had it. */
-  long push;
-
   Point(MetricStream stream, Labels labels) {
     this.stream = stream;
+    this.arrivals = new Arrivals(stream.kind());
     this.labels = labels;
   }
 
+  /** Returns why its values can no longer be trusted, or null if they can. */
+  @Nullable Unknown problem() {
+    return problem;
+  }
+
   void take(NumberDataPoint data) {
-    put(Part.NUMBER, data.hasAsInt() ? (double) data.getAsInt() : data.getAsDouble());
+    double number = data.hasAsInt() ? (double) data.getAsInt() : data.getAsDouble();
+    boolean isRise = number >= 0 && Double.isFinite(number);
+    expect((data.hasAsInt() || data.hasAsDouble()) && (isRise || !isOfDeltas()));
+    put(Part.NUMBER, number);
   }
 
   void take(SummaryDataPoint data) {
+    values.clear();
     put(Part.COUNT, (double) data.getCount());
     put(Part.SUM, data.getSum());
     for (SummaryDataPoint.ValueAtQuantile at : data.getQuantileValuesList()) {
@@ -60,14 +77,21 @@ final class Point {
     }
   }
 
+  /** The totals of buckets with other bounds than before could not be compared with the old. */
   void take(HistogramDataPoint data) {
+    List<Double> edges = data.getExplicitBoundsList();
+    expect(edges.isEmpty() || data.getBucketCountsCount() > edges.size());
+    expect(bounds == null || bounds.equals(edges));
+    bounds = edges;
     put(Part.COUNT, (double) data.getCount());
     put(Part.SUM, data.hasSum() ? data.getSum() : Double.NaN);
     double notAbove = 0;
-    int bounds = Math.min(data.getExplicitBoundsCount(), data.getBucketCountsCount());
-    for (int i = 0; i < bounds && Double.isFinite(data.getExplicitBounds(i)); i++) {
+    for (int i = 0; i < edges.size() && problem == null; i++) {
+      expect(i == 0 || edges.get(i - 1) < edges.get(i));
       notAbove += (double) data.getBucketCounts(i);
-      put(classicBucket(data.getExplicitBounds(i)), notAbove);
+      if (edges.get(i) < Double.POSITIVE_INFINITY) {
+        put(classicBucket(edges.get(i)), notAbove);
+      }
     }
     put(classicBucket(Double.POSITIVE_INFINITY), (double) data.getCount());
   }
@@ -78,7 +102,7 @@ final class Point {
    */
   void take(ExponentialHistogramDataPoint data) {
     if (!ExponentialCounts.isValid(data)) {
-      problem = Unknown.INPUT_FAILED;
+      problem = Unknown.MALFORMED;
       return;
     }
     put(Part.COUNT, (double) data.getCount());
@@ -93,7 +117,7 @@ final class Point {
         zeros -= last.getZeroCount();
       }
     }
-    lastCumulative = stream.kind() == MetricStream.Kind.DELTA ? null : data;
+    lastCumulative = isOfDeltas() ? null : data;
     added.forEach(this::addToBucket);
     if (zeros > 0) {
       addToBucket(Buckets.zero(data.getZeroThreshold()), (double) zeros);
@@ -101,9 +125,6 @@ final class Point {
   }
 
   void collect(Scrape.Builder scrape) {
-    if (problem != null) {
-      stream.markUnknown(scrape, problem);
-    }
     values.forEach((part, value) -> collect(part, value, scrape));
   }
 
@@ -118,12 +139,25 @@ final class Point {
   }
 
   private void put(Part part, double number) {
-    Value value = valueOf(part);
-    value.number = stream.kind() == MetricStream.Kind.DELTA ? value.number + number : number;
+    if (isOfDeltas()) {
+      valueOf(part).add(number);
+    } else {
+      valueOf(part).number = number;
+    }
+  }
+
+  private void expect(boolean makesSense) {
+    if (!makesSense) {
+      problem = Unknown.MALFORMED;
+    }
+  }
+
+  private boolean isOfDeltas() {
+    return stream.kind() == MetricStream.Kind.DELTA;
   }
 
   private void addToBucket(String bucket, double count) {
-    valueOf(new Part("", Buckets.EXPONENTIAL_LABEL, bucket)).number += count;
+    valueOf(new Part("", Buckets.EXPONENTIAL_LABEL, bucket)).add(count);
   }
 
   private Value valueOf(Part part) {

@@ -64,7 +64,7 @@ class LogTailTest {
   @Test
   void anEndlessLineIsCutAndSpoilsNoOther() throws IOException {
     append(log, "x".repeat(1_000_000) + "\nnext\n");
-    assertThat(read(tail)).extracting(String::length).containsExactly(16_384, 4);
+    assertThat(read(tail)).extracting(String::length).containsExactly(65_537, 4);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.leeway.daemon.input;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.series.Labels;
@@ -85,10 +86,30 @@ class PrometheusInputTest {
     endpoint.serve(page + "fine 3\n");
     reader.next();
 
-    assertThat(reader.series.read("wrong")).isEqualTo("INPUT_FAILED");
+    assertThat(reader.series.read("wrong")).isEqualTo("MALFORMED");
     assertThat(reader.series.read("many")).isEqualTo("TOO_MANY_SERIES");
     assertThat(reader.series.read("fine")).isEqualTo("[job, web]=3.0");
-    assertThat(reader.problem()).contains("many has too many series");
+    assertThat(reader.problem()).contains("many is unknown, because a metric has too many series");
+  }
+
+  @Test
+  void bytesThatAreNotUtf8SpoilTheirMetricButAReplacementCharacterDoesNot() {
+    reader.series.want("x", "y");
+    endpoint.serve(
+        "x{k=\"\u00fe\"} 1\nx{k=\"\u00ff\"} 2\ny{k=\"\u00ef\u00bf\u00bd\"} 3\n"
+            .getBytes(ISO_8859_1));
+    reader.next();
+    assertThat(reader.series.read("x")).isEqualTo("MALFORMED");
+    assertThat(reader.series.read("y")).isEqualTo("[job, web, k, \ufffd]=3.0");
+  }
+
+  @Test
+  void aGaugeLosesNoSeriesToRoundingOrToATwin() {
+    String line = "jobs{state=\"queued\",k=\"%s\"} %s\n";
+    endpoint.serve(line.repeat(4).formatted("a", 2, "b", 8, "c", 1e100, "d", -1e100));
+    assertThat(reader.next().get("queued")).isEqualTo(10);
+    endpoint.serve(line.repeat(2).formatted("a", 2, "a", 8));
+    assertThat(reader.next().get("queued")).isNaN();
   }
 
   @Test

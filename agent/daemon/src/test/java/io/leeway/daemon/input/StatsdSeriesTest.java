@@ -64,6 +64,20 @@ class StatsdSeriesTest {
     assertThat(readAfter(1, "hits")).isEqualTo("1.0");
   }
 
+  @Test
+  void gaugesThatComeOutWithEqualLabelsDoNotOverwriteEachOther() {
+    readAfter(0, "queue_depth");
+    send("queue.depth:1|g", "queue_depth:2|g");
+    assertThat(readAfter(10, "queue_depth")).isEqualTo("AMBIGUOUS");
+  }
+
+  @Test
+  void aLineThatCannotBeCountedSpoilsItsMetric() {
+    readAfter(0, "hits");
+    send("hits:5|c", "hits:-2|c");
+    assertThat(readAfter(10, "hits")).isEqualTo("MALFORMED");
+  }
+
   private void send(String... lines) {
     for (String line : lines) {
       series.onLine(requireNonNull(StatsdLine.parse(line)), probe.nowUs);

@@ -38,10 +38,16 @@ class StatsdTotalsTest {
   }
 
   @Test
-  void nonsenseDoesNotSpoilACounter() {
-    send("hits:1|c", "hits", ":", "hits:|", "hits:NaN|c", "hits:1|c|@0", "hits:9|ms", "other:1|c");
+  void linesThatAreNotOfACounterDoNotSpoilIt() {
+    send("hits:1|c", "hits", ":", "hits:|", "hits:9|ms", "other:1|c");
     assertThat(totals.counter("hits", 0)).isEqualTo(1);
     assertThat(totals.counter("other", 0)).isNaN();
+  }
+
+  @Test
+  void aRiseThatCannotBeCountedLeavesItsCounterUnknown() {
+    send("hits:1|c", "hits:1|c|@0", "hits:1|c");
+    assertThat(totals.counter("hits", 0)).isNaN();
   }
 
   private void send(String... lines) {

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OtlpTest {
   private static final int DELTA = 1;
@@ -34,7 +35,7 @@ class OtlpTest {
 
   @BeforeEach
   void startBeforeThePresent() {
-    probe.nowUs = Clock.SYSTEM.monotonicUs() - 10_000_000;
+    probe.nowUs = Clock.SYSTEM.monotonicUs() - 9_000_000;
     streams.addFeeds(probe.store);
     streams.publish(probe.nowUs);
   }
@@ -97,12 +98,57 @@ class OtlpTest {
   }
 
   @Test
-  void aGaugeThatAPushLeavesOutIsGoneUnlessThePushWasSplit() throws IOException {
+  void aGaugeThatACollectionLeavesOutIsAwaitedAndAtLastGone() throws IOException {
     probe.want("depth");
     pushAfter(10, "a", gauge(100, "x", 1), gauge(100, "y", 2));
     assertThat(probe.read("depth")).contains("queue, x]=1.0", "queue, y]=2.0");
-    pushAfter(1, "a", gauge(101, "y", 3));
+    pushAfter(5, "a", gauge(105, "y", 3));
+    publishAfter(1);
+    assertThat(probe.read("depth")).isEqualTo("INPUT_FAILED");
+    pushAfter(5, "a", gauge(111, "y", 3));
     assertThat(probe.read("depth")).isEqualTo("[exported_instance, a, job, shop, queue, y]=3.0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {200_000, 3_000_000})
+  void aCollectionThatIsSplitIsNeverShownInPart(long apartUs) throws IOException {
+    ServerExpression depth = Aggregation.of(Aggregation.Function.SUM, SeriesSelector.of("depth"));
+    probe.want(depth);
+    pushAfter(10, "a", gauge(100, "x", 100), gauge(100, "y", 100));
+    probe.nowUs += 4_000_000;
+    streams.take(parse("a", gauge(105, "x", 50)), probe.nowUs);
+    for (long untilUs = probe.nowUs + apartUs; probe.nowUs < untilUs; probe.nowUs += 100_000) {
+      streams.publish(probe.nowUs);
+      assertThat(probe.read(depth)).isIn("200.0", "INPUT_FAILED");
+    }
+    pushAfter(1, "a", gauge(105, "y", 160));
+    assertThat(probe.read(depth)).isEqualTo("210.0");
+  }
+
+  @Test
+  void aDeltaThatComesOutOfOrderCountsOnceAndStartsTheWindowAgain() throws IOException {
+    ServerExpression rate = rateOf("hits_total", 5);
+    probe.want(rate, SeriesSelector.of("hits_total"));
+    pushAfter(10, "a", counter(DELTA, 100, 1));
+    pushAfter(5, "a", counter(DELTA, 105, 10));
+    pushAfter(1, "a", counter(DELTA, 103, 100));
+    pushAfter(1, "a", counter(DELTA, 103, 100));
+    assertThat(probe.read(rate)).isEqualTo("WINDOW_FILLING");
+    assertThat(probe.read("hits_total")).endsWith("=111.0");
+  }
+
+  @Test
+  void twoValuesOfOneSeriesAtOneTimeAreAmbiguous() throws IOException {
+    probe.want("depth");
+    pushAfter(10, "a", gauge(100, "x", 1), gauge(100, "x", 2));
+    assertThat(probe.read("depth")).isEqualTo("AMBIGUOUS");
+  }
+
+  @Test
+  void aDataPointWithoutATimeIsUnknownAndNotAbsent() throws IOException {
+    probe.want("depth");
+    pushAfter(10, "a", gauge(0, "x", 1));
+    assertThat(probe.read("depth")).isEqualTo("MALFORMED");
   }
 
   @Test
@@ -140,7 +186,8 @@ class OtlpTest {
       assertThat(post(server, JSON, json("a", gauge(100, "x", 1)))).isEqualTo(200);
       assertThat(post(server, JSON, protobuf)).isEqualTo(400);
       assertThat(post(server, "text/plain", protobuf)).isEqualTo(415);
-      publishAfter(10);
+      probe.nowUs = Clock.SYSTEM.monotonicUs();
+      publishAfter(1);
       assertThat(probe.read("depth")).endsWith("=1.0");
       assertThat(probe.read("hits_total")).endsWith("=5.0");
 
@@ -151,7 +198,8 @@ class OtlpTest {
   }
 
   private void pushAfter(int seconds, String sender, String... metrics) throws IOException {
-    streams.take(parse(sender, metrics), probe.nowUs + seconds * 1_000_000L);
+    streams.take(
+        parse(sender, metrics), probe.nowUs + seconds * 1_000_000L - MetricStream.QUIET_US);
     publishAfter(seconds);
   }
 

@@ -2,13 +2,16 @@ package io.leeway.agent.instrument;
 
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
-import java.util.concurrent.atomic.DoubleAdder;
+import java.util.concurrent.atomic.LongAdder;
 
 /** A total that only rises, for {@code rate} and {@code increase}. */
 public final class Counter implements Instrument {
   private final String metric;
   private final Labels labels;
-  private final DoubleAdder total = new DoubleAdder();
+  private final ExactSum total = new ExactSum();
+
+  /** The increments since the last collection, which threads can make without a lock. */
+  private final LongAdder increments = new LongAdder();
 
   public Counter(String metric, Labels labels) {
     this.metric = metric;
@@ -16,18 +19,19 @@ public final class Counter implements Instrument {
   }
 
   public void increment() {
-    total.add(1);
+    increments.increment();
   }
 
   /** An amount that is negative, infinite or NaN is ignored. */
-  public void add(double amount) {
+  public synchronized void add(double amount) {
     if (amount > 0 && Double.isFinite(amount)) {
       total.add(amount);
     }
   }
 
   @Override
-  public void collect(Scrape.Builder scrape) {
-    scrape.add(metric, labels, total.sum());
+  public synchronized void collect(Scrape.Builder scrape) {
+    total.add((double) increments.sumThenReset());
+    scrape.add(metric, labels, total.value());
   }
 }

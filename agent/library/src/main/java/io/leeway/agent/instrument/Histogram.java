@@ -34,7 +34,7 @@ public final class Histogram implements Instrument {
   private final BucketCounts negative = new BucketCounts();
   private double zeros;
   private double count;
-  private double sum;
+  private final ExactSum sum = new ExactSum();
 
   /** Made only for buckets that a query has wanted. */
   private final Map<Place, Labels> bucketLabels = new HashMap<>();
@@ -65,7 +65,7 @@ public final class Histogram implements Instrument {
       return;
     }
     count += times;
-    sum += value * times;
+    sum.add(value * times);
     if (Math.abs(value) <= ZERO_THRESHOLD) {
       zeros += times;
     } else {
@@ -78,7 +78,7 @@ public final class Histogram implements Instrument {
 
   @Override
   public synchronized void collect(Scrape.Builder scrape) {
-    scrape.add(metric + "_count", labels, count).add(metric + "_sum", labels, sum);
+    scrape.add(metric + "_count", labels, count).add(metric + "_sum", labels, sum.value());
     if (scrape.accepts(metric)) {
       collectExponential(scrape);
     }

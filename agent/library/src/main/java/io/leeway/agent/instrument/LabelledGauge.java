@@ -2,6 +2,7 @@ package io.leeway.agent.instrument;
 
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
+import io.leeway.protocol.expression.Unknown;
 
 /** A value that stands until the next. Its series exists from the first {@link #set}. */
 public final class LabelledGauge implements Instrument {
@@ -15,7 +16,7 @@ public final class LabelledGauge implements Instrument {
     this.labels = labels;
   }
 
-  /** NaN says that the value is unknown. */
+  /** NaN says that the value is unknown, and so makes the whole metric unknown. */
   public void set(double newValue) {
     value = newValue;
     present = true;
@@ -28,8 +29,14 @@ public final class LabelledGauge implements Instrument {
 
   @Override
   public void collect(Scrape.Builder scrape) {
-    if (present) {
-      scrape.add(metric, labels, value);
+    if (!present) {
+      return;
+    }
+    double current = value;
+    if (Double.isNaN(current)) {
+      scrape.unknown(metric, Unknown.INPUT_FAILED);
+    } else {
+      scrape.add(metric, labels, current);
     }
   }
 }

@@ -16,6 +16,11 @@ public final class PrometheusNames {
     return result.toString();
   }
 
+  /** Joins the values of two labels whose names come out equal, as Prometheus does for OTLP. */
+  public static String join(String first, String second) {
+    return first + ";" + second;
+  }
+
   public static boolean isAllowed(char character) {
     return character < 0x80
         && (Character.isLetterOrDigit(character) || character == '_' || character == ':');

@@ -7,18 +7,18 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What an input holds between scrapes, by metric, within {@link SeriesLimits}. A metric that goes
- * over them loses all its entries and is unknown, since a part of it would pass for the whole.
+ * over them, or is refused for another reason, loses all its entries and is unknown, since a part
+ * of it would pass for the whole.
  *
  * @param <K> what tells one metric's entries apart
  * @param <T> an entry
@@ -36,10 +36,10 @@ public final class SeriesTable<K, T> {
 
   private final Map<String, Metric> metrics = new HashMap<>();
   private int series;
-  private Set<String> refused = new HashSet<>();
+  private Map<String, Unknown> refused = new HashMap<>();
 
   /** Refused until the last {@link #readmit}, so not all their senders have been heard again. */
-  private Set<String> readmitted = Set.of();
+  private Map<String, Unknown> readmitted = Map.of();
 
   /**
    * The entry, which is made if it is new; or null if the metric is over a limit.
@@ -47,7 +47,8 @@ public final class SeriesTable<K, T> {
    * @param weight how many series a new entry counts as
    */
   public synchronized @Nullable T find(String name, K key, int weight, Supplier<T> create) {
-    if (refused.contains(name) || (refused.size() >= MAX_REFUSED && !metrics.containsKey(name))) {
+    if (refused.containsKey(name)
+        || (refused.size() >= MAX_REFUSED && !metrics.containsKey(name))) {
       return null;
     }
     Metric metric = metrics.computeIfAbsent(name, first -> new Metric());
@@ -59,15 +60,15 @@ public final class SeriesTable<K, T> {
       series += weight;
       keepWithinLimits(name, metric);
     }
-    return refused.contains(name) ? null : found.entry();
+    return refused.containsKey(name) ? null : found.entry();
   }
 
-  /** Gives a metric up, as if it were over a limit. */
-  public synchronized void refuse(String name) {
+  /** Gives a metric up, so that it is unknown until it has been readmitted. */
+  public synchronized void refuse(String name, Unknown reason) {
     Metric dropped = metrics.remove(name);
     series -= dropped == null ? 0 : dropped.series;
     if (dropped != null || refused.size() < MAX_REFUSED) {
-      refused.add(name);
+      refused.put(name, reason);
     }
   }
 
@@ -75,6 +76,13 @@ public final class SeriesTable<K, T> {
     List<T> entries = new ArrayList<>();
     metrics.values().forEach(it -> it.entries.values().forEach(one -> entries.add(one.entry())));
     return entries;
+  }
+
+  public synchronized List<T> entriesOf(String name) {
+    Metric metric = metrics.get(name);
+    return metric == null
+        ? List.of()
+        : metric.entries.values().stream().map(Weighed::entry).toList();
   }
 
   public synchronized void removeIf(Predicate<T> gone) {
@@ -91,30 +99,34 @@ public final class SeriesTable<K, T> {
   /** Lets the refused metrics try again. They stay unknown until the call after this. */
   public synchronized void readmit() {
     readmitted = refused;
-    refused = new HashSet<>();
+    refused = new HashMap<>();
   }
 
-  /** Marks as unknown the metrics that are over a limit, and returns their names. */
-  public synchronized Set<String> reportRefused(Scrape.Builder scrape) {
-    Set<String> names = new HashSet<>(refused);
-    names.addAll(readmitted);
-    for (String name : names) {
-      Histogram.metricsOf(name).forEach(it -> scrape.unknown(it, Unknown.TOO_MANY_SERIES));
-    }
+  /** Marks as unknown the metrics that were refused, and returns a sentence about each. */
+  public synchronized List<String> reportRefused(Scrape.Builder scrape) {
+    Map<String, Unknown> reasons = new TreeMap<>(readmitted);
+    reasons.putAll(refused);
+    List<String> problems = new ArrayList<>();
+    reasons.forEach(
+        (name, reason) -> {
+          Histogram.metricsOf(name).forEach(metric -> scrape.unknown(metric, reason));
+          problems.add(name + " is unknown, because " + reason.explanation());
+        });
     if (Math.max(refused.size(), readmitted.size()) >= MAX_REFUSED) {
       scrape.othersUnknown(Unknown.TOO_MANY_SERIES);
     }
-    return names;
+    return problems;
   }
 
   private void keepWithinLimits(String name, Metric grown) {
     if (grown.series > SeriesLimits.SERIES_PER_METRIC) {
-      refuse(name);
+      refuse(name, Unknown.TOO_MANY_SERIES);
     }
     while (series > SeriesLimits.SERIES_PER_INPUT) {
       refuse(
           Collections.max(metrics.entrySet(), Comparator.comparingInt(it -> it.getValue().series))
-              .getKey());
+              .getKey(),
+          Unknown.TOO_MANY_SERIES);
     }
   }
 }

@@ -1,10 +1,17 @@
 package io.leeway.agent.series;
 
 import io.leeway.protocol.expression.Aggregation;
+import io.leeway.protocol.expression.LabelChoice;
+import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.number.Range;
 import java.util.Arrays;
 import java.util.List;
 
-/** {@code sum by (...)} and its like. A group in which no series is present is absent. */
+/**
+ * {@code sum by (...)} and its like. A group in which no series is present is absent, and one with
+ * an unknown series is unknown. An aggregation that keeps every label asks for each series apart,
+ * so it has no value while two series have equal labels.
+ */
 final class AggregationNode extends Node {
   private final Aggregation aggregation;
   private final Node operand;
@@ -31,49 +38,62 @@ final class AggregationNode extends Node {
   @Override
   void compute() {
     Arrays.fill(counts, 0);
+    values.clear();
     for (int i = 0; i < groupOf.length; i++) {
-      double value = operand.values[i];
-      if (Values.isPresent(value)) {
-        int group = groupOf[i];
-        values[group] = counts[group] == 0 ? value : combine(values[group], value);
-        counts[group]++;
+      if (operand.values.isPresent(i)) {
+        add(groupOf[i], operand.values.get(i));
       }
     }
     if (aggregation.function() == Aggregation.Function.STDDEV
         || aggregation.function() == Aggregation.Function.STDVAR) {
       replaceSumsWithSquaredDeviations();
     }
-    for (int group = 0; group < values.length; group++) {
-      values[group] = counts[group] == 0 ? Values.ABSENT : finish(values[group], counts[group]);
+    for (int group = 0; group < counts.length; group++) {
+      if (counts[group] > 0 && !Arithmetic.isUnknown(values.get(group))) {
+        values.set(group, finish(values.get(group), Range.exactly(counts[group])));
+      }
+    }
+    if (aggregation.by().equals(LabelChoice.ALL) && Arrays.stream(counts).anyMatch(n -> n > 1)) {
+      problem = Unknown.AMBIGUOUS;
     }
   }
 
-  private double combine(double sofar, double value) {
+  private void add(int group, Range value) {
+    values.set(group, counts[group] == 0 ? value : combine(values.get(group), value));
+    counts[group]++;
+  }
+
+  private Range combine(Range sofar, Range value) {
     return switch (aggregation.function()) {
-      case MIN -> Values.min(sofar, value);
-      case MAX -> Values.max(sofar, value);
-      default -> sofar + value;
+      case SUM, AVG, STDDEV, STDVAR -> Arithmetic.plus(sofar, value);
+      case MIN -> Arithmetic.min(sofar, value);
+      case MAX -> Arithmetic.max(sofar, value);
+      case COUNT, GROUP -> Arithmetic.isUnknown(value) ? value : sofar;
     };
   }
 
   private void replaceSumsWithSquaredDeviations() {
-    double[] sums = values.clone();
-    Arrays.fill(values, 0);
+    Values sums = values;
+    values = new Values(sums.size());
     for (int i = 0; i < groupOf.length; i++) {
-      if (Values.isPresent(operand.values[i])) {
-        double deviation = operand.values[i] - sums[groupOf[i]] / counts[groupOf[i]];
-        values[groupOf[i]] += deviation * deviation;
+      int group = groupOf[i];
+      if (operand.values.isPresent(i)) {
+        Range mean = Arithmetic.dividedBy(sums.get(group), Range.exactly(counts[group]));
+        Range deviation = Arithmetic.minus(operand.values.get(i), mean);
+        Range square = Arithmetic.times(deviation, deviation);
+        values.set(
+            group, values.isPresent(group) ? Arithmetic.plus(values.get(group), square) : square);
       }
     }
   }
 
-  private double finish(double combined, int count) {
+  private Range finish(Range combined, Range count) {
     return switch (aggregation.function()) {
       case SUM, MIN, MAX -> combined;
       case COUNT -> count;
-      case GROUP -> 1;
-      case AVG, STDVAR -> combined / count;
-      case STDDEV -> Math.sqrt(combined / count);
+      case GROUP -> Arithmetic.ONE;
+      case AVG, STDVAR -> Arithmetic.dividedBy(combined, count);
+      case STDDEV -> Arithmetic.standardDeviation(Arithmetic.dividedBy(combined, count));
     };
   }
 }

@@ -1,12 +1,11 @@
 package io.leeway.agent.series;
 
 import io.leeway.protocol.expression.Unknown;
-import java.util.Arrays;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rows of numbers from some of the samples in a span of time, oldest first. The oldest is the one
+ * Rows of values from some of the samples in a span of time, oldest first. The oldest is the one
  * nearest to the start of the span. They are at least a 64th of the span apart, so a day takes no
  * more memory than a minute.
  */
@@ -23,7 +22,7 @@ final class Checkpoints {
   /** Two rings. The rows are in one array, since thousands of agents may share a heap. */
   private long[] timesUs = {};
 
-  private double[] cells = Values.NONE;
+  private Values cells = Values.NONE;
   private int width;
   private int first;
   private int size;
@@ -34,7 +33,7 @@ final class Checkpoints {
    * Starts with no series.
    *
    * @param spanUs 0 to keep only the sample before
-   * @param fields the cells that each series has in a row
+   * @param fields the values that each series has in a row
    */
   Checkpoints(long spanUs, int fields) {
     this.spanUs = spanUs;
@@ -60,7 +59,7 @@ final class Checkpoints {
   }
 
   /** Adds a copy of the row, as of the end of the span, unless the last is too recent. */
-  boolean offer(double[] row) {
+  boolean offer(Values row) {
     if (size > 0 && ageUs(size - 1) < spanUs / STEPS) {
       return false;
     }
@@ -68,34 +67,45 @@ final class Checkpoints {
       copyRows(size + GROWTH, width, UnaryOperator.identity());
     }
     timesUs[slot(size)] = nowUs;
-    System.arraycopy(row, 0, cells, start(size), width);
+    cells.copy(indexOf(size, 0), row, 0, width);
     size++;
     return true;
   }
 
-  /** A new series has zero in every row. */
+  /** Follows a change in the list of series. A new series is absent from every row. */
   void rearrange(int[] origins) {
-    copyRows(
-        timesUs.length, origins.length * fields, row -> Values.rearranged(row, origins, fields));
-  }
-
-  /** Sets one cell of every row. */
-  void fill(int column, double value) {
-    for (int row = 0; row < size; row++) {
-      cells[start(row) + column] = value;
-    }
+    copyRows(timesUs.length, origins.length * fields, row -> row.rearranged(origins, fields));
   }
 
   int size() {
     return size;
   }
 
-  double get(int row, int column) {
-    return cells[start(row) + column];
+  /** Returns the array that holds the rows, which is good until a row or a series is added. */
+  Values cells() {
+    return cells;
+  }
+
+  /** Returns where a series' values in a row start. */
+  int indexOf(int row, int series) {
+    return slot(row) * width + series * fields;
+  }
+
+  long timeUs(int row) {
+    return timesUs[slot(row)];
   }
 
   long ageUs(int row) {
-    return nowUs - timesUs[slot(row)];
+    return nowUs - timeUs(row);
+  }
+
+  /** Returns the oldest row that is not older than a time. There must be one. */
+  int firstRowFrom(long timeUs) {
+    int row = 0;
+    while (timeUs(row) < timeUs) {
+      row++;
+    }
+    return row;
   }
 
   private int slot(int row) {
@@ -103,17 +113,14 @@ final class Checkpoints {
     return slot < timesUs.length ? slot : slot - timesUs.length;
   }
 
-  private int start(int row) {
-    return slot(row) * width;
-  }
-
-  private void copyRows(int capacity, int nextWidth, UnaryOperator<double[]> change) {
+  private void copyRows(int capacity, int nextWidth, UnaryOperator<Values> change) {
     long[] nextTimesUs = new long[capacity];
-    double[] nextCells = new double[capacity * nextWidth];
+    Values nextCells = new Values(capacity * nextWidth);
+    Values copied = new Values(width);
     for (int row = 0; row < size; row++) {
-      nextTimesUs[row] = timesUs[slot(row)];
-      double[] changed = change.apply(Arrays.copyOfRange(cells, start(row), start(row) + width));
-      System.arraycopy(changed, 0, nextCells, row * nextWidth, nextWidth);
+      nextTimesUs[row] = timeUs(row);
+      copied.copy(0, cells, indexOf(row, 0), width);
+      nextCells.copy(row * nextWidth, change.apply(copied), 0, nextWidth);
     }
     timesUs = nextTimesUs;
     cells = nextCells;

@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import io.leeway.agent.series.FeedConfig.NewCounters;
 import io.leeway.protocol.expression.Unknown;
 import org.jspecify.annotations.Nullable;
 
@@ -12,27 +13,20 @@ final class Delay implements Stage {
   }
 
   @Override
-  public @Nullable Unknown apply(double[] values, long atUs) {
+  public @Nullable Unknown apply(Values values, NewCounters newCounters, long atUs) {
     Unknown problem = past.advanceTo(atUs);
     past.offer(values);
-    for (int i = 0; i < values.length; i++) {
-      values[i] = past.get(0, i);
-    }
+    values.copy(0, past.cells(), past.indexOf(0, 0), values.size());
     return problem;
   }
 
   @Override
   public void rearrange(int[] origins) {
     past.rearrange(origins);
-    for (int i = 0; i < origins.length; i++) {
-      if (origins[i] < 0) {
-        past.fill(i, Values.ABSENT);
-      }
-    }
   }
 
   @Override
   public int cellsPerSeries() {
-    return Checkpoints.MAX_ROWS;
+    return Checkpoints.MAX_ROWS * Values.CELLS;
   }
 }

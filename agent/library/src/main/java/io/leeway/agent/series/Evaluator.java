@@ -1,112 +1,148 @@
 package io.leeway.agent.series;
 
-import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.time.Clock;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 
-/** Brings the graph up to date whenever a feed changes, one feed at a time. */
+/**
+ * Brings the expressions up to date whenever a feed changes, one feed at a time and the oldest
+ * expression first. An expression that takes too much memory or work is suspended: it is unknown,
+ * holds nothing, and is tried again later. The parts that it shared go on serving the others.
+ */
 final class Evaluator {
+  /** An expression that took too much memory is tried again after this long. */
+  private static final long RETRY_US = 10_000_000;
+
   /** The expressions to evaluate from the next scrape on, and the metrics that they name. */
   private record Request(Map<ServerExpression, ResultLog> logs, Set<String> metrics) {}
 
-  private final List<Feed> feeds = new ArrayList<>();
   private final Clock clock;
+  private final Labels server;
+  private final WorkBudget budget;
+  private final Graph graph;
+  private final Map<ResultLog, Root> roots = new LinkedHashMap<>();
   private volatile Request requested = new Request(Map.of(), Set.of());
   private Request adopted = requested;
-  private Graph graph;
-  private @Nullable Feed ofGauges;
-  private volatile int feedCount;
+
+  /** The cells that the graph's nodes are charged, or more if some have been freed since. */
+  private long cells;
 
   Evaluator(Clock clock, Labels server) {
     this.clock = clock;
-    this.graph = new Graph(clock, server);
+    this.server = server;
+    this.budget = new WorkBudget(clock.monotonicUs());
+    this.graph = new Graph(clock, server, budget);
   }
 
-  /** Takes no lock. */
+  /** Sets the expressions, and takes no lock to do so. */
   void request(Map<ServerExpression, ResultLog> logs) {
     Set<String> metrics = new HashSet<>();
-    for (ServerExpression expression : logs.keySet()) {
-      for (ServerExpression part : expression.parts()) {
-        if (part instanceof SeriesSelector selector) {
-          metrics.add(selector.metric());
-        }
-      }
-    }
+    logs.keySet().forEach(expression -> metrics.addAll(expression.metrics()));
     requested = new Request(logs, Set.copyOf(metrics));
   }
 
-  /** Takes no lock. */
+  /** Says whether an expression names the metric, and takes no lock to do so. */
   boolean wants(String metric) {
     return requested.metrics().contains(metric);
   }
 
-  /** Takes no lock. */
-  int feedCount() {
-    return feedCount;
-  }
-
-  synchronized void addGauges(Feed feed) {
-    ofGauges = feed;
-    add(feed);
-  }
-
-  boolean isFeedOfGauges(Feed feed) {
-    return feed == ofGauges;
+  /** Returns the feeds, and takes no lock to do so. */
+  List<Feed> feeds() {
+    return graph.feeds();
   }
 
   synchronized void add(Feed feed) {
-    feeds.add(feed);
-    feedCount = feeds.size();
-    graph.leaves().forEach(leaf -> leaf.follow(feed));
+    graph.add(feed);
   }
 
   synchronized void remove(Feed feed) {
-    adoptRequest();
-    feeds.remove(feed);
-    feedCount = feeds.size();
-    graph.leaves().forEach(leaf -> leaf.forget(feed));
-    graph.evaluate();
+    graph.remove(feed);
+    feed.onClose();
+    evaluate(leaf -> leaf.onFailure(feed));
   }
 
   synchronized void publish(Feed feed, Scrape scrape, long sampledAtUs) {
-    adoptRequest();
     feed.onRead(scrape, clock.monotonicUs());
-    for (SelectorNode leaf : graph.leaves()) {
-      if (leaf.take(feed, scrape, sampledAtUs) == SelectedSeries.Change.SERIES) {
-        keepWithinLimit();
-      }
-    }
-    graph.evaluate();
+    evaluate(leaf -> leaf.take(feed, scrape, sampledAtUs));
   }
 
   synchronized void fail(Feed feed) {
-    adoptRequest();
     feed.onFailure();
-    graph.leaves().forEach(leaf -> leaf.onFailure(feed));
-    graph.evaluate();
+    evaluate(leaf -> leaf.onFailure(feed));
   }
 
-  /** Gives up the largest, so that one metric's explosion leaves room for all the others. */
-  private void keepWithinLimit() {
-    while (graph.leaves().stream().mapToLong(SelectorNode::cells).sum() > SeriesLimits.CELLS) {
-      Collections.max(graph.leaves(), Comparator.comparingLong(SelectorNode::cells)).giveUp();
+  /**
+   * Tells each leaf of a change to a feed, and recomputes what depends on those that it affects.
+   */
+  private void evaluate(Consumer<SelectorNode> change) {
+    adoptRequest();
+    long nowUs = clock.monotonicUs();
+    for (Root root : roots.values()) {
+      root.resumeIfDue(graph, nowUs);
+      budget.beginTurn(nowUs);
+      try {
+        root.nodes().forEach(node -> update(root, node, change, nowUs));
+        root.logResult();
+      } catch (WorkBudget.Overrun e) {
+        // At half an equal share each, suspended expressions cannot keep the budget empty.
+        long waitUs = budget.repaymentUs(2 * EncodedReadings.MAX_EXPRESSIONS);
+        suspend(root, Unknown.TOO_MUCH_WORK, nowUs + waitUs);
+      }
     }
+    graph.nodes().forEach(Node::endEvaluation);
+  }
+
+  private void update(Root root, Node node, Consumer<SelectorNode> change, long nowUs) {
+    if (root.isSuspended() || node.isUpToDate()) {
+      return;
+    }
+    if (node instanceof SelectorNode leaf) {
+      change.accept(leaf);
+      leaf.forgetClosedFeeds(nowUs);
+    }
+    cells += node.update();
+    if (cells > SeriesLimits.CELLS) {
+      keepWithinMemory(nowUs);
+    }
+  }
+
+  /** Suspends the largest first, so that one metric's explosion leaves room for all the others. */
+  private void keepWithinMemory(long nowUs) {
+    cells = Node.cellsOf(graph.nodes());
+    while (cells > SeriesLimits.CELLS) {
+      Root largest =
+          Collections.max(roots.values(), Comparator.comparingLong(it -> Node.cellsOf(it.nodes())));
+      suspend(largest, Unknown.TOO_MANY_SERIES, nowUs + RETRY_US);
+      cells = Node.cellsOf(graph.nodes());
+    }
+  }
+
+  private void suspend(Root root, Unknown reason, long untilUs) {
+    root.suspend(reason, untilUs);
+    graph.keepOnly(roots.values());
   }
 
   private void adoptRequest() {
     Request request = requested;
-    if (request != adopted) {
-      adopted = request;
-      graph = graph.with(request.logs(), feeds);
-      keepWithinLimit();
+    if (request == adopted) {
+      return;
     }
+    adopted = request;
+    request
+        .logs()
+        .forEach(
+            (expression, log) ->
+                roots.computeIfAbsent(log, first -> new Root(expression, graph, server, log)));
+    roots.keySet().retainAll(new HashSet<>(request.logs().values()));
+    graph.keepOnly(roots.values());
   }
 }

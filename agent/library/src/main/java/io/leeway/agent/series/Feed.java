@@ -2,6 +2,7 @@ package io.leeway.agent.series;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import java.util.HashSet;
 import java.util.Set;
 
 /**
@@ -12,16 +13,21 @@ public final class Feed implements AutoCloseable {
   private final Evaluator evaluator;
   private final FeedConfig config;
   private final long maxAgeUs;
+  private final boolean isOfGauges;
 
-  // Guarded by the evaluator.
+  // Only the evaluator changes these, under its lock.
   private boolean failed;
-  private boolean metricsAreKnown;
-  private Set<String> metrics = Set.of();
-  private long freshUntilUs;
+  private boolean closed;
+  private volatile boolean listsAllItsMetrics;
+  private long readAtUs;
 
-  Feed(Evaluator evaluator, FeedConfig config) {
+  /** Every metric that the input has had, because a page that lacks one may only be incomplete. */
+  private volatile Set<String> metrics = Set.of();
+
+  Feed(Evaluator evaluator, FeedConfig config, boolean isOfGauges) {
     this.evaluator = evaluator;
     this.config = config;
+    this.isOfGauges = isOfGauges;
     this.maxAgeUs = MICROSECONDS.convert(config.maxAge());
   }
 
@@ -40,12 +46,12 @@ public final class Feed implements AutoCloseable {
     evaluator.publish(this, scrape, sampledAtUs);
   }
 
-  /** Says that the input could not be read, so that the metrics which it last had are unknown. */
+  /** Says that the input could not be read, so that the metrics which it has had are unknown. */
   public void fail() {
     evaluator.fail(this);
   }
 
-  /** Says that the input, and all its series, are gone for good. */
+  /** Says that the input is gone for good. Windows that still hold its samples are unknown. */
   @Override
   public void close() {
     evaluator.remove(this);
@@ -53,28 +59,44 @@ public final class Feed implements AutoCloseable {
 
   void onRead(Scrape scrape, long nowUs) {
     failed = false;
-    metricsAreKnown = scrape.others().problem() == null;
-    freshUntilUs = nowUs + maxAgeUs;
-    if (!metrics.equals(scrape.metrics().keySet())) {
-      metrics = Set.copyOf(scrape.metrics().keySet());
+    readAtUs = nowUs;
+    listsAllItsMetrics = scrape.others().problem() == null;
+    if (!hasHadTooManyMetrics() && !metrics.containsAll(scrape.metrics().keySet())) {
+      Set<String> all = new HashSet<>(metrics);
+      all.addAll(scrape.metrics().keySet());
+      metrics = Set.copyOf(all);
     }
   }
 
+  /** An input that fails before it has shown any metric may have any. */
   void onFailure() {
     failed = true;
+    if (metrics.isEmpty()) {
+      listsAllItsMetrics = false;
+    }
   }
 
-  /** Whether it has been read, and did not have the metric when it last was. */
-  boolean lacks(String metric) {
-    return metricsAreKnown && !metrics.contains(metric);
+  void onClose() {
+    failed = true;
+    closed = true;
   }
 
-  boolean has(String metric) {
+  /** Whether the input has ever had the metric, or nothing rules out that it has. */
+  boolean mayHave(String metric) {
+    return config.mayHave().test(metric)
+        && (!listsAllItsMetrics || hasHadTooManyMetrics() || hasHad(metric));
+  }
+
+  boolean hasHad(String metric) {
     return metrics.contains(metric);
   }
 
   boolean isOfGauges() {
-    return evaluator.isFeedOfGauges(this);
+    return isOfGauges;
+  }
+
+  boolean isClosed() {
+    return closed;
   }
 
   boolean hasFailed() {
@@ -89,7 +111,15 @@ public final class Feed implements AutoCloseable {
     return maxAgeUs;
   }
 
+  long readAtUs() {
+    return readAtUs;
+  }
+
   long freshUntilUs() {
-    return freshUntilUs;
+    return readAtUs + maxAgeUs;
+  }
+
+  private boolean hasHadTooManyMetrics() {
+    return metrics.size() > SeriesLimits.SERIES_PER_INPUT;
   }
 }

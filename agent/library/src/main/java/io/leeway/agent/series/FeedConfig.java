@@ -18,7 +18,9 @@ public record FeedConfig(
     /** The counter has just been made, so all of that is a rise. */
     START_AT_ZERO,
     /** The counter may be an old one that was hidden, so its rise is counted from there on. */
-    START_AT_FIRST_VALUE
+    START_AT_FIRST_VALUE,
+    /** The counter is either new or was left out before, so any part of that may be a rise. */
+    MAY_BE_OLD
   }
 
   /** An input that may have any metric, and whose counters are made as they first count. */

@@ -1,69 +1,95 @@
 package io.leeway.agent.series;
 
-import io.leeway.protocol.expression.Call;
-import io.leeway.protocol.time.Clock;
-import java.util.Arrays;
-import java.util.List;
-import java.util.function.DoubleUnaryOperator;
+import static io.leeway.agent.series.Arithmetic.NAN;
+import static io.leeway.agent.series.Arithmetic.ONE;
+import static io.leeway.agent.series.Arithmetic.UNKNOWN;
 
-/** What each {@link Call.Function} does. {@code StrictMath} gives the same bits on every host. */
+import io.leeway.protocol.expression.Call;
+import io.leeway.protocol.expression.Call.Function;
+import io.leeway.protocol.expression.RangeFunctions;
+import io.leeway.protocol.number.Range;
+import io.leeway.protocol.time.Clock;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** What each {@link Call.Function} does. */
 final class Functions {
   private Functions() {}
 
-  static Node nodeOf(Call.Function function, List<Node> operands, Clock clock) {
+  static Node nodeOf(Function function, List<Node> operands, Clock clock) {
     return switch (function) {
       case TIME -> new TimeNode(clock);
       case SCALAR -> new NumberNode(() -> onlyValue(operands.get(0)), operands);
       case ABSENT -> new NumberNode(() -> absence(operands.get(0)), operands);
-      case VECTOR -> map(operands, value -> value);
-      case ABS -> map(operands, Math::abs);
-      case CEIL -> map(operands, Math::ceil);
-      case FLOOR -> map(operands, Math::floor);
-      case SGN -> map(operands, Math::signum);
-      case SQRT -> map(operands, Math::sqrt);
-      case EXP -> map(operands, StrictMath::exp);
-      case LN -> map(operands, StrictMath::log);
-      case LOG2 -> map(operands, value -> StrictMath.log(value) / StrictMath.log(2));
-      case LOG10 -> map(operands, StrictMath::log10);
-      case ROUND -> map(operands, value -> round(value, number(operands, 1)));
-      case CLAMP_MIN -> map(operands, value -> Math.max(value, number(operands, 1)));
-      case CLAMP_MAX -> map(operands, value -> Math.min(value, number(operands, 1)));
-      case CLAMP -> map(operands, value -> clamp(value, number(operands, 1), number(operands, 2)));
+      case VECTOR -> new MapNode(operands.get(0), value -> value, operands);
+      case ABS, CEIL, FLOOR, SGN, SQRT, EXP, LN, LOG2, LOG10, ROUND, CLAMP_MIN, CLAMP_MAX, CLAMP ->
+          new MapNode(operands.get(0), it -> apply(function, it, parameters(operands)), operands);
     };
   }
 
-  private static Node map(List<Node> operands, DoubleUnaryOperator function) {
-    return new MapNode(operands.get(0), function, operands);
+  static Range sqrt(Range value) {
+    return ofValue(Function.SQRT, value, List.of());
   }
 
-  private static double number(List<Node> operands, int index) {
-    return operands.get(index).values[0];
+  private static List<Range> parameters(List<Node> operands) {
+    return operands.stream().skip(1).map(scalar -> scalar.values.get(0)).toList();
   }
 
-  private static double round(double value, double step) {
-    return Math.floor(value * (1 / step) + 0.5) / (1 / step);
+  /** Applies a function. As in Prometheus, a clamp whose limits cross has no result. */
+  private static @Nullable Range apply(Function function, Range value, List<Range> parameters) {
+    if (parameters.stream().anyMatch(Arithmetic::isUnknown)) {
+      return UNKNOWN;
+    } else if (function == Function.CLAMP && parameters.get(0).hi() > parameters.get(1).lo()) {
+      return parameters.get(0).lo() > parameters.get(1).hi() ? null : UNKNOWN;
+    }
+    return ofValue(function, value, parameters);
   }
 
-  private static double clamp(double value, double least, double most) {
-    return least > most ? Values.ABSENT : Math.max(least, Math.min(most, value));
+  private static Range ofValue(Function function, Range value, List<Range> parameters) {
+    if (Arithmetic.isUnknown(value)) {
+      return UNKNOWN;
+    } else if (Arithmetic.isNaN(value)) {
+      return NAN;
+    }
+    Range result = RangeFunctions.apply(function, value, parameters);
+    boolean keepsItsInfinity = value.isOpen() && value.equals(result);
+    return keepsItsInfinity ? value : Arithmetic.finiteOrUnknown(result);
   }
 
-  private static double onlyValue(Node operand) {
-    double[] present = Arrays.stream(operand.values).filter(Values::isPresent).toArray();
-    return present.length == 1 ? present[0] : Double.NaN;
+  private static Range onlyValue(Node operand) {
+    List<Range> present = presentValues(operand);
+    if (present.contains(UNKNOWN)) {
+      return UNKNOWN;
+    }
+    return present.size() == 1 ? present.get(0) : NAN;
   }
 
-  private static double absence(Node operand) {
-    return Arrays.stream(operand.values).anyMatch(Values::isPresent) ? Values.ABSENT : 1;
+  private static @Nullable Range absence(Node operand) {
+    List<Range> present = presentValues(operand);
+    if (present.isEmpty()) {
+      return ONE;
+    }
+    return present.stream().allMatch(Arithmetic::isUnknown) ? UNKNOWN : null;
+  }
+
+  private static List<Range> presentValues(Node node) {
+    return IntStream.range(0, node.values.size())
+        .filter(node.values::isPresent)
+        .mapToObj(node.values::get)
+        .toList();
   }
 
   /** The host's wall clock, in seconds, which is new at every evaluation. */
   private static final class TimeNode extends NumberNode {
     TimeNode(Clock clock) {
-      super(() -> clock.wallUs() / 1e6, List.of());
+      super(() -> Range.exactly(clock.wallUs() / 1e6), List.of());
     }
 
     @Override
-    void endEvaluation() {}
+    void endEvaluation() {
+      super.endEvaluation();
+      changed = true;
+    }
   }
 }

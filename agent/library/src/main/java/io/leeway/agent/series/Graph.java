@@ -9,120 +9,116 @@ import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.WindowCall;
+import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.Clock;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 
-/** The nodes of a set of expressions, with one node for equal parts. */
+/** The nodes of all the expressions that are evaluated, with one node for equal parts. */
 final class Graph {
   private final Clock clock;
   private final Labels server;
+  private final WorkBudget budget;
+  private final Map<ServerExpression, Node> nodes = new HashMap<>();
+  private final List<Feed> feeds = new CopyOnWriteArrayList<>();
 
-  /** Each comes after its operands. */
-  private final List<Node> nodes = new ArrayList<>();
-
-  private final List<SelectorNode> leaves = new ArrayList<>();
-  private final List<Root> roots = new ArrayList<>();
-
-  Graph(Clock clock, Labels server) {
+  Graph(Clock clock, Labels server, WorkBudget budget) {
     this.clock = clock;
     this.server = server;
+    this.budget = budget;
   }
 
-  List<SelectorNode> leaves() {
-    return leaves;
+  Collection<Node> nodes() {
+    return nodes.values();
   }
 
-  /** Recomputes what depends on the leaves that have changed, and logs the results. */
-  void evaluate() {
-    nodes.forEach(Node::update);
-    roots.forEach(Root::update);
-    nodes.forEach(Node::endEvaluation);
+  /** Returns the feeds, which any thread may look through. */
+  List<Feed> feeds() {
+    return feeds;
   }
 
-  /** A graph of other expressions, which takes over the leaves that it has in common with this. */
-  Graph with(Map<ServerExpression, ResultLog> logs, List<Feed> feeds) {
-    Graph next = new Graph(clock, server);
-    Builder builder = next.new Builder(leaves, feeds);
-    logs.forEach(builder::addRoot);
-    next.nodes.addAll(builder.made.values());
-    return next;
+  void add(Feed feed) {
+    feeds.add(feed);
+    for (Node node : nodes.values()) {
+      if (node instanceof SelectorNode leaf) {
+        leaf.follow(feed);
+      }
+    }
   }
 
-  private final class Builder {
-    final Map<ServerExpression, SelectorNode> inherited = new HashMap<>();
-    final Map<ServerExpression, Node> made = new LinkedHashMap<>();
-    final List<Feed> feeds;
+  /** Keeps new leaves from following a feed. Those that follow it already notice that it closed. */
+  void remove(Feed feed) {
+    feeds.remove(feed);
+  }
 
-    Builder(List<SelectorNode> earlier, List<Feed> feeds) {
-      this.feeds = feeds;
-      earlier.forEach(leaf -> inherited.put(leaf.expression(), leaf));
-    }
+  /** Returns an expression's nodes, each after its operands, and makes those that are new. */
+  List<Node> nodesOf(ServerExpression expression) {
+    Set<Node> parts = new LinkedHashSet<>();
+    nodeOf(expression, parts);
+    return List.copyOf(parts);
+  }
 
-    void addRoot(ServerExpression expression, ResultLog log) {
-      roots.add(new Root(expression, nodeOf(expression), server, log));
-      List<ServerExpression> parts = expression.parts();
-      for (ServerExpression part : parts) {
-        if (made.get(part) instanceof SelectorNode leaf) {
-          leaf.addDependents(parts.size());
-        }
-      }
-    }
+  /** Frees every node that none of these expressions uses, and its history with it. */
+  void keepOnly(Collection<Root> roots) {
+    Set<Node> used = new HashSet<>();
+    roots.forEach(root -> used.addAll(root.nodes()));
+    nodes.values().retainAll(used);
+  }
 
-    Node nodeOf(ServerExpression expression) {
-      Node node = made.get(expression);
-      if (node == null) {
-        node = create(expression);
-        made.put(expression, node);
-      }
-      return node;
-    }
+  private Node nodeOf(ServerExpression expression, Set<Node> parts) {
+    List<Node> operands =
+        expression instanceof WindowCall
+            ? List.of()
+            : expression.operands().stream().map(operand -> nodeOf(operand, parts)).toList();
+    Node node = nodes.computeIfAbsent(expression, first -> create(expression, operands));
+    parts.add(node);
+    return node;
+  }
 
-    private Node create(ServerExpression expression) {
-      if (expression instanceof SeriesSelector selector) {
-        return leafOf(expression, selector);
-      }
-      if (expression instanceof WindowCall call) {
-        return leafOf(expression, call.selector());
-      }
-      List<Node> operands = expression.operands().stream().map(this::nodeOf).toList();
-      if (expression instanceof Constant constant) {
-        return new NumberNode(constant::value, operands);
-      }
-      if (expression instanceof Call call) {
-        return Functions.nodeOf(call.function(), operands, clock);
-      }
-      if (expression instanceof Aggregation aggregation) {
-        return new AggregationNode(aggregation, operands.get(0));
-      }
-      if (expression instanceof LabelReplace replace) {
-        return new LabelReplaceNode(replace, operands.get(0), server);
-      }
-      return binaryNode((Binary) expression, operands.get(0), operands.get(1));
+  private Node create(ServerExpression expression, List<Node> operands) {
+    if (expression instanceof SeriesSelector selector) {
+      return leafOf(expression, selector);
     }
+    if (expression instanceof WindowCall call) {
+      return leafOf(expression, call.selector());
+    }
+    if (expression instanceof Constant constant) {
+      return new NumberNode(() -> Range.exactly(constant.value()), operands);
+    }
+    if (expression instanceof Call call) {
+      return Functions.nodeOf(call.function(), operands, clock);
+    }
+    if (expression instanceof Aggregation aggregation) {
+      return new AggregationNode(aggregation, operands.get(0));
+    }
+    if (expression instanceof LabelReplace replace) {
+      return new LabelReplaceNode(replace, operands.get(0), budget);
+    }
+    return binaryNode((Binary) expression, operands.get(0), operands.get(1));
+  }
 
-    private Node binaryNode(Binary binary, Node left, Node right) {
-      if (binary.operator().kind() == Operator.Kind.SET) {
-        return new SetNode(binary, left, right);
-      }
-      if (binary.left().isScalar() || binary.right().isScalar()) {
-        return Operators.withNumber(binary, left, right);
-      }
-      return new JoinNode(binary, left, right);
+  private Node binaryNode(Binary binary, Node left, Node right) {
+    if (binary.operator().kind() == Operator.Kind.SET) {
+      return new SetNode(binary, left, right);
     }
+    if (binary.left().isScalar() || binary.right().isScalar()) {
+      return Operators.withNumber(binary, left, right);
+    }
+    return new JoinNode(binary, left, right, budget);
+  }
 
-    private SelectorNode leafOf(ServerExpression expression, SeriesSelector selector) {
-      SelectorNode leaf = inherited.get(expression);
-      if (leaf == null) {
-        leaf = new SelectorNode(new Selection(expression, selector, server));
-        feeds.forEach(leaf::follow);
-      }
-      leaf.clearDependents();
-      leaves.add(leaf);
-      return leaf;
-    }
+  private SelectorNode leafOf(ServerExpression expression, SeriesSelector selector) {
+    boolean isGauge =
+        feeds.stream().anyMatch(feed -> feed.isOfGauges() && feed.mayHave(selector.metric()));
+    SelectorNode leaf =
+        new SelectorNode(new Selection(expression, selector, isGauge, server, budget));
+    feeds.forEach(leaf::follow);
+    return leaf;
   }
 }

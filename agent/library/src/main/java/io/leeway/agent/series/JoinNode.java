@@ -4,8 +4,10 @@ import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.Matching;
 import io.leeway.protocol.expression.Matching.Cardinality;
 import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.number.Range;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Arithmetic or a comparison between two sets of series. It has a series for each on the "many"
@@ -20,6 +22,7 @@ final class JoinNode extends Node {
   private final Matching matching;
   private final Node many;
   private final Node one;
+  private final WorkBudget budget;
   private int[] manyGroups = {};
   private int[] oneGroups = {};
 
@@ -29,12 +32,13 @@ final class JoinNode extends Node {
   /** The partners from which the result's labels were copied. */
   private int[] labelledWith = {};
 
-  JoinNode(Binary binary, Node left, Node right) {
+  JoinNode(Binary binary, Node left, Node right, WorkBudget budget) {
     super(List.of(left, right));
     this.binary = binary;
     this.matching = binary.matching();
     this.many = isSwapped() ? right : left;
     this.one = isSwapped() ? left : right;
+    this.budget = budget;
   }
 
   @Override
@@ -53,9 +57,9 @@ final class JoinNode extends Node {
     if (!matching.copied().isEmpty() && !Arrays.equals(partners, labelledWith)) {
       label();
     }
-    for (int i = 0; i < values.length; i++) {
-      int partner = Values.isPresent(many.values[i]) ? partners[manyGroups[i]] : NOBODY;
-      values[i] = partner < 0 ? Values.ABSENT : apply(many.values[i], one.values[partner]);
+    for (int i = 0; i < series.length; i++) {
+      int partner = many.values.isPresent(i) ? partners[manyGroups[i]] : NOBODY;
+      values.set(i, partner < 0 ? null : apply(many.values.get(i), one.values.get(partner)));
       if (partner == SEVERAL) {
         problem = Unknown.AMBIGUOUS;
       } else if (partner >= 0 && matching.cardinality() == Cardinality.ONE_TO_ONE) {
@@ -65,9 +69,9 @@ final class JoinNode extends Node {
     }
   }
 
-  private double apply(double ofMany, double ofOne) {
-    double left = isSwapped() ? ofOne : ofMany;
-    double right = isSwapped() ? ofMany : ofOne;
+  private @Nullable Range apply(Range ofMany, Range ofOne) {
+    Range left = isSwapped() ? ofOne : ofMany;
+    Range right = isSwapped() ? ofMany : ofOne;
     return Operators.apply(binary.operator(), left, right, left);
   }
 
@@ -78,7 +82,7 @@ final class JoinNode extends Node {
   private void findPartners() {
     Arrays.fill(partners, NOBODY);
     for (int i = 0; i < oneGroups.length; i++) {
-      if (Values.isPresent(one.values[i])) {
+      if (one.values.isPresent(i)) {
         partners[oneGroups[i]] = partners[oneGroups[i]] == NOBODY ? i : SEVERAL;
       }
     }
@@ -98,6 +102,7 @@ final class JoinNode extends Node {
     }
     int partner = partners[manyGroups[index]];
     for (String copied : matching.copied()) {
+      budget.spend(labels.size());
       labels = labels.with(copied, partner < 0 ? "" : one.series[partner].get(copied));
     }
     return labels;

@@ -3,49 +3,51 @@ package io.leeway.agent.series;
 import io.leeway.protocol.expression.LabelReplace;
 import io.leeway.protocol.expression.Regex;
 import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.keyed.Key;
 import java.util.Arrays;
 import java.util.List;
 
 /** {@code label_replace}. Series that end up with equal labels stay apart. */
 final class LabelReplaceNode extends Node {
-
   private final LabelReplace replace;
+  private final Regex pattern;
   private final Node operand;
-  private final Labels server;
+  private final WorkBudget budget;
   private boolean tooLong;
 
-  LabelReplaceNode(LabelReplace replace, Node operand, Labels server) {
+  LabelReplaceNode(LabelReplace replace, Node operand, WorkBudget budget) {
     super(List.of(operand));
     this.replace = replace;
+    this.pattern = Regex.compile(replace.pattern());
     this.operand = operand;
-    this.server = server;
+    this.budget = budget;
   }
 
   @Override
   void bind() {
-    Regex pattern = Regex.compile(replace.pattern());
     Labels[] labels = new Labels[operand.series.length];
     tooLong = false;
-    Arrays.setAll(labels, i -> tooLong ? Labels.NONE : relabel(operand.series[i], pattern));
+    Arrays.setAll(labels, i -> tooLong ? Labels.NONE : relabel(operand.series[i]));
     setSeries(labels);
   }
 
   @Override
   void compute() {
-    System.arraycopy(operand.values, 0, values, 0, values.length);
+    values.copy(0, operand.values, 0, series.length);
     if (tooLong) {
       problem = Unknown.TOO_MANY_SERIES;
     }
   }
 
-  private Labels relabel(Labels labels, Regex pattern) {
-    List<String> groups = pattern.groups(labels.get(replace.source(), server));
+  private Labels relabel(Labels labels) {
+    List<String> groups = pattern.groups(labels.get(replace.source()), budget::spend);
     if (groups == null) {
       return labels;
     }
     String value = LabelReplace.expand(replace.replacement(), groups);
+    budget.spend(labels.size() + replace.replacement().length() + value.length());
     Labels relabelled = labels.with(replace.target(), value);
-    tooLong = relabelled.areTooLong();
+    tooLong = relabelled.length() > Key.MAX_LENGTH;
     return relabelled;
   }
 }

@@ -1,8 +1,10 @@
 package io.leeway.agent.series;
 
+import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -16,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Labels {
   public static final Labels NONE = new Labels(new String[0]);
+
+  private static final String EXPORTED = "exported_";
 
   /** Names and values in turn, in the order of the names. */
   private final String[] pairs;
@@ -34,7 +38,9 @@ public final class Labels {
     }
     SortedMap<String, String> labels = new TreeMap<>();
     for (int i = 0; i < namesAndValues.length; i += 2) {
-      labels.put(namesAndValues[i], namesAndValues[i + 1]);
+      if (labels.put(namesAndValues[i], namesAndValues[i + 1]) != null) {
+        throw new IllegalArgumentException("give the label " + namesAndValues[i] + " only once");
+      }
     }
     return of(labels);
   }
@@ -63,33 +69,31 @@ public final class Labels {
   }
 
   public Labels with(String name, String value) {
-    SortedMap<String, String> labels = toMap();
-    labels.put(name, value);
-    return of(labels);
+    Labels others = keeping(other -> !other.equals(name));
+    return value.isEmpty() ? others : others.merge(new Labels(new String[] {name, value}));
   }
 
   /**
-   * Adds the labels that say where a series is from. A label of its own with the same name gets the
-   * prefix {@code exported_}.
+   * Adds the labels that say where a series is from. As in Prometheus, a label of its own with the
+   * same name gets the prefix {@code exported_}, as many times as it takes to find a free name.
    */
   public Labels from(Labels origin) {
-    if (origin.pairs.length == 0) {
-      return this;
-    }
-    SortedMap<String, String> labels = apartFrom(origin).toMap();
-    labels.putAll(origin.toMap());
-    return of(labels);
-  }
-
-  /** Renames each label that the other has too, as Prometheus does for a target's labels. */
-  Labels apartFrom(Labels other) {
-    Labels renamed = this;
-    for (int i = 0; i < pairs.length; i += 2) {
-      if (!other.get(pairs[i]).isEmpty()) {
-        renamed = renamed.with(pairs[i], "").with("exported_" + pairs[i], pairs[i + 1]);
+    List<String> clashes = new ArrayList<>(0);
+    for (int i = 0; i < origin.pairs.length; i += 2) {
+      if (!get(origin.pairs[i]).isEmpty()) {
+        clashes.add(origin.pairs[i]);
       }
     }
-    return renamed;
+    clashes.sort(Comparator.comparingInt(String::length));
+    Labels own = this;
+    for (String name : clashes) {
+      String free = EXPORTED + name;
+      while (!own.get(free).isEmpty() || !origin.get(free).isEmpty()) {
+        free = EXPORTED + free;
+      }
+      own = own.with(name, "").with(free, get(name));
+    }
+    return own.merge(origin);
   }
 
   Labels keeping(Predicate<String> names) {
@@ -107,23 +111,36 @@ public final class Labels {
     return length == 0 ? NONE : new Labels(Arrays.copyOf(kept, length));
   }
 
-  /** The label's value, or that of the server's label of the same name. */
-  String get(String name, Labels server) {
-    String own = get(name);
-    return own.isEmpty() ? server.get(name) : own;
+  List<String> namesAndValues() {
+    return List.of(pairs);
   }
 
-  String[] namesAndValues() {
-    return pairs.clone();
+  int size() {
+    return pairs.length / 2;
   }
 
-  /** Whether they are over {@link SeriesLimits#LABEL_CHARACTERS}. */
-  public boolean areTooLong() {
+  /** Counts the characters in the names and the values. */
+  int length() {
     int length = 0;
     for (String text : pairs) {
       length += text.length();
     }
-    return length > SeriesLimits.LABEL_CHARACTERS;
+    return length;
+  }
+
+  /** Whether they are over {@link SeriesLimits#LABEL_CHARACTERS}. */
+  public boolean areTooLong() {
+    return length() > SeriesLimits.LABEL_CHARACTERS;
+  }
+
+  /** Whether they are Unicode text. Labels that are not could become equal on the wire. */
+  boolean areWellFormed() {
+    for (String text : pairs) {
+      if (!WireWriter.isWellFormed(text)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public SortedMap<String, String> toMap() {
@@ -148,5 +165,26 @@ public final class Labels {
   @Override
   public String toString() {
     return toMap().toString();
+  }
+
+  /** Joins two sets of labels that have no name in common. */
+  private Labels merge(Labels other) {
+    if (pairs.length == 0 || other.pairs.length == 0) {
+      return pairs.length == 0 ? other : this;
+    }
+    String[] merged = new String[pairs.length + other.pairs.length];
+    int mine = 0;
+    int theirs = 0;
+    while (mine + theirs < merged.length) {
+      if (theirs == other.pairs.length
+          || (mine < pairs.length && pairs[mine].compareTo(other.pairs[theirs]) < 0)) {
+        System.arraycopy(pairs, mine, merged, mine + theirs, 2);
+        mine += 2;
+      } else {
+        System.arraycopy(other.pairs, theirs, merged, mine + theirs, 2);
+        theirs += 2;
+      }
+    }
+    return new Labels(merged);
   }
 }

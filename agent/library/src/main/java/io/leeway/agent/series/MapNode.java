@@ -1,17 +1,23 @@
 package io.leeway.agent.series;
 
+import io.leeway.protocol.number.Range;
 import java.util.List;
-import java.util.function.DoubleUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** A function of each series of one operand. The others are scalars, which the function reads. */
 final class MapNode extends Node {
-  private final Node mapped;
-  private final DoubleUnaryOperator function;
+  /** Gives a series' new value, or null to leave the series out. */
+  interface Mapping {
+    @Nullable Range apply(Range value);
+  }
 
-  MapNode(Node mapped, DoubleUnaryOperator function, List<Node> operands) {
+  private final Node mapped;
+  private final Mapping mapping;
+
+  MapNode(Node mapped, Mapping mapping, List<Node> operands) {
     super(operands);
     this.mapped = mapped;
-    this.function = function;
+    this.mapping = mapping;
   }
 
   @Override
@@ -21,9 +27,8 @@ final class MapNode extends Node {
 
   @Override
   void compute() {
-    for (int i = 0; i < values.length; i++) {
-      double value = mapped.values[i];
-      values[i] = Values.isPresent(value) ? function.applyAsDouble(value) : Values.ABSENT;
+    for (int i = 0; i < series.length; i++) {
+      values.set(i, mapped.values.isPresent(i) ? mapping.apply(mapped.values.get(i)) : null);
     }
   }
 }

@@ -1,12 +1,23 @@
 package io.leeway.agent.series;
 
+import static io.leeway.agent.series.Arithmetic.ONE;
+import static io.leeway.agent.series.Arithmetic.ZERO;
+import static io.leeway.agent.series.Arithmetic.dividedBy;
+import static io.leeway.agent.series.Arithmetic.minus;
+import static io.leeway.agent.series.Arithmetic.plus;
+import static io.leeway.agent.series.Arithmetic.times;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
 import io.leeway.protocol.expression.WindowCall;
+import io.leeway.protocol.number.Range;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Means and sums of squared deviations, for variances and for lines of best fit. They are merged by
  * the formulas of Chan, Golub and LeVeque, which lose no precision when values are large and close.
  */
 record Moments(WindowCall call) implements Summary {
+  private static final int COUNT = 0;
   private static final int MEAN_TIME = 1;
   private static final int MEAN_VALUE = 2;
   private static final int TIME_TIME = 3;
@@ -19,43 +30,62 @@ record Moments(WindowCall call) implements Summary {
   }
 
   @Override
-  public void describe(double timeS, double value, double[] fields) {
-    fields[MEAN_TIME] = timeS;
-    fields[MEAN_VALUE] = value;
-    fields[TIME_TIME] = 0;
-    fields[TIME_VALUE] = 0;
-    fields[VALUE_VALUE] = Double.isFinite(value) ? 0 : Double.NaN;
+  public void describe(long timeUs, Range value, Values summary) {
+    summary.set(COUNT, ONE);
+    summary.set(MEAN_TIME, Windows.seconds(timeUs));
+    summary.set(MEAN_VALUE, value);
+    summary.set(TIME_TIME, ZERO);
+    summary.set(TIME_VALUE, ZERO);
+    summary.set(VALUE_VALUE, ZERO);
   }
 
   @Override
-  public void merge(double[] earlier, double[] later) {
-    double share = later[COUNT] / (earlier[COUNT] + later[COUNT]);
-    double weight = earlier[COUNT] * share;
-    double timeApart = later[MEAN_TIME] - earlier[MEAN_TIME];
-    double valueApart = later[MEAN_VALUE] - earlier[MEAN_VALUE];
-    earlier[MEAN_TIME] += timeApart * share;
-    earlier[MEAN_VALUE] += valueApart * share;
-    earlier[TIME_TIME] += later[TIME_TIME] + timeApart * timeApart * weight;
-    earlier[TIME_VALUE] += later[TIME_VALUE] + timeApart * valueApart * weight;
-    earlier[VALUE_VALUE] += later[VALUE_VALUE] + valueApart * valueApart * weight;
+  public void merge(Values earlier, int at, Values later, int from) {
+    Range count = plus(earlier.get(at + COUNT), later.get(from + COUNT));
+    Range share = dividedBy(later.get(from + COUNT), count);
+    Range weight = times(earlier.get(at + COUNT), share);
+    Range timeApart = minus(later.get(from + MEAN_TIME), earlier.get(at + MEAN_TIME));
+    Range valueApart = minus(later.get(from + MEAN_VALUE), earlier.get(at + MEAN_VALUE));
+    earlier.set(at + COUNT, count);
+    add(earlier, at + MEAN_TIME, times(timeApart, share));
+    add(earlier, at + MEAN_VALUE, times(valueApart, share));
+    add(earlier, at + TIME_TIME, times(times(timeApart, timeApart), weight));
+    add(earlier, at + TIME_VALUE, times(times(timeApart, valueApart), weight));
+    add(earlier, at + VALUE_VALUE, times(times(valueApart, valueApart), weight));
+    for (int field = TIME_TIME; field <= VALUE_VALUE; field++) {
+      add(earlier, at + field, later.get(from + field));
+    }
   }
 
   @Override
-  public double result(double[] fields, double nowS) {
-    double variance = fields[VALUE_VALUE] / fields[COUNT];
-    return switch (call.function()) {
-      case STDVAR_OVER_TIME -> variance;
-      case STDDEV_OVER_TIME -> Math.sqrt(variance);
-      default -> fields[COUNT] < 2 ? Values.ABSENT : fromLine(fields, nowS);
-    };
+  public @Nullable Range result(Values summary, long nowUs) {
+    boolean isLine =
+        call.function() == WindowCall.Function.DERIV
+            || call.function() == WindowCall.Function.PREDICT_LINEAR;
+    if (isLine && summary.get(COUNT).equals(ONE)) {
+      return null;
+    } else if (!Arithmetic.isFinite(summary.get(MEAN_VALUE))) {
+      return Arithmetic.UNKNOWN;
+    } else if (isLine) {
+      return fromLine(summary, nowUs);
+    }
+    Range variance = dividedBy(summary.get(VALUE_VALUE), summary.get(COUNT));
+    return call.function() == WindowCall.Function.STDVAR_OVER_TIME
+        ? variance
+        : Arithmetic.standardDeviation(variance);
   }
 
-  private double fromLine(double[] fields, double nowS) {
-    double slope = fields[TIME_VALUE] / fields[TIME_TIME];
+  private Range fromLine(Values summary, long nowUs) {
+    Range slope = dividedBy(summary.get(TIME_VALUE), summary.get(TIME_TIME));
     if (call.function() == WindowCall.Function.DERIV) {
       return slope;
     }
-    double offsetS = call.selector().offset().toMillis() / 1e3;
-    return fields[MEAN_VALUE] + slope * (nowS + offsetS + call.horizonS() - fields[MEAN_TIME]);
+    Range asked = Windows.seconds(nowUs + MICROSECONDS.convert(call.selector().offset()));
+    Range ahead = plus(minus(asked, summary.get(MEAN_TIME)), Range.exactly(call.horizonS()));
+    return plus(summary.get(MEAN_VALUE), times(slope, ahead));
+  }
+
+  private static void add(Values values, int index, Range amount) {
+    values.set(index, plus(values.get(index), amount));
   }
 }

@@ -1,12 +1,14 @@
 package io.leeway.agent.series;
 
 import io.leeway.protocol.expression.Unknown;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One part of an expression, and its latest value: the series that it may have, and for each a
- * number or {@link Values#ABSENT}. A scalar is one series without labels. The array of labels is
+ * value, unless it is absent. A scalar is one series without labels. The array of labels is
  * replaced when it changes, and never written to.
  */
 abstract class Node {
@@ -19,7 +21,7 @@ abstract class Node {
   private final Labels[][] bound;
 
   Labels[] series = NO_SERIES;
-  double[] values = Values.NONE;
+  Values values = Values.NONE;
 
   /** If there is one, the series and values mean nothing. */
   @Nullable Unknown problem;
@@ -29,6 +31,11 @@ abstract class Node {
 
   /** Whether it is to be recomputed, or has been, in the present evaluation. */
   boolean changed = true;
+
+  private boolean upToDate;
+
+  /** What {@link #cells} was after the last update. */
+  private long chargedCells;
 
   Node(List<Node> operands) {
     this.operands = operands.toArray(Node[]::new);
@@ -41,26 +48,37 @@ abstract class Node {
   /** Works out the values from those of the operands, which are known. It may set a problem. */
   abstract void compute();
 
-  void update() {
+  static long cellsOf(Collection<Node> nodes) {
+    return nodes.stream().mapToLong(node -> node.chargedCells).sum();
+  }
+
+  /** The most numbers that it can come to hold for its present series. */
+  long cells() {
+    return (long) series.length * SeriesLimits.CELLS_PER_PART;
+  }
+
+  /** Whether it has been updated in the present evaluation. */
+  final boolean isUpToDate() {
+    return upToDate;
+  }
+
+  /** Recomputes the value if an operand has changed, and returns by how much its cells grew. */
+  final long update() {
     for (Node operand : operands) {
       changed |= operand.changed;
     }
-    if (!changed) {
-      return;
+    if (changed) {
+      recompute();
     }
-    problem = null;
-    freshUntilUs = Long.MAX_VALUE;
-    for (Node operand : operands) {
-      dependOn(operand.problem, operand.freshUntilUs);
-    }
-    if (problem == null) {
-      bindIfNew();
-      compute();
-    }
+    upToDate = true;
+    long before = chargedCells;
+    chargedCells = cells();
+    return chargedCells - before;
   }
 
   void endEvaluation() {
     changed = false;
+    upToDate = false;
   }
 
   /** Of two problems it keeps the later in {@link Unknown}, which is the more likely to last. */
@@ -73,19 +91,32 @@ abstract class Node {
 
   final void setSeries(Labels[] next) {
     series = next;
-    if (values.length != next.length) {
-      values = new double[next.length];
+    if (values.size() != next.length) {
+      values = new Values(next.length);
     }
   }
 
+  private void recompute() {
+    problem = null;
+    freshUntilUs = Long.MAX_VALUE;
+    for (Node operand : operands) {
+      dependOn(operand.problem, operand.freshUntilUs);
+    }
+    if (problem == null) {
+      bindIfNew();
+      compute();
+    }
+  }
+
+  /** Binding may overrun the budget, so the operands' series are noted only once it is done. */
   private void bindIfNew() {
     boolean same = true;
     for (int i = 0; i < operands.length; i++) {
       same &= bound[i] == operands[i].series;
-      bound[i] = operands[i].series;
     }
     if (!same) {
       bind();
+      Arrays.setAll(bound, i -> operands[i].series);
     }
   }
 }

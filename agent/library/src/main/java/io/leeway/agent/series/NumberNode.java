@@ -1,15 +1,21 @@
 package io.leeway.agent.series;
 
+import io.leeway.protocol.number.Range;
 import java.util.List;
-import java.util.function.DoubleSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** One value without labels, which may be absent. */
 class NumberNode extends Node {
-  private final DoubleSupplier value;
+  /** Gives the value, or null if it is absent. */
+  interface Calculation {
+    @Nullable Range value();
+  }
 
-  NumberNode(DoubleSupplier value, List<Node> operands) {
+  private final Calculation calculation;
+
+  NumberNode(Calculation calculation, List<Node> operands) {
     super(operands);
-    this.value = value;
+    this.calculation = calculation;
     setSeries(ONE_SERIES);
   }
 
@@ -18,6 +24,6 @@ class NumberNode extends Node {
 
   @Override
   final void compute() {
-    values[0] = value.getAsDouble();
+    values.set(0, calculation.value());
   }
 }

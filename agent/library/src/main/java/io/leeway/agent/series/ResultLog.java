@@ -4,6 +4,7 @@ import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.ExpressionReading;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.Clock;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -29,7 +30,7 @@ final class ResultLog {
     long freshUntilUs;
     @Nullable Unknown problem;
     Key[] keys = NO_KEYS;
-    double[] values = Values.NONE;
+    Values values = Values.NONE;
   }
 
   private final Clock clock;
@@ -41,13 +42,13 @@ final class ResultLog {
     this.clock = clock;
   }
 
-  synchronized void add(Key[] keys, double[] values, long freshUntilUs) {
+  synchronized void add(Key[] keys, Values values, long freshUntilUs) {
     Result result = append(null, freshUntilUs);
     result.keys = keys;
-    if (result.values.length != values.length) {
-      result.values = new double[values.length];
+    if (result.values.size() != values.size()) {
+      result.values = new Values(values.size());
     }
-    System.arraycopy(values, 0, result.values, 0, values.length);
+    result.values.copy(0, values, 0, values.size());
   }
 
   synchronized void addUnknown(Unknown problem) {
@@ -91,17 +92,21 @@ final class ResultLog {
   }
 
   private static List<KeyedValue> valuesOf(Result result) {
-    List<KeyedValue> values = new ArrayList<>(result.values.length);
-    for (int i = 0; i < result.values.length; i++) {
-      double value = result.values[i];
-      if (Double.isFinite(value)) {
-        values.add(KeyedValue.of(result.keys[i], value, value));
-      } else if (Values.isPresent(value)) {
-        values.add(
-            KeyedValue.of(result.keys[i], Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY));
+    List<KeyedValue> values = new ArrayList<>(result.values.size());
+    for (int i = 0; i < result.values.size(); i++) {
+      if (result.values.isPresent(i)) {
+        values.add(valueOf(result.keys[i], result.values.get(i)));
       }
     }
     return values;
+  }
+
+  /** A NaN or an infinity is reported as any value. */
+  private static KeyedValue valueOf(Key key, Range value) {
+    Range range = Arithmetic.isFinite(value) ? value : Range.ALL;
+    return Arithmetic.isUnknown(value)
+        ? KeyedValue.perhaps(key, range.lo(), range.hi())
+        : KeyedValue.of(key, range.lo(), range.hi());
   }
 
   /** A key that is in only one of the two may or may not have been there. */

@@ -14,44 +14,76 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The top of one expression, which gives each series its key and logs the result. The key of an
- * aggregation with {@code by} is the values of those labels. That of anything else is all its
- * labels' names and values, in turn.
+ * aggregation with {@code by} is the values of those labels. That of anything else is its labels'
+ * names and values in turn, less the server's own labels, which the coordinators know.
  */
 final class Root {
   private static final Key[] NO_KEYS = {};
 
   private final ServerExpression expression;
-  private final Node node;
   private final Labels server;
   private final ResultLog log;
+
+  /** The expression's nodes, with its own last. There are none while it is suspended. */
+  private List<Node> nodes;
+
+  private long suspendedUntilUs;
   private Labels[] bound = Node.NO_SERIES;
   private Key[] keys = NO_KEYS;
   private boolean keysRepeat;
   private boolean logged;
 
-  Root(ServerExpression expression, Node node, Labels server, ResultLog log) {
+  Root(ServerExpression expression, Graph graph, Labels server, ResultLog log) {
     this.expression = expression;
-    this.node = node;
+    this.nodes = graph.nodesOf(expression);
     this.server = server;
     this.log = log;
   }
 
-  void update() {
-    if (logged && !node.changed) {
+  List<Node> nodes() {
+    return nodes;
+  }
+
+  boolean isSuspended() {
+    return nodes.isEmpty();
+  }
+
+  void suspend(Unknown reason, long untilUs) {
+    nodes = List.of();
+    bound = Node.NO_SERIES;
+    keys = NO_KEYS;
+    logged = false;
+    suspendedUntilUs = untilUs;
+    log.addUnknown(reason);
+  }
+
+  void resumeIfDue(Graph graph, long nowUs) {
+    if (isSuspended() && nowUs >= suspendedUntilUs) {
+      nodes = graph.nodesOf(expression);
+    }
+  }
+
+  /** Logs the expression's result, if that is new. */
+  void logResult() {
+    if (isSuspended()) {
+      return;
+    }
+    Node top = nodes.get(nodes.size() - 1);
+    if (logged && !top.changed) {
       return;
     }
     logged = true;
-    Unknown problem = node.problem != null ? node.problem : checkKeys();
+    Unknown problem = top.problem != null ? top.problem : checkKeys(top);
     if (problem == null) {
-      log.add(keys, node.values, node.freshUntilUs);
+      log.add(keys, top.values, top.freshUntilUs);
     } else {
       log.addUnknown(problem);
     }
   }
 
-  private @Nullable Unknown checkKeys() {
-    if (bound != node.series) {
-      bound = node.series;
+  private @Nullable Unknown checkKeys(Node top) {
+    if (bound != top.series) {
+      bound = top.series;
       keys = Arrays.stream(bound).map(this::keyOf).toArray(Key[]::new);
       keysRepeat = new HashSet<>(Arrays.asList(keys)).size() < keys.length;
     }
@@ -60,7 +92,7 @@ final class Root {
     }
     Set<Key> present = new HashSet<>();
     for (int i = 0; i < keys.length; i++) {
-      if (Values.isPresent(node.values[i]) && !present.add(keys[i])) {
+      if (top.values.isPresent(i) && !present.add(keys[i])) {
         return Unknown.AMBIGUOUS;
       }
     }
@@ -68,10 +100,10 @@ final class Root {
   }
 
   private Key keyOf(Labels labels) {
-    List<String> values = List.of(labels.namesAndValues());
-    if (expression instanceof Aggregation top && top.by().mode() == LabelChoice.Mode.ONLY) {
-      values = top.by().labels().stream().map(name -> labels.get(name, server)).toList();
-    }
+    List<String> values =
+        expression instanceof Aggregation top && top.by().mode() == LabelChoice.Mode.ONLY
+            ? top.by().labels().stream().map(labels::get).toList()
+            : labels.keeping(name -> !labels.get(name).equals(server.get(name))).namesAndValues();
     return values.isEmpty() ? Key.NONE : new Key(values);
   }
 }

@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import io.leeway.agent.series.FeedConfig.NewCounters;
 import io.leeway.protocol.expression.Unknown;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,17 +17,18 @@ import org.jspecify.annotations.Nullable;
  * its arrays of values may be used again.
  *
  * @param others what holds for any metric that is not listed
+ * @param mayRevealOldCounters whether a counter that the scrape before lacked may not be new
  */
-public record Scrape(Map<String, Family> metrics, Family others) {
+public record Scrape(Map<String, Family> metrics, Family others, boolean mayRevealOldCounters) {
   public static final Scrape EMPTY = new Scrape(Map.of());
 
   /**
-   * The series of one metric, and a value for each. Of series with equal labels, the first counts.
+   * The series of one metric, and a value for each.
    *
    * @param problem why they are not given, though the input may have some
    */
   public record Family(List<Labels> series, double[] values, @Nullable Unknown problem) {
-    private static final Family NONE = of(List.of(), Values.NONE);
+    private static final Family NONE = of(List.of(), new double[0]);
     private static final Family SKIPPED = unknown(Unknown.NOT_EVALUATED);
 
     public static Family of(List<Labels> series, double[] values) {
@@ -34,17 +36,21 @@ public record Scrape(Map<String, Family> metrics, Family others) {
     }
 
     private static Family unknown(Unknown problem) {
-      return new Family(List.of(), Values.NONE, problem);
+      return new Family(List.of(), new double[0], problem);
     }
   }
 
   /** Of an input that has these metrics and no others. */
   public Scrape(Map<String, Family> metrics) {
-    this(metrics, Family.NONE);
+    this(metrics, Family.NONE, false);
   }
 
   public Family family(String metric) {
     return metrics.getOrDefault(metric, others);
+  }
+
+  NewCounters newCounters(FeedConfig input) {
+    return mayRevealOldCounters ? NewCounters.MAY_BE_OLD : input.newCounters();
   }
 
   /** Gathers series in any order, within {@link SeriesLimits}. */
@@ -53,6 +59,7 @@ public record Scrape(Map<String, Family> metrics, Family others) {
     private final Map<String, Gathered> gathered = new HashMap<>();
     private final Map<String, Family> unknown = new HashMap<>();
     private Family others = Family.NONE;
+    private boolean mayRevealOldCounters;
     private int seriesCount;
 
     /** Of a metric that is not wanted, only the name is kept. */
@@ -80,7 +87,9 @@ public record Scrape(Map<String, Family> metrics, Family others) {
       }
       family.add(labels, value);
       seriesCount++;
-      if (family.series.size() > SeriesLimits.SERIES_PER_METRIC || labels.areTooLong()) {
+      if (!labels.areWellFormed()) {
+        unknown(metric, Unknown.MALFORMED);
+      } else if (family.series.size() > SeriesLimits.SERIES_PER_METRIC || labels.areTooLong()) {
         unknown(metric, Unknown.TOO_MANY_SERIES);
       } else if (seriesCount > SeriesLimits.SERIES_PER_INPUT) {
         unknown(largestMetric(), Unknown.TOO_MANY_SERIES);
@@ -106,10 +115,16 @@ public record Scrape(Map<String, Family> metrics, Family others) {
       return this;
     }
 
+    /** Says that a counter which the scrape before lacked may have been counting all along. */
+    public Builder mayRevealOldCounters() {
+      mayRevealOldCounters = true;
+      return this;
+    }
+
     public Scrape build() {
       Map<String, Family> metrics = new HashMap<>(unknown);
       gathered.forEach((name, it) -> metrics.put(name, Family.of(it.series, it.values)));
-      return new Scrape(metrics, others);
+      return new Scrape(metrics, others, mayRevealOldCounters);
     }
 
     private void leaveOut(String metric, Family family) {

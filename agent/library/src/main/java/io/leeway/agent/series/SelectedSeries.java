@@ -1,7 +1,9 @@
 package io.leeway.agent.series;
 
+import io.leeway.agent.series.FeedConfig.NewCounters;
 import io.leeway.agent.series.Scrape.Family;
 import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -24,7 +26,6 @@ final class SelectedSeries {
   /** A gap between scrapes is bridged if it is no more than the window divided by this. */
   private static final int LONGEST_GAP_DIVISOR = 5;
 
-  private static final long RETRY_US = 10_000_000;
   private static final long[] NO_TIMES = {};
 
   private final Selection selection;
@@ -45,9 +46,8 @@ final class SelectedSeries {
   /** For each that has gone, when it was last seen. */
   private long[] lastSeenUs = NO_TIMES;
 
-  private double[] values = Values.NONE;
+  private Values values = Values.NONE;
   private @Nullable Unknown problem = Unknown.NOT_EVALUATED;
-  private boolean givenUp;
   private boolean sampled;
   private long sampledAtUs;
 
@@ -55,51 +55,49 @@ final class SelectedSeries {
     this.selection = selection;
     this.feed = feed;
     this.reachUs = selection.reachUs();
-    this.stages = selection.newStages(feed.config());
+    this.stages = selection.newStages();
     this.cellsPerSeries = Arrays.stream(stages).mapToInt(Stage::cellsPerSeries).sum();
   }
 
-  Change take(Family family, long atUs) {
-    if (givenUp && Math.abs(atUs - sampledAtUs) < RETRY_US) {
-      return Change.VALUES;
-    }
-    givenUp = false;
-    boolean hadSeries = series.length > 0;
+  /** Takes a scrape's samples. If the selection overruns its budget, nothing has changed. */
+  Change take(Family family, NewCounters newCounters, long atUs) {
     if (family.problem() != null) {
-      forgetHistory();
-      problem = family.problem();
-      return hadSeries ? Change.SERIES : Change.VALUES;
+      return giveUp(family.problem());
     }
+    Labels[] before = series;
     boolean restarts = sampled && !continuesAt(atUs);
-    if (restarts) {
-      forgetHistory();
+    boolean same = !restarts && family.series().equals(offered) && !hasExpired(atUs);
+    if (!same) {
+      Map<Labels, Integer> selected = selection.select(family.series(), feed.config());
+      if (selected == null) {
+        return giveUp(Unknown.AMBIGUOUS);
+      } else if (restarts) {
+        forgetHistory();
+      }
+      offered = List.copyOf(family.series());
+      rearrange(selected, atUs);
     }
-    boolean same = family.series().equals(offered) && !hasExpired(atUs);
-    boolean rearranged = !same && rearrange(family.series(), atUs);
-    sample(family.values(), atUs);
-    if (rearranged || (restarts && hadSeries)) {
+    sample(family.values(), newCounters, atUs);
+    if (series != before) {
       return Change.SERIES;
     }
     return same && !isRelevant() ? Change.NONE : Change.VALUES;
   }
 
-  /** Frees what it holds. It is unknown for a while, and then tries again. */
-  void giveUp() {
-    if (series.length > 0) {
-      forgetHistory();
-      givenUp = true;
-      problem = Unknown.TOO_MANY_SERIES;
-    }
-  }
-
-  /** An input that did not have the metric when it was last read has no bearing on it. */
+  /** Whether the input may have the metric. If it does not, it has no bearing on the selection. */
   boolean isRelevant() {
-    return givenUp || series.length > 0 || !feed.lacks(selection.metric());
+    return feed.mayHave(selection.metric());
   }
 
   /** A declared gauge is often made from the metric of its name, and must not count twice. */
   boolean hidesGauge() {
-    return !feed.isOfGauges() && feed.has(selection.metric());
+    return !feed.isOfGauges() && (series.length > 0 || (offered != null && !offered.isEmpty()));
+  }
+
+  /** Whether the feed has closed, and the window can no longer see any of its samples. */
+  boolean isOver(long nowUs) {
+    return feed.isClosed()
+        && !(feed.hasHad(selection.metric()) && isWithinReach(feed.readAtUs(), nowUs));
   }
 
   @Nullable Unknown problem() {
@@ -114,12 +112,13 @@ final class SelectedSeries {
     return series;
   }
 
-  double[] values() {
+  Values values() {
     return values;
   }
 
-  int cellsPerSeries() {
-    return cellsPerSeries;
+  /** The most numbers that it can come to hold for its present series. */
+  long cells() {
+    return (long) cellsPerSeries * series.length + (offered == null ? 0 : offered.size());
   }
 
   private boolean continuesAt(long atUs) {
@@ -128,8 +127,15 @@ final class SelectedSeries {
     return stages.length == 0 || (gapUs > 0 && gapUs <= longestUs);
   }
 
+  private Change giveUp(Unknown reason) {
+    Change change = series.length > 0 ? Change.SERIES : Change.VALUES;
+    forgetHistory();
+    problem = reason;
+    return change;
+  }
+
   private void forgetHistory() {
-    stages = selection.newStages(feed.config());
+    stages = selection.newStages();
     series = Node.NO_SERIES;
     indexes = new int[0];
     lastSeenUs = NO_TIMES;
@@ -138,13 +144,13 @@ final class SelectedSeries {
     sampled = false;
   }
 
-  private void sample(double[] offeredValues, long atUs) {
-    for (int i = 0; i < values.length; i++) {
-      values[i] = i < indexes.length ? Values.present(offeredValues[indexes[i]]) : Values.ABSENT;
+  private void sample(double[] offeredValues, NewCounters newCounters, long atUs) {
+    for (int i = 0; i < series.length; i++) {
+      values.set(i, i < indexes.length ? Range.exactly(offeredValues[indexes[i]]) : null);
     }
     problem = null;
     for (int i = 0; i < stages.length && problem == null; i++) {
-      problem = stages[i].apply(values, atUs);
+      problem = stages[i].apply(values, newCounters, atUs);
     }
     sampled = true;
     sampledAtUs = atUs;
@@ -164,10 +170,7 @@ final class SelectedSeries {
     return reachUs > 0 && atUs - seenUs <= reachUs * 3 / 2;
   }
 
-  /** Returns whether the list of series is new. */
-  private boolean rearrange(List<Labels> nowOffered, long atUs) {
-    offered = List.copyOf(nowOffered);
-    Map<Labels, Integer> selected = selection.select(nowOffered, feed.config());
+  private void rearrange(Map<Labels, Integer> selected, long atUs) {
     List<Labels> next = new ArrayList<>(selected.keySet());
     List<Long> seen = new ArrayList<>();
     Map<Labels, Integer> places = new HashMap<>();
@@ -181,13 +184,11 @@ final class SelectedSeries {
     }
     indexes = selected.values().stream().mapToInt(Integer::intValue).toArray();
     lastSeenUs = seen.stream().mapToLong(Long::longValue).toArray();
-    if (next.equals(Arrays.asList(series))) {
-      return false;
+    if (!next.equals(Arrays.asList(series))) {
+      int[] origins = next.stream().mapToInt(labels -> places.getOrDefault(labels, -1)).toArray();
+      Arrays.stream(stages).forEach(stage -> stage.rearrange(origins));
+      series = next.toArray(Labels[]::new);
+      values = new Values(series.length);
     }
-    int[] origins = next.stream().mapToInt(labels -> places.getOrDefault(labels, -1)).toArray();
-    Arrays.stream(stages).forEach(stage -> stage.rearrange(origins));
-    series = next.toArray(Labels[]::new);
-    values = new double[series.length];
-    return true;
   }
 }

@@ -12,52 +12,63 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a leaf takes from each feed, and what it does with it.
  *
  * @param expression the selector itself, or a function of its window
+ * @param isGauge whether the server has a gauge of the metric's name
  */
-record Selection(ServerExpression expression, SeriesSelector selector, Labels server) {
+record Selection(
+    ServerExpression expression,
+    SeriesSelector selector,
+    boolean isGauge,
+    Labels server,
+    WorkBudget budget) {
   String metric() {
     return selector.metric();
   }
 
-  /** False if the feed's labels or the server's rule out every series that it could have. */
+  /**
+   * Says whether a feed can affect the selection. It cannot if its labels or the server's rule out
+   * every series that it could have, unless those series would hide a gauge.
+   */
   boolean mayFindAnyIn(FeedConfig feed) {
     if (!feed.mayHave().test(metric())) {
       return false;
+    } else if (isGauge) {
+      return true;
     }
-    Labels fixed = feed.labels().from(server);
+    Labels origin = feed.labels().from(server);
     return selector.matchers().stream()
-        .filter(matcher -> !fixed.get(matcher.label()).isEmpty())
-        .allMatch(matcher -> matcher.compile().test(fixed.get(matcher.label())));
+        .filter(matcher -> !origin.get(matcher.label()).isEmpty())
+        .allMatch(matcher -> matcher.compile(steps -> {}).test(origin.get(matcher.label())));
   }
 
-  /** The labels of the series that match, each with its index among those offered. */
-  Map<Labels, Integer> select(List<Labels> offered, FeedConfig feed) {
-    Predicate<Labels> matches = labels -> true;
-    for (LabelMatcher matcher : selector.matchers()) {
-      Predicate<String> test = matcher.compile();
-      Map<String, Boolean> outcomes = new HashMap<>();
-      matches =
-          matches.and(it -> outcomes.computeIfAbsent(it.get(matcher.label(), server), test::test));
-    }
+  /**
+   * Returns the labels of the series that match, each with its index among those offered. Returns
+   * null if two of them have equal labels, since their samples could not be told apart.
+   */
+  @Nullable Map<Labels, Integer> select(List<Labels> offered, FeedConfig feed) {
+    Labels origin = feed.labels().from(server);
+    Predicate<Labels> matches = compile();
     Map<Labels, Integer> selected = new LinkedHashMap<>();
     for (int i = 0; i < offered.size(); i++) {
-      Labels labels = offered.get(i).from(feed.labels()).apartFrom(server);
-      if (matches.test(labels)) {
-        selected.putIfAbsent(labels, i);
+      Labels labels = offered.get(i).from(origin);
+      budget.spend(labels.size() + selector.matchers().size());
+      if (matches.test(labels) && selected.put(labels, i) != null) {
+        return null;
       }
     }
     return selected;
   }
 
   /** The window and then the offset, as far as there are any, with nothing in them yet. */
-  Stage[] newStages(FeedConfig feed) {
+  Stage[] newStages() {
     List<Stage> stages = new ArrayList<>();
     if (expression instanceof WindowCall call) {
-      stages.add(Windows.stageOf(call, feed.newCounters()));
+      stages.add(Windows.stageOf(call));
     }
     if (!selector.offset().isZero()) {
       stages.add(new Delay(MICROSECONDS.convert(selector.offset())));
@@ -69,5 +80,16 @@ record Selection(ServerExpression expression, SeriesSelector selector, Labels se
   long reachUs() {
     long windowUs = expression instanceof WindowCall call ? MICROSECONDS.convert(call.window()) : 0;
     return windowUs + MICROSECONDS.convert(selector.offset());
+  }
+
+  /** Makes a test of all the matchers, which runs each only once on each distinct value. */
+  private Predicate<Labels> compile() {
+    Predicate<Labels> matches = labels -> true;
+    for (LabelMatcher matcher : selector.matchers()) {
+      Predicate<String> test = matcher.compile(budget::spend);
+      Map<String, Boolean> outcomes = new HashMap<>();
+      matches = matches.and(it -> outcomes.computeIfAbsent(it.get(matcher.label()), test::test));
+    }
+    return matches;
   }
 }

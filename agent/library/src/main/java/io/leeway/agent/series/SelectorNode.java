@@ -1,7 +1,6 @@
 package io.leeway.agent.series;
 
 import io.leeway.agent.series.Scrape.Family;
-import io.leeway.protocol.expression.ServerExpression;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,19 +12,11 @@ import java.util.List;
 final class SelectorNode extends Node {
   private final Selection selection;
   private final List<SelectedSeries> byFeed = new ArrayList<>(1);
-
-  /** The parts of the expressions that it is in, all of which work on its series. */
-  private int dependents;
-
   private boolean seriesChanged;
 
   SelectorNode(Selection selection) {
     super(List.of());
     this.selection = selection;
-  }
-
-  ServerExpression expression() {
-    return selection.expression();
   }
 
   void follow(Feed feed) {
@@ -35,46 +26,30 @@ final class SelectorNode extends Node {
     }
   }
 
-  void forget(Feed feed) {
-    if (byFeed.removeIf(selected -> selected.feed() == feed)) {
-      note(SelectedSeries.Change.SERIES);
-    }
-  }
-
-  SelectedSeries.Change take(Feed feed, Scrape scrape, long sampledAtUs) {
+  void take(Feed feed, Scrape scrape, long sampledAtUs) {
     for (SelectedSeries selected : byFeed) {
       if (selected.feed() == feed) {
         Family family = scrape.family(selection.metric());
-        return note(selected.take(family, sampledAtUs));
+        note(selected.take(family, scrape.newCounters(feed.config()), sampledAtUs));
       }
     }
-    return SelectedSeries.Change.NONE;
   }
 
   void onFailure(Feed feed) {
     changed |= byFeed.stream().anyMatch(selected -> selected.feed() == feed);
   }
 
-  void giveUp() {
-    byFeed.forEach(SelectedSeries::giveUp);
-    note(SelectedSeries.Change.SERIES);
-    setSeries(NO_SERIES);
+  void forgetClosedFeeds(long nowUs) {
+    if (byFeed.removeIf(selected -> selected.isOver(nowUs))) {
+      note(SelectedSeries.Change.SERIES);
+    }
   }
 
-  void clearDependents() {
-    dependents = 0;
-  }
-
-  void addDependents(int parts) {
-    dependents += parts;
-  }
-
-  /** The most that it can come to hold for its present series. */
+  @Override
   long cells() {
-    long cells = 0;
+    long cells = super.cells();
     for (SelectedSeries selected : byFeed) {
-      long eachSeries = selected.cellsPerSeries() + (long) dependents * SeriesLimits.CELLS_PER_PART;
-      cells += eachSeries * selected.series().length;
+      cells += selected.cells();
     }
     return cells;
   }
@@ -92,21 +67,19 @@ final class SelectorNode extends Node {
     }
     boolean gaugeIsHidden =
         byFeed.size() > 1 && byFeed.stream().anyMatch(SelectedSeries::hidesGauge);
+    values.clear();
     int at = 0;
     for (SelectedSeries selected : byFeed) {
-      if (gaugeIsHidden && selected.feed().isOfGauges()) {
-        Arrays.fill(values, at, at + selected.values().length, Values.ABSENT);
-      } else if (selected.isRelevant()) {
+      if (selected.isRelevant() && !(gaugeIsHidden && selected.feed().isOfGauges())) {
         dependOn(selected.problem(), selected.feed().freshUntilUs());
-        System.arraycopy(selected.values(), 0, values, at, selected.values().length);
+        values.copy(at, selected.values(), 0, selected.series().length);
       }
-      at += selected.values().length;
+      at += selected.series().length;
     }
   }
 
-  private SelectedSeries.Change note(SelectedSeries.Change change) {
+  private void note(SelectedSeries.Change change) {
     changed |= change != SelectedSeries.Change.NONE;
     seriesChanged |= change == SelectedSeries.Change.SERIES;
-    return change;
   }
 }

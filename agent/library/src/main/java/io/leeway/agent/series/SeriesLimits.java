@@ -12,7 +12,7 @@ public final class SeriesLimits {
 
   /**
    * Numbers held for all expressions together, in history and in intermediate results. It bounds
-   * memory and the work for each scrape alike. Beyond it, the largest selection is given up.
+   * memory and the work for each scrape alike. Beyond it, the largest expression is suspended.
    */
   static final long CELLS = 4_000_000;
 

@@ -26,7 +26,7 @@ public final class SeriesStore {
   private final Evaluator evaluator;
   private Map<ServerExpression, ResultLog> logs = Map.of();
 
-  /** The server's labels, and its id as {@code instance}, read as labels of every series. */
+  /** The server's labels, and its id as {@code instance}, are labels of every series. */
   public SeriesStore(Clock clock, String id, Map<String, String> serverLabels) {
     this.clock = clock;
     this.evaluator = new Evaluator(clock, Labels.of(serverLabels).with("instance", id));
@@ -34,22 +34,23 @@ public final class SeriesStore {
 
   /** Any thread may call. The metrics that the input may have are unknown until it publishes. */
   public Feed addFeed(FeedConfig config) {
-    Feed feed = new Feed(evaluator, config);
-    evaluator.add(feed);
-    return feed;
+    return add(new Feed(evaluator, config, false));
   }
 
   /**
    * The feed of the declared gauges. A gauge is hidden if another feed has a metric of its name.
    */
   public Feed addFeedOfGauges(FeedConfig config) {
-    Feed feed = new Feed(evaluator, config);
-    evaluator.addGauges(feed);
-    return feed;
+    return add(new Feed(evaluator, config, true));
   }
 
   public int feedCount() {
-    return evaluator.feedCount();
+    return evaluator.feeds().size();
+  }
+
+  /** Whether some input may have a metric of a gauge's name, and so hide it. It never waits. */
+  public boolean mayHide(String gauge) {
+    return evaluator.feeds().stream().anyMatch(feed -> !feed.isOfGauges() && feed.mayHave(gauge));
   }
 
   public boolean hasExpressions() {
@@ -83,5 +84,10 @@ public final class SeriesStore {
   public Reader readerOf(ServerExpression expression) {
     ResultLog log = logs.get(expression);
     return log == null ? Reader.NOT_EVALUATED : log::between;
+  }
+
+  private Feed add(Feed feed) {
+    evaluator.add(feed);
+    return feed;
   }
 }

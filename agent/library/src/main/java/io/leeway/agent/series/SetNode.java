@@ -2,17 +2,26 @@ package io.leeway.agent.series;
 
 import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.Operator;
+import io.leeway.protocol.number.Range;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** {@code and}, {@code unless} and {@code or}. The last has the left's series, then the right's. */
 final class SetNode extends Node {
+  /** Whether one side has a series in a group. An unknown series may or may not exist. */
+  private enum Occupied {
+    NO,
+    PERHAPS,
+    YES
+  }
+
   private final Binary binary;
   private final Node left;
   private final Node right;
   private int[] leftGroups = {};
   private int[] rightGroups = {};
-  private boolean[] occupied = {};
+  private Occupied[] occupied = {};
 
   SetNode(Binary binary, Node left, Node right) {
     super(List.of(left, right));
@@ -26,7 +35,7 @@ final class SetNode extends Node {
     Groups groups = new Groups(binary.matching().on());
     leftGroups = groups.assign(left.series);
     rightGroups = groups.assign(right.series);
-    occupied = new boolean[groups.count()];
+    occupied = new Occupied[groups.count()];
     if (binary.operator() == Operator.OR) {
       Labels[] both = Arrays.copyOf(left.series, leftGroups.length + rightGroups.length);
       System.arraycopy(right.series, 0, both, leftGroups.length, rightGroups.length);
@@ -40,23 +49,34 @@ final class SetNode extends Node {
   void compute() {
     if (binary.operator() == Operator.OR) {
       markOccupied(left, leftGroups);
-      System.arraycopy(left.values, 0, values, 0, leftGroups.length);
+      values.copy(0, left.values, 0, leftGroups.length);
       for (int i = 0; i < rightGroups.length; i++) {
-        values[leftGroups.length + i] = occupied[rightGroups[i]] ? Values.ABSENT : right.values[i];
+        Range value = keptIf(Occupied.NO, rightGroups[i], right.values.find(i));
+        values.set(leftGroups.length + i, value);
       }
     } else {
       markOccupied(right, rightGroups);
+      Occupied wanted = binary.operator() == Operator.AND ? Occupied.YES : Occupied.NO;
       for (int i = 0; i < leftGroups.length; i++) {
-        boolean kept = occupied[leftGroups[i]] == (binary.operator() == Operator.AND);
-        values[i] = kept ? left.values[i] : Values.ABSENT;
+        values.set(i, keptIf(wanted, leftGroups[i], left.values.find(i)));
       }
     }
   }
 
+  private @Nullable Range keptIf(Occupied wanted, int group, @Nullable Range value) {
+    if (value != null && occupied[group] == Occupied.PERHAPS) {
+      return Arithmetic.UNKNOWN;
+    }
+    return occupied[group] == wanted ? value : null;
+  }
+
   private void markOccupied(Node side, int[] groups) {
-    Arrays.fill(occupied, false);
+    Arrays.fill(occupied, Occupied.NO);
     for (int i = 0; i < groups.length; i++) {
-      occupied[groups[i]] |= Values.isPresent(side.values[i]);
+      if (side.values.isPresent(i) && occupied[groups[i]] != Occupied.YES) {
+        boolean isUnknown = Arithmetic.isUnknown(side.values.get(i));
+        occupied[groups[i]] = isUnknown ? Occupied.PERHAPS : Occupied.YES;
+      }
     }
   }
 }

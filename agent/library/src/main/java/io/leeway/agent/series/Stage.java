@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import io.leeway.agent.series.FeedConfig.NewCounters;
 import io.leeway.protocol.expression.Unknown;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +11,7 @@ interface Stage {
    *
    * @return why the results mean nothing, or null if they hold
    */
-  @Nullable Unknown apply(double[] values, long atUs);
+  @Nullable Unknown apply(Values values, NewCounters newCounters, long atUs);
 
   /** Follows a change in the list of series: each has its old index, or -1 if it is new. */
   void rearrange(int[] origins);

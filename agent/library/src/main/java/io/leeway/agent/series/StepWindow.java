@@ -1,92 +1,110 @@
 package io.leeway.agent.series;
 
+import static io.leeway.agent.series.Arithmetic.ZERO;
+
 import io.leeway.agent.series.FeedConfig.NewCounters;
 import io.leeway.protocol.expression.Unknown;
-import java.util.function.DoubleBinaryOperator;
+import io.leeway.protocol.number.Range;
+import java.util.Arrays;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A function that adds up something about each step from one sample of a series to its next, as
- * {@code rate} adds up rises. It keeps a running total, and subtracts that at the window's start. A
- * step that comes to NaN or infinity makes the result NaN until it has left the window.
+ * {@code rate} adds up rises.
+ *
+ * <p>A series that was left out of some scrapes takes one long step. Nobody saw when in that gap it
+ * moved. So the step counts in full while the whole gap is in the window, and as anything from none
+ * to all of it while the window starts inside the gap.
  */
 final class StepWindow implements Stage {
-  private final DoubleBinaryOperator step;
-  private final DoubleBinaryOperator result;
-  private final NewCounters newSeries;
-  private final Checkpoints past;
-  private double[] totals = Values.NONE;
-  private double[] lastValues = Values.NONE;
+  /** What one step adds. */
+  interface Step {
+    Range between(double before, double after);
+  }
 
-  /** For each series, the microseconds since it was last present. */
-  private double[] absentUs = Values.NONE;
-
+  private final Step step;
+  private final boolean isOfCounters;
+  private final LongFunction<Range> scale;
+  private final SlidingWindow steps;
+  private Values lastValues = Values.NONE;
+  private long[] lastSeenUs = {};
   private long lastAtUs;
 
   /**
-   * Starts with no series.
+   * Makes a window with no series.
    *
-   * @param spanUs 0 to look at the last step alone
-   * @param step of a sample and the next
-   * @param result of the sum of the steps in the window, and the seconds that it covers
+   * @param lengthUs 0 to look at the last step alone
+   * @param isOfCounters whether a series that is new has risen from zero
+   * @param scale what the sum is divided by, for the microseconds that the window covers
    */
-  StepWindow(
-      long spanUs, DoubleBinaryOperator step, DoubleBinaryOperator result, NewCounters newSeries) {
+  StepWindow(long lengthUs, Step step, boolean isOfCounters, LongFunction<Range> scale) {
     this.step = step;
-    this.result = result;
-    this.newSeries = newSeries;
-    this.past = new Checkpoints(spanUs, 1);
+    this.isOfCounters = isOfCounters;
+    this.scale = scale;
+    this.steps = new SlidingWindow(lengthUs, Summary.Fold.of(Arithmetic::plus));
   }
 
   @Override
-  public @Nullable Unknown apply(double[] values, long atUs) {
-    Unknown problem = past.advanceTo(atUs);
-    for (int i = 0; i < values.length; i++) {
-      if (Values.isPresent(values[i])) {
-        add(i, values[i]);
-        absentUs[i] = 0;
-      } else {
-        absentUs[i] += atUs - lastAtUs;
-        // If it comes back it has been made afresh, where that is how counters appear.
-        lastValues[i] = newSeries == NewCounters.START_AT_ZERO ? 0 : lastValues[i];
+  public @Nullable Unknown apply(Values values, NewCounters newCounters, long atUs) {
+    Unknown problem = steps.advanceTo(atUs);
+    NewCounters newSeries = isOfCounters ? newCounters : NewCounters.START_AT_FIRST_VALUE;
+    for (int i = 0; i < values.size(); i++) {
+      if (values.isPresent(i)) {
+        addStep(i, values.get(i).lo(), newSeries, atUs);
+        lastValues.copy(i, values, i, 1);
+        lastSeenUs[i] = atUs;
       }
     }
     lastAtUs = atUs;
-    past.offer(totals);
-    long coveredUs = past.ageUs(0);
-    for (int i = 0; i < values.length; i++) {
-      double sum = totals[i] - past.get(0, i);
-      values[i] =
-          absentUs[i] < coveredUs ? result.applyAsDouble(sum, coveredUs / 1e6) : Values.ABSENT;
+    steps.finish(values, atUs);
+    Range divisor = scale.apply(steps.coveredUs());
+    for (int i = 0; i < values.size(); i++) {
+      if (values.isPresent(i)) {
+        values.set(i, Arithmetic.dividedBy(values.get(i), divisor));
+      }
     }
     return problem;
   }
 
   @Override
   public void rearrange(int[] origins) {
-    past.rearrange(origins);
-    totals = Values.rearranged(totals, origins, 1);
-    absentUs = Values.rearranged(absentUs, origins, 1);
-    lastValues = Values.rearranged(lastValues, origins, 1);
-    for (int i = 0; i < origins.length; i++) {
-      if (origins[i] < 0 && newSeries == NewCounters.START_AT_FIRST_VALUE) {
-        lastValues[i] = Values.ABSENT;
-      }
-    }
+    steps.rearrange(origins);
+    lastValues = lastValues.rearranged(origins, 1);
+    long[] before = lastSeenUs;
+    lastSeenUs = Arrays.stream(origins).mapToLong(old -> old < 0 ? 0 : before[old]).toArray();
   }
 
   @Override
   public int cellsPerSeries() {
-    return Checkpoints.MAX_ROWS + 3;
+    return steps.cellsPerSeries() + Values.CELLS + 1;
   }
 
-  private void add(int index, double value) {
-    double last = Values.isPresent(lastValues[index]) ? lastValues[index] : value;
-    lastValues[index] = value;
-    totals[index] += step.applyAsDouble(last, value);
-    if (!Double.isFinite(totals[index])) {
-      totals[index] = 0;
-      past.fill(index, Double.NaN);
+  private void addStep(int series, double value, NewCounters newSeries, long atUs) {
+    boolean isKnown = lastValues.isPresent(series);
+    boolean continues = isKnown && lastSeenUs[series] == lastAtUs;
+    if (newSeries == NewCounters.START_AT_ZERO && !continues) {
+      steps.add(series, step.between(0, value), atUs);
+    } else if (isKnown) {
+      addSince(lastSeenUs[series], series, step.between(lastValues.get(series).lo(), value), atUs);
+    } else if (newSeries == NewCounters.MAY_BE_OLD) {
+      steps.add(series, step.between(0, value).hull(ZERO), atUs);
+    } else {
+      steps.add(series, step.between(value, value), atUs);
+    }
+  }
+
+  /**
+   * Adds a step that began at an earlier sample. If it spans panes, its last pane gets the hull of
+   * the step and zero. Its first pane gets the amount by which each end of that hull falls short of
+   * the step, so the two add up to the step until the first has left the window.
+   */
+  private void addSince(long beganUs, int series, Range amount, long atUs) {
+    if (steps.hasEndedAPaneSince(beganUs + 1)) {
+      steps.add(series, amount.hull(ZERO), atUs);
+      steps.add(series, new Range(Math.max(amount.lo(), 0), Math.min(amount.hi(), 0)), beganUs + 1);
+    } else {
+      steps.add(series, amount, atUs);
     }
   }
 }

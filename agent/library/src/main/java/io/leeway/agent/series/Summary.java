@@ -1,31 +1,57 @@
 package io.leeway.agent.series;
 
-import java.util.function.DoubleBinaryOperator;
+import io.leeway.protocol.number.Range;
+import java.util.function.BinaryOperator;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What a {@link PaneWindow} keeps of some samples of one series. It is a few numbers, of which the
- * first is how many samples there were, and two summaries can be merged into one.
+ * What a {@link SlidingWindow} keeps of some samples of one series. It is a few adjacent values in
+ * an array, and the summaries of two stretches of time can be merged into one.
  */
 interface Summary {
-  int COUNT = 0;
-
   int fields();
 
-  /** Sets the fields after the count to those of one sample. */
-  void describe(double timeS, double value, double[] fields);
+  /** Writes the summary of one sample at the start of the array. */
+  void describe(long timeUs, Range value, Values summary);
 
-  /** Adds later samples to the fields after the count. Neither summary is empty. */
-  void merge(double[] earlier, double[] later);
+  /** Merges the summary of later samples into that of earlier ones. Both are present. */
+  void merge(Values earlier, int at, Values later, int from);
 
-  double result(double[] fields, double nowS);
+  /** Returns the function's value for the summary at the start of the array, if it has one. */
+  @Nullable Range result(Values summary, long nowUs);
 
-  /**
-   * One number, which each sample updates.
-   *
-   * @param finish of that number and the count
-   */
-  record Fold(DoubleBinaryOperator combine, DoubleBinaryOperator finish) implements Summary {
-    private static final int VALUE = 1;
+  /** One value, into which each sample is combined. */
+  record Fold(UnaryOperator<Range> ofSample, BinaryOperator<Range> combine) implements Summary {
+    static Fold of(BinaryOperator<Range> combine) {
+      return new Fold(UnaryOperator.identity(), combine);
+    }
+
+    @Override
+    public int fields() {
+      return 1;
+    }
+
+    @Override
+    public void describe(long timeUs, Range value, Values summary) {
+      summary.set(0, ofSample.apply(value));
+    }
+
+    @Override
+    public void merge(Values earlier, int at, Values later, int from) {
+      earlier.set(at, combine.apply(earlier.get(at), later.get(from)));
+    }
+
+    @Override
+    public Range result(Values summary, long nowUs) {
+      return summary.get(0);
+    }
+  }
+
+  /** A sum and a count. */
+  record Mean() implements Summary {
+    private static final int SUM = 0;
+    private static final int COUNT = 1;
 
     @Override
     public int fields() {
@@ -33,18 +59,21 @@ interface Summary {
     }
 
     @Override
-    public void describe(double timeS, double value, double[] fields) {
-      fields[VALUE] = value;
+    public void describe(long timeUs, Range value, Values summary) {
+      summary.set(SUM, value);
+      summary.set(COUNT, Arithmetic.ONE);
     }
 
     @Override
-    public void merge(double[] earlier, double[] later) {
-      earlier[VALUE] = combine.applyAsDouble(earlier[VALUE], later[VALUE]);
+    public void merge(Values earlier, int at, Values later, int from) {
+      for (int field = 0; field < fields(); field++) {
+        earlier.set(at + field, Arithmetic.plus(earlier.get(at + field), later.get(from + field)));
+      }
     }
 
     @Override
-    public double result(double[] fields, double nowS) {
-      return finish.applyAsDouble(fields[VALUE], fields[COUNT]);
+    public Range result(Values summary, long nowUs) {
+      return Arithmetic.dividedBy(summary.get(SUM), summary.get(COUNT));
     }
   }
 }

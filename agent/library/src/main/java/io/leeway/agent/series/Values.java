@@ -1,45 +1,81 @@
 package io.leeway.agent.series;
 
-/** Arrays of values, in which a series may be absent. */
-final class Values {
-  static final double[] NONE = {};
+import io.leeway.protocol.number.Range;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
+/**
+ * An array of values, each of which is a range or is absent. {@link Arithmetic} says what the
+ * ranges mean. They are kept as bare doubles, because thousands of agents may share a heap.
+ */
+final class Values {
+  static final Values NONE = new Values(0);
+
+  /** The numbers that one value takes. */
+  static final int CELLS = 2;
+
+  /** No arithmetic yields this NaN, which is used as Prometheus uses its staleness marker. */
   private static final long ABSENT_BITS = 0x7ff8_0000_0000_0002L;
 
-  /** A NaN that no arithmetic on other numbers yields, like Prometheus's staleness marker. */
-  static final double ABSENT = Double.longBitsToDouble(ABSENT_BITS);
+  private static final double ABSENT = Double.longBitsToDouble(ABSENT_BITS);
 
-  private Values() {}
+  private final double[] ends;
 
-  static boolean isPresent(double value) {
-    return Double.doubleToRawLongBits(value) != ABSENT_BITS;
+  /** Makes an array in which every value is absent. */
+  Values(int size) {
+    ends = new double[size * CELLS];
+    clear();
   }
 
-  /** Makes sure that a number from outside cannot be taken for {@link #ABSENT}. */
-  static double present(double value) {
-    return Double.isNaN(value) ? Double.NaN : value;
+  int size() {
+    return ends.length / CELLS;
   }
 
-  /** The lesser, or the one that is a number, as Prometheus has it. */
-  static double min(double first, double second) {
-    return second < first || Double.isNaN(first) ? second : first;
+  boolean isPresent(int index) {
+    return Double.doubleToRawLongBits(ends[index * CELLS]) != ABSENT_BITS;
   }
 
-  static double max(double first, double second) {
-    return second > first || Double.isNaN(first) ? second : first;
+  /** Returns a value that is present. */
+  Range get(int index) {
+    return new Range(ends[index * CELLS], ends[index * CELLS + 1]);
+  }
+
+  /** Returns a value, or null if it is absent. */
+  @Nullable Range find(int index) {
+    return isPresent(index) ? get(index) : null;
+  }
+
+  /** Sets a value, or makes it absent if the range is null. */
+  void set(int index, @Nullable Range value) {
+    if (value == null) {
+      ends[index * CELLS] = ABSENT;
+    } else {
+      // A NaN from outside could have any bits, and must not be taken for the marker.
+      ends[index * CELLS] = Double.isNaN(value.lo()) ? Double.NaN : value.lo();
+      ends[index * CELLS + 1] = value.hi();
+    }
+  }
+
+  void clear() {
+    Arrays.fill(ends, ABSENT);
+  }
+
+  /** Copies some values of another array into this one. */
+  void copy(int at, Values source, int from, int count) {
+    System.arraycopy(source.ends, from * CELLS, ends, at * CELLS, count * CELLS);
   }
 
   /**
-   * Lays out rows for a new list of series.
+   * Lays the values out for a new list of series.
    *
-   * @param origins for each new series its old index, or -1 if its cells start at zero
-   * @param fields the cells that each series has in a row
+   * @param origins for each series its old index, or -1 if it is new and so absent
+   * @param fields the values that each series has
    */
-  static double[] rearranged(double[] row, int[] origins, int fields) {
-    double[] next = new double[origins.length * fields];
+  Values rearranged(int[] origins, int fields) {
+    Values next = new Values(origins.length * fields);
     for (int i = 0; i < origins.length; i++) {
       if (origins[i] >= 0) {
-        System.arraycopy(row, origins[i] * fields, next, i * fields, fields);
+        next.copy(i * fields, this, origins[i] * fields, fields);
       }
     }
     return next;

@@ -1,55 +1,82 @@
 package io.leeway.agent.series;
 
-import static io.leeway.agent.series.FeedConfig.NewCounters.START_AT_FIRST_VALUE;
+import static io.leeway.agent.series.Arithmetic.ONE;
+import static io.leeway.agent.series.Arithmetic.UNKNOWN;
+import static io.leeway.agent.series.Arithmetic.ZERO;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
-import io.leeway.agent.series.FeedConfig.NewCounters;
 import io.leeway.agent.series.Summary.Fold;
 import io.leeway.protocol.expression.WindowCall;
-import java.util.function.DoubleBinaryOperator;
+import io.leeway.protocol.number.Range;
+import java.util.function.BinaryOperator;
+import java.util.function.LongFunction;
 
 /** What each {@link WindowCall.Function} does. */
 final class Windows {
-  private static final DoubleBinaryOperator PER_SECOND = (sum, coveredS) -> sum / coveredS;
-  private static final DoubleBinaryOperator FIRST = (first, second) -> first;
-  private static final DoubleBinaryOperator SECOND = (first, second) -> second;
-  private static final DoubleBinaryOperator DIFFERENCE = (before, after) -> after - before;
-  private static final DoubleBinaryOperator RESET = (before, after) -> after < before ? 1 : 0;
+  private static final Range US_PER_SECOND = Range.exactly(1e6);
+  private static final LongFunction<Range> UNSCALED = coveredUs -> ONE;
+  private static final BinaryOperator<Range> LATER = (earlier, later) -> later;
 
   private Windows() {}
 
-  static Stage stageOf(WindowCall call, NewCounters newCounters) {
+  static Stage stageOf(WindowCall call) {
     long windowUs = MICROSECONDS.convert(call.window());
-    DoubleBinaryOperator perWindow = (sum, coveredS) -> sum * (windowUs / 1e6 / coveredS);
+    LongFunction<Range> windows = coveredUs -> ratio(coveredUs, Range.exactly((double) windowUs));
     return switch (call.function()) {
-      case RATE -> new StepWindow(windowUs, Windows::rise, PER_SECOND, newCounters);
-      case IRATE -> new StepWindow(0, Windows::rise, PER_SECOND, newCounters);
-      case INCREASE -> new StepWindow(windowUs, Windows::rise, perWindow, newCounters);
-      case DELTA -> new StepWindow(windowUs, DIFFERENCE, perWindow, START_AT_FIRST_VALUE);
-      case IDELTA -> new StepWindow(0, DIFFERENCE, FIRST, START_AT_FIRST_VALUE);
-      case CHANGES -> new StepWindow(windowUs, Windows::change, FIRST, START_AT_FIRST_VALUE);
-      case RESETS -> new StepWindow(windowUs, RESET, FIRST, START_AT_FIRST_VALUE);
-      case MIN_OVER_TIME -> new PaneWindow(windowUs, new Fold(Values::min, FIRST));
-      case MAX_OVER_TIME -> new PaneWindow(windowUs, new Fold(Values::max, FIRST));
-      case SUM_OVER_TIME -> new PaneWindow(windowUs, new Fold(Double::sum, FIRST));
-      case AVG_OVER_TIME -> new PaneWindow(windowUs, new Fold(Double::sum, (sum, n) -> sum / n));
-      case COUNT_OVER_TIME -> new PaneWindow(windowUs, new Fold(FIRST, SECOND));
-      case LAST_OVER_TIME -> new PaneWindow(windowUs, new Fold(SECOND, FIRST));
-      case PRESENT_OVER_TIME -> new PaneWindow(windowUs, new Fold(FIRST, (value, n) -> 1));
+      case RATE -> new StepWindow(windowUs, Windows::rise, true, Windows::seconds);
+      case IRATE -> new StepWindow(0, Windows::rise, true, Windows::seconds);
+      case INCREASE -> new StepWindow(windowUs, Windows::rise, true, windows);
+      case DELTA -> new StepWindow(windowUs, Windows::difference, false, windows);
+      case IDELTA -> new StepWindow(0, Windows::difference, false, UNSCALED);
+      case CHANGES -> new StepWindow(windowUs, Windows::change, false, UNSCALED);
+      case RESETS -> new StepWindow(windowUs, Windows::reset, false, UNSCALED);
+      case MIN_OVER_TIME -> new SlidingWindow(windowUs, Fold.of(Arithmetic::min));
+      case MAX_OVER_TIME -> new SlidingWindow(windowUs, Fold.of(Arithmetic::max));
+      case SUM_OVER_TIME -> new SlidingWindow(windowUs, Fold.of(Arithmetic::plus));
+      case AVG_OVER_TIME -> new SlidingWindow(windowUs, new Summary.Mean());
+      case COUNT_OVER_TIME -> new SlidingWindow(windowUs, new Fold(it -> ONE, Arithmetic::plus));
+      case LAST_OVER_TIME -> new SlidingWindow(windowUs, Fold.of(LATER));
+      case PRESENT_OVER_TIME -> new SlidingWindow(windowUs, new Fold(it -> ONE, LATER));
       case DERIV, PREDICT_LINEAR, STDDEV_OVER_TIME, STDVAR_OVER_TIME ->
-          new PaneWindow(windowUs, new Moments(call));
+          new SlidingWindow(windowUs, new Moments(call));
     };
   }
 
-  /** A counter that has fallen was reset, and has risen from zero since. No rise is below 0. */
-  private static double rise(double before, double after) {
-    if (!Double.isFinite(before) || after < Math.min(before, 0)) {
-      return Double.NaN;
-    }
-    return after < before ? after : after - before;
+  static Range seconds(long microseconds) {
+    return ratio(microseconds, US_PER_SECOND);
   }
 
-  private static double change(double before, double after) {
-    return before == after || (Double.isNaN(before) && Double.isNaN(after)) ? 0 : 1;
+  private static Range ratio(long microseconds, Range unitUs) {
+    return Arithmetic.dividedBy(Range.exactly((double) microseconds), unitUs);
+  }
+
+  /**
+   * Returns how far a counter has risen. One that has fallen was reset, and has risen from zero
+   * since. A counter that is too large for a double to count by ones has been rounded, so it may
+   * have risen although its samples are equal.
+   */
+  private static Range rise(double before, double after) {
+    if (!Double.isFinite(before) || !Double.isFinite(after) || after < Math.min(before, 0)) {
+      return UNKNOWN;
+    }
+    Range rise = difference(after < before ? 0 : before, after);
+    if (after < Arithmetic.WHOLE_NUMBERS_END) {
+      return rise;
+    }
+    double rounding = Math.ulp(after);
+    return Arithmetic.finiteOrUnknown(rise.plus(new Range(-rounding, rounding)).max(ZERO));
+  }
+
+  private static Range difference(double before, double after) {
+    return Arithmetic.finiteOrUnknown(
+        Arithmetic.minus(Range.exactly(after), Range.exactly(before)));
+  }
+
+  private static Range change(double before, double after) {
+    return Arithmetic.isSame(before, after) ? ZERO : ONE;
+  }
+
+  private static Range reset(double before, double after) {
+    return after < before ? ONE : ZERO;
   }
 }

@@ -6,8 +6,11 @@
  * io.leeway.agent.series.Feed}. The expressions are a graph of {@code Node}s, in which equal parts
  * are shared. Its leaves keep a {@code SelectedSeries} for each feed, which holds the history of
  * the selected series and of no others. A node works out its labels only when those of its operands
- * change, so a steady scrape costs arithmetic on arrays and nothing else. Each result goes into a
- * {@code ResultLog}, which is all that the agent's thread reads.
+ * change, so a steady scrape costs only arithmetic. Each result goes into a {@code ResultLog},
+ * which is all that the agent's thread reads.
+ *
+ * <p>This is trusted code, and docs/soundness.md has its argument. Every value is a range that
+ * holds the exact result, and whatever cannot be kept apart or be sure of is unknown.
  *
  * <p>Nothing here has a thread of its own, and time comes only from the clock that is handed in.
  */

@@ -45,6 +45,26 @@ class OperatorTest extends StoreFixture {
   }
 
   @Test
+  void aSumHoldsWhatRoundingWouldLose() {
+    evaluate(sum(X), "x k a 2", "x k b 8", "x k c 1e100", "x k d -1e100");
+    assertHolds(sum(X), 10);
+  }
+
+  @Test
+  void aComparisonThatIsTooCloseToCallLeavesOnlyItsOwnSeriesInDoubt() {
+    ServerExpression share = Binary.of(Operator.DIVIDE, X, new Constant(10));
+    ServerExpression over =
+        sum(Binary.of(Operator.GREATER_OR_EQUAL, share, new Constant(0.1)), "k");
+    assertThat(evaluate(over, "x k a 1", "x k b 5", "x k c 0"))
+        .isEqualTo("[a]=-Infinity..Infinity? [b]=0.5");
+  }
+
+  @Test
+  void anAggregationRemovesTheServersLabelsLikeAnyOthers() {
+    assertThat(evaluate(sum(sum(X, "instance"), "site"), "x 1")).isEqualTo("[]=1.0");
+  }
+
+  @Test
   void aFilterKeepsTheSeriesValueOnWhicheverSideItIs() {
     assertThat(evaluate(Binary.of(Operator.LESS, new Constant(2), X), "x k a 1", "x k b 7"))
         .isEqualTo("[k, b]=7.0");

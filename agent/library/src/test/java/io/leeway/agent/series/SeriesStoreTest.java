@@ -2,7 +2,12 @@ package io.leeway.agent.series;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.protocol.expression.Aggregation;
+import io.leeway.protocol.expression.Binary;
+import io.leeway.protocol.expression.Constant;
+import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.LabelMatcher;
+import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.WindowCall;
@@ -41,6 +46,84 @@ class SeriesStoreTest extends StoreFixture {
     scrape("x 1");
     assertThat(read(X)).isEqualTo("1.0");
     assertThat(read(Y)).isEqualTo("INPUT_FAILED");
+  }
+
+  @Test
+  void anInputThatFailsAfterAnEmptyPageStillSpoilsTheMetricsThatItHad() {
+    Feed other = store.addFeed(EXPORTER);
+    want(sum(X));
+    other.publish(scrapeOf("x k b 1"), nowUs);
+    other.publish(Scrape.EMPTY, nowUs + 1);
+    other.fail();
+    scrape("x k a 1");
+    assertThat(read(sum(X))).isEqualTo("INPUT_FAILED");
+  }
+
+  @Test
+  void labelsThatClashAreRenamedApart() {
+    feed.close();
+    feed = store.addFeed(EXPORTER.withLabels(Labels.of("job", "web")));
+    want(sum(X));
+    scrape("x job a exported_job 1 1", "x job a exported_job 2 20", "x job a exported_job 3 300");
+    assertThat(read(sum(X))).isEqualTo("321.0");
+  }
+
+  @Test
+  void seriesThatCannotBeToldApartAreNeitherMergedNorDropped() {
+    ServerExpression each = new Aggregation(Aggregation.Function.MAX, LabelChoice.ALL, X);
+    Feed other = store.addFeed(EXPORTER);
+    want(each, sum(X), sum(Y));
+    other.publish(scrapeOf("x 100"), nowUs);
+    scrape("x 1", "y 1", "y 2");
+    assertThat(read(each)).isEqualTo("AMBIGUOUS");
+    assertThat(read(sum(X))).isEqualTo("101.0");
+    assertThat(read(sum(Y))).isEqualTo("AMBIGUOUS");
+  }
+
+  @Test
+  void aGaugeStaysHiddenWhenASelectorRulesOutTheInputThatHidesIt() {
+    feed.close();
+    feed = store.addFeed(EXPORTER.withLabels(Labels.of("job", "web")));
+    Feed gauges = store.addFeedOfGauges(EXPORTER);
+    ServerExpression others =
+        SeriesSelector.of("x", new LabelMatcher("job", LabelMatcher.Kind.NOT_EQUAL, "web"));
+    want(others);
+    gauges.publish(scrapeOf("x 3"), nowUs);
+    scrape("x k a 3");
+    assertThat(read(others)).isEmpty();
+  }
+
+  @Test
+  void largeExpressionsDoNotTakeASelectorAwayFromASmallOne() {
+    List<ServerExpression> all = new ArrayList<>(List.of(sum(X)));
+    for (int i = 0; i < 10; i++) {
+      ServerExpression nest = X;
+      for (int depth = 0; depth < 30; depth++) {
+        nest = Binary.of(Operator.ADD, nest, new Constant(i));
+      }
+      all.add(sum(nest));
+    }
+    store.setExpressions(all);
+    scrape(manySeries(5_000));
+    assertThat(read(sum(X))).isEqualTo("5000.0");
+    assertThat(all.stream().map(this::read)).contains("TOO_MANY_SERIES");
+  }
+
+  @Test
+  void costlyPatternsAreSuspendedAndLeaveTimeForOlderAndNewerExpressions() {
+    ServerExpression older = sum(matching("a.*"));
+    ServerExpression newer = sum(matching(".*b.*"));
+    List<ServerExpression> costly =
+        IntStream.range(0, 32).mapToObj(i -> sum(matching("(?:.*){200}" + i + "z"))).toList();
+    store.setExpressions(
+        Stream.of(List.of(older), costly, List.of(newer)).flatMap(List::stream).toList());
+    for (int second = 0; second < 12; second++) {
+      String prefix = "x k a" + second + "b".repeat(20);
+      scrape(IntStream.range(0, 1_000).mapToObj(k -> prefix + k + " 1").toArray(String[]::new));
+      assertThat(read(older)).isEqualTo("1000.0");
+    }
+    assertThat(read(newer)).isEqualTo("1000.0");
+    assertThat(costly.stream().map(this::read)).containsOnly("TOO_MUCH_WORK");
   }
 
   @Test
@@ -114,7 +197,7 @@ class SeriesStoreTest extends StoreFixture {
     all.add(small);
     store.setExpressions(all);
     for (int second = 0; second < 5; second++) {
-      scrape(manySeries(4_000));
+      scrape(manySeries(2_000));
     }
     assertThat(large.stream().map(this::read))
         .containsExactly("TOO_MANY_SERIES", "TOO_MANY_SERIES", "0.0", "0.0");
@@ -125,6 +208,10 @@ class SeriesStoreTest extends StoreFixture {
       scrape(manySeries(4_000));
     }
     assertThat(read(large.get(0))).isEqualTo("0.0");
+  }
+
+  private static ServerExpression matching(String pattern) {
+    return SeriesSelector.of("x", new LabelMatcher("k", LabelMatcher.Kind.MATCHES, pattern));
   }
 
   private static String[] manySeries(int count) {

@@ -1,9 +1,13 @@
 package io.leeway.agent.series;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.WindowCall;
+import io.leeway.protocol.keyed.KeyedValue;
 import java.time.Duration;
 import java.util.List;
 
@@ -34,6 +38,22 @@ abstract class StoreFixture extends SeriesProbe {
       scrape.add(words.get(0), labels, Double.parseDouble(words.get(words.size() - 1)));
     }
     return scrape.build();
+  }
+
+  /** Returns the one value of an expression. */
+  KeyedValue valueOf(ServerExpression expression) {
+    List<KeyedValue> values = store.read(expression, nowUs + 1, nowUs + 1).values();
+    assertThat(values).as(read(expression)).hasSize(1);
+    return values.get(0);
+  }
+
+  void assertIsCloseTo(ServerExpression expression, double expected, double error) {
+    assertThat(valueOf(expression).lo()).isCloseTo(expected, within(error));
+    assertThat(valueOf(expression).hi()).isCloseTo(expected, within(error));
+  }
+
+  void assertHolds(ServerExpression expression, double truth) {
+    assertThat(truth).isBetween(valueOf(expression).lo(), valueOf(expression).hi());
   }
 
   /** Publishes a second after the last time. */

@@ -6,7 +6,6 @@ import static io.leeway.protocol.expression.WindowCall.Function.MAX_OVER_TIME;
 import static io.leeway.protocol.expression.WindowCall.Function.PREDICT_LINEAR;
 import static io.leeway.protocol.expression.WindowCall.Function.RATE;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
@@ -48,7 +47,7 @@ class WindowTest extends StoreFixture {
     want(over(function, 4));
     List.of(99, 0, 10, 14, 2, 2, 6).forEach(value -> scrape("x " + value));
 
-    assertThat(Double.parseDouble(read(over(function, 4)))).isCloseTo(expected, within(1e-9));
+    assertIsCloseTo(over(function, 4), expected, 1e-9);
   }
 
   @Test
@@ -69,7 +68,7 @@ class WindowTest extends StoreFixture {
     for (nowUs = 0; nowUs < 10_000_000 + stepUs; nowUs += stepUs) {
       feed.publish(scrapeOf("x " + nowUs), nowUs);
     }
-    assertThat(Double.parseDouble(read(over(RATE, 10)))).isCloseTo(1e6, within(1e-3));
+    assertIsCloseTo(over(RATE, 10), 1e6, 1e-3);
   }
 
   @Test
@@ -99,6 +98,53 @@ class WindowTest extends StoreFixture {
   }
 
   @Test
+  void aWildSampleLeavesNoTraceOnceItHasLeftTheWindow() {
+    ServerExpression rate = sum(over(RATE, 10));
+    want(rate);
+    for (int second = 0; second < 40; second++) {
+      scrape(second == 20 ? "x 18446744073709551615" : "x " + 100 * second);
+    }
+    assertThat(read(rate)).isEqualTo("100.0");
+  }
+
+  @Test
+  void aRiseThatMayHaveComeBeforeTheWindowIsNotTakenForCertain() {
+    ServerExpression rate = sum(over(RATE, 10));
+    want(rate);
+    for (int second = 0; second < 33; second++) {
+      scrape(second < 20 ? "x " + 100 * second : "y 1");
+    }
+    for (int second = 33; second < 43; second++) {
+      scrape("x " + 100 * second);
+      assertHolds(rate, 100);
+    }
+    scrape("x 4300");
+    assertThat(read(rate)).isEqualTo("100.0");
+  }
+
+  @Test
+  void aCounterTooLargeToShowItsRisesIsNotTakenToStandStill() {
+    fill("x 1e19");
+    scrape("x 10000000000000000100");
+    assertHolds(RISE, 100);
+  }
+
+  @Test
+  void anInputThatHasClosedIsUnknownUntilItsRisesHaveLeftTheWindow() {
+    Feed other = store.addFeed(EXPORTER);
+    want(RISE);
+    for (int second = 0; second < 4; second++) {
+      scrape("x k a 1");
+      other.publish(scrapeOf("x k b " + second), nowUs);
+    }
+    other.close();
+    scrape("x k a 1");
+    assertThat(read(RISE)).isEqualTo("INPUT_FAILED");
+    fill("x k a 1");
+    assertThat(read(RISE)).isEqualTo("0.0");
+  }
+
+  @Test
   void aNewCounterOnAPageCountsFromItsFirstValue() {
     fill("x k a 0");
     scrape("x k a 0", "x k b 1000");
@@ -122,7 +168,7 @@ class WindowTest extends StoreFixture {
   void aCounterThatFallsBelowZeroHasNoRate() {
     fill("x 1");
     scrape("x -1");
-    assertThat(read(RISE)).isEqualTo("-Infinity..Infinity");
+    assertThat(read(RISE)).isEqualTo("-Infinity..Infinity?");
   }
 
   @Test
@@ -131,7 +177,7 @@ class WindowTest extends StoreFixture {
     scrape("x NaN");
     for (int value = 2; value < 5; value++) {
       scrape("x " + value);
-      assertThat(read(RISE)).isEqualTo("-Infinity..Infinity");
+      assertThat(read(RISE)).isEqualTo("-Infinity..Infinity?");
     }
     scrape("x 5");
     assertThat(read(RISE)).isEqualTo("3.0");
@@ -199,8 +245,8 @@ class WindowTest extends StoreFixture {
       nowUs += random.nextLong(100_000, 2_000_000);
       feed.publish(scrapeOf("x " + (1e12 + nowUs)), nowUs);
       if (nowUs > 305_000_000) {
-        assertThat(Double.parseDouble(read(rate))).isCloseTo(1e6, within(1e-3));
-        assertThat(Double.parseDouble(read(ahead))).isCloseTo(1e12 + nowUs + 6e7, within(1.0));
+        assertIsCloseTo(rate, 1e6, 1e-3);
+        assertIsCloseTo(ahead, 1e12 + nowUs + 6e7, 1.0);
       }
     }
   }

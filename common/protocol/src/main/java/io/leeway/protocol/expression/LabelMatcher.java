@@ -2,6 +2,7 @@ package io.leeway.protocol.expression;
 
 import static io.leeway.protocol.expression.Texts.require;
 
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 
 /** A test of one label. A series that lacks the label has the empty string for it. */
@@ -32,18 +33,22 @@ public record LabelMatcher(String label, Kind kind, String value) {
     }
   }
 
-  /** The test of the label's value. Any thread may use it. */
-  public Predicate<String> compile() {
-    Predicate<String> equal = value::equals;
+  /** Returns the test of the label's value, which tells the meter how many steps it takes. */
+  public Predicate<String> compile(IntConsumer meter) {
     return switch (kind) {
-      case EQUAL -> equal;
-      case NOT_EQUAL -> equal.negate();
-      case MATCHES -> Regex.compile(value)::matches;
-      case NOT_MATCHES -> Predicate.not(Regex.compile(value)::matches);
+      case EQUAL -> value::equals;
+      case NOT_EQUAL -> Predicate.not(value::equals);
+      case MATCHES -> matching(meter);
+      case NOT_MATCHES -> matching(meter).negate();
     };
   }
 
   public String text() {
     return label + kind.symbol() + Texts.quoted(value);
+  }
+
+  private Predicate<String> matching(IntConsumer meter) {
+    Regex pattern = Regex.compile(value);
+    return text -> pattern.groups(text, meter) != null;
   }
 }

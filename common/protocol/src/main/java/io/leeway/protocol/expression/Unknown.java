@@ -10,7 +10,9 @@ public enum Unknown {
   TOO_MANY_SERIES("a metric has too many series"),
   TOO_MANY_KEYS("the expression has too many groups"),
   TOO_MANY_EXPRESSIONS("the server has too many expressions"),
-  KEY_TOO_LARGE("a group's labels are too many, too long or not valid Unicode");
+  KEY_TOO_LARGE("a group's labels are too many, too long or not valid Unicode"),
+  MALFORMED("an input has a sample that makes no sense"),
+  TOO_MUCH_WORK("the expression takes too much of the agent's time");
 
   private final String explanation;
 

@@ -1,0 +1,92 @@
+package io.leeway.daemon.otlp;
+
+import io.leeway.daemon.otlp.MetricStream.Kind;
+import java.util.Arrays;
+
+/** When one series' data points came, which tells a new one from a repeat and from an impostor. */
+final class Arrivals {
+  /** What a data point turns out to be. */
+  enum Outcome {
+    NEW,
+    /** It has been taken already, or a later one has replaced it. */
+    OLD,
+    /** It shows that two series have these labels, or it is too late to be told from a repeat. */
+    CONFLICT
+  }
+
+  /** So many deltas are remembered, because one that comes out of order must count exactly once. */
+  private static final int REMEMBERED_DELTAS = 8;
+
+  private final Kind kind;
+
+  /** The times of the latest data points, in rising order. They start as zeros. */
+  private final long[] timesNs;
+
+  private long startNs;
+  private int fingerprint;
+  private boolean hasEnded;
+  private long requestTimeNs;
+  private long heardAtUs;
+
+  Arrivals(Kind kind) {
+    this.kind = kind;
+    this.timesNs = new long[kind == Kind.DELTA ? REMEMBERED_DELTAS : 1];
+  }
+
+  /** Takes a data point, which came in a request whose latest time for this metric is given. */
+  Outcome take(DataPoint data, long timeOfRequestNs, long nowUs) {
+    if (timeOfRequestNs > requestTimeNs) {
+      requestTimeNs = timeOfRequestNs;
+      heardAtUs = nowUs;
+    }
+    Outcome outcome = judge(data);
+    if (outcome == Outcome.NEW) {
+      if (data.timeNs() > latestNs()) {
+        startNs = data.startNs();
+        fingerprint = data.fingerprint();
+        hasEnded = !data.hasValue();
+      }
+      timesNs[0] = data.timeNs();
+      Arrays.sort(timesNs);
+    }
+    return outcome;
+  }
+
+  /** Returns the sender's time of the latest request that had the series. */
+  long requestTimeNs() {
+    return requestTimeNs;
+  }
+
+  long heardAtUs() {
+    return heardAtUs;
+  }
+
+  /** Whether the sender has said that the series has no value any more. */
+  boolean hasEnded() {
+    return hasEnded;
+  }
+
+  private Outcome judge(DataPoint data) {
+    boolean isLatest = data.timeNs() > latestNs();
+    if (data.timeNs() == latestNs()) {
+      return data.fingerprint() == fingerprint ? Outcome.OLD : Outcome.CONFLICT;
+    } else if (kind == Kind.CUMULATIVE && isOfAnotherSender(data, isLatest)) {
+      return Outcome.CONFLICT;
+    } else if (isLatest) {
+      return Outcome.NEW;
+    } else if (kind != Kind.DELTA || Arrays.binarySearch(timesNs, data.timeNs()) >= 0) {
+      return Outcome.OLD;
+    }
+    return data.timeNs() > timesNs[0] ? Outcome.NEW : Outcome.CONFLICT;
+  }
+
+  /** One sender's start time moves only forwards, when it restarts, and its time moves with it. */
+  private boolean isOfAnotherSender(DataPoint data, boolean isLatest) {
+    boolean startsDiffer = data.hasValue() && data.startNs() != 0 && data.startNs() != startNs;
+    return startsDiffer && isLatest != (data.startNs() > startNs);
+  }
+
+  private long latestNs() {
+    return timesNs[timesNs.length - 1];
+  }
+}

@@ -1,0 +1,162 @@
+package io.leeway.agent.series;
+
+import io.leeway.protocol.expression.Operator;
+import io.leeway.protocol.number.Range;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * PromQL's arithmetic, rounded outwards. A value is one of three things.
+ *
+ * <ul>
+ *   <li>A finite range holds the result that exact arithmetic would give.
+ *   <li>A NaN or an infinity is exactly that, and behaves as it does in Prometheus.
+ *   <li>{@link #UNKNOWN} says nothing of the series, not even that it exists. It is the result of
+ *       an overflow, of a comparison that is too close to call, and of any use of an unknown value.
+ * </ul>
+ */
+final class Arithmetic {
+  static final Range UNKNOWN = Range.ALL;
+  static final Range ZERO = Range.exactly(0);
+  static final Range ONE = Range.exactly(1);
+  static final Range NAN = Range.exactly(Double.NaN);
+
+  /** From here on, a double cannot hold every whole number. */
+  static final double WHOLE_NUMBERS_END = 0x1p53;
+
+  private Arithmetic() {}
+
+  static boolean isFinite(Range value) {
+    return Double.isFinite(value.lo()) && Double.isFinite(value.hi());
+  }
+
+  static boolean isUnknown(Range value) {
+    return value.lo() == UNKNOWN.lo() && value.hi() == UNKNOWN.hi();
+  }
+
+  static boolean isNaN(Range value) {
+    return Double.isNaN(value.lo());
+  }
+
+  /** Takes the result of an operation on finite ranges, which is null if it may be undefined. */
+  static Range finiteOrUnknown(@Nullable Range result) {
+    return result != null && isFinite(result) ? result : UNKNOWN;
+  }
+
+  static Range plus(Range left, Range right) {
+    return isFinite(left) && isFinite(right)
+        ? finiteOrUnknown(left.plus(right))
+        : atTheEnds(Operator.ADD, left, right);
+  }
+
+  static Range minus(Range left, Range right) {
+    return plus(left, right.negated());
+  }
+
+  static Range times(Range left, Range right) {
+    return isOrdinary(left) && isOrdinary(right)
+        ? finiteOrUnknown(left.times(right))
+        : atTheEnds(Operator.MULTIPLY, left, right);
+  }
+
+  static Range dividedBy(Range left, Range right) {
+    if (isOrdinary(right) && right.smallestMagnitude() == 0) {
+      return UNKNOWN;
+    }
+    return isOrdinary(left) && isOrdinary(right)
+        ? finiteOrUnknown(left.dividedBy(right))
+        : atTheEnds(Operator.DIVIDE, left, right);
+  }
+
+  /** The remainder of two doubles is exact, and rises with the dividend until it wraps round. */
+  static Range modulo(Range left, Range right) {
+    if (isSingle(left) && isSingle(right)) {
+      return Range.exactly(left.lo() % right.lo());
+    }
+    Range ends = new Range(left.lo() % right.lo(), left.hi() % right.lo());
+    boolean isOneStretch =
+        right.isExact()
+            && left.smallestMagnitude() > 0
+            && left.width() < Math.abs(right.lo())
+            && ends.lo() <= ends.hi();
+    return isOneStretch ? ends : UNKNOWN;
+  }
+
+  /** A power is monotone in each operand unless the base may be zero or negative. */
+  static Range power(Range base, Range exponent) {
+    if (isSingle(base) && isSingle(exponent)) {
+      return power(base.lo(), exponent.lo());
+    }
+    boolean isMonotone = exponent.isExact() ? base.smallestMagnitude() > 0 : base.lo() > 0;
+    if (!isMonotone || !isFinite(base) || !isFinite(exponent)) {
+      return UNKNOWN;
+    }
+    Range ofLeastBase = power(base.lo(), exponent.lo()).hull(power(base.lo(), exponent.hi()));
+    Range ofMostBase = power(base.hi(), exponent.lo()).hull(power(base.hi(), exponent.hi()));
+    return finiteOrUnknown(ofLeastBase.hull(ofMostBase));
+  }
+
+  /** Returns the lesser value. As in Prometheus, a NaN is passed over. */
+  static Range min(Range first, Range second) {
+    return extreme(first, second, first.min(second));
+  }
+
+  /** Returns the greater value. As in Prometheus, a NaN is passed over. */
+  static Range max(Range first, Range second) {
+    return extreme(first, second, first.max(second));
+  }
+
+  /** Returns the root of a variance, whose range may reach below zero though it cannot. */
+  static Range standardDeviation(Range variance) {
+    return Functions.sqrt(isFinite(variance) ? variance.max(ZERO) : variance);
+  }
+
+  private static Range extreme(Range first, Range second, Range ofNumbers) {
+    if (isUnknown(first) || isUnknown(second)) {
+      return UNKNOWN;
+    } else if (isNaN(first)) {
+      return second;
+    }
+    return isNaN(second) ? first : ofNumbers;
+  }
+
+  /** The JDK's power is within one unit in the last place, and is exact for whole numbers. */
+  private static Range power(double base, double exponent) {
+    double result = Operator.POWER.calculate(base, exponent);
+    if (base == 0 || !Double.isFinite(base) || !Double.isFinite(exponent) || Double.isNaN(result)) {
+      return Range.exactly(result);
+    }
+    boolean isWhole = base == Math.rint(base) && exponent == Math.rint(exponent) && exponent >= 0;
+    return isWhole && Math.abs(result) < WHOLE_NUMBERS_END
+        ? Range.exactly(result)
+        : finiteOrUnknown(Range.exactly(result).roundedOut());
+  }
+
+  /** Whether the value is finite and is not exactly zero, whose sign a range does not keep. */
+  private static boolean isOrdinary(Range value) {
+    return isFinite(value) && !(value.isExact() && value.lo() == 0);
+  }
+
+  private static boolean isSingle(Range value) {
+    return value.isExact() || isNaN(value);
+  }
+
+  /**
+   * Calculates with a zero, an infinity or a NaN. Such a result needs no rounding and depends only
+   * on signs, so it is known if all the ends agree on it.
+   */
+  private static Range atTheEnds(Operator operator, Range left, Range right) {
+    if (isUnknown(left) || isUnknown(right)) {
+      return UNKNOWN;
+    }
+    double result = operator.calculate(left.lo(), right.lo());
+    boolean endsAgree =
+        isSame(result, operator.calculate(left.lo(), right.hi()))
+            && isSame(result, operator.calculate(left.hi(), right.lo()))
+            && isSame(result, operator.calculate(left.hi(), right.hi()));
+    return endsAgree ? Range.exactly(result) : UNKNOWN;
+  }
+
+  static boolean isSame(double first, double second) {
+    return first == second || (Double.isNaN(first) && Double.isNaN(second));
+  }
+}

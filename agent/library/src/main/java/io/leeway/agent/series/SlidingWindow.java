@@ -1,0 +1,154 @@
+package io.leeway.agent.series;
+
+import io.leeway.agent.series.FeedConfig.NewCounters;
+import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.number.Range;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A function of all the samples in a window, such as {@code max_over_time}. The window is cut into
+ * panes. Each checkpoint but the oldest, which only marks the window's start, ends a pane and has a
+ * {@link Summary} of it. So every sample counts, however long the window is.
+ *
+ * <p>Nothing is ever subtracted, so a wild sample leaves no trace once it has left the window. The
+ * panes are merged by the two-stacks algorithm (Tangwongsan, Hirzel and Schneider, 2017). Each pane
+ * of the older part, the front, is merged with the rest of the front. The newer part, the back, has
+ * one running summary. When the front has all left, the back becomes the front. A sample therefore
+ * costs a few merges on average.
+ */
+final class SlidingWindow implements Stage {
+  private final Summary summary;
+  private final int fields;
+  private final Checkpoints panes;
+
+  /** The time of the front's newest checkpoint. */
+  private long frontEndUs;
+
+  private Values back = Values.NONE;
+
+  /** The samples since the newest checkpoint. */
+  private Values open = Values.NONE;
+
+  /** Summaries count time from here, so that it is small enough to be precise. */
+  private long originUs;
+
+  private final Values scratch;
+
+  /** Makes a window with no series. One of no length has only the latest sample. */
+  SlidingWindow(long lengthUs, Summary summary) {
+    this.summary = summary;
+    this.fields = summary.fields();
+    this.panes = new Checkpoints(lengthUs, fields);
+    this.scratch = new Values(fields);
+  }
+
+  @Override
+  public @Nullable Unknown apply(Values values, NewCounters newCounters, long atUs) {
+    Unknown problem = advanceTo(atUs);
+    for (int i = 0; i < values.size(); i++) {
+      if (values.isPresent(i)) {
+        add(i, values.get(i), atUs);
+      }
+    }
+    finish(values, atUs);
+    return problem;
+  }
+
+  @Override
+  public void rearrange(int[] origins) {
+    panes.rearrange(origins);
+    back = back.rearranged(origins, fields);
+    open = open.rearranged(origins, fields);
+  }
+
+  @Override
+  public int cellsPerSeries() {
+    return (Checkpoints.MAX_ROWS + 2) * fields * Values.CELLS;
+  }
+
+  /** Moves the window's end. Returns why the panes do not cover it, or null if they do. */
+  @Nullable Unknown advanceTo(long atUs) {
+    if (panes.size() == 0) {
+      originUs = atUs;
+    }
+    Unknown problem = panes.advanceTo(atUs);
+    if (panes.size() <= 1 || panes.timeUs(1) > frontEndUs) {
+      makeTheBackTheFront();
+    }
+    return problem;
+  }
+
+  /**
+   * Adds a value to the pane that a time is in, unless that has left the window. A pane that has
+   * ended takes it out of order, so the summary must not depend on order.
+   */
+  void add(int series, Range value, long timeUs) {
+    summary.describe(timeUs - originUs, value, scratch);
+    if (!hasEndedAPaneSince(timeUs)) {
+      merge(open, series * fields, scratch, 0);
+    } else if (timeUs > panes.timeUs(0)) {
+      addToEndedPane(series, panes.firstRowFrom(timeUs));
+    }
+  }
+
+  /** Whether a time is in a pane that has ended, or is before the window. */
+  boolean hasEndedAPaneSince(long timeUs) {
+    return panes.size() > 0 && timeUs <= panes.timeUs(panes.size() - 1);
+  }
+
+  /** Writes each series' result, and ends the open pane if that is long enough. */
+  void finish(Values results, long atUs) {
+    for (int i = 0; i < results.size(); i++) {
+      scratch.set(0, null);
+      if (panes.size() > 1) {
+        merge(scratch, 0, panes.cells(), panes.indexOf(1, i));
+      }
+      merge(scratch, 0, back, i * fields);
+      merge(scratch, 0, open, i * fields);
+      results.set(i, scratch.isPresent(0) ? summary.result(scratch, atUs - originUs) : null);
+    }
+    if (panes.offer(open)) {
+      mergeRow(back, 0, open, 0);
+      open.clear();
+    }
+  }
+
+  /** Returns the time from the window's start to its end. */
+  long coveredUs() {
+    return panes.ageUs(0);
+  }
+
+  private void addToEndedPane(int series, int row) {
+    merge(panes.cells(), panes.indexOf(row, series), scratch, 0);
+    if (panes.timeUs(row) > frontEndUs) {
+      merge(back, series * fields, scratch, 0);
+      return;
+    }
+    for (int older = 1; older < row; older++) {
+      merge(panes.cells(), panes.indexOf(older, series), scratch, 0);
+    }
+  }
+
+  private void makeTheBackTheFront() {
+    for (int row = panes.size() - 2; row >= 1; row--) {
+      mergeRow(panes.cells(), panes.indexOf(row, 0), panes.cells(), panes.indexOf(row + 1, 0));
+    }
+    frontEndUs = panes.size() == 0 ? Long.MIN_VALUE : panes.timeUs(panes.size() - 1);
+    back.clear();
+  }
+
+  private void mergeRow(Values earlier, int at, Values later, int from) {
+    for (int offset = 0; offset < open.size(); offset += fields) {
+      merge(earlier, at + offset, later, from + offset);
+    }
+  }
+
+  /** Merges two summaries, either of which may be of no samples. */
+  private void merge(Values earlier, int at, Values later, int from) {
+    if (!earlier.isPresent(at)) {
+      earlier.copy(at, later, from, fields);
+    } else if (later.isPresent(from)) {
+      summary.merge(earlier, at, later, from);
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package io.leeway.agent.series;
+
+/**
+ * Limits the work that expressions do on labels, which all of an agent's expressions wait for. It
+ * counts steps and not time, so a starved or paused host cannot make an expression overrun.
+ *
+ * <p>Steps accrue at a steady rate. Each expression in turn may spend half of those that are left,
+ * so none can leave the others with nothing.
+ */
+final class WorkBudget {
+  /** Ends the evaluation of an expression that has spent its share. */
+  static final class Overrun extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private Overrun() {
+      super(null, null, false, false);
+    }
+  }
+
+  /** A step takes some tens of nanoseconds. */
+  private static final long STEPS_PER_US = 5;
+
+  private static final long MOST_STEPS = 20_000_000;
+
+  private long steps = MOST_STEPS;
+  private long accruedAtUs;
+  private long share;
+  private long spent;
+
+  WorkBudget(long nowUs) {
+    this.accruedAtUs = nowUs;
+  }
+
+  /** Gives the next expression its share. */
+  void beginTurn(long nowUs) {
+    steps = Math.min(MOST_STEPS, Math.max(0, steps - spent) + (nowUs - accruedAtUs) * STEPS_PER_US);
+    accruedAtUs = nowUs;
+    share = steps / 2;
+    spent = 0;
+  }
+
+  /**
+   * Charges the expression whose turn it is, and throws {@link Overrun} if it has no share left.
+   */
+  void spend(int count) {
+    spent += count;
+    if (spent > share) {
+      throw new Overrun();
+    }
+  }
+
+  /** Returns how long an equal part of the rate takes to repay what this turn has spent. */
+  long repaymentUs(int parts) {
+    return spent * parts / STEPS_PER_US;
+  }
+}
