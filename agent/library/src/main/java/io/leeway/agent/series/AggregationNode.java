@@ -13,10 +13,16 @@ import java.util.List;
  * so it has no value while two series have equal labels.
  */
 final class AggregationNode extends Node {
+  private static final String BUCKET_EDGE = "le";
+  private static final LabelChoice HISTOGRAM = LabelChoice.allBut(List.of(BUCKET_EDGE));
+
   private final Aggregation aggregation;
   private final Node operand;
   private int[] groupOf = {};
   private int[] counts = {};
+
+  /** For each group, the histogram of which it is a bucket. It is empty if none is a bucket. */
+  private int[] histogramOf = {};
 
   AggregationNode(Aggregation aggregation, Node operand) {
     super(List.of(operand));
@@ -32,6 +38,8 @@ final class AggregationNode extends Node {
     Labels[] labels = groups.labels();
     if (!Arrays.equals(labels, series)) {
       setSeries(labels);
+      boolean hasBuckets = Arrays.stream(labels).anyMatch(it -> !it.get(BUCKET_EDGE).isEmpty());
+      histogramOf = hasBuckets ? new Groups(HISTOGRAM).assign(labels) : new int[0];
     }
   }
 
@@ -47,6 +55,9 @@ final class AggregationNode extends Node {
     if (aggregation.function() == Aggregation.Function.STDDEV
         || aggregation.function() == Aggregation.Function.STDVAR) {
       replaceSumsWithSquaredDeviations();
+    }
+    if (aggregation.function() == Aggregation.Function.SUM && histogramOf.length > 0) {
+      doubtIncompleteBuckets();
     }
     for (int group = 0; group < counts.length; group++) {
       if (counts[group] > 0 && !Arithmetic.isUnknown(values.get(group))) {
@@ -70,6 +81,19 @@ final class AggregationNode extends Node {
       case MAX -> Arithmetic.max(sofar, value);
       case COUNT, GROUP -> Arithmetic.isUnknown(value) ? value : sofar;
     };
+  }
+
+  /** A bucket that only some of the added histograms have lacks the others' observations. */
+  private void doubtIncompleteBuckets() {
+    int[] added = new int[histogramOf.length];
+    for (int group = 0; group < counts.length; group++) {
+      added[histogramOf[group]] = Math.max(added[histogramOf[group]], counts[group]);
+    }
+    for (int group = 0; group < counts.length; group++) {
+      if (counts[group] > 0 && counts[group] < added[histogramOf[group]]) {
+        values.set(group, Arithmetic.UNKNOWN);
+      }
+    }
   }
 
   private void replaceSumsWithSquaredDeviations() {

@@ -65,6 +65,12 @@ class OperatorTest extends StoreFixture {
   }
 
   @Test
+  void aBucketThatOnlySomeOfTheAddedHistogramsHaveIsUnknown() {
+    String[] page = {"x j a le 1 2", "x j a le +Inf 3", "x j b le +Inf 4"};
+    assertThat(evaluate(sum(X, "le"), page)).isEqualTo("[1]=-Infinity..Infinity? [+Inf]=7.0");
+  }
+
+  @Test
   void aFilterKeepsTheSeriesValueOnWhicheverSideItIs() {
     assertThat(evaluate(Binary.of(Operator.LESS, new Constant(2), X), "x k a 1", "x k b 7"))
         .isEqualTo("[k, b]=7.0");
