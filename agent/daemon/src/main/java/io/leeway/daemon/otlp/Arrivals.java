@@ -8,14 +8,16 @@ final class Arrivals {
   /** What a data point turns out to be. */
   enum Outcome {
     NEW,
-    /** It has been taken already, or a later one has replaced it. */
+    /** It has been taken already, or it is a total that a later one has replaced. */
     OLD,
+    /** It is a sample of a gauge that came after a later one, too late for the windows. */
+    MISSED,
     /** It shows that two series have these labels, or it is too late to be told from a repeat. */
     CONFLICT
   }
 
-  /** So many deltas are remembered, because one that comes out of order must count exactly once. */
-  private static final int REMEMBERED_DELTAS = 8;
+  /** So many times are remembered, to tell a data point that is out of order from a repeat. */
+  private static final int REMEMBERED = 8;
 
   private final Kind kind;
 
@@ -30,7 +32,7 @@ final class Arrivals {
 
   Arrivals(Kind kind) {
     this.kind = kind;
-    this.timesNs = new long[kind == Kind.DELTA ? REMEMBERED_DELTAS : 1];
+    this.timesNs = new long[kind == Kind.CUMULATIVE ? 1 : REMEMBERED];
   }
 
   /** Takes a data point, which came in a request whose latest time for this metric is given. */
@@ -40,7 +42,7 @@ final class Arrivals {
       heardAtUs = nowUs;
     }
     Outcome outcome = judge(data);
-    if (outcome == Outcome.NEW) {
+    if (outcome != Outcome.OLD) {
       if (data.timeNs() > latestNs()) {
         startNs = data.startNs();
         fingerprint = data.fingerprint();
@@ -74,8 +76,10 @@ final class Arrivals {
       return Outcome.CONFLICT;
     } else if (isLatest) {
       return Outcome.NEW;
-    } else if (kind != Kind.DELTA || Arrays.binarySearch(timesNs, data.timeNs()) >= 0) {
+    } else if (kind == Kind.CUMULATIVE || Arrays.binarySearch(timesNs, data.timeNs()) >= 0) {
       return Outcome.OLD;
+    } else if (kind != Kind.DELTA) {
+      return Outcome.MISSED;
     }
     return data.timeNs() > timesNs[0] ? Outcome.NEW : Outcome.CONFLICT;
   }

@@ -10,9 +10,9 @@ import io.leeway.protocol.expression.Unknown;
 import io.opentelemetry.proto.metrics.v1.AggregationTemporality;
 import io.opentelemetry.proto.metrics.v1.Metric;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One metric from one sender. It has a feed of its own, which is published once for each of the
@@ -23,11 +23,11 @@ import org.jspecify.annotations.Nullable;
  * unpublished, until its requests have stopped and no series is awaited.
  *
  * <pre>
- * state    event                                  what follows
- * any      a later collection begins              the last one closes if it can, and that one opens
- * open     its requests stop, and none is awaited it closes, and is published at the next sample
- * open     it has been open too long              the metric is unknown until it closes
- * closed   more of it comes                       it opens again, and the windows start again
+ * state   event                                   what follows
+ * any     a later collection begins               the last one closes, and that one opens
+ * open    its requests stop, and none is awaited  it closes, and is published at the next sample
+ * open    it has been open too long               the metric is unknown until one closes whole
+ * closed  more of it comes                        the windows start again
  * </pre>
  *
  * <p>A series that a collection leaves out is awaited until the sender has gone on without it for
@@ -80,7 +80,7 @@ final class MetricStream {
   record Id(Labels sender, List<?> spelling, String name, Kind kind) {}
 
   /** A collection that has closed, and is yet to be published. */
-  private record Closed(Scrape scrape, long timeNs) {}
+  private record Closed(Scrape scrape, boolean isWhole, long timeNs) {}
 
   /** Requests whose times differ by no more than this are of one collection. */
   private static final long SKEW_NS = 10_000_000;
@@ -91,10 +91,14 @@ final class MetricStream {
   /** The collection before stands while one has been open for no longer than this. */
   private static final long PATIENCE_US = 2 * QUIET_US;
 
+  /** If more collections than this close between two samples, the windows start again. */
+  private static final int MAX_CLOSED = 16;
+
   private final Id id;
   private final Feed feed;
   private final Supplier<List<Point>> points;
   private final long maxSilenceUs;
+  private final List<Closed> closed = new ArrayList<>();
 
   /** The sender's time of its latest collection. */
   private long timeNs = -SKEW_NS;
@@ -104,7 +108,6 @@ final class MetricStream {
   private long lastRequestAtUs;
   private long openedAtUs;
   private boolean isOpen;
-  private @Nullable Closed closed;
 
   /** Whether every collection so far has come whole, in one request. */
   private boolean comesWhole = true;
@@ -129,7 +132,7 @@ final class MetricStream {
   /** Notes a request that has this metric, before its data points are taken. */
   void onRequest(long requestTimeNs, long nowUs) {
     if (requestTimeNs - timeNs > SKEW_NS) {
-      closeIfWhole();
+      closeOnBeingReplaced(nowUs);
       open(nowUs);
       timeNs = requestTimeNs;
       beganAtUs = nowUs;
@@ -151,25 +154,28 @@ final class MetricStream {
     comesWhole &= nowUs == beganAtUs;
     if (requestTimeNs - closedTimeNs <= SKEW_NS) {
       hasComeLate = true;
-      mustStartAgain = true;
-      closed = null;
+      startAgain();
     }
     open(nowUs);
   }
 
-  /** Publishes the latest collection that has closed, or that the metric is unknown. */
+  /** Publishes the collections that have closed, or that the metric is unknown. */
   void publish(long nowUs) {
     if (nowUs - lastRequestAtUs >= QUIET_US) {
-      closeIfWhole();
+      closeIfWhole(nowUs);
     }
     if (mustStartAgain) {
       mustStartAgain = false;
       feed.publish(new Scrape.Builder(feed::wants).othersUnknown(Unknown.INPUT_FAILED).build(), 0);
     }
-    if (closed != null) {
-      feed.publish(closed.scrape(), closed.timeNs() / 1_000);
-      closed = null;
+    for (Closed collection : closed) {
+      if (collection.isWhole()) {
+        feed.publish(collection.scrape(), collection.timeNs() / 1_000);
+      } else {
+        feed.publishIncomplete(collection.scrape(), collection.timeNs() / 1_000);
+      }
     }
+    closed.clear();
     if (isOverdue(nowUs)) {
       feed.fail();
     }
@@ -212,17 +218,44 @@ final class MetricStream {
     }
   }
 
-  private void closeIfWhole() {
+  private void closeIfWhole(long nowUs) {
     if (!isOpen) {
       return;
     }
-    List<Point> own = points.get().stream().filter(point -> point.stream == this).toList();
+    List<Point> own = ownPoints();
     comesWhole &= own.stream().allMatch(this::isInLatestCollection);
-    if (own.stream().noneMatch(this::isAwaited)) {
-      closed = new Closed(scrapeOf(own), timeNs);
-      closedTimeNs = timeNs;
+    if (own.stream().noneMatch(this::isAwaited) && silenceUs(nowUs) <= maxSilenceUs) {
+      addClosed(new Closed(scrapeOf(own), true, timeNs));
       isOpen = false;
     }
+  }
+
+  /**
+   * Closes a collection because the next has begun. Totals that are not whole are skipped, since
+   * the next has all that they had. A gauge's samples would be lost, so they go into the windows.
+   */
+  private void closeOnBeingReplaced(long nowUs) {
+    closeIfWhole(nowUs);
+    if (isOpen && kind() == Kind.GAUGE) {
+      addClosed(new Closed(scrapeOf(ownPoints()), false, timeNs));
+    }
+  }
+
+  private void addClosed(Closed collection) {
+    if (closed.size() == MAX_CLOSED) {
+      startAgain();
+    }
+    closed.add(collection);
+    closedTimeNs = timeNs;
+  }
+
+  private void startAgain() {
+    mustStartAgain = true;
+    closed.clear();
+  }
+
+  private List<Point> ownPoints() {
+    return points.get().stream().filter(point -> point.stream == this).toList();
   }
 
   private Scrape scrapeOf(List<Point> own) {

@@ -172,11 +172,11 @@ final class OtlpStreams {
       return null;
     }
     Arrivals.Outcome outcome = point.arrivals.take(data, requestTimeNs, nowUs);
-    if (outcome == Arrivals.Outcome.NEW) {
+    if (outcome != Arrivals.Outcome.OLD) {
       stream.onNewData(requestTimeNs, nowUs);
-      if (data.hasValue()) {
-        data.update().accept(point);
-      }
+    }
+    if (outcome == Arrivals.Outcome.NEW && data.hasValue()) {
+      data.update().accept(point);
     }
     return outcome == Arrivals.Outcome.CONFLICT ? Unknown.AMBIGUOUS : point.problem();
   }

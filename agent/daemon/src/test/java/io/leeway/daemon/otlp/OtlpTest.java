@@ -138,6 +138,34 @@ class OtlpTest {
   }
 
   @Test
+  void aWindowLosesNoSampleToACollectionThatWasNeverWholeOrCameOutOfOrder() throws IOException {
+    ServerExpression peak =
+        Aggregation.of(
+            Aggregation.Function.MAX,
+            WindowCall.of(
+                WindowCall.Function.MAX_OVER_TIME,
+                SeriesSelector.of("depth"),
+                Duration.ofSeconds(10)));
+    probe.want(peak);
+    pushAfter(10, "a", gauge(100, "x", 1), gauge(100, "y", 1));
+    pushAfter(5, "a", gauge(105, "x", 9));
+    pushAfter(5, "a", gauge(110, "x", 1), gauge(110, "y", 1));
+    assertThat(probe.read(peak)).isEqualTo("9.0");
+    pushAfter(1, "a", gauge(105, "y", 20));
+    assertThat(probe.read(peak)).isEqualTo("WINDOW_FILLING");
+  }
+
+  @Test
+  void aSenderWhoseClockWentBackDoesNotKeepItsOldValuesStanding() throws IOException {
+    probe.want("depth");
+    pushAfter(10, "a", gauge(100, "x", 1));
+    for (int timeS = 50; timeS < 65; timeS += 5) {
+      pushAfter(5, "a", gauge(timeS, "x", 2));
+    }
+    assertThat(probe.read("depth")).isEqualTo("INPUT_FAILED");
+  }
+
+  @Test
   void twoValuesOfOneSeriesAtOneTimeAreAmbiguous() throws IOException {
     probe.want("depth");
     pushAfter(10, "a", gauge(100, "x", 1), gauge(100, "x", 2));

@@ -1,10 +1,12 @@
 package io.leeway.agent.series;
 
-import io.leeway.agent.series.FeedConfig.NewCounters;
 import io.leeway.protocol.expression.Unknown;
 import org.jspecify.annotations.Nullable;
 
-/** {@code offset}: each series as it was at the checkpoint nearest to that long ago. */
+/**
+ * {@code offset}: each series as it was at the checkpoint nearest to that long ago. A scrape that
+ * lacks series has no result of its own, and is not kept to become one later.
+ */
 final class Delay implements Stage {
   private final Checkpoints past;
 
@@ -13,10 +15,12 @@ final class Delay implements Stage {
   }
 
   @Override
-  public @Nullable Unknown apply(Values values, NewCounters newCounters, long atUs) {
-    Unknown problem = past.advanceTo(atUs);
-    past.offer(values);
-    values.copy(0, past.cells(), past.indexOf(0, 0), values.size());
+  public @Nullable Unknown apply(Values values, ScrapeContext scrape) {
+    Unknown problem = past.advanceTo(scrape.atUs());
+    if (scrape.isWhole()) {
+      past.offer(values);
+      values.copy(0, past.cells(), past.indexOf(0, 0), values.size());
+    }
     return problem;
   }
 

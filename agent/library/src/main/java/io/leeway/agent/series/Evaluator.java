@@ -70,9 +70,9 @@ final class Evaluator {
     evaluate(leaf -> leaf.onFailure(feed));
   }
 
-  synchronized void publish(Feed feed, Scrape scrape, long sampledAtUs) {
-    feed.onRead(scrape, clock.monotonicUs());
-    evaluate(leaf -> leaf.take(feed, scrape, sampledAtUs));
+  synchronized void publish(Feed feed, Scrape scrape, ScrapeContext context) {
+    feed.onRead(scrape, context.isWhole(), clock.monotonicUs());
+    evaluate(leaf -> leaf.take(feed, scrape, context));
   }
 
   synchronized void fail(Feed feed) {

@@ -2,6 +2,7 @@ package io.leeway.agent.series;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import io.leeway.agent.series.FeedConfig.NewCounters;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -43,7 +44,12 @@ public final class Feed implements AutoCloseable {
    *     clock, if that is the same for each scrape.
    */
   public void publish(Scrape scrape, long sampledAtUs) {
-    evaluator.publish(this, scrape, sampledAtUs);
+    evaluator.publish(this, scrape, contextOf(scrape, sampledAtUs, true));
+  }
+
+  /** Gives windows the samples of a scrape that lacks some series. The input is then unknown. */
+  public void publishIncomplete(Scrape scrape, long sampledAtUs) {
+    evaluator.publish(this, scrape, contextOf(scrape, sampledAtUs, false));
   }
 
   /** Says that the input could not be read, so that the metrics which it has had are unknown. */
@@ -57,8 +63,8 @@ public final class Feed implements AutoCloseable {
     evaluator.remove(this);
   }
 
-  void onRead(Scrape scrape, long nowUs) {
-    failed = false;
+  void onRead(Scrape scrape, boolean isWhole, long nowUs) {
+    failed = !isWhole;
     readAtUs = nowUs;
     listsAllItsMetrics = scrape.others().problem() == null;
     if (!hasHadTooManyMetrics() && !metrics.containsAll(scrape.metrics().keySet())) {
@@ -117,6 +123,12 @@ public final class Feed implements AutoCloseable {
 
   long freshUntilUs() {
     return readAtUs + maxAgeUs;
+  }
+
+  private ScrapeContext contextOf(Scrape scrape, long sampledAtUs, boolean isWhole) {
+    NewCounters newCounters =
+        scrape.mayRevealOldCounters() ? NewCounters.MAY_BE_OLD : config.newCounters();
+    return new ScrapeContext(sampledAtUs, newCounters, isWhole);
   }
 
   private boolean hasHadTooManyMetrics() {

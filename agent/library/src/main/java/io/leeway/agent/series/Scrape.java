@@ -1,6 +1,5 @@
 package io.leeway.agent.series;
 
-import io.leeway.agent.series.FeedConfig.NewCounters;
 import io.leeway.protocol.expression.Unknown;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -47,10 +46,6 @@ public record Scrape(Map<String, Family> metrics, Family others, boolean mayReve
 
   public Family family(String metric) {
     return metrics.getOrDefault(metric, others);
-  }
-
-  NewCounters newCounters(FeedConfig input) {
-    return mayRevealOldCounters ? NewCounters.MAY_BE_OLD : input.newCounters();
   }
 
   /** Gathers series in any order, within {@link SeriesLimits}. */

@@ -1,6 +1,5 @@
 package io.leeway.agent.series;
 
-import io.leeway.agent.series.FeedConfig.NewCounters;
 import io.leeway.agent.series.Scrape.Family;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.number.Range;
@@ -60,10 +59,11 @@ final class SelectedSeries {
   }
 
   /** Takes a scrape's samples. If the selection overruns its budget, nothing has changed. */
-  Change take(Family family, NewCounters newCounters, long atUs) {
+  Change take(Family family, ScrapeContext scrape) {
     if (family.problem() != null) {
       return giveUp(family.problem());
     }
+    long atUs = scrape.atUs();
     Labels[] before = series;
     boolean restarts = sampled && !continuesAt(atUs);
     boolean same = !restarts && family.series().equals(offered) && !hasExpired(atUs);
@@ -77,7 +77,7 @@ final class SelectedSeries {
       offered = List.copyOf(family.series());
       rearrange(selected, atUs);
     }
-    sample(family.values(), newCounters, atUs);
+    sample(family.values(), scrape);
     if (series != before) {
       return Change.SERIES;
     }
@@ -144,16 +144,16 @@ final class SelectedSeries {
     sampled = false;
   }
 
-  private void sample(double[] offeredValues, NewCounters newCounters, long atUs) {
+  private void sample(double[] offeredValues, ScrapeContext scrape) {
     for (int i = 0; i < series.length; i++) {
       values.set(i, i < indexes.length ? Range.exactly(offeredValues[indexes[i]]) : null);
     }
     problem = null;
     for (int i = 0; i < stages.length && problem == null; i++) {
-      problem = stages[i].apply(values, newCounters, atUs);
+      problem = stages[i].apply(values, scrape);
     }
     sampled = true;
-    sampledAtUs = atUs;
+    sampledAtUs = scrape.atUs();
   }
 
   private boolean hasExpired(long atUs) {

@@ -1,6 +1,5 @@
 package io.leeway.agent.series;
 
-import io.leeway.agent.series.Scrape.Family;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -26,11 +25,10 @@ final class SelectorNode extends Node {
     }
   }
 
-  void take(Feed feed, Scrape scrape, long sampledAtUs) {
+  void take(Feed feed, Scrape scrape, ScrapeContext context) {
     for (SelectedSeries selected : byFeed) {
       if (selected.feed() == feed) {
-        Family family = scrape.family(selection.metric());
-        note(selected.take(family, scrape.newCounters(feed.config()), sampledAtUs));
+        note(selected.take(scrape.family(selection.metric()), context));
       }
     }
   }

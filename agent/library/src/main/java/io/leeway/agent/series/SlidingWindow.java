@@ -1,6 +1,5 @@
 package io.leeway.agent.series;
 
-import io.leeway.agent.series.FeedConfig.NewCounters;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.number.Range;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +42,8 @@ final class SlidingWindow implements Stage {
   }
 
   @Override
-  public @Nullable Unknown apply(Values values, NewCounters newCounters, long atUs) {
+  public @Nullable Unknown apply(Values values, ScrapeContext scrape) {
+    long atUs = scrape.atUs();
     Unknown problem = advanceTo(atUs);
     for (int i = 0; i < values.size(); i++) {
       if (values.isPresent(i)) {

@@ -1,6 +1,5 @@
 package io.leeway.agent.series;
 
-import io.leeway.agent.series.FeedConfig.NewCounters;
 import io.leeway.protocol.expression.Unknown;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +10,7 @@ interface Stage {
    *
    * @return why the results mean nothing, or null if they hold
    */
-  @Nullable Unknown apply(Values values, NewCounters newCounters, long atUs);
+  @Nullable Unknown apply(Values values, ScrapeContext scrape);
 
   /** Follows a change in the list of series: each has its old index, or -1 if it is new. */
   void rearrange(int[] origins);

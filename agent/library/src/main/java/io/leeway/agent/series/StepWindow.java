@@ -46,9 +46,10 @@ final class StepWindow implements Stage {
   }
 
   @Override
-  public @Nullable Unknown apply(Values values, NewCounters newCounters, long atUs) {
+  public @Nullable Unknown apply(Values values, ScrapeContext scrape) {
+    long atUs = scrape.atUs();
     Unknown problem = steps.advanceTo(atUs);
-    NewCounters newSeries = isOfCounters ? newCounters : NewCounters.START_AT_FIRST_VALUE;
+    NewCounters newSeries = isOfCounters ? scrape.newCounters() : NewCounters.START_AT_FIRST_VALUE;
     for (int i = 0; i < values.size(); i++) {
       if (values.isPresent(i)) {
         addStep(i, values.get(i).lo(), newSeries, atUs);

@@ -1,0 +1,164 @@
+package io.leeway.daemon.fuzz;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
+
+import io.leeway.agent.series.SeriesProbe;
+import io.leeway.daemon.FakeEndpoint;
+import io.leeway.daemon.fuzz.MessyInput.Series;
+import io.leeway.protocol.expression.Aggregation;
+import io.leeway.protocol.expression.LabelChoice;
+import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.keyed.ExpressionReading;
+import io.leeway.protocol.keyed.KeyedValue;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Holds the daemon's inputs and evaluator to an exact reference, over messy histories. Whatever the
+ * agent does not call unknown must have the reference's series, and intervals that hold its values.
+ * The properties {@code fuzz.seed} and {@code fuzz.seeds} choose other histories, and more of them.
+ */
+class ExactReferenceTest {
+  private static final long FIRST_SEED = Long.getLong("fuzz.seed", 1);
+  private static final long SEEDS = Long.getLong("fuzz.seeds", 30);
+  private static final int EXPRESSIONS = 12;
+
+  /** A fault lasts for several samples, so more histories find more than more checks of each do. */
+  private static final int CHECKED_ONE_IN = 4;
+
+  private static final long HISTORY_US = 120_000_000;
+
+  private final FakeEndpoint endpoint = new FakeEndpoint();
+  private long readings;
+  private long checked;
+  private long values;
+  private long narrow;
+
+  @AfterEach
+  void close() {
+    endpoint.close();
+  }
+
+  @Test
+  void whatTheAgentClaimsToKnowIsTrueAndItKnowsMostThings() {
+    for (long seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
+      run(seed);
+    }
+    System.out.printf(
+        "Of %d readings, %d were known. Of their %d values, %d were narrow.%n",
+        readings, checked, values, narrow);
+    assertThat(checked).as("readings that were known").isGreaterThan(readings * 4 / 10);
+    assertThat(narrow).as("values within a billionth").isGreaterThan(values * 8 / 10);
+  }
+
+  private void run(long seed) {
+    Wild wild = new Wild(seed);
+    SeriesProbe agent = new SeriesProbe();
+    List<MessyInput> inputs = new ArrayList<>();
+    int kind = wild.random.nextInt(5);
+    if (kind == 0) {
+      inputs.add(new MessyStatsd(wild, agent.store));
+    } else if (kind <= 2) {
+      inputs.add(new MessyOtlp(wild, kind == 2, agent.store));
+    }
+    while (inputs.isEmpty() || (inputs.size() < 2 && wild.oneIn(3))) {
+      inputs.add(new MessyExporter(wild, endpoint, agent.store));
+    }
+    RandomExpressions random = new RandomExpressions(wild, inputs.get(0).maySkipSamples());
+    List<ServerExpression> expressions =
+        Stream.generate(() -> random.next(wild.random.nextInt(4))).limit(EXPRESSIONS).toList();
+    agent.store.setExpressions(expressions);
+    for (; agent.nowUs < HISTORY_US; agent.nowUs += wild.random.nextLong(300_000, 1_500_000)) {
+      inputs.forEach(input -> input.advanceTo(agent.nowUs));
+      for (ServerExpression expression : expressions) {
+        if (wild.oneIn(CHECKED_ONE_IN)) {
+          long justAfterUs = agent.nowUs + 1;
+          ExpressionReading reading = agent.store.read(expression, justAfterUs, justAfterUs);
+          check(expression, reading, inputs, agent.nowUs, seed);
+        }
+      }
+    }
+  }
+
+  private void check(
+      ServerExpression expression,
+      ExpressionReading reading,
+      List<MessyInput> inputs,
+      long nowUs,
+      long seed) {
+    readings++;
+    if (reading.reason() != null) {
+      return;
+    }
+    checked++;
+    values += reading.values().size();
+    narrow +=
+        reading.values().stream()
+            .filter(it -> it.hi() - it.lo() <= 1e-9 * Math.min(Math.abs(it.hi()), Double.MAX_VALUE))
+            .count();
+    Choices choices = new Choices();
+    Set<String> differences = new LinkedHashSet<>();
+    do {
+      String difference =
+          difference(expression, reading, new ExactEvaluator(inputs, nowUs, choices, false))
+              + difference(expression, reading, new ExactEvaluator(inputs, nowUs, choices, true));
+      if (difference.isEmpty()) {
+        return;
+      }
+      differences.add(difference);
+    } while (choices.next());
+    fail(
+        "Replay with -Dfuzz.seed=%d -Dfuzz.seeds=1. At %d us, %s was %s, but%s",
+        seed,
+        nowUs,
+        expression.text(),
+        SeriesProbe.text(reading),
+        String.join("; or", differences));
+  }
+
+  /** Describes how the reading is wrong, or returns the empty string if it is right. */
+  private static String difference(
+      ServerExpression expression, ExpressionReading reading, ExactEvaluator reference) {
+    Map<List<String>, Real> exact = new HashMap<>();
+    try {
+      for (Series series : reference.evaluate(expression)) {
+        if (exact.put(keyOf(expression, series.labels()), series.value()) != null) {
+          throw new NoValue("two results have equal labels");
+        }
+      }
+    } catch (NoValue e) {
+      return " " + e.getMessage();
+    }
+    for (KeyedValue value : reading.values()) {
+      Real truth = exact.remove(value.key().values());
+      if (truth == null ? value.surely() > 0 : !holds(value, truth)) {
+        return " " + value.key() + " is " + (truth == null ? "absent" : truth);
+      }
+    }
+    return exact.isEmpty() ? "" : " there is also " + exact;
+  }
+
+  private static boolean holds(KeyedValue value, Real truth) {
+    return truth.isFinite()
+        ? !truth.isBelow(Real.of(value.lo())) && !Real.of(value.hi()).isBelow(truth)
+        : Double.isInfinite(value.lo()) && Double.isInfinite(value.hi());
+  }
+
+  private static List<String> keyOf(ServerExpression expression, Map<String, String> labels) {
+    if (expression instanceof Aggregation top && top.by().mode() == LabelChoice.Mode.ONLY) {
+      return top.by().labels().stream().map(name -> labels.getOrDefault(name, "")).toList();
+    }
+    return labels.entrySet().stream()
+        .filter(label -> !ExactEvaluator.SERVER.entrySet().contains(label))
+        .flatMap(label -> Stream.of(label.getKey(), label.getValue()))
+        .toList();
+  }
+}

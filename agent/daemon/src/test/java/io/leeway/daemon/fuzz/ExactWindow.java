@@ -1,0 +1,96 @@
+package io.leeway.daemon.fuzz;
+
+import static io.leeway.daemon.fuzz.Real.ONE;
+import static io.leeway.daemon.fuzz.Real.ZERO;
+
+import io.leeway.protocol.expression.WindowCall;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.function.BinaryOperator;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One series' window, which holds the samples after its start and up to its end.
+ *
+ * @param samples the series' values by the index of their sample, with some before the window
+ * @param startsAtZero whether a counter that the sample before lacked has risen from zero
+ */
+record ExactWindow(
+    WindowCall call,
+    NavigableMap<Integer, Real> samples,
+    IntToLongFunction timeUs,
+    int start,
+    int end,
+    boolean startsAtZero) {
+  private static final Real NAN = Real.of(Double.NaN);
+
+  /** Returns the function's value, or null. A step over the start counts if it is short enough. */
+  @Nullable Real result(long longestGapUs) {
+    List<Real> values = List.copyOf(samples.tailMap(start, false).values());
+    if (values.isEmpty()) {
+      return null;
+    }
+    Real covered = seconds(end).minus(seconds(start));
+    Real length = Real.of((double) call.window().toSeconds());
+    return switch (call.function()) {
+      case RATE, IRATE -> steps(ExactWindow::rise, startsAtZero, longestGapUs).dividedBy(covered);
+      case INCREASE ->
+          steps(ExactWindow::rise, startsAtZero, longestGapUs).times(length).dividedBy(covered);
+      case DELTA ->
+          steps((a, b) -> b.minus(a), false, longestGapUs).times(length).dividedBy(covered);
+      case IDELTA -> steps((a, b) -> b.minus(a), false, longestGapUs);
+      case CHANGES -> steps((a, b) -> a.equals(b) ? ZERO : ONE, false, longestGapUs);
+      case RESETS -> steps((a, b) -> b.isBelow(a) ? ONE : ZERO, false, longestGapUs);
+      case MIN_OVER_TIME -> Statistics.min(values);
+      case MAX_OVER_TIME -> Statistics.max(values);
+      case SUM_OVER_TIME -> Statistics.sum(values);
+      case AVG_OVER_TIME -> Statistics.mean(values);
+      case COUNT_OVER_TIME -> Real.of(values.size());
+      case LAST_OVER_TIME -> values.get(values.size() - 1);
+      case PRESENT_OVER_TIME -> ONE;
+      case STDVAR_OVER_TIME -> Statistics.covariance(values, values);
+      case STDDEV_OVER_TIME -> Statistics.covariance(values, values).sqrt();
+      case DERIV, PREDICT_LINEAR -> values.size() < 2 ? null : fromLine(values);
+    };
+  }
+
+  private Real steps(BinaryOperator<Real> step, boolean fromZero, long longestGapUs) {
+    Real sum = ZERO;
+    for (Map.Entry<Integer, Real> sample : samples.tailMap(start, false).entrySet()) {
+      Map.Entry<Integer, Real> before = samples.lowerEntry(sample.getKey());
+      if (before == null) {
+        sum = fromZero ? sum.plus(step.apply(ZERO, sample.getValue())) : sum;
+      } else if (before.getKey() >= start
+          || timeUs.applyAsLong(sample.getKey()) - timeUs.applyAsLong(before.getKey())
+              <= longestGapUs) {
+        sum = sum.plus(step.apply(before.getValue(), sample.getValue()));
+      }
+    }
+    return sum;
+  }
+
+  private static Real rise(Real before, Real after) {
+    if (!before.isFinite() || !after.isFinite() || (after.isBelow(before) && after.isBelow(ZERO))) {
+      return NAN;
+    }
+    return after.isBelow(before) ? after : after.minus(before);
+  }
+
+  private Real fromLine(List<Real> values) {
+    List<Real> times = samples.tailMap(start, false).keySet().stream().map(this::seconds).toList();
+    Real slope =
+        Statistics.covariance(times, values).dividedBy(Statistics.covariance(times, times));
+    if (call.function() == WindowCall.Function.DERIV) {
+      return slope;
+    }
+    Real ahead = Real.of(call.horizonS() + (double) call.selector().offset().toSeconds());
+    Real elapsed = seconds(end).plus(ahead).minus(Statistics.mean(times));
+    return Statistics.mean(values).plus(slope.times(elapsed));
+  }
+
+  private Real seconds(int index) {
+    return Real.of((double) timeUs.applyAsLong(index)).dividedBy(Real.of(1e6));
+  }
+}

@@ -1,0 +1,203 @@
+package io.leeway.daemon.fuzz;
+
+import static java.util.stream.Collectors.joining;
+
+import io.leeway.agent.series.SeriesStore;
+import io.leeway.daemon.otlp.OtlpPort;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+
+/**
+ * An OpenTelemetry sender that splits its collections between two requests, and repeats some. If it
+ * is unreliable, a second request may be seconds late or lost, and gauges' series come and go. If
+ * it is reliable, its counters reset instead.
+ */
+final class MessyOtlp implements MessyInput {
+  private static final long EPOCH_US = 1_800_000_000_000_000L;
+
+  /** The collection before may stand for this long after the next has begun to arrive. */
+  private static final long PATIENCE_US = 1_000_000;
+
+  private static final class Stream {
+    final Map<String, String> labels;
+    double total;
+    boolean hasGauge = true;
+
+    Stream(Map<String, String> labels, double total) {
+      this.labels = labels;
+      this.total = total;
+    }
+  }
+
+  private record Request(long arrivesAtUs, long timeUs, List<Series> counters, String json) {}
+
+  private final Wild wild;
+  private final OtlpPort port;
+  private final boolean isUnreliable;
+  private final boolean sendsDeltas;
+  private final long periodUs;
+  private final List<Stream> streams = new ArrayList<>();
+  private final List<Sample> totals = new ArrayList<>();
+  private final List<Sample> gauges = new ArrayList<>();
+  private final PriorityQueue<Request> underWay =
+      new PriorityQueue<>(Comparator.comparingLong(Request::arrivesAtUs));
+  private final List<Request> arrived = new ArrayList<>();
+  private List<Sample> deltaTotals = List.of();
+  private long collectsAtUs;
+  private boolean lostTheLast;
+
+  MessyOtlp(Wild wild, boolean isUnreliable, SeriesStore store) {
+    this.wild = wild;
+    this.port = new OtlpPort(store);
+    this.isUnreliable = isUnreliable;
+    this.sendsDeltas = wild.oneIn(2);
+    this.periodUs = wild.random.nextLong(2_100_000, 3_000_000);
+    for (int i = 0; i < 4; i++) {
+      streams.add(new Stream(wild.labels("o" + i), sendsDeltas ? 0 : 1e6));
+    }
+  }
+
+  @Override
+  public void advanceTo(long nowUs) {
+    for (; collectsAtUs <= nowUs; collectsAtUs += periodUs) {
+      collect(collectsAtUs);
+    }
+    while (!underWay.isEmpty() && underWay.element().arrivesAtUs() <= nowUs) {
+      Request request = underWay.remove();
+      port.receive(request.json(), request.arrivesAtUs());
+      if (arrived.stream().noneMatch(earlier -> earlier.json().equals(request.json()))) {
+        arrived.add(request);
+      }
+    }
+    port.sample(nowUs);
+    deltaTotals = totalsOfArrivedDeltas();
+  }
+
+  @Override
+  public Map<String, String> origin() {
+    return Map.of("job", "shop", "instance", "p1");
+  }
+
+  @Override
+  public List<Sample> history(String metric) {
+    if (metric.equals(GAUGE)) {
+      return gauges;
+    }
+    return sendsDeltas ? deltaTotals : totals;
+  }
+
+  @Override
+  public List<Integer> standing(String metric, long nowUs) {
+    int latest = gauges.size() - 1;
+    boolean isNew = latest > 0 && nowUs - gauges.get(latest).timeUs() <= PATIENCE_US;
+    return isNew ? List.of(latest, latest - 1) : List.of(latest);
+  }
+
+  @Override
+  public boolean countersStartAtZero() {
+    return true;
+  }
+
+  @Override
+  public boolean maySkipSamples() {
+    return isUnreliable;
+  }
+
+  /** Nobody could wait for a series of which nothing is known, so a new one is never late. */
+  private void collect(long timeUs) {
+    List<List<Series>> counters = List.of(new ArrayList<>(), new ArrayList<>());
+    List<List<Series>> levels = List.of(new ArrayList<>(), new ArrayList<>());
+    int known = streams.size();
+    if (wild.oneIn(15)) {
+      streams.add(new Stream(wild.labels("o" + known), 0));
+    }
+    boolean isSplit = wild.oneIn(2);
+    for (int i = 0; i < streams.size(); i++) {
+      Stream stream = streams.get(i);
+      int part = isSplit && (i < known || !isUnreliable) ? i % 2 : 0;
+      count(stream, counters.get(part));
+      boolean changes = isUnreliable && i > 0 && wild.oneIn(40);
+      stream.hasGauge ^= changes;
+      if (stream.hasGauge) {
+        double level = wild.oneIn(60) ? wild.glitch() : wild.ordinary();
+        levels.get(changes ? 0 : part).add(new Series(stream.labels, Real.of(level)));
+      }
+    }
+    totals.add(whole(timeUs, counters));
+    gauges.add(whole(timeUs, levels));
+    send(timeUs, timeUs, counters.get(0), levels.get(0));
+    lostTheLast = isUnreliable && !lostTheLast && wild.oneIn(12);
+    if (!lostTheLast) {
+      long delayUs = wild.random.nextLong(isUnreliable && wild.oneIn(6) ? 3_000_000 : 400_000);
+      send(timeUs + 1 + delayUs, timeUs, counters.get(1), levels.get(1));
+    }
+  }
+
+  private void count(Stream stream, List<Series> points) {
+    double rise = wild.oneIn(5) ? 0 : wild.random.nextInt(1, 9);
+    boolean resets = !isUnreliable && wild.oneIn(30);
+    stream.total = (resets ? 0 : stream.total) + rise;
+    if (!sendsDeltas) {
+      points.add(new Series(stream.labels, Real.of(stream.total)));
+    } else if (rise > 0) {
+      points.add(new Series(stream.labels, Real.of(wild.oneIn(200) ? 1e30 : rise)));
+    }
+  }
+
+  private void send(long arrivesAtUs, long timeUs, List<Series> counters, List<Series> levels) {
+    String json =
+        """
+        {"resourceMetrics":[{"resource":{"attributes":%s},"scopeMetrics":[{"metrics":[
+          {"name":"c","sum":{"aggregationTemporality":%d,"isMonotonic":true,"dataPoints":%s}},
+          {"name":"g","gauge":{"dataPoints":%s}}]}]}]}
+        """
+            .formatted(
+                attributes(Map.of("service.name", "shop", "service.instance.id", "p1")),
+                sendsDeltas ? 1 : 2,
+                points(counters, timeUs),
+                points(levels, timeUs));
+    underWay.add(new Request(arrivesAtUs, timeUs, counters, json));
+    if (wild.oneIn(8)) {
+      long againUs = arrivesAtUs + 1 + wild.random.nextLong(4_000_000);
+      underWay.add(new Request(againUs, timeUs, counters, json));
+    }
+  }
+
+  /** A delta that has not arrived is not counted, as docs/series.md says. */
+  private List<Sample> totalsOfArrivedDeltas() {
+    Map<Map<String, String>, Real> sums = new LinkedHashMap<>();
+    List<Sample> history = new ArrayList<>();
+    for (Sample collection : gauges) {
+      arrived.stream()
+          .filter(request -> request.timeUs() == collection.timeUs())
+          .flatMap(request -> request.counters().stream())
+          .forEach(delta -> sums.merge(delta.labels(), delta.value(), Real::plus));
+      List<Series> series = new ArrayList<>();
+      sums.forEach((labels, sum) -> series.add(new Series(labels, sum)));
+      history.add(sampleOf(collection.timeUs(), series));
+    }
+    return history;
+  }
+
+  private Sample whole(long timeUs, List<List<Series>> parts) {
+    return sampleOf(timeUs, parts.stream().flatMap(List::stream).toList());
+  }
+
+  private static String points(List<Series> series, long timeUs) {
+    String form = "{\"timeUnixNano\":\"%d000\",\"asDouble\":%s,\"attributes\":%s}";
+    return series.stream()
+        .map(one -> form.formatted(EPOCH_US + timeUs, one.value(), attributes(one.labels())))
+        .collect(joining(",", "[", "]"));
+  }
+
+  private static String attributes(Map<String, String> labels) {
+    String form = "{\"key\":\"%s\",\"value\":{\"stringValue\":\"%s\"}}";
+    return labels.entrySet().stream()
+        .map(label -> form.formatted(label.getKey(), label.getValue()))
+        .collect(joining(",", "[", "]"));
+  }
+}
