@@ -1,5 +1,7 @@
 # Series on agents
 
+*The running totals of its windows have been replaced ([exact-agent](exact-agent.md)), and so has its handling of OTLP pushes ([split-collections](split-collections.md)).*
+
 ## The problem
 
 A server had at most 32 numbers, each named in its config, so every new question was a rollout. An agent must now hold thousands of labelled

@@ -10,6 +10,7 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaCodeUnit;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.leeway.agent.Rate;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerAssembler;
 import io.leeway.coordinator.evidence.Partial;
@@ -31,6 +32,10 @@ class TrustedCodeTest {
           .importPackages("io.leeway");
 
   private static final String[] TRUSTED = {
+    "io.leeway.agent.series",
+    "io.leeway.agent.instrument",
+    "io.leeway.daemon.input",
+    "io.leeway.daemon.otlp",
     "io.leeway.link.evidence",
     "io.leeway.relay.evidence",
     "io.leeway.coordinator.evidence",
@@ -56,7 +61,8 @@ class TrustedCodeTest {
             resideInAnyPackage(TRUSTED)
                 .or(resideInAnyPackage(FOUNDATIONS))
                 .or(JavaClass.Predicates.resideOutsideOfPackage("io.leeway.."))
-                .or(equivalentTo(Frame.class))
+                .or(equivalentTo(Rate.class))
+.or(equivalentTo(Frame.class))
                 .or(equivalentTo(Probe.class))
                 .or(equivalentTo(Assignment.Enrolled.class)))
         .check(LEEWAY);

@@ -86,6 +86,8 @@ final class PageParser {
       int end = afterClosingBrace(line, start);
       labels = labelsOf(line.substring(0, end));
       start = skipBlanks(line, end);
+    } else if (start == nameEnd) {
+      throw new IllegalArgumentException("its name does not end at a blank or a brace");
     }
     int end = start;
     while (end < line.length() && !Character.isWhitespace(line.charAt(end))) {

@@ -23,7 +23,7 @@ import java.util.Set;
 final class MessyExporter implements MessyInput {
   private static final List<String> METRICS = List.of(COUNTER, GAUGE);
   private static final List<String> WRONG_LINES =
-      List.of("{k=\"\u00ff\"} 1", "{k=\"x\",k=\"y\"} 1", "{k=\"x\"} 1x", "{k=\"x} 1");
+      List.of("{k=\"\u00ff\"} 1", "{k=\"x\",k=\"y\"} 1", "{k=\"x\"} 1x", "{k=\"x} 1", "-1 5");
 
   private static final class Exported {
     final String metric;

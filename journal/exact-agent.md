@@ -1,0 +1,59 @@
+# The agent inside the argument
+
+## The problem
+
+[The argument](../docs/soundness.md) began at the agent's result, and the agent calculated in plain doubles and guessed where its input was unclear. At 96d8d71b, on real processes:
+
+- One read of 2^64-1 left a rate bounded at 0 for good, because a running total that large absorbs every later rise.
+- A counter that was off its page for 13 s came back with a rate of 145 and then 218, where it was 100.
+- Three series whose labels clashed became one, and two inputs' equal series became their max.
+- An exporter that served one empty page was taken to have no metrics when it then went down.
+
+These are three kinds of fault: rounding that is not accounted for, a guess about time, and a guess about identity.
+
+## Arithmetic
+
+Only the last option was built. The others lost by argument.
+
+| option | why not |
+| --- | --- |
+| Keep doubles, and compensate the sums. | It mends the two listed cases, and not `(x + 1e100) - 1e100`. Nothing says when it has failed. |
+| Keep doubles, and widen the result by a fixed relative error. | Cancellation has no relative bound, and counts would stop being exact. |
+| Exact fractions. | Their size and time are the exporter's to choose. They suit the reference. |
+| **chosen:** the coordinators' `Range`, which rounds outwards only what is inexact | History takes twice the memory, and a tie of inexact numbers is undecided. |
+
+A filter on overlapping intervals cannot say whether its series exists. Three-valued presence in every node would be exact, and long. Making the whole expression unknown would
+let one disk at exactly 90% hide the others. So there is one unknown value, which means "anything, or nothing", and spreads only to its own group.
+
+## Windows
+
+| option | why not |
+| --- | --- |
+| Rebase the running total now and then. | Every rise is lost from the wild sample until the rebase. |
+| Add up all 66 rows at each scrape, as `max_over_time` did. | It is right, but costs 66 interval additions for each series. |
+| **chosen:** two stacks, for every function | A sample costs about four merges, and nothing is subtracted. One class now serves all the functions. |
+
+Nobody saw when a series rose while it was off the page. Leaving that rise out, as Prometheus does, or spreading it evenly, is a guess. Doubting it for a whole window would make a series
+that flickers always wide. So its lower end is credited to the pane in which the gap began, and its upper end to the pane in which it ended. The rate is then exact until the window starts inside the gap.
+
+A series that is new on a page still counts from its first sample, as in Prometheus. Doubting its whole first value would be stricter, but one old counter coming into view would then
+make a fleet's sum useless for a window.
+
+## The fuzzer
+
+`ExactReferenceTest` is [described with the other fuzzers](../docs/fuzzing.md#the-agent-against-an-exact-reference). All of its 30 histories fail at 96d8d71b, though some for differences
+that are harmless, such as the last bit. On the new code it found three faults that the unit tests had not: labels were renamed in another order than Prometheus's, and
+[two about OTLP](split-collections.md#wrong-guesses).
+
+Its first version checked every reading and took 6 s for a history. A fault lasts for many samples, so it now checks one in four, and takes 0.4 to 0.7 s.
+
+Writing the rule down also found relatives of the listed faults by reading:
+
+- The totals that the agent keeps for StatsD, OTLP deltas and the library stopped counting after one wild amount, just as the window had. They are now exact.
+- A forgotten OTLP sender took its rises out of a long window.
+- StatsD dropped lines that it could not count, and two gauges with equal labels overwrote each other.
+- An OTLP data point with no time was dropped, a labelled gauge set to NaN was passed over by `max`, and the line `x-1 5` was a sample of `x`.
+
+## What it costs
+
+COSTS
