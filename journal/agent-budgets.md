@@ -21,12 +21,15 @@ The agent does not know whose an expression is, so it can be fair only among exp
 | **chosen:** one budget of steps, of which each expression in turn may take half of what is left | |
 
 Older expressions go first, so a new one cannot harm them. One that overruns is suspended for as long as half an equal share takes to repay what it spent. So all the suspended together use at most half
-of the rate, and an honest one that found the budget nearly empty tries again almost at once. Memory is judged by expression too, and a suspended expression's nodes stay if another uses them.
+of the rate, and an honest one that found the budget nearly empty tries again almost at once. Half of the budget is reserved for expressions that have had a value. Memory is judged by expression too: the newest that holds over an equal share is suspended, and a suspended expression's nodes stay if another uses them.
 
 ## What it does
 
 With 128 hostile patterns over 1,000 series that all change at every scrape, an older expression was known at every scrape. One that came after all 128 was known from the 32nd scrape on.
 I had guessed 20: the hostile ones that are cut off early have spent little, so they come back soon, and it takes a while until each has had a large share to waste.
 The test keeps 32 of them, to be quick. Sixty scrapes took about 15 s of a busy machine, so such an attack can take a fifth of a core or so while it lasts.
+
+That run was before the reserve. A review of the first version showed that it suspended the *largest* expression, which an attacker can arrange to be the victim's, and that it charged
+neither arithmetic nor the labels that `label_replace` makes. History is now charged as it grows, and not at its most, which also lets short windows hold more series.
 
 A token that keeps putting new hostile queries can still delay other new expressions. Only the coordinators know whose they are.

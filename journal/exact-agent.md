@@ -36,6 +36,7 @@ let one disk at exactly 90% hide the others. So there is one unknown value, whic
 Nobody saw when a series rose while it was off the page. Leaving that rise out, as Prometheus does, or spreading it evenly, is a guess. Doubting it for a whole window would make a series
 that flickers always wide. So its lower end is credited to the pane in which the gap began, and its upper end to the pane in which it ended. The rate is then exact until the window starts inside the gap.
 
+A series that has gone is remembered for five minutes, so that it is not taken to be new.
 A series that is new on a page still counts from its first sample, as in Prometheus. Doubting its whole first value would be stricter, but one old counter coming into view would then
 make a fleet's sum useless for a window.
 
@@ -56,4 +57,11 @@ Writing the rule down also found relatives of the listed faults by reading:
 
 ## What it costs
 
-COSTS
+`testing/tools/agent-cost.py` has 2,000 counters in 40 queries. These are one run each, side by side on a busy machine. All 40 answers were bounded in each.
+
+| input | at 96d8d71b | with intervals |
+| --- | --- | --- |
+| a page | 82 MB, 0.67% of a core | 87 MB, **1.20%** |
+| OTLP's JSON every 5 s | 93 MB, 0.87% | 97 MB, 0.97% |
+
+So the evaluator takes nearly twice the time, and both stay under the aims of 100 MB and 2%. Each operation now makes a small object, which the agent's quick compiler does not remove.

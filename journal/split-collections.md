@@ -23,11 +23,11 @@ A collection closes when its requests have stopped for 0.5 s and it has every se
 new series, which nobody could know to wait for. The wait covers any split up to the one limit that the operator has declared. After a second the metric is unknown, so
 the old collection does not stand in for the new one for long.
 
-Deltas cannot be treated so, because a sender leaves out those that are zero. They are awaited only once one has come late. A late delta counts, and starts the windows again.
+Deltas cannot be treated so, because a sender leaves out those that are zero. They are awaited only for five minutes after one has come late. A late delta counts, and starts the windows again.
 
 ## What it costs
 
-- A pushed value is half a second older.
+- A pushed value is half a second older, and a new sender is unknown until its second collection, since nothing says what to await in its first.
 - When a gauge loses a series, its metric is unknown on that server for up to `max_silence` and one push. If that happens more often, it is never known.
   A sender can avoid this with the flag for no recorded value. Doubting only that one series would keep the other groups bounded, and would be the next thing to build.
 - A new counter of a sender that has ever split or left out anything may be old, so its first value is a rise of anything from none to all.
@@ -40,3 +40,7 @@ The [fuzzer](exact-agent.md#the-fuzzer) found both within a minute.
 - Keeping only the latest closed collection looked enough, since the old code sampled too. But a repeated request can hold one open until the next replaces it, and then two close
   between samples. `max_over_time` missed a sample that the agent had been sent, in 8 histories of 800. Now all are published.
 - The mend for that gave windows the samples of collections that never became whole. An `offset` then played such a collection back as if it were, in 19 of 800.
+
+A review by reading then found five more, all in fields that the fuzzer does not send. A counter that came back after the flag for no recorded value was taken to be new, which I had
+just introduced. Two senders with one resource overwrote each other's gauges, a restart went unseen when the new total had overtaken the old, a refused request left a hole in the windows, and a sender
+whose clock had gone back was forgotten while it was still pushing.

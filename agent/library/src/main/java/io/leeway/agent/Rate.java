@@ -75,9 +75,14 @@ public final class Rate {
         (name, total) -> {
           Double last = lastTotals.get(name);
           if (last != null) {
-            rises.accept(total - last);
+            rises.accept(isLostInRounding(total - last, total) ? Double.NaN : total - last);
           }
         });
     return rises;
+  }
+
+  /** Past 2^53 a double cannot count by ones, so a small rise may be mostly rounding. */
+  private static boolean isLostInRounding(double rise, double total) {
+    return Math.ulp(total) > 1 && Math.abs(rise) < 1_000 * Math.ulp(total);
   }
 }

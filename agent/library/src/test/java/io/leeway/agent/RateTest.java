@@ -27,6 +27,12 @@ class RateTest {
   }
 
   @Test
+  void aCounterTooLargeToShowItsRisesHasNoRate() {
+    rate.update(0, 1e30);
+    assertThat(rate.update(SECOND, 1e30 + 100)).isNaN();
+  }
+
+  @Test
   void aResetIsNeitherADipNorASpike() {
     rate.update(0, 9_000);
     rate.update(SECOND, 9_100);

@@ -54,6 +54,11 @@ final class Arrivals {
     return outcome;
   }
 
+  /** Whether a data point that is yet to be taken has a total that started after the last. */
+  boolean showsRestart(DataPoint data) {
+    return kind == Kind.CUMULATIVE && latestNs() < data.startNs() && data.startNs() < data.timeNs();
+  }
+
   /** Returns the sender's time of the latest request that had the series. */
   long requestTimeNs() {
     return requestTimeNs;
@@ -72,7 +77,7 @@ final class Arrivals {
     boolean isLatest = data.timeNs() > latestNs();
     if (data.timeNs() == latestNs()) {
       return data.fingerprint() == fingerprint ? Outcome.OLD : Outcome.CONFLICT;
-    } else if (kind == Kind.CUMULATIVE && isOfAnotherSender(data, isLatest)) {
+    } else if (kind != Kind.DELTA && isOfAnotherSender(data, isLatest)) {
       return Outcome.CONFLICT;
     } else if (isLatest) {
       return Outcome.NEW;

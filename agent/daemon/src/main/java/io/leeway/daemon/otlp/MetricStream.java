@@ -6,6 +6,7 @@ import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.FeedConfig.NewCounters;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
+import io.leeway.daemon.input.Staleness;
 import io.leeway.protocol.expression.Unknown;
 import io.opentelemetry.proto.metrics.v1.AggregationTemporality;
 import io.opentelemetry.proto.metrics.v1.Metric;
@@ -32,7 +33,8 @@ import java.util.function.Supplier;
  *
  * <p>A series that a collection leaves out is awaited until the sender has gone on without it for
  * {@code max_silence}. Deltas are the exception, since a sender leaves out those that are zero.
- * They are awaited only once one has come late.
+ * They are awaited only for a while after one has come late. Nothing says which series to await in
+ * the first collection, so that one is never taken to be whole.
  */
 final class MetricStream {
   enum Kind {
@@ -97,29 +99,43 @@ final class MetricStream {
   private final Id id;
   private final Feed feed;
   private final Supplier<List<Point>> points;
-  private final long maxSilenceUs;
+  private final Staleness staleness;
   private final List<Closed> closed = new ArrayList<>();
 
   /** The sender's time of its latest collection. */
   private long timeNs = -SKEW_NS;
 
+  /** The sender's time of the latest collection that has closed. */
   private long closedTimeNs = -SKEW_NS;
+
+  /** When the latest collection's first request came, and when its last did. */
   private long beganAtUs;
+
   private long lastRequestAtUs;
+
+  /** When any request last had the metric, even with nothing new. */
+  private long heardAtUs;
+
+  /** Since when some collection has been open, if one is. */
   private long openedAtUs;
+
   private boolean isOpen;
+  private boolean isOverdue;
 
-  /** Whether every collection so far has come whole, in one request. */
-  private boolean comesWhole = true;
+  /** Whether the request that is being taken began its collection. */
+  private boolean isInFirstRequest;
 
-  private boolean hasComeLate;
-  private boolean mustStartAgain;
+  /** Whether a counter that was not in the collection before is surely new. */
+  private boolean showsEveryCounter = true;
 
-  MetricStream(Id id, Feed feed, Supplier<List<Point>> points, long maxSilenceUs) {
+  private long awaitsDeltasUntilUs = Long.MIN_VALUE;
+  private boolean mustRestartWindows;
+
+  MetricStream(Id id, Feed feed, Supplier<List<Point>> points, Staleness staleness) {
     this.id = id;
     this.feed = feed;
     this.points = points;
-    this.maxSilenceUs = maxSilenceUs;
+    this.staleness = staleness;
   }
 
   /** Describes a stream's feed. The origin is the labels that its resource gives every series. */
@@ -131,32 +147,37 @@ final class MetricStream {
 
   /** Notes a request that has this metric, before its data points are taken. */
   void onRequest(long requestTimeNs, long nowUs) {
-    if (requestTimeNs - timeNs > SKEW_NS) {
-      closeOnBeingReplaced(nowUs);
-      open(nowUs);
-      timeNs = requestTimeNs;
-      beganAtUs = nowUs;
-    }
-    if (isOfLatestCollection(requestTimeNs)) {
-      lastRequestAtUs = nowUs;
-    }
+    isInFirstRequest = beginsACollection(requestTimeNs);
+    heardAtUs = nowUs;
+    advanceTo(requestTimeNs, nowUs);
   }
 
   /** Notes a request of the same sender that has only other metrics. */
   void onOtherRequest(long requestTimeNs, long nowUs) {
-    if (kind() == Kind.DELTA || requestTimeNs - timeNs <= SKEW_NS) {
-      onRequest(requestTimeNs, nowUs);
+    if (kind() == Kind.DELTA || !beginsACollection(requestTimeNs)) {
+      advanceTo(requestTimeNs, nowUs);
     }
   }
 
-  /** Notes that a request had a data point which was not a repeat. */
-  void onNewData(long requestTimeNs, long nowUs) {
-    comesWhole &= nowUs == beganAtUs;
-    if (requestTimeNs - closedTimeNs <= SKEW_NS) {
-      hasComeLate = true;
-      startAgain();
+  /** Notes a data point that was not a repeat. */
+  void onNewData(DataPoint data, long requestTimeNs, long nowUs) {
+    // OTLP gives a total whose start is unknown a start that is equal to its time.
+    boolean mayHaveBeenHidden = !data.hasValue() || data.startNs() == data.timeNs();
+    showsEveryCounter &= isInFirstRequest && !mayHaveBeenHidden;
+    boolean isLate = requestTimeNs - closedTimeNs <= SKEW_NS;
+    if (isLate || nowUs - beganAtUs > QUIET_US) {
+      awaitsDeltasUntilUs = nowUs + staleness.forgetAfterUs();
+    }
+    if (isLate && kind() != Kind.CUMULATIVE) {
+      restartWindows();
     }
     open(nowUs);
+  }
+
+  /** Says that the windows lack something which the sender has sent, so that they must refill. */
+  void restartWindows() {
+    mustRestartWindows = true;
+    closed.clear();
   }
 
   /** Publishes the collections that have closed, or that the metric is unknown. */
@@ -164,9 +185,9 @@ final class MetricStream {
     if (nowUs - lastRequestAtUs >= QUIET_US) {
       closeIfWhole(nowUs);
     }
-    if (mustStartAgain) {
-      mustStartAgain = false;
-      feed.publish(new Scrape.Builder(feed::wants).othersUnknown(Unknown.INPUT_FAILED).build(), 0);
+    if (mustRestartWindows) {
+      mustRestartWindows = false;
+      feed.forgetHistory();
     }
     for (Closed collection : closed) {
       if (collection.isWhole()) {
@@ -176,14 +197,21 @@ final class MetricStream {
       }
     }
     closed.clear();
-    if (isOverdue(nowUs)) {
+    isOverdue = isOpen && nowUs - openedAtUs > PATIENCE_US && !isInFirstCollection();
+    if (isOverdue) {
       feed.fail();
     }
   }
 
-  /** Whether the latest collection has been open for so long that the metric is unknown. */
-  boolean isOverdue(long nowUs) {
-    return isOpen && nowUs - openedAtUs > PATIENCE_US;
+  /** Whether a collection had been open for too long when the stream was last published. */
+  boolean isOverdue() {
+    return isOverdue;
+  }
+
+  /** Whether the sender is alive, but has sent no later time for as long as it takes to forget. */
+  boolean hasStoppedClock(long nowUs) {
+    return silenceUs(nowUs) > staleness.forgetAfterUs()
+        && nowUs - heardAtUs <= staleness.maxSilenceUs();
   }
 
   void close() {
@@ -211,6 +239,18 @@ final class MetricStream {
     return isInLatestCollection(point) ? 0 : beganAtUs - point.arrivals.heardAtUs();
   }
 
+  private void advanceTo(long requestTimeNs, long nowUs) {
+    if (beginsACollection(requestTimeNs)) {
+      closeOnBeingReplaced(nowUs);
+      open(nowUs);
+      timeNs = requestTimeNs;
+      beganAtUs = nowUs;
+    }
+    if (isOfLatestCollection(requestTimeNs)) {
+      lastRequestAtUs = nowUs;
+    }
+  }
+
   private void open(long nowUs) {
     if (!isOpen) {
       isOpen = true;
@@ -219,39 +259,35 @@ final class MetricStream {
   }
 
   private void closeIfWhole(long nowUs) {
-    if (!isOpen) {
+    if (!isOpen || isInFirstCollection()) {
       return;
     }
     List<Point> own = ownPoints();
-    comesWhole &= own.stream().allMatch(this::isInLatestCollection);
-    if (own.stream().noneMatch(this::isAwaited) && silenceUs(nowUs) <= maxSilenceUs) {
+    showsEveryCounter &= own.stream().allMatch(this::isInLatestCollection);
+    if (own.stream().noneMatch(this::isAwaited) && silenceUs(nowUs) <= staleness.maxSilenceUs()) {
       addClosed(new Closed(scrapeOf(own), true, timeNs));
       isOpen = false;
     }
   }
 
   /**
-   * Closes a collection because the next has begun. Totals that are not whole are skipped, since
-   * the next has all that they had. A gauge's samples would be lost, so they go into the windows.
+   * Closes a collection because the next has begun. If it is not whole, only the windows get its
+   * samples. Awaited deltas are left for the next collection, which will have their totals.
    */
   private void closeOnBeingReplaced(long nowUs) {
     closeIfWhole(nowUs);
-    if (isOpen && kind() == Kind.GAUGE) {
+    if (isOpen && (kind() != Kind.DELTA || isInFirstCollection())) {
+      isOpen = !isInFirstCollection();
       addClosed(new Closed(scrapeOf(ownPoints()), false, timeNs));
     }
   }
 
   private void addClosed(Closed collection) {
     if (closed.size() == MAX_CLOSED) {
-      startAgain();
+      restartWindows();
     }
     closed.add(collection);
     closedTimeNs = timeNs;
-  }
-
-  private void startAgain() {
-    mustStartAgain = true;
-    closed.clear();
   }
 
   private List<Point> ownPoints() {
@@ -262,7 +298,7 @@ final class MetricStream {
     Scrape.Builder scrape = new Scrape.Builder(feed::wants);
     if (kind() == Kind.DELTA_OF_A_LEVEL) {
       scrape.unknown(name(), Unknown.INPUT_FAILED);
-    } else if (kind() == Kind.CUMULATIVE && !comesWhole) {
+    } else if (kind() == Kind.CUMULATIVE && !showsEveryCounter) {
       scrape.mayRevealOldCounters();
     }
     for (Point point : own) {
@@ -274,14 +310,22 @@ final class MetricStream {
   }
 
   private boolean isAwaited(Point point) {
-    return (kind() != Kind.DELTA || hasComeLate)
+    return (kind() != Kind.DELTA || beganAtUs < awaitsDeltasUntilUs)
         && !isInLatestCollection(point)
         && !point.arrivals.hasEnded()
-        && leftOutForUs(point) <= maxSilenceUs;
+        && leftOutForUs(point) <= staleness.maxSilenceUs();
   }
 
   private boolean isInLatestCollection(Point point) {
     return isOfLatestCollection(point.arrivals.requestTimeNs());
+  }
+
+  private boolean isInFirstCollection() {
+    return closedTimeNs < 0;
+  }
+
+  private boolean beginsACollection(long requestTimeNs) {
+    return requestTimeNs - timeNs > SKEW_NS;
   }
 
   private boolean isOfLatestCollection(long requestTimeNs) {

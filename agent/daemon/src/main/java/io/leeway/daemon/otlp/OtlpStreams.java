@@ -69,6 +69,7 @@ final class OtlpStreams {
 
   synchronized void onRequestTooLarge(long nowUs) {
     tooLargeAtUs = nowUs;
+    streams.values().forEach(MetricStream::restartWindows);
   }
 
   /** Publishes in an order that never shows a part of a metric as the whole. */
@@ -76,6 +77,9 @@ final class OtlpStreams {
     if (rounds.advanceTo(nowUs)) {
       points.readmit();
     }
+    streams.values().stream()
+        .filter(stream -> stream.hasStoppedClock(nowUs))
+        .forEach(stream -> points.refuse(stream.name(), Unknown.MALFORMED));
     points.removeIf(point -> isGone(point, nowUs));
     Set<MetricStream> live =
         points.entries().stream().map(point -> point.stream).collect(Collectors.toSet());
@@ -94,7 +98,7 @@ final class OtlpStreams {
     firstName(stream -> stream.silenceUs(nowUs) > staleness.maxSilenceUs())
         .map(name -> name + " has not come lately: push it more often than max_silence")
         .ifPresent(problems::add);
-    firstName(stream -> stream.isOverdue(nowUs))
+    firstName(MetricStream::isOverdue)
         .map(name -> name + " lacks series that it had, which are awaited for max_silence")
         .ifPresent(problems::add);
     return problems;
@@ -154,7 +158,7 @@ final class OtlpStreams {
   private MetricStream newStream(MetricStream.Id id, Labels origin) {
     FeedConfig config = MetricStream.feedConfig(id, origin, staleness.maxSilence().plus(maxAge));
     Feed feed = requireNonNull(feeds).store().addFeed(config);
-    return new MetricStream(id, feed, () -> points.entriesOf(id.name()), staleness.maxSilenceUs());
+    return new MetricStream(id, feed, () -> points.entriesOf(id.name()), staleness);
   }
 
   /** Takes one data point. Returns why its metric must be given up, or null if it need not be. */
@@ -171,12 +175,20 @@ final class OtlpStreams {
     if (point == null) {
       return null;
     }
+    boolean isSecondInRequest = point.arrivals.requestTimeNs() == requestTimeNs;
+    boolean followsRestart = point.arrivals.showsRestart(data);
     Arrivals.Outcome outcome = point.arrivals.take(data, requestTimeNs, nowUs);
-    if (outcome != Arrivals.Outcome.OLD) {
-      stream.onNewData(requestTimeNs, nowUs);
+    if (outcome == Arrivals.Outcome.OLD) {
+      return null;
     }
+    stream.onNewData(data, requestTimeNs, nowUs);
     if (outcome == Arrivals.Outcome.NEW && data.hasValue()) {
-      data.update().accept(point);
+      point.take(data);
+    }
+    boolean hidesReset = followsRestart && point.seemsToGoOn();
+    boolean losesSample = isSecondInRequest && stream.kind() == MetricStream.Kind.GAUGE;
+    if (hidesReset || losesSample) {
+      stream.restartWindows();
     }
     return outcome == Arrivals.Outcome.CONFLICT ? Unknown.AMBIGUOUS : point.problem();
   }

@@ -42,6 +42,8 @@ final class Point {
   /** More than OpenTelemetry's 160 buckets for each sign, with some changes of scale. */
   private static final int MAX_PARTS = 1_000;
 
+  private static final String QUANTILE = "quantile";
+
   final MetricStream stream;
   final Arrivals arrivals;
   private final Labels labels;
@@ -49,6 +51,7 @@ final class Point {
   private @Nullable List<Double> bounds;
   private @Nullable ExponentialHistogramDataPoint lastCumulative;
   private @Nullable Unknown problem;
+  private boolean seemsToGoOn;
 
   Point(MetricStream stream, Labels labels) {
     this.stream = stream;
@@ -61,6 +64,16 @@ final class Point {
     return problem;
   }
 
+  void take(DataPoint data) {
+    seemsToGoOn = false;
+    data.update().accept(this);
+  }
+
+  /** Whether the latest data point has a total that has not fallen, and so shows no reset. */
+  boolean seemsToGoOn() {
+    return seemsToGoOn;
+  }
+
   void take(NumberDataPoint data) {
     double number = data.hasAsInt() ? (double) data.getAsInt() : data.getAsDouble();
     boolean isRise = number >= 0 && Double.isFinite(number);
@@ -69,11 +82,11 @@ final class Point {
   }
 
   void take(SummaryDataPoint data) {
-    values.clear();
+    values.keySet().removeIf(part -> part.label().equals(QUANTILE));
     put(Part.COUNT, (double) data.getCount());
     put(Part.SUM, data.getSum());
     for (SummaryDataPoint.ValueAtQuantile at : data.getQuantileValuesList()) {
-      put(new Part("", "quantile", Buckets.classic(at.getQuantile())), at.getValue());
+      put(new Part("", QUANTILE, Buckets.classic(at.getQuantile())), at.getValue());
     }
   }
 
@@ -142,7 +155,9 @@ final class Point {
     if (isOfDeltas()) {
       valueOf(part).add(number);
     } else {
-      valueOf(part).number = number;
+      Value value = valueOf(part);
+      seemsToGoOn |= 0 < value.number && value.number <= number;
+      value.number = number;
     }
   }
 

@@ -64,12 +64,14 @@ final class ExactSelector {
     boolean isOfLastStep = call.function() == IRATE || call.function() == IDELTA;
     int start = isOfLastStep ? Math.max(0, last - 1) : back(last, call.window(), List.of(call));
     long reachUs = microseconds(call.window().plus(selector.offset()));
-    int oldest = oldestRemembered(start, reachUs);
     Map<Map<String, String>, TreeMap<Integer, Real>> samples = new LinkedHashMap<>();
-    for (int index = oldest; index <= last; index++) {
+    for (int index = start; index <= last; index++) {
       for (Map.Entry<Map<String, String>, Real> one : selected(index).entrySet()) {
         samples.computeIfAbsent(one.getKey(), first -> new TreeMap<>()).put(index, one.getValue());
       }
+    }
+    if (countsGaps) {
+      addSamplesBeforeGaps(samples, start, reachUs);
     }
     IntToLongFunction timeUs = index -> history.get(index).timeUs();
     List<Series> results = new ArrayList<>();
@@ -77,7 +79,7 @@ final class ExactSelector {
         (labels, ofSeries) -> {
           ExactWindow window =
               new ExactWindow(call, ofSeries, timeUs, start, last, input.countersStartAtZero());
-          Real result = window.result(countsGaps ? reachUs * 3 / 2 : 0);
+          Real result = window.result();
           if (result != null) {
             results.add(new Series(labels, result));
           }
@@ -89,16 +91,23 @@ final class ExactSelector {
     return duration.toNanos() / 1_000;
   }
 
-  /** Goes back from a window's start as far as the agent must remember a series that has gone. */
-  private int oldestRemembered(int start, long reachUs) {
-    int oldest = start;
-    while (oldest > 0
-        && ageUs(oldest - 1, start) <= reachUs * 3 / 2
-        && ageUs(oldest - 1, oldest) <= Math.max(LONGEST_STEP_US, reachUs / 5)
-        && tryToSelect(oldest - 1) != null) {
-      oldest--;
+  /** Adds the last sample of each series that was away at the window's start, if it has one. */
+  private void addSamplesBeforeGaps(
+      Map<Map<String, String>, TreeMap<Integer, Real>> samples, int start, long reachUs) {
+    Map<Map<String, String>, TreeMap<Integer, Real>> away = new LinkedHashMap<>(samples);
+    away.values().removeIf(ofSeries -> ofSeries.containsKey(start));
+    for (int index = start - 1; index >= 0 && !away.isEmpty(); index--) {
+      Map<Map<String, String>, Real> earlier = tryToSelect(index);
+      if (earlier == null || ageUs(index, index + 1) > Math.max(LONGEST_STEP_US, reachUs / 5)) {
+        return;
+      }
+      for (Map.Entry<Map<String, String>, Real> one : earlier.entrySet()) {
+        TreeMap<Integer, Real> ofSeries = away.remove(one.getKey());
+        if (ofSeries != null) {
+          ofSeries.put(index, one.getValue());
+        }
+      }
     }
-    return oldest;
   }
 
   /** Picks a sample that is about so long before another. */

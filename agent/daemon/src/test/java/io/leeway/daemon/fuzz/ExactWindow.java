@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One series' window, which holds the samples after its start and up to its end.
  *
- * @param samples the series' values by the index of their sample, with some before the window
+ * @param samples the series' values by the index of their sample, with any that a step into the
+ *     window starts from
  * @param startsAtZero whether a counter that the sample before lacked has risen from zero
  */
 record ExactWindow(
@@ -26,8 +27,8 @@ record ExactWindow(
     boolean startsAtZero) {
   private static final Real NAN = Real.of(Double.NaN);
 
-  /** Returns the function's value, or null. A step over the start counts if it is short enough. */
-  @Nullable Real result(long longestGapUs) {
+  /** Returns the function's value, or null. */
+  @Nullable Real result() {
     List<Real> values = List.copyOf(samples.tailMap(start, false).values());
     if (values.isEmpty()) {
       return null;
@@ -35,14 +36,12 @@ record ExactWindow(
     Real covered = seconds(end).minus(seconds(start));
     Real length = Real.of((double) call.window().toSeconds());
     return switch (call.function()) {
-      case RATE, IRATE -> steps(ExactWindow::rise, startsAtZero, longestGapUs).dividedBy(covered);
-      case INCREASE ->
-          steps(ExactWindow::rise, startsAtZero, longestGapUs).times(length).dividedBy(covered);
-      case DELTA ->
-          steps((a, b) -> b.minus(a), false, longestGapUs).times(length).dividedBy(covered);
-      case IDELTA -> steps((a, b) -> b.minus(a), false, longestGapUs);
-      case CHANGES -> steps((a, b) -> a.equals(b) ? ZERO : ONE, false, longestGapUs);
-      case RESETS -> steps((a, b) -> b.isBelow(a) ? ONE : ZERO, false, longestGapUs);
+      case RATE, IRATE -> steps(ExactWindow::rise, startsAtZero).dividedBy(covered);
+      case INCREASE -> steps(ExactWindow::rise, startsAtZero).times(length).dividedBy(covered);
+      case DELTA -> steps((a, b) -> b.minus(a), false).times(length).dividedBy(covered);
+      case IDELTA -> steps((a, b) -> b.minus(a), false);
+      case CHANGES -> steps((a, b) -> a.equals(b) ? ZERO : ONE, false);
+      case RESETS -> steps((a, b) -> b.isBelow(a) ? ONE : ZERO, false);
       case MIN_OVER_TIME -> Statistics.min(values);
       case MAX_OVER_TIME -> Statistics.max(values);
       case SUM_OVER_TIME -> Statistics.sum(values);
@@ -56,15 +55,13 @@ record ExactWindow(
     };
   }
 
-  private Real steps(BinaryOperator<Real> step, boolean fromZero, long longestGapUs) {
+  private Real steps(BinaryOperator<Real> step, boolean fromZero) {
     Real sum = ZERO;
     for (Map.Entry<Integer, Real> sample : samples.tailMap(start, false).entrySet()) {
       Map.Entry<Integer, Real> before = samples.lowerEntry(sample.getKey());
       if (before == null) {
         sum = fromZero ? sum.plus(step.apply(ZERO, sample.getValue())) : sum;
-      } else if (before.getKey() >= start
-          || timeUs.applyAsLong(sample.getKey()) - timeUs.applyAsLong(before.getKey())
-              <= longestGapUs) {
+      } else {
         sum = sum.plus(step.apply(before.getValue(), sample.getValue()));
       }
     }

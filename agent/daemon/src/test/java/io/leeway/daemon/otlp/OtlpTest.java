@@ -18,6 +18,9 @@ import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OtlpTest {
   private static final int DELTA = 1;
   private static final int CUMULATIVE = 2;
+  private static final Pattern TIME = Pattern.compile("'timeUnixNano':'(\\d+)'");
   private static final String JSON = "application/json";
 
   private final SeriesProbe probe = new SeriesProbe();
@@ -83,9 +87,9 @@ class OtlpTest {
   void aSenderThatFallsSilentIsUnknownAndAtLastGone() throws IOException {
     ServerExpression depth = Aggregation.of(Aggregation.Function.SUM, SeriesSelector.of("depth"));
     probe.want(depth);
-    pushAfter(0, "a", gauge(100, "x", 1));
+    begin(0, "a", gauge(100, "x", 1));
     assertThat(probe.read(depth)).isEqualTo("NOT_EVALUATED");
-    pushAfter(10, "b", gauge(110, "x", 2));
+    begin(10, "b", gauge(110, "x", 2));
     assertThat(probe.read(depth)).isEqualTo("3.0");
     pushAfter(3, "b", gauge(113, "x", 2));
     assertThat(probe.read(depth)).isEqualTo("INPUT_FAILED");
@@ -100,7 +104,7 @@ class OtlpTest {
   @Test
   void aGaugeThatACollectionLeavesOutIsAwaitedAndAtLastGone() throws IOException {
     probe.want("depth");
-    pushAfter(10, "a", gauge(100, "x", 1), gauge(100, "y", 2));
+    begin(10, "a", gauge(100, "x", 1), gauge(100, "y", 2));
     assertThat(probe.read("depth")).contains("queue, x]=1.0", "queue, y]=2.0");
     pushAfter(5, "a", gauge(105, "y", 3));
     publishAfter(1);
@@ -114,7 +118,7 @@ class OtlpTest {
   void aCollectionThatIsSplitIsNeverShownInPart(long apartUs) throws IOException {
     ServerExpression depth = Aggregation.of(Aggregation.Function.SUM, SeriesSelector.of("depth"));
     probe.want(depth);
-    pushAfter(10, "a", gauge(100, "x", 100), gauge(100, "y", 100));
+    begin(10, "a", gauge(100, "x", 100), gauge(100, "y", 100));
     probe.nowUs += 4_000_000;
     streams.take(parse("a", gauge(105, "x", 50)), probe.nowUs);
     for (long untilUs = probe.nowUs + apartUs; probe.nowUs < untilUs; probe.nowUs += 100_000) {
@@ -158,11 +162,53 @@ class OtlpTest {
   @Test
   void aSenderWhoseClockWentBackDoesNotKeepItsOldValuesStanding() throws IOException {
     probe.want("depth");
-    pushAfter(10, "a", gauge(100, "x", 1));
+    begin(10, "a", gauge(100, "x", 1));
     for (int timeS = 50; timeS < 65; timeS += 5) {
       pushAfter(5, "a", gauge(timeS, "x", 2));
     }
     assertThat(probe.read("depth")).isEqualTo("INPUT_FAILED");
+    for (int timeS = 1; timeS < 45; timeS++) {
+      pushAfter(7, "a", gauge(timeS, "x", 2));
+      assertThat(probe.read("depth")).isNotEmpty().doesNotEndWith("=1.0");
+    }
+  }
+
+  @Test
+  void aNewSendersFirstCollectionIsNotTakenToBeWhole() throws IOException {
+    probe.want("depth");
+    pushAfter(10, "a", gauge(100, "x", 100));
+    publishAfter(2);
+    assertThat(probe.read("depth")).isEqualTo("NOT_EVALUATED");
+  }
+
+  @Test
+  void aCounterThatComesBackAfterItWasMarkedStaleIsNotNew() throws IOException {
+    ServerExpression rate = rateOf("hits_total", 10);
+    probe.want(rate);
+    pushAfter(10, "a", counter(CUMULATIVE, 100, 1_000_000));
+    pushAfter(5, "a", with("'flags':1", counter(CUMULATIVE, 105, 0)));
+    pushAfter(5, "a", counter(CUMULATIVE, 110, 1_001_000));
+    assertThat(probe.read(rate)).isEqualTo("100.0");
+  }
+
+  @Test
+  void aRestartThatATotalDoesNotShowStartsTheWindowAgain() throws IOException {
+    ServerExpression rate = rateOf("hits_total", 5);
+    probe.want(rate);
+    pushAfter(10, "a", startedAt(1, counter(CUMULATIVE, 100, 100)));
+    pushAfter(5, "a", startedAt(102, counter(CUMULATIVE, 105, 10)));
+    assertThat(probe.read(rate)).isEqualTo("2.0");
+    pushAfter(5, "a", startedAt(107, counter(CUMULATIVE, 110, 50)));
+    assertThat(probe.read(rate)).isEqualTo("WINDOW_FILLING");
+  }
+
+  @Test
+  void twoSendersWithOneResourceAreAmbiguous() throws IOException {
+    probe.want("depth");
+    pushAfter(10, "a", startedAt(1, gauge(100, "x", 3)));
+    pushAfter(1, "a", startedAt(2, gauge(101, "x", 100)));
+    pushAfter(1, "a", startedAt(1, gauge(102, "x", 3)));
+    assertThat(probe.read("depth")).isEqualTo("AMBIGUOUS");
   }
 
   @Test
@@ -184,11 +230,11 @@ class OtlpTest {
     ServerExpression buckets =
         Aggregation.of(Aggregation.Function.SUM, SeriesSelector.of("wait_bucket"), "le");
     probe.want(buckets);
-    pushAfter(
+    begin(
         10,
         "a",
         """
-        {'name':'wait','histogram':{'aggregationTemporality':2,'dataPoints':[{'timeUnixNano':1,
+        {'name':'wait','histogram':{'aggregationTemporality':2,'dataPoints':[{'timeUnixNano':'9000000000',
           'count':'7','explicitBounds':[0.5,1],'bucketCounts':['1','2','4']}]}}
         """);
     assertThat(probe.read(buckets)).isEqualTo("[0.5]=1.0 [1]=3.0 [+Inf]=7.0");
@@ -209,6 +255,7 @@ class OtlpTest {
   void overHttpItTakesBothEncodingsAndRefusesWhatIsWrongOrTooLarge() throws IOException {
     probe.want("depth", "hits_total");
     try (OtlpServer server = new OtlpServer(new InetSocketAddress("127.0.0.1", 0), streams)) {
+      streams.take(parse("a", counter(CUMULATIVE, 99, 4), gauge(99, "x", 0)), probe.nowUs);
       byte[] protobuf = parse("a", counter(CUMULATIVE, 100, 5)).toByteArray();
       assertThat(post(server, "application/x-protobuf", protobuf)).isEqualTo(200);
       assertThat(post(server, JSON, json("a", gauge(100, "x", 1)))).isEqualTo(200);
@@ -223,6 +270,20 @@ class OtlpTest {
       publishAfter(1);
       assertThat(probe.read("depth")).isEqualTo("TOO_MANY_SERIES");
     }
+  }
+
+  /** Pushes two collections, a second apart, since a sender's first is never taken to be whole. */
+  private void begin(int afterS, String sender, String... metrics) throws IOException {
+    String[] earlier =
+        Arrays.stream(metrics)
+            .map(metric -> TIME.matcher(metric).replaceAll(OtlpTest::aSecondEarlier))
+            .toArray(String[]::new);
+    streams.take(parse(sender, earlier), probe.nowUs + afterS * 1_000_000L - 1_500_000);
+    pushAfter(afterS, sender, metrics);
+  }
+
+  private static String aSecondEarlier(MatchResult time) {
+    return "'timeUnixNano':'" + (Long.parseLong(time.group(1)) - 1_000_000_000) + "'";
   }
 
   private void pushAfter(int seconds, String sender, String... metrics) throws IOException {
@@ -249,6 +310,14 @@ class OtlpTest {
           {'timeUnixNano':'%d000000000','asInt':'%d','exemplars':[{'traceId':'5b8e'}]}]}}
         """
         .formatted(temporality, timeS, value);
+  }
+
+  private static String startedAt(int startS, String metric) {
+    return with("'startTimeUnixNano':'%d000000000'".formatted(startS), metric);
+  }
+
+  private static String with(String field, String metric) {
+    return metric.replace("'timeUnixNano'", field + ",'timeUnixNano'");
   }
 
   private static String gauge(int timeS, String queue, int value) {

@@ -121,7 +121,8 @@ final class Arithmetic {
 
   /** The JDK's power is within one unit in the last place, and is exact for whole numbers. */
   private static Range power(double base, double exponent) {
-    double result = Operator.POWER.calculate(base, exponent);
+    // Unlike Java, Prometheus has every power of 1 be 1.
+    double result = base == 1 ? 1 : Operator.POWER.calculate(base, exponent);
     if (base == 0 || !Double.isFinite(base) || !Double.isFinite(exponent) || Double.isNaN(result)) {
       return Range.exactly(result);
     }

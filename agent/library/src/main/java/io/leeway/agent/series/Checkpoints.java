@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Checkpoints {
   private static final int STEPS = 64;
-  static final int MAX_ROWS = STEPS + 2;
 
   /** Growing by a little wastes little, and it stops once the span has filled. */
   private static final int GROWTH = 4;
@@ -75,6 +74,11 @@ final class Checkpoints {
   /** Follows a change in the list of series. A new series is absent from every row. */
   void rearrange(int[] origins) {
     copyRows(timesUs.length, origins.length * fields, row -> row.rearranged(origins, fields));
+  }
+
+  /** Returns the rows that it has room for. */
+  int capacity() {
+    return timesUs.length;
   }
 
   int size() {

@@ -31,6 +31,6 @@ final class Delay implements Stage {
 
   @Override
   public int cellsPerSeries() {
-    return Checkpoints.MAX_ROWS * Values.CELLS;
+    return past.capacity() * Values.CELLS;
   }
 }

@@ -4,8 +4,6 @@ import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.time.Clock;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -88,7 +86,7 @@ final class Evaluator {
     long nowUs = clock.monotonicUs();
     for (Root root : roots.values()) {
       root.resumeIfDue(graph, nowUs);
-      budget.beginTurn(nowUs);
+      budget.beginTurn(root.hasHadAValue(), nowUs);
       try {
         root.nodes().forEach(node -> update(root, node, change, nowUs));
         root.logResult();
@@ -109,19 +107,26 @@ final class Evaluator {
       change.accept(leaf);
       leaf.forgetClosedFeeds(nowUs);
     }
+    budget.spend(node.pendingWork());
     cells += node.update();
     if (cells > SeriesLimits.CELLS) {
       keepWithinMemory(nowUs);
     }
   }
 
-  /** Suspends the largest first, so that one metric's explosion leaves room for all the others. */
+  /**
+   * Suspends the newest expressions that hold more than an equal share. So one metric's explosion
+   * leaves room for the small expressions, and new expressions cannot displace an older one.
+   */
   private void keepWithinMemory(long nowUs) {
     cells = Node.cellsOf(graph.nodes());
     while (cells > SeriesLimits.CELLS) {
-      Root largest =
-          Collections.max(roots.values(), Comparator.comparingLong(it -> Node.cellsOf(it.nodes())));
-      suspend(largest, Unknown.TOO_MANY_SERIES, nowUs + RETRY_US);
+      Root newest =
+          roots.values().stream()
+              .filter(root -> Node.cellsOf(root.nodes()) > SeriesLimits.CELLS / roots.size())
+              .reduce((older, newer) -> newer)
+              .orElseThrow();
+      suspend(newest, Unknown.TOO_MANY_SERIES, nowUs + RETRY_US);
       cells = Node.cellsOf(graph.nodes());
     }
   }

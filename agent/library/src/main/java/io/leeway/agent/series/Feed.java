@@ -3,6 +3,7 @@ package io.leeway.agent.series;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.agent.series.FeedConfig.NewCounters;
+import io.leeway.protocol.expression.Unknown;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -50,6 +51,11 @@ public final class Feed implements AutoCloseable {
   /** Gives windows the samples of a scrape that lacks some series. The input is then unknown. */
   public void publishIncomplete(Scrape scrape, long sampledAtUs) {
     evaluator.publish(this, scrape, contextOf(scrape, sampledAtUs, false));
+  }
+
+  /** Empties the windows. The input's metrics are unknown until it publishes again. */
+  public void forgetHistory() {
+    publish(new Scrape.Builder(this::wants).othersUnknown(Unknown.INPUT_FAILED).build(), 0);
   }
 
   /** Says that the input could not be read, so that the metrics which it has had are unknown. */

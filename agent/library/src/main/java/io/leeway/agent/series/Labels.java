@@ -128,6 +128,11 @@ public final class Labels {
     return length;
   }
 
+  /** Returns about how many numbers would take as much memory, if no text were shared. */
+  int cells() {
+    return size() + length() / Double.BYTES;
+  }
+
   /** Whether they are over {@link SeriesLimits#LABEL_CHARACTERS}. */
   public boolean areTooLong() {
     return length() > SeriesLimits.LABEL_CHARACTERS;

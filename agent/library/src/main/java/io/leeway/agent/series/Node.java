@@ -33,6 +33,7 @@ abstract class Node {
   boolean changed = true;
 
   private boolean upToDate;
+  private long seriesCells;
 
   /** What {@link #cells} was after the last update. */
   private long chargedCells;
@@ -52,9 +53,20 @@ abstract class Node {
     return nodes.stream().mapToLong(node -> node.chargedCells).sum();
   }
 
-  /** The most numbers that it can come to hold for its present series. */
+  /** Counts the numbers that it holds, with its labels reckoned in numbers of the same size. */
   long cells() {
-    return (long) series.length * SeriesLimits.CELLS_PER_PART;
+    return seriesCells;
+  }
+
+  /** Counts the values that the next update will work through. */
+  final int pendingWork() {
+    int work = 0;
+    boolean isDue = changed;
+    for (Node operand : operands) {
+      work += operand.series.length;
+      isDue |= operand.changed;
+    }
+    return isDue ? work : 0;
   }
 
   /** Whether it has been updated in the present evaluation. */
@@ -91,6 +103,10 @@ abstract class Node {
 
   final void setSeries(Labels[] next) {
     series = next;
+    seriesCells = (long) next.length * SeriesLimits.CELLS_PER_PART;
+    if (Arrays.stream(operands).noneMatch(operand -> operand.series == next)) {
+      seriesCells += Arrays.stream(next).mapToLong(Labels::cells).sum();
+    }
     if (values.size() != next.length) {
       values = new Values(next.length);
     }

@@ -42,13 +42,16 @@ final class ResultLog {
     this.clock = clock;
   }
 
-  synchronized void add(Key[] keys, Values values, long freshUntilUs) {
+  /** Adds a result, in which each key has the value at its index. */
+  synchronized void add(Key[] keys, Values values, int[] indexes, long freshUntilUs) {
     Result result = append(null, freshUntilUs);
     result.keys = keys;
-    if (result.values.size() != values.size()) {
-      result.values = new Values(values.size());
+    if (result.values.size() != keys.length) {
+      result.values = new Values(keys.length);
     }
-    result.values.copy(0, values, 0, values.size());
+    for (int i = 0; i < keys.length; i++) {
+      result.values.copy(i, values, indexes[i], 1);
+    }
   }
 
   synchronized void addUnknown(Unknown problem) {
@@ -94,9 +97,7 @@ final class ResultLog {
   private static List<KeyedValue> valuesOf(Result result) {
     List<KeyedValue> values = new ArrayList<>(result.values.size());
     for (int i = 0; i < result.values.size(); i++) {
-      if (result.values.isPresent(i)) {
-        values.add(valueOf(result.keys[i], result.values.get(i)));
-      }
+      values.add(valueOf(result.keys[i], result.values.get(i)));
     }
     return values;
   }

@@ -7,10 +7,8 @@ import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.ExpressionReading;
 import io.leeway.protocol.keyed.Key;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /**
  * The top of one expression, which gives each series its key and logs the result. The key of an
@@ -28,10 +26,13 @@ final class Root {
   private List<Node> nodes;
 
   private long suspendedUntilUs;
-  private Labels[] bound = Node.NO_SERIES;
+
+  /** The series that were present in the last result, and their keys. */
+  private Labels[] present = Node.NO_SERIES;
+
   private Key[] keys = NO_KEYS;
-  private boolean keysRepeat;
   private boolean logged;
+  private boolean hasHadAValue;
 
   Root(ServerExpression expression, Graph graph, Labels server, ResultLog log) {
     this.expression = expression;
@@ -48,11 +49,17 @@ final class Root {
     return nodes.isEmpty();
   }
 
+  /** Whether it has had a value since it was made or last suspended. */
+  boolean hasHadAValue() {
+    return hasHadAValue;
+  }
+
   void suspend(Unknown reason, long untilUs) {
     nodes = List.of();
-    bound = Node.NO_SERIES;
+    present = Node.NO_SERIES;
     keys = NO_KEYS;
     logged = false;
+    hasHadAValue = false;
     suspendedUntilUs = untilUs;
     log.addUnknown(reason);
   }
@@ -73,30 +80,39 @@ final class Root {
       return;
     }
     logged = true;
-    Unknown problem = top.problem != null ? top.problem : checkKeys(top);
-    if (problem == null) {
-      log.add(keys, top.values, top.freshUntilUs);
+    if (top.problem == null) {
+      logValues(top);
     } else {
-      log.addUnknown(problem);
+      log.addUnknown(top.problem);
     }
   }
 
-  private @Nullable Unknown checkKeys(Node top) {
-    if (bound != top.series) {
-      bound = top.series;
-      keys = Arrays.stream(bound).map(this::keyOf).toArray(Key[]::new);
-      keysRepeat = new HashSet<>(Arrays.asList(keys)).size() < keys.length;
+  /** Logs only the series that are present, so that the log holds no more than a report can. */
+  private void logValues(Node top) {
+    int[] indexes = IntStream.range(0, top.series.length).filter(top.values::isPresent).toArray();
+    if (indexes.length > ExpressionReading.MAX_KEYS) {
+      log.addUnknown(Unknown.TOO_MANY_KEYS);
+    } else if (!findKeys(top, indexes)) {
+      log.addUnknown(Unknown.AMBIGUOUS);
+    } else {
+      log.add(keys, top.values, indexes, top.freshUntilUs);
+      hasHadAValue = true;
     }
-    if (!keysRepeat && keys.length <= ExpressionReading.MAX_KEYS) {
-      return null;
-    }
-    Set<Key> present = new HashSet<>();
-    for (int i = 0; i < keys.length; i++) {
-      if (top.values.isPresent(i) && !present.add(keys[i])) {
-        return Unknown.AMBIGUOUS;
+  }
+
+  /** Brings the keys up to date, and returns false if two series have the same. */
+  private boolean findKeys(Node top, int[] indexes) {
+    Labels[] labels = new Labels[indexes.length];
+    Arrays.setAll(labels, i -> top.series[indexes[i]]);
+    if (!Arrays.equals(labels, present)) {
+      Key[] next = Arrays.stream(labels).map(this::keyOf).distinct().toArray(Key[]::new);
+      if (next.length < labels.length) {
+        return false;
       }
+      present = labels;
+      keys = next;
     }
-    return present.size() > ExpressionReading.MAX_KEYS ? Unknown.TOO_MANY_KEYS : null;
+    return true;
   }
 
   private Key keyOf(Labels labels) {

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The series that one {@link Selection} finds in one feed, with their history. A series that has
- * gone keeps its place for as long as the window can still see it.
+ * gone keeps its place for as long as the window can still see it. Some keep it for longer, so that
+ * one which comes back is not taken to be new.
  */
 final class SelectedSeries {
   /** What a scrape changed. */
@@ -25,12 +26,17 @@ final class SelectedSeries {
   /** A gap between scrapes is bridged if it is no more than the window divided by this. */
   private static final int LONGEST_GAP_DIVISOR = 5;
 
+  /** A series that has gone is remembered for this long, if there is room. */
+  private static final long MEMORY_US = 300_000_000;
+
+  /** There is room for as many of those as there are series that are offered, and so many more. */
+  private static final int SPARE_ROOM = 100;
+
   private static final long[] NO_TIMES = {};
 
   private final Selection selection;
   private final Feed feed;
   private final long reachUs;
-  private final int cellsPerSeries;
   private Stage[] stages;
 
   /** All the metric's series at the last scrape; null if they must be looked through again. */
@@ -55,7 +61,6 @@ final class SelectedSeries {
     this.feed = feed;
     this.reachUs = selection.reachUs();
     this.stages = selection.newStages();
-    this.cellsPerSeries = Arrays.stream(stages).mapToInt(Stage::cellsPerSeries).sum();
   }
 
   /** Takes a scrape's samples. If the selection overruns its budget, nothing has changed. */
@@ -116,9 +121,13 @@ final class SelectedSeries {
     return values;
   }
 
-  /** The most numbers that it can come to hold for its present series. */
+  /** Counts the numbers that it holds. */
   long cells() {
-    return (long) cellsPerSeries * series.length + (offered == null ? 0 : offered.size());
+    long cells = offered == null ? 0 : offered.size();
+    for (Stage stage : stages) {
+      cells += (long) stage.cellsPerSeries() * series.length;
+    }
+    return cells;
   }
 
   private boolean continuesAt(long atUs) {
@@ -158,7 +167,7 @@ final class SelectedSeries {
 
   private boolean hasExpired(long atUs) {
     for (long seenUs : lastSeenUs) {
-      if (!isWithinReach(seenUs, atUs)) {
+      if (!isWithinReach(seenUs, atUs) && !isRecent(seenUs, atUs)) {
         return true;
       }
     }
@@ -170,6 +179,10 @@ final class SelectedSeries {
     return reachUs > 0 && atUs - seenUs <= reachUs * 3 / 2;
   }
 
+  private boolean isRecent(long seenUs, long atUs) {
+    return reachUs > 0 && atUs - seenUs <= MEMORY_US;
+  }
+
   private void rearrange(Map<Labels, Integer> selected, long atUs) {
     List<Labels> next = new ArrayList<>(selected.keySet());
     List<Long> seen = new ArrayList<>();
@@ -177,7 +190,9 @@ final class SelectedSeries {
     for (int i = 0; i < series.length; i++) {
       places.put(series[i], i);
       long seenUs = i < indexes.length ? sampledAtUs : lastSeenUs[i - indexes.length];
-      if (!selected.containsKey(series[i]) && isWithinReach(seenUs, atUs)) {
+      boolean hasRoom = seen.size() < selected.size() + SPARE_ROOM;
+      boolean isKept = isWithinReach(seenUs, atUs) || (hasRoom && isRecent(seenUs, atUs));
+      if (isKept && !selected.containsKey(series[i])) {
         next.add(series[i]);
         seen.add(seenUs);
       }

@@ -11,12 +11,12 @@ public final class SeriesLimits {
   public static final int LABEL_CHARACTERS = 1_000;
 
   /**
-   * Numbers held for all expressions together, in history and in intermediate results. It bounds
-   * memory and the work for each scrape alike. Beyond it, the largest expression is suspended.
+   * Numbers held for all expressions together, in history and in intermediate results. Beyond it,
+   * an expression that has more than an equal share is suspended.
    */
   static final long CELLS = 4_000_000;
 
-  /** What one series costs in each part of an expression, with its labels and indexes. */
+  /** What one series costs in each part of an expression, in its value and its indexes. */
   static final int CELLS_PER_PART = 8;
 
   private SeriesLimits() {}

@@ -63,7 +63,7 @@ final class SlidingWindow implements Stage {
 
   @Override
   public int cellsPerSeries() {
-    return (Checkpoints.MAX_ROWS + 2) * fields * Values.CELLS;
+    return (panes.capacity() + 2) * fields * Values.CELLS;
   }
 
   /** Moves the window's end. Returns why the panes do not cover it, or null if they do. */

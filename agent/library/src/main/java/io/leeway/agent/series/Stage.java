@@ -15,6 +15,6 @@ interface Stage {
   /** Follows a change in the list of series: each has its old index, or -1 if it is new. */
   void rearrange(int[] origins);
 
-  /** The most numbers that it will ever hold for one series. */
+  /** Counts the numbers that it holds for each series now. */
   int cellsPerSeries();
 }

@@ -98,7 +98,8 @@ final class StepWindow implements Stage {
   /**
    * Adds a step that began at an earlier sample. If it spans panes, its last pane gets the hull of
    * the step and zero. Its first pane gets the amount by which each end of that hull falls short of
-   * the step, so the two add up to the step until the first has left the window.
+   * the step, so the two add up to the step until the first has left the window. That amount's
+   * lower end may be above its upper, which does no harm since a sum adds each end apart.
    */
   private void addSince(long beganUs, int series, Range amount, long atUs) {
     if (steps.hasEndedAPaneSince(beganUs + 1)) {

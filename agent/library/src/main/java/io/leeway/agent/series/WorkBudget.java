@@ -1,11 +1,12 @@
 package io.leeway.agent.series;
 
 /**
- * Limits the work that expressions do on labels, which all of an agent's expressions wait for. It
- * counts steps and not time, so a starved or paused host cannot make an expression overrun.
+ * Limits the work that expressions do, which all of an agent's expressions wait for. It counts
+ * steps and not time, so a starved or paused host cannot make an expression overrun.
  *
- * <p>Steps accrue at a steady rate. Each expression in turn may spend half of those that are left,
- * so none can leave the others with nothing.
+ * <p>Steps accrue at a steady rate, up to a limit. Each expression in turn may spend half of those
+ * that are left. Half of the limit is reserved for expressions that have had a value, so no stream
+ * of new ones can starve them.
  */
 final class WorkBudget {
   /** Ends the evaluation of an expression that has spent its share. */
@@ -32,10 +33,10 @@ final class WorkBudget {
   }
 
   /** Gives the next expression its share. */
-  void beginTurn(long nowUs) {
+  void beginTurn(boolean mayUseReserve, long nowUs) {
     steps = Math.min(MOST_STEPS, Math.max(0, steps - spent) + (nowUs - accruedAtUs) * STEPS_PER_US);
     accruedAtUs = nowUs;
-    share = steps / 2;
+    share = Math.max(0, mayUseReserve ? steps : steps - MOST_STEPS / 2) / 2;
     spent = 0;
   }
 

@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import static io.leeway.protocol.expression.WindowCall.Function.MAX_OVER_TIME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.protocol.expression.Aggregation;
@@ -7,6 +8,7 @@ import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.Constant;
 import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.LabelMatcher;
+import io.leeway.protocol.expression.LabelReplace;
 import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
@@ -14,7 +16,9 @@ import io.leeway.protocol.expression.WindowCall;
 import io.leeway.protocol.keyed.ExpressionReading;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -187,27 +191,42 @@ class SeriesStoreTest extends StoreFixture {
   }
 
   @Test
-  void whenHistoryWouldOutgrowMemoryTheLargestIsGivenUpUntilThereIsRoom() {
+  void whenHistoryOutgrowsMemoryTheNewestLargeExpressionsAreSuspendedUntilThereIsRoom() {
     List<ServerExpression> large =
-        IntStream.rangeClosed(1, 4)
-            .mapToObj(window -> sum(over(WindowCall.Function.STDDEV_OVER_TIME, window)))
-            .toList();
+        IntStream.range(54, 64).mapToObj(window -> sum(over(MAX_OVER_TIME, window))).toList();
     ServerExpression small = WindowCall.of(WindowCall.Function.RATE, Y, Duration.ofSeconds(1));
-    List<ServerExpression> all = new ArrayList<>(large);
-    all.add(small);
-    store.setExpressions(all);
-    for (int second = 0; second < 5; second++) {
-      scrape(manySeries(2_000));
+    store.setExpressions(Stream.concat(large.stream(), Stream.of(small)).toList());
+    Scrape page = scrapeOf(manySeries(4_000));
+    Set<String> newest = new HashSet<>();
+    for (int second = 0; second < 70; second++) {
+      feed.publish(page, nowUs += 1_000_000);
+      newest.add(read(large.get(9)));
     }
-    assertThat(large.stream().map(this::read))
-        .containsExactly("TOO_MANY_SERIES", "TOO_MANY_SERIES", "0.0", "0.0");
+    assertThat(newest).containsOnly("WINDOW_FILLING", "TOO_MANY_SERIES");
+    assertThat(large.subList(0, 5).stream().map(this::read)).containsOnly("4000.0");
     assertThat(read(small)).isEqualTo("0.0");
 
-    want(large.get(0));
-    for (int second = 0; second < 10; second++) {
-      scrape(manySeries(4_000));
+    want(large.get(9));
+    for (int second = 0; second < 80; second++) {
+      feed.publish(page, nowUs += 1_000_000);
     }
-    assertThat(read(large.get(0))).isEqualTo("0.0");
+    assertThat(read(large.get(9))).isEqualTo("4000.0");
+  }
+
+  @Test
+  void labelsThatAnExpressionMakesAreChargedToIt() {
+    List<ServerExpression> all = new ArrayList<>();
+    for (int i = 0; i < 16; i++) {
+      all.add(sum(new LabelReplace(X, "t" + i, "a".repeat(700) + "$1", "k", "(.*)")));
+    }
+    store.setExpressions(all);
+    Scrape page = scrapeOf(manySeries(3_000));
+    Set<String> results = new HashSet<>();
+    for (int step = 0; step < 20; step++) {
+      feed.publish(page, nowUs += 100_000_000);
+      all.forEach(expression -> results.add(read(expression)));
+    }
+    assertThat(results).contains("3000.0", "TOO_MANY_SERIES");
   }
 
   private static ServerExpression matching(String pattern) {

@@ -107,18 +107,20 @@ class WindowTest extends StoreFixture {
     assertThat(read(rate)).isEqualTo("100.0");
   }
 
-  @Test
-  void aRiseThatMayHaveComeBeforeTheWindowIsNotTakenForCertain() {
+  @ParameterizedTest
+  @ValueSource(ints = {13, 100})
+  void aRiseThatMayHaveComeBeforeTheWindowIsNotTakenForCertain(int gap) {
     ServerExpression rate = sum(over(RATE, 10));
     want(rate);
-    for (int second = 0; second < 33; second++) {
+    for (int second = 0; second < 20 + gap; second++) {
       scrape(second < 20 ? "x " + 100 * second : "y 1");
     }
-    for (int second = 33; second < 43; second++) {
+    for (int second = 20 + gap; second < 30 + gap; second++) {
       scrape("x " + 100 * second);
       assertHolds(rate, 100);
+      assertThat(valueOf(rate).hi()).isLessThanOrEqualTo(10.0 * gap + 100);
     }
-    scrape("x 4300");
+    scrape("x " + 100 * (30 + gap));
     assertThat(read(rate)).isEqualTo("100.0");
   }
 
