@@ -10,6 +10,7 @@ import io.leeway.protocol.keyed.ExpressionReading;
 import io.leeway.protocol.keyed.ReadingsEncoder;
 import io.leeway.protocol.wire.MalformedMessageException;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Keeps the server expressions that relays have ordered, and reads them for reports. */
 final class ExpressionReporter {
   private final SeriesStore store;
+  private final GaugeSeries gauges;
   private final ReadingsEncoder encoder = new ReadingsEncoder();
 
   /** By id. Empty for one that this build cannot read, which is then reported as unknown. */
@@ -24,8 +26,9 @@ final class ExpressionReporter {
 
   private final Map<Long, Reader> readers = new LinkedHashMap<>();
 
-  ExpressionReporter(SeriesStore store) {
+  ExpressionReporter(SeriesStore store, GaugeSeries gauges) {
     this.store = store;
+    this.gauges = gauges;
   }
 
   void obey(ExpressionOrder order) {
@@ -35,11 +38,14 @@ final class ExpressionReporter {
         expressions.computeIfAbsent(added.id(), id -> decode(added));
       }
     }
-    store.setExpressions(expressions.values().stream().flatMap(Optional::stream).toList());
+    List<ServerExpression> decoded =
+        expressions.values().stream().flatMap(Optional::stream).toList();
+    store.setExpressions(decoded);
+    gauges.atInstant().setExpressions(decoded);
     readers.clear();
     expressions.forEach(
         (id, expression) ->
-            readers.put(id, expression.map(store::readerOf).orElse(Reader.NOT_EVALUATED)));
+            readers.put(id, expression.map(gauges::readerOf).orElse(Reader.NOT_EVALUATED)));
   }
 
   /** The relay lacks names that earlier reports spelt out. */
@@ -52,6 +58,7 @@ final class ExpressionReporter {
     if (expressions.isEmpty()) {
       return null;
     }
+    gauges.atInstant().evaluate(fromUs, untilUs);
     Map<Long, ExpressionReading> readings = new LinkedHashMap<>();
     readers.forEach((id, reader) -> readings.put(id, reader.between(fromUs, untilUs)));
     return encoder.encode(readings);

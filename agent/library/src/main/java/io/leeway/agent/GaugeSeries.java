@@ -7,6 +7,7 @@ import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
 import io.leeway.agent.series.SeriesStore;
+import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
 import java.util.List;
 
@@ -21,12 +22,14 @@ final class GaugeSeries {
   private final List<Gauge> gauges;
   private final SeriesStore store;
   private final Feed feed;
+  private final GaugesAtInstant atInstant;
   private long dueUs = Long.MIN_VALUE;
 
   GaugeSeries(SourceConfig config, List<Gauge> gauges, SeriesStore store) {
     this.config = config;
     this.gauges = gauges;
     this.store = store;
+    this.atInstant = new GaugesAtInstant(config, gauges);
     this.feed =
         store.addFeedOfGauges(
             FeedConfig.of(InstrumentSampler.MAX_AGE).withOnly(config.gauges()::contains));
@@ -42,6 +45,21 @@ final class GaugeSeries {
       dueUs = phase.sampleAfter(nowUs - LAG_US, INTERVAL_US) + LAG_US;
     }
     return dueUs;
+  }
+
+  GaugesAtInstant atInstant() {
+    return atInstant;
+  }
+
+  /** Reads a plain aggregate of a gauge at the instant itself, and anything else from samples. */
+  SeriesStore.Reader readerOf(ServerExpression expression) {
+    SeriesStore.Reader sampled = store.readerOf(expression);
+    if (atInstant.gaugeOf(expression) == null) {
+      return sampled;
+    }
+    // Any other input may have a metric of the gauge's name, which then hides the gauge.
+    return (fromUs, untilUs) ->
+        store.feedCount() > 1 ? sampled.between(fromUs, untilUs) : atInstant.read(expression);
   }
 
   /** With no other input, only this can find out that the server has no series of a metric. */

@@ -98,7 +98,6 @@ public final class Source implements StateMachine {
     this.time = new ClockSync(clock, config.clockError());
     this.alarms = new AlarmBudget(config.gauges().size(), clock.monotonicUs());
     this.series = new SeriesStore(clock, config.id(), config.labels());
-    this.expressions = new ExpressionReporter(series);
     this.incarnation = random.nextLong();
     this.offsetUs = random.nextLong(ReportTimes.SPREAD_US);
     this.lookAheadUs =
@@ -112,6 +111,7 @@ public final class Source implements StateMachine {
     }
     List<Gauge> gauges = trackers.stream().map(GaugeTracker::gauge).toList();
     this.gaugeSeries = new GaugeSeries(config, gauges, series);
+    this.expressions = new ExpressionReporter(series, gaugeSeries);
     this.moves =
         new MoveSender(
             config.id(), incarnation, gauges, move -> port.send(relay, move), clock.monotonicUs());

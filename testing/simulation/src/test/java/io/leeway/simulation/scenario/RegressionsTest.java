@@ -11,6 +11,7 @@ import io.leeway.coordinator.answer.Status;
 import io.leeway.link.Assignment;
 import io.leeway.link.ShortAssignment;
 import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.WallClock;
 import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
@@ -260,6 +261,20 @@ class RegressionsTest {
     scene.run(4 * BEAT_US);
 
     assertThat(reports).anyMatch(Report::wantsTime);
+  }
+
+  /** A gauge that is read as a series was sampled, and so missed a value set just before a beat. */
+  @Test
+  void aGaugeThatIsReadAsASeriesHasItsValueAtTheBeat() {
+    scene.put("series", "max(load) or max(other) within 1");
+    scene.run(3 * BEAT_US);
+    scene.runPastBeat(BEAT_US - 20 * MILLISECOND_US);
+
+    scene.set("a1", 500);
+
+    assertThat(answersTo("series", scene.run(SECOND_US)))
+        .isNotEmpty()
+        .allSatisfy(answer -> assertThat(answer.range()).isEqualTo(Range.exactly(500)));
   }
 
   private interface Eavesdropper {
