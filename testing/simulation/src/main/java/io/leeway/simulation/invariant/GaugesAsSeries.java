@@ -15,8 +15,9 @@ import java.util.stream.Stream;
 
 /**
  * A query of gauges is read as one of series if no enrolled agent had the gauge when it was put.
- * Its intervals must still hold the true value. A server with no value then has no series, or is
- * missing and may have none.
+ * Its intervals must still hold the true value. Every selected server is a member, even before the
+ * roster says that it has the gauge. A server with no value then has no series, or is missing and
+ * may have none.
  */
 final class GaugesAsSeries {
   private final Truth truth;
@@ -44,7 +45,7 @@ final class GaugesAsSeries {
     if (range == null || range.equals(Range.ALL)) {
       return;
     }
-    List<MemberValues> moments = truth.moments(query, answer.timestampUs(), rosters);
+    List<MemberValues> moments = truth.momentsOfSelected(query, answer.timestampUs(), rosters);
     if (moments.stream().noneMatch(moment -> holds(range, moment.known(), result))) {
       throw new Violation(
           this,

@@ -55,12 +55,17 @@ public final class TrueValue {
   }
 
   public static Stream<Member> members(Term term, Roster roster) {
+    return selected(term, roster)
+        .filter(member -> !term.isOfGauge() || hasGauge(member, term.metric()));
+  }
+
+  /** The sources that a term's labels select, whether they have its metric or not. */
+  static Stream<Member> selected(Term term, Roster roster) {
     return roster.zones().stream()
         .flatMap(
             zone ->
                 zone.members().stream()
                     .filter(member -> !zone.maintenance().containsKey(member.id())))
-        .filter(member -> !term.isOfGauge() || hasGauge(member, term.metric()))
         .filter(member -> passes(member, term));
   }
 
