@@ -1,6 +1,7 @@
 package io.leeway.simulation.invariant;
 
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Tolerance;
@@ -69,8 +70,33 @@ record Claim(
 
   /** The members that are listed as lacking a metric. */
   Set<String> missingOf(String metric) {
-    return answer.result().coverage().missing().parts().stream()
-        .filter(part -> part.assumed().name().equals(metric))
+    return idsOf(missingParts().stream().filter(part -> part.assumed().name().equals(metric)));
+  }
+
+  /**
+   * An account without the members that are listed as missing. Two sums of one metric may lack
+   * different members, and the answer does not say where the first one's list ends.
+   */
+  Stream<MemberValues> overReported(MemberValues moment) {
+    MemberValues denominator = moment.denominator();
+    if (denominator == null || !denominator.metric().equals(moment.metric())) {
+      return Stream.of(moment.without(this::missingOf));
+    }
+    List<Part> parts = missingParts();
+    return IntStream.rangeClosed(0, parts.size())
+        .mapToObj(
+            end ->
+                moment
+                    .without(idsOf(parts.stream().limit(end)))
+                    .over(denominator.without(idsOf(parts.stream().skip(end)))));
+  }
+
+  private List<Part> missingParts() {
+    return answer.result().coverage().missing().parts();
+  }
+
+  private static Set<String> idsOf(Stream<Part> parts) {
+    return parts
         .flatMap(part -> IntStream.range(0, part.sources().size()).mapToObj(part::id))
         .collect(Collectors.toSet());
   }

@@ -32,7 +32,8 @@ final class Containment implements Invariant {
       require(
           claim
               .matching()
-              .anyMatch(moment -> couldBe(reported, moment.without(claim::missingOf), unnamed)),
+              .flatMap(claim::overReported)
+              .anyMatch(rest -> couldBe(reported, rest, unnamed)),
           "the value of the members that reported is outside `reported`",
           claim);
     }

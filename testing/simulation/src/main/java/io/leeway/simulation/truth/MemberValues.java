@@ -207,7 +207,7 @@ public final class MemberValues {
     return new MemberValues(query, metric, more, limits, denominator);
   }
 
-  MemberValues over(MemberValues other) {
+  public MemberValues over(MemberValues other) {
     return new MemberValues(query, metric, values, limits, other);
   }
 
