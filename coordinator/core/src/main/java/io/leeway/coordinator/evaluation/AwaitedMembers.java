@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evaluation;
 
+import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.evidence.PartialMerger;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
@@ -26,6 +27,14 @@ final class AwaitedMembers {
   /** Whether each member has either reported or been named as missing by its relay. */
   boolean areAllAccountedFor(LiveTerm term, Roster roster) {
     return merger.accountsFor(term) >= term.resolveMembers(roster).members();
+  }
+
+  /** Whether a term of a gauge awaits no more members than it lacked at the last beat. */
+  boolean areAsManyInAsLastTime(LiveTerm term, Roster roster) {
+    TermResult last = term.statistics().latest();
+    return last != null
+        && term.metricIn(roster) >= 0
+        && merger.accountsFor(term) + last.missing() >= term.resolveMembers(roster).members();
   }
 
   boolean isAnyAwaited(LiveQuery query, Roster roster) {

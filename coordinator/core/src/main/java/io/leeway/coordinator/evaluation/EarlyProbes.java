@@ -28,7 +28,7 @@ final class EarlyProbes {
   private final RoundQueries queries;
   private final FailureListener failures;
   private final Map<LiveTerm, Interval> ownSums = new LinkedHashMap<>();
-  private final Set<LiveTerm> unconfirmed = new LinkedHashSet<>();
+  private final Set<LiveTerm> merged = new LinkedHashSet<>();
 
   EarlyProbes(RoundQueries queries, FailureListener failures) {
     this.queries = queries;
@@ -44,27 +44,32 @@ final class EarlyProbes {
     }
   }
 
-  /** All of the term's members are accounted for, but the catalog has not been confirmed. */
-  void onUnconfirmed(LiveTerm term) {
-    unconfirmed.add(term);
+  /**
+   * The term's reports are probably all in. Its answers wait for the catalog, or for members that
+   * were missing at the last beat, as they do when a relay has just taken over.
+   */
+  void onMerged(LiveTerm term) {
+    merged.add(term);
   }
 
   boolean isEmpty() {
-    return ownSums.isEmpty() && unconfirmed.isEmpty();
+    return ownSums.isEmpty() && merged.isEmpty();
   }
 
   /** Looks at the terms that were added since the last call. */
   void probeAll(Certifier.Batch batch, ProbePlanner planner, Pacing pacing) {
-    for (LiveTerm term : unconfirmed) {
+    for (LiveTerm term : merged) {
       isolate(term, () -> probeMerged(term, batch.resultOf(term), planner, pacing));
     }
     ownSums.forEach((term, own) -> isolate(term, () -> probeOwn(term, own, planner, pacing)));
-    unconfirmed.clear();
+    merged.clear();
     ownSums.clear();
   }
 
   private void probeMerged(LiveTerm term, TermResult result, ProbePlanner planner, Pacing pacing) {
-    if (!result.isSettled() || result.summary().reporting() == 0) {
+    TermResult last = term.statistics().latest();
+    boolean isAllIn = result.isSettled() || (last != null && result.missing() <= last.missing());
+    if (!isAllIn || result.summary().reporting() == 0) {
       return;
     }
     Stream.concat(overReported(term, result).stream(), besideMissing(term, result))

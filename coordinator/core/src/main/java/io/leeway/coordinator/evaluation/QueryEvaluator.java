@@ -106,8 +106,10 @@ public final class QueryEvaluator {
     if (term != null && isWorthDrafting(term)) {
       term.groups().forEach(group -> reconsider(group.query()));
       if (!isConfirmed() && term.metricIn(roster) >= 0) {
-        earlyProbes.onUnconfirmed(term);
+        earlyProbes.onMerged(term);
       }
+    } else if (term != null && members.areAsManyInAsLastTime(term, roster)) {
+      earlyProbes.onMerged(term);
     }
   }
 

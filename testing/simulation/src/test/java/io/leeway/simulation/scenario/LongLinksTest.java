@@ -101,6 +101,29 @@ class LongLinksTest {
         .allMatch(LongLinksTest::isBounded);
   }
 
+  /** A relay that has just taken over cannot know that a source is dead, and waits for it. */
+  @Test
+  void aProbeDoesNotWaitForAMemberThatWasMissingAtTheLastBeat() {
+    ScenarioCluster scene = farApart(300);
+    List.of("all", "a").forEach(id -> scene.submit(new Command.DeleteQuery(id)));
+    scene.startRun("high", "b", 1, 900);
+    scene.run(5 * BEAT_US);
+    scene.source("a1").kill();
+
+    for (RelayHost relay : scene.world.relaysOf("a")) {
+      scene.put("most", "max(load) within 5% tolerate 1 missing");
+      scene.run(10 * BEAT_US);
+      scene.runPastBeat(BEAT_US - 600 * MS);
+      relay.kill();
+      scene.put("most", "max(load) within 0.1 tolerate 1 missing");
+      scene.runPastBeat(AnswerTimes.LATEST_DEADLINE_US);
+
+      assertThat(scene.world.coordinators())
+          .allSatisfy(host -> assertThat(scene.read(host, "most").result().actOn()).isNotNull());
+      relay.start();
+    }
+  }
+
   /** The median of those that report fits, but the dead member may move it to a neighbour. */
   @Test
   void aQuantileThatADeadMemberMakesTooWideIsProbedInTime() {
