@@ -39,11 +39,8 @@ public final class LeaderTracker {
   /** The depth is not cut while the gap is a smaller share of the k-th value than this. */
   private static final double LEAST_GAP = 0.1;
 
-  /** The k-th may fall by so many times its last fall before the depth can be raised. */
-  private static final int FALL_MARGIN = 2;
-
-  /** The least depth while such a fall would meet the unlisted. It takes about 50 bytes. */
-  private static final int DEPTH_IN_A_FALL = 16;
+  /** A lesser depth would save under 50 bytes, and any sudden fall of the k-th would widen it. */
+  private static final int LEAST_DEPTH = 16;
 
   /** A depth that was too small is not tried again for so many beats. */
   private static final int BEATS_BEFORE_RETRY = 300;
@@ -57,7 +54,6 @@ public final class LeaderTracker {
   private int beats;
   private int tooSmallDepth;
   private int beatsToWait;
-  private double lastKth = Double.NEGATIVE_INFINITY;
 
   LeaderTracker(int k) {
     this.k = k;
@@ -100,7 +96,6 @@ public final class LeaderTracker {
     } else {
       depth = chooseDepth(ranked, watched, result);
     }
-    lastKth = kthOf(ranked);
     listing = new Listing(depth, watched, Listing.EXACT);
     return ++beats % BEATS_BETWEEN_REPEATS == 0 || !listing.equals(before);
   }
@@ -148,15 +143,11 @@ public final class LeaderTracker {
     if (listing.wanted().isEmpty()) {
       return SECOND_DEPTH * k;
     }
-    double fall = lastKth - kth;
-    if (result.unlisted() != null && fall > 0 && kth - FALL_MARGIN * fall < rivalAtMost) {
-      return Math.max(depth, DEPTH_IN_A_FALL);
-    }
     // With few keys in all, the depth costs nothing, and is ready for more.
     int less = (int) (STEP * Math.min(depth, Math.max(2 * SECOND_DEPTH * k, ranked.size())));
     boolean hasRoom =
         gap > LEAST_GAP * kth && filled < SHALLOW_AT && ranked.size() > watched.size();
-    return hasRoom && less > tooSmallDepth && less >= k ? less : depth;
+    return hasRoom && less > tooSmallDepth && less >= Math.max(k, LEAST_DEPTH) ? less : depth;
   }
 
   private double kthOf(List<KeyedValue> ranked) {
