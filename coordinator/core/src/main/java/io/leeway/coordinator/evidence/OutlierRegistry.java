@@ -32,9 +32,16 @@ public final class OutlierRegistry {
   /** The sources that were last heard outside one metric's range. */
   public record Breach(String metric, List<String> sources) {}
 
-  private record Entry(Zone zone, long instantUs, Map<Metric, Outliers> byMetric) {}
+  /**
+   * A zone's outliers as of the latest instant that it has been described for.
+   *
+   * @param hasLateNews whether some come from a late partial of an earlier instant, of which the
+   *     partials of this one may know nothing
+   */
+  private record Entry(
+      Zone zone, long instantUs, boolean hasLateNews, Map<Metric, Outliers> byMetric) {}
 
-  /** By zone number. Only zones with outliers have an entry. */
+  /** By zone number. */
   private final Map<Integer, Entry> entries = new HashMap<>();
 
   private final Set<Metric> logged = new HashSet<>();
@@ -84,9 +91,8 @@ public final class OutlierRegistry {
   public void learn(Partial partial, Roster roster) {
     for (Partial.Covered covered : partial.zones()) {
       Zone zone = roster.zone(covered.zone());
-      Entry entry = entries.get(covered.zone());
-      if (zone != null && (entry == null || entry.instantUs() <= partial.instantUs())) {
-        replace(zone, partial.instantUs(), covered.outliers(), roster.metrics());
+      if (zone != null) {
+        learn(zone, partial.instantUs(), byMetric(zone, covered.outliers(), roster.metrics()));
       }
     }
   }
@@ -167,11 +173,25 @@ public final class OutlierRegistry {
     return found;
   }
 
-  private void replace(Zone zone, long instantUs, List<Outliers> latest, List<Metric> metrics) {
-    if (latest.isEmpty()) {
-      entries.remove(zone.number());
-      return;
+  /** A partial that may have been made before some of the known outliers were heard only adds. */
+  private void learn(Zone zone, long instantUs, Map<Metric, Outliers> told) {
+    Entry known = entries.get(zone.number());
+    if (known == null
+        || instantUs > known.instantUs()
+        || (instantUs == known.instantUs() && !known.hasLateNews())) {
+      entries.put(zone.number(), new Entry(zone, instantUs, false, told));
+    } else if (!told.isEmpty()) {
+      Zone newest = zone.version() > known.zone().version() ? zone : known.zone();
+      Map<Metric, Outliers> all = new HashMap<>();
+      known
+          .byMetric()
+          .forEach((metric, some) -> all.put(metric, moved(some, known.zone(), newest)));
+      told.forEach((metric, some) -> all.merge(metric, moved(some, zone, newest), Outliers::and));
+      entries.put(zone.number(), new Entry(newest, known.instantUs(), true, all));
     }
+  }
+
+  private Map<Metric, Outliers> byMetric(Zone zone, List<Outliers> latest, List<Metric> metrics) {
     Map<Metric, Outliers> byMetric = new HashMap<>();
     for (Outliers outliers : latest) {
       WireReader.require(outliers.areAmong(metrics.size(), zone.size()), "an unknown outlier");
@@ -190,7 +210,7 @@ public final class OutlierRegistry {
             range.hi());
       }
     }
-    entries.put(zone.number(), new Entry(zone, instantUs, byMetric));
+    return byMetric;
   }
 
   /** By the positions of this version of the zone. Declaring a metric anew forgets its outliers. */
