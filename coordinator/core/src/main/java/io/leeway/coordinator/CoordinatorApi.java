@@ -176,6 +176,19 @@ public final class CoordinatorApi {
     sharing.awaitFirstAnswers(queries(ids), wallClock.read(), done);
   }
 
+  /**
+   * Says that some missing servers made a group of an alert fire, as its page in Alertmanager
+   * shows. No tolerance will overlook them until they have been heard.
+   */
+  public void recallWitnesses(String queryId, Map<String, String> labels, Set<String> sources) {
+    LiveQuery query = registry.query(queryId);
+    if (query != null) {
+      query.groups().stream()
+          .filter(group -> labels.entrySet().containsAll(group.labels().entrySet()))
+          .forEach(group -> group.alertDeciders().recall(group.labels(), labels, sources));
+    }
+  }
+
   /** A coordinator of a large cluster has answers only to the queries that it is asked for. */
   public Answer latest(StandingQuery query) {
     return latestAnswers.serve(query, nowUs());

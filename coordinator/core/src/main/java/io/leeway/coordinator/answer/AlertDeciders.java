@@ -1,13 +1,20 @@
 package io.leeway.coordinator.answer;
 
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.Labels;
-import io.leeway.model.query.Alert;
+import io.leeway.model.formula.Truth;
+import io.leeway.model.query.Expression;
+import io.leeway.model.query.Query;
+import io.leeway.model.query.Schema;
 import io.leeway.model.roster.Grouping;
 import io.leeway.protocol.time.Timetable;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
 
 /**
@@ -15,62 +22,126 @@ import java.util.function.BiFunction;
  * for all the groups that are not listed, and a group that appears begins with a copy of it.
  */
 public final class AlertDeciders {
-  /** Beyond this, all history is dropped, and the alerts are unknown for one window. */
+  /** Of the groups that are not listed, no more are remembered. A large one counts as several. */
   private static final int MAX_REMEMBERED = 10 * Grouping.MAX_GROUPS;
+
+  private static final int CHARACTERS_PER_GROUP = 100;
 
   /** Far more than the instants that are worked on at once can be apart. */
   private static final int OVERLAP_BEATS = 30;
 
   private static final class Remembered {
     final AlertDecider decider;
-    long lastListedUs = Long.MIN_VALUE;
+    final int weight;
 
-    Remembered(AlertDecider decider) {
+    /** The latest instant at which the group was listed, or its condition may still have held. */
+    long neededAtUs = Long.MIN_VALUE;
+
+    Remembered(Labels labels, AlertDecider decider) {
       this.decider = decider;
+      this.weight = 1 + labels.toString().length() / CHARACTERS_PER_GROUP;
     }
   }
 
-  private final Map<Labels, Remembered> byLabels = new HashMap<>();
+  /** The oldest first. */
+  private final Map<Labels, Remembered> byLabels = new LinkedHashMap<>();
+
   private AlertDecider unlisted = new AlertDecider();
 
-  /** The same evaluation, with its alerts decided. */
-  Evaluation decide(Alert alert, Evaluation evaluation, long instantUs, Timetable timetable) {
-    if (byLabels.size() > MAX_REMEMBERED) {
-      byLabels.clear();
-      unlisted = new AlertDecider();
+  /**
+   * Learns of witnesses that this coordinator has not seen for itself.
+   *
+   * @param shared the server labels of these members
+   * @param group as an answer labels it. With only the shared labels it is every unlisted group too
+   */
+  public void recall(Map<String, String> shared, Map<String, String> group, Set<String> sources) {
+    byLabels.forEach(
+        (labels, remembered) -> {
+          Map<String, String> all = labels.toMap();
+          group.keySet().forEach(name -> all.putIfAbsent(name, ""));
+          all.putAll(shared);
+          if (all.equals(group)) {
+            remembered.decider.recall(sources);
+          }
+        });
+    if (shared.equals(group)) {
+      unlisted.recall(sources);
     }
-    BiFunction<AlertDecider, Value, Value> decide =
-        (decider, value) ->
-            value.withAlert(decider.decide(alert.forUs(), value.condition(), instantUs, timetable));
+  }
 
-    Map<Labels, Remembered> gone = new HashMap<>(byLabels);
-    List<Value> decided = new ArrayList<>();
+  /** The same evaluation, with its alerts decided. */
+  Evaluation decide(Query query, Evaluation evaluation, long instantUs, Timetable timetable) {
+    BiFunction<AlertDecider, Value, Value> decide =
+        (decider, value) -> value.withAlert(decider.decide(query, value, instantUs, timetable));
+
+    Map<Labels, Remembered> notListed = new LinkedHashMap<>(byLabels);
+    List<Value> listed = new ArrayList<>();
     for (Value value : evaluation.values()) {
-      gone.remove(value.labels());
+      notListed.remove(value.labels());
       Remembered group =
           byLabels.computeIfAbsent(
-              value.labels(), labels -> new Remembered(new AlertDecider(unlisted)));
-      group.lastListedUs = Math.max(group.lastListedUs, instantUs);
-      decided.add(decide.apply(group.decider, value));
+              value.labels(), labels -> new Remembered(labels, new AlertDecider(unlisted)));
+      group.neededAtUs = Math.max(group.neededAtUs, instantUs);
+      listed.add(decide.apply(group.decider, value));
     }
     Value rest = evaluation.rest();
     if (rest == null) {
-      return evaluation.with(decided, null);
+      return evaluation.decided(listed, List.of(), null);
+    }
+
+    if (notListed.values().stream().mapToInt(group -> group.weight).sum() > MAX_REMEMBERED) {
+      forgetTheNewest(notListed);
     }
 
     // A group that has gone keeps its own history for one window, because the shared history says
     // nothing of the beats at which it was listed.
-    long forgetBeforeUs = instantUs - alert.forUs() - OVERLAP_BEATS * timetable.beatUs();
-    List<AlertDecision> others = new ArrayList<>();
-    gone.forEach(
+    long forUs = requireNonNull(query.alert()).forUs();
+    long forgetBeforeUs = instantUs - forUs - OVERLAP_BEATS * timetable.beatUs();
+    boolean onlyOfMissing = areOnlyOfMissing(query.expression(), rest);
+    List<Value> gone = new ArrayList<>();
+    notListed.forEach(
         (labels, group) -> {
-          if (alert.forUs() == 0 || group.lastListedUs < forgetBeforeUs) {
+          if (group.decider.mayStillHold()) {
+            group.neededAtUs = Math.max(group.neededAtUs, instantUs);
+          }
+          if (group.neededAtUs < forgetBeforeUs || (forUs == 0 && !group.decider.hasHeld())) {
             byLabels.remove(labels);
           } else {
-            others.add(decide.apply(group.decider, rest).alert());
+            gone.add(decide.apply(group.decider, valueOfGone(labels, rest, onlyOfMissing)));
           }
         });
-    others.add(decide.apply(unlisted, rest).alert());
-    return evaluation.with(decided, rest.withAlert(AlertDecision.ofGroups(others)));
+    return evaluation.decided(listed, gone, decide.apply(unlisted, rest));
+  }
+
+  /**
+   * A flood of new groups must not make older alerts forgotten. The shared history starts again,
+   * since it says nothing of the beats at which the forgotten groups were listed.
+   */
+  private void forgetTheNewest(Map<Labels, Remembered> notListed) {
+    int weight = 0;
+    for (Labels labels : List.copyOf(notListed.keySet())) {
+      weight += requireNonNull(notListed.get(labels)).weight;
+      if (weight > MAX_REMEMBERED / 2) {
+        notListed.remove(labels);
+        byLabels.remove(labels);
+      }
+    }
+    unlisted = new AlertDecider();
+  }
+
+  /** Whether each group is one server's, and the condition fails of all that reported. */
+  static boolean areOnlyOfMissing(Expression expression, Value rest) {
+    return rest.condition() != null
+        && rest.condition().overReported() == Truth.FALSE
+        && expression.formula().parts().filter(Formula.Leaf.class::isInstance).count() == 1
+        && !expression.replacedLabels().contains(Schema.INSTANCE);
+  }
+
+  /** A server that has reported speaks for its own groups, however many others are missing. */
+  private static Value valueOfGone(Labels labels, Value rest, boolean onlyOfMissing) {
+    String server = labels.toMap().get(Schema.INSTANCE);
+    boolean isShownGone =
+        onlyOfMissing && server != null && !rest.result().coverage().missing().mayInclude(server);
+    return new Value(labels, rest.result(), isShownGone ? Condition.FALSE : rest.condition());
   }
 }

@@ -8,9 +8,24 @@ import org.jspecify.annotations.Nullable;
  * An alert's state, and the interval that decided it.
  *
  * @param basis null if and only if the state is unknown
+ * @param failure given if it is clear only over the members that reported, except for a whole
+ *     answer that has groups
  */
-public record AlertDecision(AlertState state, @Nullable Basis basis) {
+public record AlertDecision(AlertState state, @Nullable Basis basis, @Nullable Failure failure) {
   public static final AlertDecision UNKNOWN = new AlertDecision(AlertState.UNKNOWN, null);
+
+  /**
+   * The latest instant at which the condition failed over the members that reported. It ends only
+   * what this coordinator has seen: another may know that one of the missing made the alert fire.
+   *
+   * @param heldUntilUs when this coordinator had last seen the condition hold, if it ever had
+   * @param missing the members that the tolerance overlooked
+   */
+  public record Failure(long atUs, long heldUntilUs, MissingMembers missing) {}
+
+  public AlertDecision(AlertState state, @Nullable Basis basis) {
+    this(state, basis, null);
+  }
 
   static AlertDecision of(AlertState state, Basis basis) {
     return state == AlertState.UNKNOWN ? UNKNOWN : new AlertDecision(state, basis);

@@ -8,7 +8,8 @@ import io.leeway.protocol.time.Timetable;
  * <p>An alert's window is the instant itself, and every beat back to the last one that is at least
  * the whole duration before it. It is firing if the condition certainly held at all of them, and
  * clear if it certainly failed at one. A beat that this coordinator missed, or could not decide,
- * proves neither: so a restart or a gap makes an alert unknown for a while, and never wrong.
+ * proves neither: so a restart or a gap makes an alert unknown for a while, and never wrong. Under
+ * a tolerance, a beat that lacks members may be skipped instead.
  */
 final class AlertHistory {
   private static final long NEVER = Long.MIN_VALUE;
@@ -20,6 +21,7 @@ final class AlertHistory {
   private long heldFromUs = NEVER;
 
   private long heldUntilUs = NEVER;
+  private long skippedAtUs = NEVER;
 
   AlertHistory copy() {
     AlertHistory copy = new AlertHistory();
@@ -27,6 +29,7 @@ final class AlertHistory {
     copy.failedAtUs = failedAtUs;
     copy.heldFromUs = heldFromUs;
     copy.heldUntilUs = heldUntilUs;
+    copy.skippedAtUs = skippedAtUs;
     return copy;
   }
 
@@ -44,7 +47,41 @@ final class AlertHistory {
       return AlertState.CLEAR;
     }
     boolean held = heldFromUs <= firstUs && timetable.beatAtOrBefore(instantUs) <= heldUntilUs;
+    if (held && atInstant == AlertState.FIRING && failedAtUs < firstUs) {
+      // The wait is over, so no skipped beat may bring its beginning back into the window.
+      failedAtUs = NEVER;
+    }
     return held ? atInstant : AlertState.UNKNOWN;
+  }
+
+  /**
+   * Leaves a beat out of the window, so that the wait neither advances nor starts again. The beats
+   * that were seen are moved up to close the gap.
+   *
+   * @param failsOverReported whether a pending alert may stay clear for this beat
+   */
+  void skip(boolean failsOverReported, long instantUs, Timetable current) {
+    follow(current);
+    if (timetable.isBeat(instantUs) && heldUntilUs == instantUs - timetable.beatUs()) {
+      moveStart(timetable.beatUs(), failsOverReported);
+      heldUntilUs = instantUs;
+      skippedAtUs = instantUs;
+    }
+  }
+
+  /** Takes a skipped beat back into the window, since it is undecided with every report in. */
+  void keep(long instantUs) {
+    if (instantUs == skippedAtUs) {
+      heldUntilUs = NEVER;
+      skippedAtUs = NEVER;
+    }
+  }
+
+  private void moveStart(long byUs, boolean withFailure) {
+    if (withFailure && failedAtUs == heldFromUs - timetable.beatUs()) {
+      failedAtUs += byUs;
+    }
+    heldFromUs += byUs;
   }
 
   /** With another lease the beats fall elsewhere, and those seen so far are in no window. */
@@ -53,15 +90,22 @@ final class AlertHistory {
       timetable = current;
       failedAtUs = NEVER;
       heldUntilUs = NEVER;
+      skippedAtUs = NEVER;
     }
   }
 
   private void remember(AlertState state, long beatUs) {
     if (state == AlertState.CLEAR) {
       failedAtUs = Math.max(failedAtUs, beatUs);
+      heldFromUs = Math.max(heldFromUs, beatUs + timetable.beatUs());
+    } else if (state == AlertState.FIRING && beatUs == skippedAtUs && beatUs > failedAtUs) {
+      // A late report has decided the beat after all.
+      moveStart(-timetable.beatUs(), true);
+      skippedAtUs = NEVER;
     } else if (state == AlertState.FIRING && beatUs > heldUntilUs) {
       heldFromUs = heldUntilUs == beatUs - timetable.beatUs() ? heldFromUs : beatUs;
       heldUntilUs = beatUs;
+      skippedAtUs = NEVER;
     }
   }
 }

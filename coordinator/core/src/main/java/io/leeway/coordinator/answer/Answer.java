@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param expiresUs from when it must not be shown as current
  * @param result its interval and label or, if it has groups, their combined status
  * @param groups every group that has members at the instant, or whose series some member reported
+ * @param unlisted the states of an alert's other groups
  */
 public record Answer(
     String query,
@@ -19,7 +20,18 @@ public record Answer(
     long timestampUs,
     long expiresUs,
     Result result,
-    List<Group> groups) {
+    List<Group> groups,
+    UnlistedAlerts unlisted) {
+
+  public Answer(
+      String query,
+      long revision,
+      long timestampUs,
+      long expiresUs,
+      Result result,
+      List<Group> groups) {
+    this(query, revision, timestampUs, expiresUs, result, groups, UnlistedAlerts.NONE);
+  }
 
   /** The members or the series that share these labels. */
   public record Group(SortedMap<String, String> labels, Result result) {}

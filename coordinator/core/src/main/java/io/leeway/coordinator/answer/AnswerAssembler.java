@@ -3,9 +3,9 @@ package io.leeway.coordinator.answer;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.StandingQuery;
-import io.leeway.model.query.Alert;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Need;
+import io.leeway.model.query.Query;
 import io.leeway.model.roster.Grouping;
 import io.leeway.protocol.time.Timetable;
 import java.util.ArrayList;
@@ -36,13 +36,13 @@ public final class AnswerAssembler {
 
   /** For an instant whose roster and queries are confirmed. */
   public Answer confirmed(List<Part> parts, Timetable timetable) {
-    Alert alert = standing.query().alert();
-    if (alert == null) {
+    Query query = standing.query();
+    if (query.alert() == null) {
       return assemble(parts, Part::evaluation);
     } else if (hasData(parts)) {
       return assemble(
           parts,
-          part -> part.deciders().get().decide(alert, part.evaluation(), instantUs, timetable));
+          part -> part.deciders().get().decide(query, part.evaluation(), instantUs, timetable));
     } else if (expression.isOfGauges()) {
       // A sum of no members is 0, but that is more likely a mistake in the selector than good news.
       return assemble(parts, part -> undecided(part.evaluation()));
@@ -53,7 +53,7 @@ public final class AnswerAssembler {
             part.deciders()
                 .get()
                 .decide(
-                    alert, part.evaluation().mapValues(Value::neverFailing), instantUs, timetable));
+                    query, part.evaluation().mapValues(Value::neverFailing), instantUs, timetable));
   }
 
   public Answer unconfirmed(List<Part> parts) {
@@ -82,37 +82,45 @@ public final class AnswerAssembler {
 
   private Answer assemble(List<Part> parts, Function<Part, Evaluation> finish) {
     if (!expression.hasLabels()) {
-      return answer(finish.apply(parts.get(0)).result(), List.of());
+      return answer(finish.apply(parts.get(0)).result(), List.of(), UnlistedAlerts.NONE);
     }
     List<Answer.Group> groups = new ArrayList<>();
-    List<Result> rests = new ArrayList<>();
+    List<Answer.Group> gone = new ArrayList<>();
+    List<UnlistedAlerts.Others> others = new ArrayList<>();
     for (Part part : parts) {
       Evaluation evaluation = finish.apply(part);
       for (Value value : evaluation.values()) {
         groups.add(new Answer.Group(labelsOf(part, value), value.result()));
       }
+      for (Value value : evaluation.gone()) {
+        gone.add(new Answer.Group(labelsOf(part, value), value.result()));
+      }
       Value rest = evaluation.rest();
       if (rest != null) {
-        rests.add(rest.result());
+        boolean onlyOfMissing = AlertDeciders.areOnlyOfMissing(expression, rest);
+        others.add(new UnlistedAlerts.Others(part.labels(), rest.result(), onlyOfMissing));
       }
     }
     if (groups.size() > Grouping.MAX_GROUPS) {
       return Answer.unavailable(standing, instantUs, expiresUs, Reason.TOO_MANY_GROUPS);
     }
     List<Result> listed = groups.stream().map(Answer.Group::result).toList();
+    List<Result> rests = others.stream().map(UnlistedAlerts.Others::result).toList();
     Result whole = rests.isEmpty() ? Result.ofGroups(listed) : sumUp(parts, listed, rests);
-    if (standing.query().alert() != null) {
-      List<AlertDecision> decisions =
-          Stream.concat(listed.stream(), rests.stream())
-              .map(result -> requireNonNull(result.alertDecision()))
-              .toList();
-      whole =
-          whole.withAlert(
-              whole.status() == Status.UNAVAILABLE
-                  ? AlertDecision.UNKNOWN
-                  : AlertDecision.ofGroups(decisions));
+    if (standing.query().alert() == null) {
+      return answer(whole, groups, UnlistedAlerts.NONE);
+    } else if (whole.status() == Status.UNAVAILABLE) {
+      return answer(whole.withAlert(AlertDecision.UNKNOWN), groups, UnlistedAlerts.NONE);
     }
-    return answer(whole, groups);
+    List<AlertDecision> decisions =
+        Stream.of(listed, rests, gone.stream().map(Answer.Group::result).toList())
+            .flatMap(List::stream)
+            .map(result -> requireNonNull(result.alertDecision()))
+            .toList();
+    return answer(
+        whole.withAlert(AlertDecision.ofGroups(decisions)),
+        groups,
+        new UnlistedAlerts(gone, others));
   }
 
   /**
@@ -145,7 +153,8 @@ public final class AnswerAssembler {
     return Collections.unmodifiableSortedMap(labels);
   }
 
-  private Answer answer(Result whole, List<Answer.Group> groups) {
-    return new Answer(standing.id(), standing.revision(), instantUs, expiresUs, whole, groups);
+  private Answer answer(Result whole, List<Answer.Group> groups, UnlistedAlerts unlisted) {
+    return new Answer(
+        standing.id(), standing.revision(), instantUs, expiresUs, whole, groups, unlisted);
   }
 }

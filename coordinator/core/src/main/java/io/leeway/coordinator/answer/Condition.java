@@ -9,13 +9,17 @@ import org.jspecify.annotations.Nullable;
  * Whether an alert's condition holds of one value at one instant, apart from its "for".
  *
  * @param overAll by the interval over all the members
- * @param overTolerated the same if that decides it. Otherwise by the members that reported, if the
- *     query tolerates the rest
+ * @param overReported by the members that reported, however few they are
+ * @param overTolerated the first if that decides it. Otherwise the second, if the query tolerates
+ *     the missing
  */
-public record Condition(Truth overAll, Truth overTolerated) {
+public record Condition(Truth overAll, Truth overReported, Truth overTolerated) {
+  static final Condition FALSE = new Condition(Truth.FALSE, Truth.FALSE, Truth.FALSE);
+  static final Condition UNKNOWN = new Condition(Truth.UNKNOWN, Truth.UNKNOWN, Truth.UNKNOWN);
+
   static Condition of(Truth overAll, Truth overReported, Coverage coverage) {
     boolean fallsBack = overAll == Truth.UNKNOWN && coverage.tolerated();
-    return new Condition(overAll, fallsBack ? overReported : overAll);
+    return new Condition(overAll, overReported, fallsBack ? overReported : overAll);
   }
 
   /** Of a value that is just one aggregate of a gauge. Null if it is unavailable. */
@@ -31,6 +35,7 @@ public record Condition(Truth overAll, Truth overTolerated) {
 
   /** Turns false into unknown, for a query that has no data and so may have a misspelt name. */
   Condition neverFailing() {
-    return new Condition(overAll.or(Truth.UNKNOWN), overTolerated.or(Truth.UNKNOWN));
+    return new Condition(
+        overAll.or(Truth.UNKNOWN), overReported.or(Truth.UNKNOWN), overTolerated.or(Truth.UNKNOWN));
   }
 }

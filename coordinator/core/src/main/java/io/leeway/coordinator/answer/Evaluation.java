@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** A query's values for one group of its members, at one instant. */
 public final class Evaluation {
   private final List<Value> values;
+  private final List<Value> gone;
   private final @Nullable Value rest;
   private final BitSet termsWithData;
 
@@ -26,7 +27,13 @@ public final class Evaluation {
    * @param termsWithData the terms of gauges that have members, and those of series that have some
    */
   Evaluation(List<Value> values, @Nullable Value rest, BitSet termsWithData) {
+    this(values, List.of(), rest, termsWithData);
+  }
+
+  private Evaluation(
+      List<Value> values, List<Value> gone, @Nullable Value rest, BitSet termsWithData) {
     this.values = values;
+    this.gone = gone;
     this.rest = rest;
     this.termsWithData = termsWithData;
   }
@@ -100,6 +107,11 @@ public final class Evaluation {
     return values;
   }
 
+  /** The groups of an alert that are no longer among the values, but have a past of their own. */
+  List<Value> gone() {
+    return gone;
+  }
+
   @Nullable Value rest() {
     return rest;
   }
@@ -108,13 +120,14 @@ public final class Evaluation {
     return termsWithData.get(term);
   }
 
-  Evaluation with(List<Value> otherValues, @Nullable Value otherRest) {
-    return new Evaluation(otherValues, otherRest, termsWithData);
+  Evaluation decided(
+      List<Value> decidedValues, List<Value> goneValues, @Nullable Value decidedRest) {
+    return new Evaluation(decidedValues, goneValues, decidedRest, termsWithData);
   }
 
   Evaluation mapValues(UnaryOperator<Value> change) {
     List<Value> changed = new ArrayList<>(values.size());
     values.forEach(value -> changed.add(change.apply(value)));
-    return with(changed, rest == null ? null : change.apply(rest));
+    return new Evaluation(changed, gone, rest == null ? null : change.apply(rest), termsWithData);
   }
 }

@@ -3,10 +3,14 @@ package io.leeway.coordinator.answer;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Zone;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -38,6 +42,9 @@ public final class MissingMembers {
   private final int count;
   private final @Nullable Reason gravest;
   private final Supplier<Stream<Part>> parts;
+
+  /** By the id of each member that is listed, the metrics and expressions that it lacks. */
+  private volatile @Nullable Map<String, Set<String>> lacking;
 
   /**
    * Lists them at once.
@@ -89,8 +96,33 @@ public final class MissingMembers {
 
   /** Whether a source is among them, or could be one of those that are not listed. */
   public boolean mayInclude(String source) {
-    return parts.get().mapToInt(part -> part.sources().size()).sum() < count
-        || parts.get().flatMap(Part::ids).anyMatch(source::equals);
+    return !areAllListed() || lacking().containsKey(source);
+  }
+
+  /** A partial may count a member without naming it. */
+  public boolean areAllListed() {
+    return lacking().size() >= count;
+  }
+
+  /** The ids of all that are listed. */
+  public Set<String> sources() {
+    return Collections.unmodifiableSet(lacking().keySet());
+  }
+
+  /** The ids of those that lack a value which they had earlier. Null if some are not listed. */
+  @Nullable Set<String> besides(MissingMembers earlier) {
+    if (!areAllListed()) {
+      return null;
+    }
+    Set<String> ids = new HashSet<>();
+    lacking()
+        .forEach(
+            (id, values) -> {
+              if (!earlier.lacking().getOrDefault(id, Set.of()).containsAll(values)) {
+                ids.add(id);
+              }
+            });
+    return ids;
   }
 
   @Override
@@ -120,6 +152,20 @@ public final class MissingMembers {
     int listedTwice = listed - distinct.values().stream().mapToInt(BitSet::cardinality).sum();
     return new MissingMembers(
         Math.min(members, both.count - listedTwice), both.gravest, both.parts);
+  }
+
+  private Map<String, Set<String>> lacking() {
+    Map<String, Set<String>> known = lacking;
+    if (known == null) {
+      known = new HashMap<>();
+      for (Part part : parts()) {
+        for (String id : part.ids().toList()) {
+          known.computeIfAbsent(id, unused -> new HashSet<>()).add(part.assumed().name());
+        }
+      }
+      lacking = known;
+    }
+    return known;
   }
 
   private static @Nullable Reason gravest(Stream<Reason> reasons) {

@@ -1,7 +1,5 @@
 package io.leeway.coordinator.answer;
 
-import static java.util.Objects.requireNonNull;
-
 import io.leeway.model.formula.Labels;
 import org.jspecify.annotations.Nullable;
 
@@ -18,11 +16,6 @@ record Value(Labels labels, Result result, @Nullable Condition condition) {
 
   Value withAlert(AlertDecision decision) {
     return with(result.withAlert(decision));
-  }
-
-  /** It must have been decided. */
-  AlertDecision alert() {
-    return requireNonNull(result.alertDecision());
   }
 
   Value neverFailing() {

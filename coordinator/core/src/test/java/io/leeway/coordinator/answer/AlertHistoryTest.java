@@ -62,6 +62,21 @@ class AlertHistoryTest {
   }
 
   @Test
+  void aSkippedBeatBreaksTheWaitIfItStaysUndecidedWithEveryReportIn() {
+    AlertHistory history = new AlertHistory();
+    history.observe(BEAT_US, HOLDS, 0, Timetable.DEFAULT);
+    history.skip(false, BEAT_US, Timetable.DEFAULT);
+    assertThat(history.observe(BEAT_US, HOLDS, 2 * BEAT_US, Timetable.DEFAULT))
+        .isEqualTo(AlertState.FIRING);
+
+    history.skip(false, 3 * BEAT_US, Timetable.DEFAULT);
+    history.keep(3 * BEAT_US);
+
+    assertThat(history.observe(BEAT_US, HOLDS, 4 * BEAT_US, Timetable.DEFAULT))
+        .isEqualTo(AlertState.UNKNOWN);
+  }
+
+  @Test
   void beatsOfAnotherLeaseProveNothing() {
     long forUs = 1_000_000;
     AlertHistory history = new AlertHistory();

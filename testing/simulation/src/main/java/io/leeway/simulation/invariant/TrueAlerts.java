@@ -11,6 +11,9 @@ import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.truth.TrueValue;
 import io.leeway.simulation.truth.Truth;
 import java.math.BigDecimal;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -19,10 +22,14 @@ import java.util.stream.LongStream;
  * An alert is firing only if its condition held at every instant of its window, and clear only if
  * it failed at one. With no members it is neither. That is judged by what was so, and not by what
  * any coordinator saw. One that says it was decided over the members that reported is judged by
- * those, and must tolerate the rest.
+ * those, and must tolerate the rest. Its window may leave out beats at which members were missing,
+ * but must then reach back over as many more.
  */
 final class TrueAlerts implements Invariant {
   private final Truth truth;
+
+  /** By query and group, whether each instant's answers have all had every member. */
+  private final Map<List<Object>, Map<Long, Boolean>> completeAt = new HashMap<>();
 
   TrueAlerts(Truth truth) {
     this.truth = truth;
@@ -33,6 +40,13 @@ final class TrueAlerts implements Invariant {
     Alert alert = claim.query().alert();
     AlertState state = claim.answer().result().alert();
     require((alert == null) == (state == null), "only an alert has a state, and each has", claim);
+    Map<Long, Boolean> complete =
+        completeAt.computeIfAbsent(
+            List.of(claim.answer().query(), claim.labels()), key -> new HashMap<>());
+    if (claim.answer().members() > 0) {
+      complete.merge(
+          claim.answer().timestampUs(), claim.answer().missing() == 0, Boolean::logicalAnd);
+    }
     if (alert == null || state == AlertState.UNKNOWN) {
       return;
     }
@@ -54,7 +68,10 @@ final class TrueAlerts implements Invariant {
             (mayBeOverAll && isCertain(claim, alert, instantUs, firing))
                 || (overReported && isSoOverReported(claim, alert, instantUs, firing));
     require(
-        isBorneOut(truth, alert, timestampUs, requireNonNull(state), bearsOut),
+        isBorneOut(truth, alert, timestampUs, requireNonNull(state), bearsOut)
+            || (firing
+                && overReported
+                && hasHeldAroundGaps(alert, timestampUs, bearsOut, complete)),
         "it is wrongly " + state,
         claim);
   }
@@ -66,6 +83,28 @@ final class TrueAlerts implements Invariant {
     return truth.catalogHistory().timetablesSince(timestampUs).stream()
         .map(timetable -> window(alert, timestampUs, timetable))
         .anyMatch(window -> firing ? window.allMatch(bearsOut) : window.anyMatch(bearsOut));
+  }
+
+  private boolean hasHeldAroundGaps(
+      Alert alert, long timestampUs, LongPredicate holds, Map<Long, Boolean> complete) {
+    long firstAnsweredUs = complete.keySet().stream().min(Long::compare).orElse(timestampUs);
+    for (Timetable timetable : truth.catalogHistory().timetablesSince(timestampUs)) {
+      long needed = window(alert, timestampUs, timetable).count();
+      long atUs = timestampUs;
+      for (;
+          needed > 0 && atUs >= firstAnsweredUs - timetable.answerLifetimeUs();
+          atUs = timetable.beatAtOrBefore(atUs - 1)) {
+        if (holds.test(atUs)) {
+          needed--;
+        } else if (atUs == timestampUs || complete.getOrDefault(atUs, false)) {
+          break;
+        }
+      }
+      if (needed == 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Who was missing at an earlier instant is not known here, so anyone may have been. */
@@ -89,7 +128,8 @@ final class TrueAlerts implements Invariant {
       return answer.missing() <= claim.mostTolerated(answer.members())
           && claim
               .matching()
-              .anyMatch(moment -> moment.without(claim::missingOf).isCertainly(agrees));
+              .flatMap(claim::overReported)
+              .anyMatch(rest -> rest.isCertainly(agrees));
     }
     return truth.moments(claim.query(), instantUs).stream()
         .flatMap(moment -> moment.leavingOutUpTo(claim.mostTolerated(moment.members().size())))

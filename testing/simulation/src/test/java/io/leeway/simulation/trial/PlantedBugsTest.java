@@ -50,8 +50,8 @@ class PlantedBugsTest {
         "TrueSeriesAlerts",
         new Patch(
             "coordinator.answer.AnswerAssembler",
-            "Stream.concat(listed.stream(), rests.stream())",
-            "(listed.isEmpty() ? rests : listed).stream()")),
+            "Stream.of(listed, rests,",
+            "Stream.of(listed.isEmpty() ? rests : listed,")),
 
     A_FORMULA_ADDS_ONLY_THE_LOW_END(
         "TrueFormulas",
@@ -334,7 +334,14 @@ class PlantedBugsTest {
     AN_ALERT_DECIDED_OVER_THOSE_THAT_REPORTED_IS_SAID_TO_BE_CERTAIN(
         "TrueAlerts",
         new Patch(
-            "coordinator.answer.AlertDecider", "tolerant, Basis.REPORTED", "tolerant, Basis.ALL")),
+            "coordinator.answer.AlertDecider",
+            "of(tolerant, Basis.REPORTED)",
+            "of(tolerant, Basis.ALL)")),
+
+    THE_DEATH_OF_THE_SERVER_AT_FAULT_ENDS_AN_ALERT(
+        "AlertsEndOnEvidence",
+        new Patch(
+            "coordinator.answer.Witnesses", "if (state == State.NONE) {", "if (instantUs > 0) {")),
 
     AN_ALERT_IS_DECIDED_BEYOND_ITS_TOLERANCE(
         "TrueAlerts", new Patch("coordinator.answer.Condition", "&& coverage.tolerated()", "")),

@@ -1,0 +1,23 @@
+package io.leeway.coordinator.answer;
+
+import java.util.List;
+import java.util.SortedMap;
+
+/**
+ * What an alert's answer knows of the groups of series that it does not list. Such a group need not
+ * be clear: its servers may be missing, or the list may have been cut short.
+ *
+ * @param gone the groups whose condition has lately held. They have a state, but no interval
+ * @param others all the other groups, for each group of members
+ */
+public record UnlistedAlerts(List<Answer.Group> gone, List<Others> others) {
+  public static final UnlistedAlerts NONE = new UnlistedAlerts(List.of(), List.of());
+
+  /**
+   * The groups that some members may have, apart from those that are listed or gone.
+   *
+   * @param labels the server labels that the members share
+   * @param onlyOfMissing whether each group is one server's, and none that reported is left out
+   */
+  public record Others(SortedMap<String, String> labels, Result result, boolean onlyOfMissing) {}
+}

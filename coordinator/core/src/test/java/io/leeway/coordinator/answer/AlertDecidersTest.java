@@ -1,0 +1,79 @@
+package io.leeway.coordinator.answer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.model.formula.Labels;
+import io.leeway.model.formula.Truth;
+import io.leeway.model.query.Query;
+import io.leeway.model.query.Schema;
+import io.leeway.protocol.time.Timetable;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class AlertDecidersTest {
+  private static final Query QUERY =
+      Query.parse("sum by (app) (errors) > 5 for 1m").withSchema(new Schema(false, List.of("app")));
+  private static final Query TOLERANT = Query.parse("max(load) > 5 for 1s tolerate 1 missing");
+  private static final Result ANY = Result.unavailable(Reason.TOO_MANY_GROUPS);
+  private static final Condition HOLDS = new Condition(Truth.TRUE, Truth.TRUE, Truth.TRUE);
+
+  private final AlertDeciders deciders = new AlertDeciders();
+  private final AlertDecider decider = new AlertDecider();
+
+  @Test
+  void aFloodOfNewGroupsMakesNoOlderOneForgotten() {
+    Evaluation decided = decide(0, List.of(holding("steady"), holding("hidden")));
+    for (int beat = 1; beat <= 40; beat++) {
+      List<Value> values = new ArrayList<>(List.of(holding("steady")));
+      for (int key = 0; key < 500; key++) {
+        values.add(holding(beat + "-" + key));
+      }
+      decided = decide(beat, values);
+    }
+
+    assertThat(decided.values().get(0).result().alert()).isEqualTo(AlertState.FIRING);
+    assertThat(decided.gone())
+        .hasSizeLessThanOrEqualTo(10_000)
+        .extracting(Value::labels)
+        .contains(holding("hidden").labels());
+  }
+
+  /** Beat 2 fails over those that report, and then holds once a late report is in. */
+  @Test
+  void anAlertThatFiredOverAllIsNotPendingOverThoseThatReport() {
+    Coverage lacking = new Coverage(2, new MissingMembers(1, List.of()), true, 0);
+    Value silent =
+        new Value(
+            Labels.NONE,
+            Result.unavailable(Reason.SOURCE_SILENT, lacking),
+            new Condition(Truth.UNKNOWN, Truth.FALSE, Truth.FALSE));
+    Value fails = new Value(Labels.NONE, ANY, Condition.FALSE);
+    stateAt(0, fails);
+    stateAt(1, holding("x"));
+    stateAt(2, silent);
+    stateAt(2, silent);
+    stateAt(2, holding("x"));
+    assertThat(stateAt(3, holding("x"))).isEqualTo(AlertState.FIRING);
+
+    assertThat(stateAt(4, silent)).isEqualTo(AlertState.UNKNOWN);
+  }
+
+  private AlertState stateAt(int beat, Value value) {
+    long instantUs = beat * Timetable.DEFAULT.beatUs();
+    return decider.decide(TOLERANT, value, instantUs, Timetable.DEFAULT).state();
+  }
+
+  private Evaluation decide(int beat, List<Value> values) {
+    Value rest = new Value(Labels.NONE, ANY, Condition.UNKNOWN);
+    Evaluation evaluation = new Evaluation(values, rest, new BitSet());
+    return deciders.decide(QUERY, evaluation, beat * Timetable.DEFAULT.beatUs(), Timetable.DEFAULT);
+  }
+
+  private static Value holding(String app) {
+    return new Value(Labels.of(new TreeMap<>(Map.of("app", app))), ANY, HOLDS);
+  }
+}
