@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.leeway.agent.Agent;
+import io.leeway.agent.instrument.LabelledGauge;
+import io.leeway.client.Alert;
+import io.leeway.client.Answer;
 import io.leeway.client.LeewayClient;
 import io.leeway.relay.host.RelayHost;
 import io.leeway.server.alerting.AlertingOptions;
@@ -12,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -84,6 +88,60 @@ class AlertmanagerTest {
       await(() -> alertmanager.told(HOT), told -> told.contains("resolved"));
       await(() -> alertmanager.active(UNKNOWN), List::isEmpty);
     }
+  }
+
+  @Test
+  void silenceResolvesNoPageEvenAtACoordinatorThatNeverSawItFire() throws Exception {
+    try (Alertmanager alertmanager = new Alertmanager(dir.resolve("alertmanager"));
+        Cluster cluster = new Cluster(dir.resolve("catalog"), sendingTo(alertmanager))) {
+      CoordinatorHost first = cluster.coordinator("c1");
+      RelayHost relay = cluster.relay("ams", first);
+      LeewayClient client = cluster.client(first);
+      client.putMetric(Cluster.LOAD);
+      cluster.agent("cool", relay.address(), 100);
+      cluster.agent("dead", relay.address(), Double.NaN);
+      Agent hot = cluster.agent("hot", relay.address(), 950);
+      client.putQuery(HOT, "max(load) > 900 tolerate 2 missing", Map.of(), Map.of());
+      await(() -> annotations(alertmanager, HOT, "missing"), List.of("1 of 3: dead")::equals);
+
+      hot.gauge(Cluster.LOAD.name()).clear();
+      await(() -> client.answer(HOT), AlertmanagerTest::awaitsTheSilentServer);
+      LeewayClient ofSecond = cluster.client(cluster.coordinator("c2"));
+      await(ofSecond::status, status -> status.problem() == null);
+      first.close();
+
+      await(() -> ofSecond.answer(HOT), AlertmanagerTest::awaitsTheSilentServer);
+      assertThat(alertmanager.told(HOT)).containsExactly("firing");
+      hot.gauge(Cluster.LOAD.name()).set(100);
+      await(() -> alertmanager.told(HOT), told -> told.size() > 1);
+      assertThat(alertmanager.told(HOT)).containsExactly("firing", "resolved");
+    }
+  }
+
+  @Test
+  void aPageThatWorseOnesPushOffTheListIsNotResolved() throws Exception {
+    try (Alertmanager alertmanager = new Alertmanager(dir.resolve("alertmanager"));
+        Cluster cluster = new Cluster(dir.resolve("catalog"), sendingTo(alertmanager))) {
+      CoordinatorHost host = cluster.coordinator("c1");
+      RelayHost relay = cluster.relay("ams", host);
+      Agent agent = cluster.agent("store", relay.address(), 100);
+      LabelledGauge first = agent.instruments().gauge("disk_pct", "disk", "first");
+      first.set(91);
+      cluster.client(host).putQuery(HOT, "disk_pct > 90", Map.of(), Map.of());
+      await(() -> alertmanager.active(HOT), active -> active.size() == 1);
+
+      IntStream.range(0, 100)
+          .forEach(disk -> agent.instruments().gauge("disk_pct", "disk", "d" + disk).set(99));
+      await(() -> alertmanager.told(HOT), told -> told.size() > 100);
+      assertThat(alertmanager.active(HOT)).hasSize(101);
+
+      first.set(50);
+      await(() -> alertmanager.active(HOT), active -> active.size() == 100);
+    }
+  }
+
+  private static boolean awaitsTheSilentServer(Answer answer) {
+    return answer.missing() == 2 && answer.actOn() != null && answer.alert() == Alert.UNKNOWN;
   }
 
   private static JsonNode awaitSummary(Alertmanager alertmanager, String summary) throws Exception {

@@ -96,7 +96,7 @@ public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts
     StandingQuery query = found.entry().query();
     boolean fires = found.state() == AlertState.FIRING;
     List<String> servers =
-        fires ? ServerRankings.serversOf(query, found.group(), snapshot) : List.of();
+        fires ? ServerRankings.serversOf(query, found.group(), snapshot, List.of()) : List.of();
     Map<String, String> annotations = new TreeMap<>();
     if (fires) {
       annotations.putAll(

@@ -15,13 +15,18 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Gives alerts their labels and annotations. */
 final class AlertMessages {
+  static final String SERVERS = "servers";
+
   private static final String UNKNOWN = "LeewayAlertUnknown";
   private static final String COORDINATOR_CANNOT_DECIDE = "LeewayCoordinatorCannotDecide";
+  private static final String EXPRESSION = "expression";
+  private static final String MISSING = "missing";
   private static final int DIGITS = 4;
   private static final int MAX_MISSING_NAMED = 20;
 
@@ -45,6 +50,39 @@ final class AlertMessages {
     return labels;
   }
 
+  /** Those of an alert's labels that come from its group, and that no other label hides. */
+  Map<String, String> groupLabels(StandingQuery query, Map<String, String> group) {
+    Map<String, String> labels = new HashMap<>(Series.trackOf(query.id(), group));
+    labels.keySet().removeAll(labels(query, Map.of()).keySet());
+    return labels;
+  }
+
+  /** Whether an alert says that something cannot be decided, and not that a condition holds. */
+  static boolean isLeewaysOwn(AlertmanagerAlert alert) {
+    String name = alert.labels().get(AlertmanagerAlert.NAME_LABEL);
+    return UNKNOWN.equals(name) || COORDINATOR_CANNOT_DECIDE.equals(name);
+  }
+
+  /** Whether an operator has changed the query's text since the alert was last found firing. */
+  static boolean isOfAnotherText(AlertmanagerAlert alert, StandingQuery query) {
+    String text = alert.annotations().get(EXPRESSION);
+    return text != null
+        && !query.metadata().annotations().containsKey(EXPRESSION)
+        && !text.equals(query.query().toString());
+  }
+
+  /** The servers that an alert names as at fault. */
+  static List<String> serversOf(AlertmanagerAlert alert) {
+    String servers = alert.annotations().get(SERVERS);
+    return servers == null ? List.of() : List.of(servers.split(", "));
+  }
+
+  /** The members that an alert names as missing when it was last found firing. */
+  static Set<String> missingOf(AlertmanagerAlert alert) {
+    String missing = alert.annotations().getOrDefault(MISSING, "");
+    return Set.copyOf(List.of(missing.replaceFirst("^\\d+ of \\d+: ", "").split(", ")));
+  }
+
   /** It keeps the query's labels, so that it reaches the same people. */
   Map<String, String> unknownLabels(StandingQuery query) {
     Map<String, String> labels = labels(query, Map.of());
@@ -64,7 +102,7 @@ final class AlertMessages {
     Map<String, String> labels = labels(query, group.labels());
     Map<String, String> facts = factsOf(query, group.result());
     if (!servers.isEmpty()) {
-      facts.put("servers", String.join(", ", servers));
+      facts.put(SERVERS, String.join(", ", servers));
     }
     Map<String, String> annotations = new HashMap<>(facts);
     query
@@ -96,7 +134,7 @@ final class AlertMessages {
 
   private static Map<String, String> factsOf(StandingQuery query, Result result) {
     Map<String, String> facts = new HashMap<>();
-    facts.put("expression", query.query().toString());
+    facts.put(EXPRESSION, query.query().toString());
     boolean onReported =
         result.alertDecision() != null && result.alertDecision().basis() == Basis.REPORTED;
     Range value = onReported ? result.reported() : result.range();
@@ -107,7 +145,7 @@ final class AlertMessages {
       List<String> named = result.missingSources().stream().limit(MAX_MISSING_NAMED).toList();
       String more = named.size() < result.missing() ? ", ..." : "";
       facts.put(
-          "missing",
+          MISSING,
           "%d of %d: %s%s"
               .formatted(result.missing(), result.members(), String.join(", ", named), more));
     }

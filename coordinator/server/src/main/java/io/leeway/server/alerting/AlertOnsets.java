@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +37,9 @@ public final class AlertOnsets implements AnswerListener {
   /** Its firing and unknown groups. The whole answer stands in if no group shows its state. */
   static List<Answer.Group> groupsNotClear(Answer answer) {
     List<Answer.Group> groups =
-        answer.groups().stream().filter(group -> isActive(group.result().alert())).toList();
+        Stream.concat(answer.groups().stream(), answer.unlisted().gone().stream())
+            .filter(group -> isActive(group.result().alert()))
+            .toList();
     return groups.isEmpty() && isActive(answer.result().alert())
         ? List.of(new Answer.Group(Collections.emptySortedMap(), answer.result()))
         : groups;

@@ -6,8 +6,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What this coordinator knows of every alert, from the snapshots that it has taken so far. */
@@ -38,7 +38,7 @@ final class AlertStates {
         deletedAt.put(id, now);
       }
     }
-    deletedAt.values().removeIf(at -> at.plus(Reconciler.VALIDITY).isBefore(now));
+    deletedAt.values().removeIf(at -> at.plus(Reconciler.PAGE_VALIDITY).isBefore(now));
     snapshot
         .alerts()
         .forEach(
@@ -50,10 +50,11 @@ final class AlertStates {
    * A coordinator that has a problem sends one alert about itself, and not one for each query that
    * it cannot decide, since the others probably can.
    */
-  List<AlertmanagerAlert> firing(Instant until) {
+  List<AlertmanagerAlert> firing(Map<Map<String, String>, AlertmanagerAlert> active, Instant now) {
+    Instant until = now.plus(Reconciler.VALIDITY);
     List<AlertmanagerAlert> firing = new ArrayList<>();
     for (QueryAlerts alerts : byQuery.values()) {
-      firing.addAll(alerts.firing(latest, until));
+      firing.addAll(alerts.firing(latest, active, now.plus(Reconciler.PAGE_VALIDITY)));
     }
     List<QueryAlerts> undecided =
         byQuery.values().stream()
@@ -71,7 +72,8 @@ final class AlertStates {
    * Of an alert that is not among {@link #firing}. Null if it is not this coordinator's to judge,
    * as when its query is newer than this copy of the catalog.
    */
-  @Nullable Verdict verdictOn(Map<String, String> labels) {
+  @Nullable Verdict verdictOn(AlertmanagerAlert alert) {
+    Map<String, String> labels = alert.labels();
     if (labels.equals(messages.coordinatorLabels(latest.coordinator()))) {
       return new Verdict(
           latest.problem() == null ? AlertState.CLEAR : AlertState.UNKNOWN, latest.now());
@@ -79,17 +81,23 @@ final class AlertStates {
     String id = labels.get(AlertmanagerAlert.QUERY_LABEL);
     QueryAlerts alerts = byQuery.get(id);
     if (alerts != null) {
-      return alerts.verdictOn(labels);
+      return alerts.verdictOn(alert);
     }
     Instant deleted = deletedAt.get(id);
     return deleted == null ? null : new Verdict(AlertState.CLEAR, deleted);
   }
 
-  /** The ids of the queries of which some alert is firing or unknown. */
-  Set<String> notClear() {
+  /** The missing servers that an active alert must wait for, and the latest answer does not. */
+  Stream<PageVerdicts.Overlooked> overlookedIn(AlertmanagerAlert alert) {
+    QueryAlerts alerts = byQuery.get(alert.labels().get(AlertmanagerAlert.QUERY_LABEL));
+    return alerts == null || AlertMessages.isLeewaysOwn(alert)
+        ? Stream.empty()
+        : alerts.verdicts().overlookedIn(alert);
+  }
+
+  /** By the id of each query. */
+  Map<String, QueryAlerts.Doubts> doubts() {
     return byQuery.entrySet().stream()
-        .filter(query -> !query.getValue().isClear())
-        .map(Map.Entry::getKey)
-        .collect(Collectors.toSet());
+        .collect(Collectors.toMap(Map.Entry::getKey, query -> query.getValue().doubts()));
   }
 }

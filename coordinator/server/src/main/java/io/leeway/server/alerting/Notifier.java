@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,7 +17,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,13 +32,15 @@ public final class Notifier implements MeterBinder, AutoCloseable {
   private static final Duration RESEND_INTERVAL = Duration.ofSeconds(15);
 
   /** What must reach Alertmanager at once when it changes. Values can wait for the next resend. */
-  private record Summary(Set<Map<String, String>> firing, long withServers, Set<String> notClear) {
+  private record Summary(
+      Map<Map<String, String>, Set<String>> serversOfFiring,
+      Map<String, QueryAlerts.Doubts> doubts) {
     static Summary of(AlertStates states, Instant now) {
-      List<AlertmanagerAlert> firing = states.firing(now);
-      return new Summary(
-          firing.stream().map(AlertmanagerAlert::labels).collect(Collectors.toSet()),
-          firing.stream().filter(alert -> alert.annotations().containsKey("servers")).count(),
-          states.notClear());
+      Map<Map<String, String>, Set<String>> servers = new HashMap<>();
+      for (AlertmanagerAlert alert : states.firing(Map.of(), now)) {
+        servers.put(alert.labels(), Set.copyOf(AlertMessages.serversOf(alert)));
+      }
+      return new Summary(servers, states.doubts());
     }
   }
 
@@ -94,7 +96,10 @@ public final class Notifier implements MeterBinder, AutoCloseable {
                 () -> api.submit(UUID.randomUUID().toString(), change, outcome -> {}));
           }
           states.update(snapshot);
-          sendIfDue(states, snapshot.now());
+          for (PageVerdicts.Overlooked one : sendIfDue(states, snapshot.now())) {
+            coordinatorThread.execute(
+                () -> api.recallWitnesses(one.query(), one.group(), one.servers()));
+          }
         } catch (IOException | ExecutionException | RuntimeException e) {
           onFailure(e);
         }
@@ -104,18 +109,22 @@ public final class Notifier implements MeterBinder, AutoCloseable {
     }
   }
 
-  private void sendIfDue(AlertStates states, Instant now) throws IOException, InterruptedException {
+  /** Returns what the active alerts show that the coordinator has overlooked. */
+  private List<PageVerdicts.Overlooked> sendIfDue(AlertStates states, Instant now)
+      throws IOException, InterruptedException {
     Summary summary = Summary.of(states, now);
     if (summary.equals(sent) && now.isBefore(resendAt)) {
-      return;
+      return List.of();
     }
-    alertmanager.post(Reconciler.changes(states, alertmanager.active(options.labels()), now));
+    List<AlertmanagerAlert> active = alertmanager.active(options.labels());
+    alertmanager.post(Reconciler.changes(states, active, now));
     sent = summary;
     resendAt = now.plus(RESEND_INTERVAL);
     if (failing) {
       failing = false;
       LOG.info("Alerts reach {} again", alertmanager);
     }
+    return active.stream().flatMap(states::overlookedIn).distinct().toList();
   }
 
   private void onFailure(Exception failure) {

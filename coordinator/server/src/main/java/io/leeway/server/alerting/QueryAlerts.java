@@ -1,36 +1,31 @@
 package io.leeway.server.alerting;
 
 import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
-import io.leeway.coordinator.answer.MissingMembers;
-import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.Result;
-import io.leeway.coordinator.answer.Status;
-import io.leeway.model.query.Schema;
 import io.leeway.server.alerting.AlertStates.Verdict;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One query's alerts by its latest answer: one for each group, and one for being unknown. */
 final class QueryAlerts {
-  private static final Set<Reason> NO_DATA = Set.of(Reason.NO_MEMBERS, Reason.NO_SERIES);
-
   private final StandingQuery query;
   private final Answer answer;
   private final AlertMessages messages;
   private final @Nullable Instant unknownSince;
 
   /** Worked out only for a query that has active alerts. */
-  private @Nullable Map<Map<String, String>, AlertState> statesByLabels;
+  private @Nullable PageVerdicts verdicts;
 
   private QueryAlerts(AlertSnapshot.Entry entry, AlertMessages messages, Instant sinceIfUnknown) {
     this.query = entry.query();
@@ -51,18 +46,26 @@ final class QueryAlerts {
     return new QueryAlerts(entry, messages, Objects.requireNonNullElse(since, now));
   }
 
-  boolean isClear() {
-    return answer.result().alert() == AlertState.CLEAR;
+  /** What must be looked at again in Alertmanager when it changes, besides what is firing. */
+  record Doubts(AlertState state, @Nullable Basis basis, int groupsNotClear) {}
+
+  Doubts doubts() {
+    AlertDecision whole = Objects.requireNonNull(answer.result().alertDecision());
+    return new Doubts(whole.state(), whole.basis(), AlertOnsets.groupsNotClear(answer).size());
   }
 
-  List<AlertmanagerAlert> firing(AlertSnapshot snapshot, Instant until) {
-    return groupsThatAre(AlertState.FIRING).stream()
-        .map(
-            group -> {
-              List<String> servers = ServerRankings.serversOf(query, group, snapshot);
-              return messages.firingAlert(query, group, servers, answeredAt(), until);
-            })
-        .toList();
+  /** Takes the alerts that are active in Alertmanager, by their labels. */
+  List<AlertmanagerAlert> firing(
+      AlertSnapshot snapshot, Map<Map<String, String>, AlertmanagerAlert> active, Instant until) {
+    boolean hidesServers = query.metadata().annotations().containsKey(AlertMessages.SERVERS);
+    List<AlertmanagerAlert> firing = new ArrayList<>();
+    for (Answer.Group group : groupsThatAre(AlertState.FIRING)) {
+      AlertmanagerAlert page = active.get(messages.labels(query, group.labels()));
+      List<String> named = page == null || hidesServers ? List.of() : AlertMessages.serversOf(page);
+      List<String> servers = ServerRankings.serversOf(query, group, snapshot, named);
+      firing.add(messages.firingAlert(query, group, servers, answeredAt(), until));
+    }
+    return firing;
   }
 
   /** One missed beat leaves an alert unknown for its whole {@code for}, so that is allowed too. */
@@ -77,41 +80,19 @@ final class QueryAlerts {
   }
 
   /** Of one of its alerts that is not firing. */
-  Verdict verdictOn(Map<String, String> labels) {
-    AlertState state = statesByLabels().get(labels);
-    if (state == null) {
-      state = mayHide(labels) ? AlertState.UNKNOWN : AlertState.CLEAR;
-    }
-    return new Verdict(state, answeredAt());
+  Verdict verdictOn(AlertmanagerAlert page) {
+    boolean hasEnded =
+        AlertMessages.isLeewaysOwn(page)
+            ? unknownSince == null || !page.labels().equals(messages.unknownLabels(query))
+            : verdicts().hasEnded(page);
+    return new Verdict(hasEnded ? AlertState.CLEAR : AlertState.UNKNOWN, answeredAt());
   }
 
-  private Map<Map<String, String>, AlertState> statesByLabels() {
-    if (statesByLabels == null) {
-      statesByLabels = new HashMap<>();
-      for (Answer.Group group : groups()) {
-        statesByLabels.put(messages.labels(query, group.labels()), group.result().alert());
-      }
-      statesByLabels.put(
-          messages.unknownLabels(query),
-          unknownSince == null ? AlertState.CLEAR : AlertState.UNKNOWN);
+  PageVerdicts verdicts() {
+    if (verdicts == null) {
+      verdicts = new PageVerdicts(query, answer, groups(), messages);
     }
-    return statesByLabels;
-  }
-
-  /** Whether a group that the answer does not list may exist, and be firing. */
-  private boolean mayHide(Map<String, String> labels) {
-    Result whole = answer.result();
-    if (whole.status() == Status.UNAVAILABLE) {
-      return whole.missing() > 0 || !NO_DATA.contains(whole.reason());
-    } else if (whole.reason() == Reason.CATALOG_UNCONFIRMED) {
-      return true;
-    } else if (isClear() || query.query().expression().formula().labels().isEmpty()) {
-      return false;
-    }
-    // Only a missing server can hide a group of series, and only that server can hide its own.
-    MissingMembers missing = whole.coverage().missing();
-    String server = labels.get(Schema.INSTANCE);
-    return server == null ? !whole.coverage().tolerated() : missing.mayInclude(server);
+    return verdicts;
   }
 
   /** A query without groups counts as one group, unless it has nothing left to be about. */

@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Finds the servers behind a firing alert. An aggregate does not say who they are, so a ranking of
@@ -33,6 +35,9 @@ final class ServerRankings {
 
   /** Limits the queries that are added when many alerts fire at once. */
   private static final int MAX_RANKINGS = 20;
+
+  /** Twice what a ranking lists, which leaves room for servers at fault that have gone missing. */
+  private static final int MAX_SERVERS_NAMED = 20;
 
   /** How long a ranking outlives its alert, and the wait before a refused one is put again. */
   private static final Duration PAUSE = Duration.ofMinutes(1);
@@ -66,22 +71,39 @@ final class ServerRankings {
     return snapshot.problem() == null ? changes : List.of();
   }
 
-  /** The worst first. None until the ranking has an answer. */
-  static List<String> serversOf(StandingQuery alert, Answer.Group group, AlertSnapshot snapshot) {
+  /**
+   * The worst first, and none until the ranking has an answer. A server that was named before and
+   * is now missing comes last, since nothing shows that it is no longer at fault.
+   */
+  static List<String> serversOf(
+      StandingQuery alert, Answer.Group group, AlertSnapshot snapshot, List<String> namedBefore) {
     String server = group.labels().get(Schema.INSTANCE);
     if (server != null) {
       return List.of(server);
     }
     AlertSnapshot.Entry ranking = snapshot.rankings().get(idOf(alert));
-    if (ranking == null) {
-      return List.of();
-    }
-    return resultFor(group, ranking.answer()).stream()
-        .flatMap(result -> result.ranking().stream())
-        .filter(ranked -> ServerRanking.isAtFault(alert.query(), ranked.range()))
-        .map(ServerRankings::serverOf)
+    Optional<Result> ranked =
+        ranking == null ? Optional.empty() : resultFor(group, ranking.answer());
+    Stream<String> heard =
+        ranked.stream()
+            .flatMap(result -> result.ranking().stream())
+            .filter(leader -> ServerRanking.isAtFault(alert.query(), leader.range()))
+            .map(ServerRankings::serverOf);
+    // The two answers may be of different beats, and a ranking without a value has heard nobody.
+    Predicate<String> isUnheard =
+        named ->
+            lacks(group.result(), named)
+                || ranked
+                    .map(result -> result.range() == null || lacks(result, named))
+                    .orElse(true);
+    return Stream.concat(heard, namedBefore.stream().filter(isUnheard))
         .distinct()
+        .limit(MAX_SERVERS_NAMED)
         .toList();
+  }
+
+  private static boolean lacks(Result result, String server) {
+    return result.coverage().missing().mayInclude(server);
   }
 
   private Optional<Command> putIfNeeded(String id, StandingQuery alert, AlertSnapshot snapshot) {

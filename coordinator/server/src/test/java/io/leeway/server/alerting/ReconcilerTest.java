@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AlertDecision;
+import io.leeway.coordinator.answer.AlertDecision.Failure;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Assumption;
 import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.Coverage;
 import io.leeway.coordinator.answer.MissingMembers;
@@ -14,14 +16,21 @@ import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.model.query.Metadata;
 import io.leeway.model.query.Query;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Positions;
+import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
 import io.leeway.protocol.number.Range;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReconcilerTest {
   private static final StandingQuery QUERY =
@@ -47,7 +56,7 @@ class ReconcilerTest {
 
   /** Another coordinator started it at 100 s. */
   private static final AlertmanagerAlert ACTIVE =
-      new AlertmanagerAlert(LABELS, Map.of(), at(100), at(340));
+      new AlertmanagerAlert(LABELS, Map.of(), at(100), at(100).plus(Duration.ofDays(1)));
 
   private final AlertStates states =
       new AlertStates(new AlertingOptions(List.of(), Map.of(), Duration.ofMinutes(1)));
@@ -75,9 +84,10 @@ class ReconcilerTest {
 
   @Test
   void aCoordinatorThatKnowsNothingKeepsItAliveWithoutChangingIt() {
-    see(300, noAnswer(300), null);
+    see(50_000, noAnswer(50_000), null);
 
-    assertThat(changes(300)).containsExactly(ACTIVE.endingAt(at(540)));
+    assertThat(changes(50_000))
+        .containsExactly(ACTIVE.endingAt(at(50_000).plus(Duration.ofDays(1))));
   }
 
   @Test
@@ -106,6 +116,83 @@ class ReconcilerTest {
     assertThat(namesIn(changes(161))).containsExactly("LeewayCoordinatorCannotDecide");
   }
 
+  @Test
+  void aPageUnderItsOldLabelsLastsUntilItsGroupIsDecided() {
+    Map<String, String> old = new HashMap<>(LABELS);
+    old.put("severity", "ticket");
+    AlertmanagerAlert page = new AlertmanagerAlert(old, Map.of(), at(100), at(100_000));
+
+    see(102, answer(102, "ams", AlertState.UNKNOWN), null);
+    assertThat(Reconciler.changes(states, List.of(page), at(102))).isEmpty();
+
+    see(104, answer(104, "ams", AlertState.FIRING), null);
+    assertThat(Reconciler.changes(states, List.of(page), at(104))).contains(page.endingAt(at(104)));
+  }
+
+  /** The page began at 100 s, and server b is missing when the condition fails over the others. */
+  @ParameterizedTest
+  @CsvSource({
+    // failed at, last seen to hold, the page's servers, the page's missing, whether it ends
+    "110, 108, a,      '',        true",
+    "110, 108, 'a, b', '',        false",
+    "110, 0,   '',     '',        false",
+    "110, 90,  '',     1 of 3: c, false",
+    "110, 0,   a,      1 of 3: b, true",
+    "99,  0,   a,      1 of 3: b, false"
+  })
+  void aToleranceEndsAPageOnlyIfTheMissingDidNotMakeItFire(
+      int failedAt, int heldUntil, String servers, String missing, boolean ends) {
+    Failure failure = new Failure(failedAt * 1_000_000L, heldUntil * 1_000_000L, lacking("b"));
+    see(
+        110,
+        answer(110, "ams", new AlertDecision(AlertState.CLEAR, Basis.REPORTED, failure)),
+        null);
+    AlertmanagerAlert page =
+        new AlertmanagerAlert(
+            LABELS, Map.of("servers", servers, "missing", missing), at(100), at(100_000));
+
+    assertThat(Reconciler.changes(states, List.of(page), at(110)))
+        .isEqualTo(ends ? List.of(page.endingAt(at(110))) : List.of());
+  }
+
+  @Test
+  void changingTheQueryEndsTheWaitForItsSilentServers() {
+    Failure failure = new Failure(110_000_000, 0, lacking("b"));
+    see(
+        110,
+        answer(110, "ams", new AlertDecision(AlertState.CLEAR, Basis.REPORTED, failure)),
+        null);
+    AlertmanagerAlert page =
+        new AlertmanagerAlert(
+            LABELS,
+            Map.of("servers", "b", "expression", "max(load) by (site) > 1"),
+            at(100),
+            at(340));
+
+    assertThat(Reconciler.changes(states, List.of(page), at(110)))
+        .containsExactly(page.endingAt(at(110)));
+  }
+
+  @Test
+  void aServerAtFaultStaysNamedWhileItIsMissing() {
+    see(102, answer(102, "ams", AlertState.FIRING), null);
+    AlertmanagerAlert page =
+        new AlertmanagerAlert(LABELS, Map.of("servers", "b"), at(100), at(100_000));
+
+    assertThat(Reconciler.changes(states, List.of(page), at(102)))
+        .singleElement()
+        .satisfies(renewed -> assertThat(renewed.annotations()).containsEntry("servers", "b"));
+  }
+
+  private static MissingMembers lacking(String server) {
+    Member member = new Member(server, new TreeMap<>());
+    Zone zone = Roster.EMPTY.withZone(1, 0, "ams", List.of(member)).zones().get(0);
+    Assumption assumed = new Assumption.OfExpression("load", Range.ALL);
+    return new MissingMembers(
+        1,
+        List.of(new MissingMembers.Part(zone, Positions.only(0), Reason.SOURCE_SILENT, assumed)));
+  }
+
   private void see(int second, Answer answer, @Nullable String problem) {
     Map<String, AlertSnapshot.Entry> alerts = Map.of("Hot", new AlertSnapshot.Entry(QUERY, answer));
     states.update(new AlertSnapshot("c1", problem, at(second), alerts, Map.of()));
@@ -124,6 +211,11 @@ class ReconcilerTest {
   }
 
   private static Answer answer(int second, String site, AlertState state) {
+    return answer(
+        second, site, new AlertDecision(state, state == AlertState.UNKNOWN ? null : Basis.ALL));
+  }
+
+  private static Answer answer(int second, String site, AlertDecision decision) {
     Result result =
         new Result(
             Status.BOUNDED,
@@ -136,7 +228,7 @@ class ReconcilerTest {
             Basis.ALL,
             null,
             List.of(),
-            new AlertDecision(state, state == AlertState.UNKNOWN ? null : Basis.ALL));
+            decision);
     Answer.Group group = new Answer.Group(new TreeMap<>(Map.of("site", site)), result);
     return new Answer("Hot", 1, second * 1_000_000L, Long.MAX_VALUE, result, List.of(group));
   }
