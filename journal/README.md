@@ -105,6 +105,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [console](console.md) | The console redraws from its data five times a second, so it cannot show an expired answer. |
 | [lost-redundancy](lost-redundancy.md) | The status surveys the cluster when it is asked, and the catalog remembers each zone's pair of relays. |
 | [alertmanager](alertmanager.md) | Every coordinator reconciles with Alertmanager, which is the only memory of what is firing. |
+| [ending-alerts](ending-alerts.md) | A tolerance never overlooks a server that reported when the condition last held, and a page tells a restarted coordinator who those were. |
 | [explain](explain.md) | A query's cost is predicted from its members' values and noise. |
 
 ## Security

@@ -24,6 +24,8 @@ disagree in what they know, so they cannot fight, and there is no state to hand 
 - A clear answer ends an alert only if it is later than the alert's start. Otherwise a coordinator that is 50 ms behind its peer ends it.
 - An alert of a query that a coordinator has never seen is left alone, since its copy of the catalog may be behind.
 
+[A later entry](ending-alerts.md) says when a clear answer is not enough to end an alert.
+
 `AlertmanagerTest` replaces every coordinator under a firing alert, and asserts that the webhook was told "firing" and "resolved" once each.
 
 ## Naming the servers at fault

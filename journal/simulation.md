@@ -142,6 +142,21 @@ Their cost in bytes has not been measured at full size. Halving the room in ever
 **A wrong guess:** that the lower of the two limits could simply stand in for the session's. Relays watch only the session's, so a quiet
 source is known only to be below that, and was taken for an outlier (seed 16 `--series`).
 
+## Seeds from 2703000000
+
+Three of 2,000 plain seeds failed at 96d8d71b, and about 10,000 more seeds in the four modes found the rest.
+
+| seed | invariant | cause | remedy |
+| --- | --- | --- | --- |
+| 2703001073 | `GaugesAsSeries` | A gauge that is read as a series was sampled 50 ms before the beat, and a value set after that was missed. | An expression that only aggregates a gauge is evaluated over the gauge's history at the instant (`GaugesAtInstant`). `RegressionsTest` |
+| 2703001623 | `GaugesAsSeries` | **The check was wrong.** It left out a server that had the gauge before the roster said so, although every selected server is a member of a query of series. | It takes the query's own members. |
+| 2703000724 | `LivingWithMissing` | A relay that had just taken over waited for a dead source, and no probe went out until it gave up. Over long links that was too late. | A term is probed once it awaits no more members than it lacked at the last beat. `LongLinksTest` |
+| 2810400030 `--large --series` | `Recovery` | A ranking's depth had been cut to two, and its k-th value fell with no warning. | The depth is never cut below 16, which replaces the guess at the next fall. This too only moves a limit. `series-fall.test` |
+| 2811300538 `--large` | `Containment` | **The check was wrong.** The two sums of a ratio of one metric lacked different members, and it left all of them out of both. | It tries each place at which the first sum's list may end. |
+| 2812101107 | `KnownOutliers` | A late report showed a source outside its range, after a later instant had been described without it. The older partial was ignored, and a widened answer was wrong. | An older partial adds its outliers. `OutlierRegistryTest` |
+
+For the first, widening the sampled result by the newer value lost by argument: a noisy gauge would seldom have been bounded. Other expressions over gauges are still sampled, and so is any on a server with other inputs.
+
 ## The cost of a seed
 
 Processor time, on a crowded machine and with the compiler's share included:

@@ -1,0 +1,66 @@
+# An alert ends only on evidence
+
+## The problem
+
+Two pages were resolved while their trouble went on, on real processes. Five disks at 91% were pushed off an answer's list of 100 by worse ones, and the sender took
+a group that was not listed to be clear. And under `tolerate 1 missing` the death of the server at fault made the alert clear over those that reported, as did a 3 s outage
+of its exporter, which also started the `for` again.
+
+Walking through the other ways to end a page found more. A coordinator that had restarted resolved what it had never seen fire. A change of the query's labels resolved an
+alert that was unknown. A flood of new groups wiped the history of all the others. Four minutes without any coordinator ended every page.
+
+## Whose silence matters
+
+An aggregate does not say who made it cross a threshold. Only the last option was built, and the others lost by argument.
+
+| option | why not |
+| --- | --- |
+| Once an alert has fired, only the interval over all can clear it. | A large fleet is never all there, so no page would end. |
+| Wait for every member that was heard at any time while it fired. | Each unrelated death during a long incident would hold its page. |
+| Compare how many are missing. | One server comes back as the one at fault dies. |
+| Carry each missing member's last value. | Relays pass on sums and extremes of groups, so a coordinator has no such value. |
+| **Chosen:** wait for the members that reported when the condition last held (`Witnesses`). | See what is left, below. |
+
+The set is kept as its complement, the members that were missing then, so it costs nothing while all is well. The witnesses of a sum must be heard at one instant: two
+servers that take turns to be silent are each under the threshold with the rest. Those of a max, a min or a count above zero may be heard one after the other.
+
+## A coordinator that has forgotten
+
+It cannot take every tolerated server to be a witness, or a restart would leave every alert unknown for as long as any server is dead.
+
+| option | why not |
+| --- | --- |
+| Keep the witnesses in the catalog. | It needs a write for each group that starts to fire, during an incident, at a rate that an agent can choose. |
+| Learn them from the peers. | It needs a new frame, and does nothing when all have restarted or there is only one. |
+| **Chosen:** read them from the page, which [is already the memory](alertmanager.md) of what fires. | Without an Alertmanager, a restarted coordinator's answers are clear over those that report. |
+
+A page says who was missing when it last fired, and names the servers at fault. `PageVerdicts` holds a clear answer to both, and hands back the servers that it overlooked, so
+that the answers turn unknown too. The names also cover two servers at fault of which one dies while the other keeps the alert firing.
+
+## A pending `for`
+
+| a silent beat | why not |
+| --- | --- |
+| starts the wait again (before) | An exporter that fails once a minute keeps `for 5m` from ever firing. |
+| counts as one at which the condition held | Two samples and a long silence would page. |
+| **Chosen:** is left out, and the window reaches back one beat further. | The page comes later by the length of the silence. |
+
+Only a query with a tolerance does this, and its `alert_on` then says `reported`. What is decided over all keeps its meaning.
+
+## Wrong guesses
+
+- We took a beat to be decided once. A server that returns is first drafted as missing and then heard, so its first beat was skipped, and the alert fired a beat late.
+  In seed 2813100245 a beat was skipped for a report that was only slow, and then stayed undecided with every report in.
+  In seed 2813400181 `--large --series` a late report overturned a failure, and an alert that had fired was given up as if it were pending.
+- We let a coordinator end a page if it had seen the condition hold since the page began. A restarted one sees the server return still at fault, is clear while its own wait runs,
+  and would have resolved the page. What counts is whether it saw the condition hold *before the failure* that it goes by.
+- The first `AlertsEndOnEvidence` failed 3 of about 3,000 seeds on right answers. In the two that we traced, a member had returned and made the condition fail.
+
+## What is left
+
+- A server that dies in the very beat at which the one at fault recovers holds the page until it is heard or retired. A sum's page also waits for any of its ten greatest contributors.
+- Of two servers at fault, one that dies first is remembered only by the ranking. So it is overlooked where there is none: without an Alertmanager, in groups by a series label, or beyond the tenth.
+- A page names twenty of the missing. With more, a coordinator that never saw the condition hold cannot end it over those that report.
+- An Alertmanager that restarts forgets a page that is unknown, and it is not sent again until it fires.
+
+`alerts-end.test`, `series-alerts-end.test`, `ReconcilerTest` and `AlertmanagerTest` pin these rules.
