@@ -155,7 +155,10 @@ Three of 2,000 plain seeds failed at 96d8d71b, and about 10,000 more seeds in th
 | 2811300538 `--large` | `Containment` | **The check was wrong.** The two sums of a ratio of one metric lacked different members, and it left all of them out of both. | It tries each place at which the first sum's list may end. |
 | 2812101107 | `KnownOutliers` | A late report showed a source outside its range, after a later instant had been described without it. The older partial was ignored, and a widened answer was wrong. | An older partial adds its outliers. `OutlierRegistryTest` |
 
-For the first, widening the sampled result by the newer value lost by argument: a noisy gauge would seldom have been bounded. Other expressions over gauges are still sampled, and so is any on a server with other inputs.
+For the first, widening the sampled result by the newer value lost by argument: a noisy gauge would seldom have been bounded. Other expressions over gauges are still sampled.
+
+**Not mended:** one plain seed in 4,000 failed `OwnershipSettles`. After a partition one coordinator took zones alone for ten beats, and the others then took
+some of them from it, also one at a beat. No answer was wrong.
 
 ## The cost of a seed
 

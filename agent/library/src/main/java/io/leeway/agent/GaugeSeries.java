@@ -54,12 +54,12 @@ final class GaugeSeries {
   /** Reads a plain aggregate of a gauge at the instant itself, and anything else from samples. */
   SeriesStore.Reader readerOf(ServerExpression expression) {
     SeriesStore.Reader sampled = store.readerOf(expression);
-    if (atInstant.gaugeOf(expression) == null) {
+    String gauge = atInstant.gaugeOf(expression);
+    if (gauge == null) {
       return sampled;
     }
-    // Any other input may have a metric of the gauge's name, which then hides the gauge.
     return (fromUs, untilUs) ->
-        store.feedCount() > 1 ? sampled.between(fromUs, untilUs) : atInstant.read(expression);
+        store.mayHide(gauge) ? sampled.between(fromUs, untilUs) : atInstant.read(expression);
   }
 
   /** With no other input, only this can find out that the server has no series of a metric. */
