@@ -316,7 +316,8 @@ public final class Catalog {
     out.optional(leaseChange, LeaseChange::write);
     fleet.write(out);
     knownRelays.write(out);
-    return out.unsigned(version).toBytes();
+    fleet.writeExpectedLabels(out.unsigned(version));
+    return out.toBytes();
   }
 
   static Catalog fromSnapshot(byte[] snapshot, RosterScanner scanner) {
@@ -345,6 +346,7 @@ public final class Catalog {
       catalog.fleet.read(in);
       catalog.knownRelays.read(in);
       catalog.version = in.index();
+      catalog.fleet.readExpectedLabels(in);
     }
     return catalog;
   }

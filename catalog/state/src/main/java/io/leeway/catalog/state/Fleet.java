@@ -12,8 +12,8 @@ import io.leeway.protocol.wire.WireWriter;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeSet;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +26,7 @@ public final class Fleet {
   private final AutomaticRetirements retirements = new AutomaticRetirements();
 
   /** Each of these is on the roster, enrolled or not. */
-  private final SortedSet<String> inventory = new TreeSet<>();
+  private final SortedMap<String, Member> inventory = new TreeMap<>();
 
   Fleet(RosterHistory rosters) {
     this.rosters = rosters;
@@ -40,15 +40,15 @@ public final class Fleet {
     return retirements;
   }
 
-  /** The ids of the sources that are expected. */
-  public SortedSet<String> inventory() {
-    return Collections.unmodifiableSortedSet(inventory);
+  /** The sources that are expected, by id, with the labels that the inventory gives them. */
+  public SortedMap<String, Member> inventory() {
+    return Collections.unmodifiableSortedMap(inventory);
   }
 
   /** Whether a long silence is a reason to retire a source. */
   public boolean mayRetireForSilence(String source) {
     return rosters.isEnrolled(source)
-        && !inventory.contains(source)
+        && !inventory.containsKey(source)
         && !maintenance.untilUsBySource().containsKey(source);
   }
 
@@ -95,15 +95,17 @@ public final class Fleet {
   Outcome retire(List<String> sources, Effect effect) {
     List<String> enrolled = sources.stream().filter(rosters::isEnrolled).toList();
     if (enrolled.isEmpty()) {
-      return sources.stream().anyMatch(inventory::contains)
+      return sources.stream().anyMatch(inventory::containsKey)
           ? Outcome.failed(
               Kind.CONFLICT, "it is not enrolled, but expected; take it out of the inventory")
           : Outcome.failed(Kind.NOT_FOUND, "no such source is enrolled; list them to see the ids");
     }
     RosterEdit edit = new RosterEdit(rosters);
     for (String source : enrolled) {
-      if (inventory.contains(source)) {
-        edit.putUnenrolled(requireNonNull(rosters.member(source)));
+      Member expected = inventory.get(source);
+      if (expected != null) {
+        // The inventory's labels win, or a zone that took the id would go on saying where it is.
+        edit.putUnenrolled(requireNonNull(rosters.member(source)).withLabels(expected.labels()));
       } else {
         edit.remove(source);
       }
@@ -127,7 +129,7 @@ public final class Fleet {
       if (rosters.isEnrolled(member.id())
           || member.equals(rosters.member(member.id()))
           || edit.putUnenrolled(member)) {
-        inventory.add(member.id());
+        inventory.put(member.id(), member);
         retirements.onReturned(member.id());
       } else {
         allFit = false;
@@ -140,7 +142,7 @@ public final class Fleet {
   Outcome stopExpecting(List<String> sources, Effect effect) {
     RosterEdit edit = new RosterEdit(rosters);
     for (String source : sources) {
-      if (inventory.remove(source) && !rosters.isEnrolled(source)) {
+      if (inventory.remove(source) != null && !rosters.isEnrolled(source)) {
         edit.remove(source);
       }
     }
@@ -161,12 +163,23 @@ public final class Fleet {
   void write(WireWriter out) {
     maintenance.write(out);
     retirements.write(out);
-    out.texts(inventory);
+    out.texts(inventory.keySet());
+  }
+
+  /** They end a snapshot, so that one from before they were kept can still be read. */
+  void writeExpectedLabels(WireWriter out) {
+    inventory.values().forEach(member -> out.labels(member.labels()));
   }
 
   void read(WireReader in) {
     maintenance.read(in);
     retirements.read(in);
-    inventory.addAll(in.texts());
+    in.texts().forEach(id -> inventory.put(id, new Member(id, new TreeMap<>())));
+  }
+
+  void readExpectedLabels(WireReader in) {
+    if (in.hasRemaining()) {
+      inventory.replaceAll((id, unlabelled) -> new Member(id, in.labels()));
+    }
   }
 }

@@ -80,7 +80,7 @@ public sealed interface FleetChange extends Command {
     public void write(WireWriter out) {}
   }
 
-  /** Adds sources to the inventory. The labels apply only to those that are not enrolled. */
+  /** Adds sources to the inventory. Their labels count while they are not enrolled. */
   record Expect(List<Member> sources) implements FleetChange {
     @Override
     public void write(WireWriter out) {

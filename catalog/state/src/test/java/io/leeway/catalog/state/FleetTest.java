@@ -169,6 +169,15 @@ class FleetTest {
   }
 
   @Test
+  void aRetiredSourceIsExpectedWhereTheInventorySaysAndNotWhereItsAgentDid() {
+    apply(new Expect(List.of(listed("z0-0", "z1"))));
+    restart();
+    apply(new Retire(List.of("z0-0")));
+
+    assertThat(members("sum(load{site='z1'})")).isEqualTo(101);
+  }
+
+  @Test
   void aLargeInventorySpreadsOverSeveralZones() {
     apply(new Expect(ids("x", 0, 2_500).stream().map(id -> listed(id, "x")).toList()));
 

@@ -9,6 +9,7 @@ import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.Collections;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
@@ -33,16 +34,23 @@ public record Member(
     return new Member(id, labels, limits, others);
   }
 
+  /** These labels are added to its own, and replace any of the same names. */
+  public Member withLabels(Map<String, String> others) {
+    SortedMap<String, String> both = new TreeMap<>(labels);
+    both.putAll(others);
+    return new Member(id, both, limits, metrics);
+  }
+
   /** What is assumed of its value while it is missing: the metric's range, up to its own limit. */
   public Interval assumedRange(Metric metric) {
     double max = limits.byMetric().getOrDefault(metric.name(), metric.max());
     return metric.ticks(Math.min(metric.min(), max), max);
   }
 
-  /** The labels {@code id} and {@code instance} are its id, unless it has its own instance. */
+  /** The labels {@code id} and {@code instance} are its id, whatever labels it claims. */
   public String label(String name) {
-    String byDefault = name.equals(Schema.INSTANCE) ? id : "";
-    return name.equals(Schema.ID) ? id : labels.getOrDefault(name, byDefault);
+    boolean isId = name.equals(Schema.ID) || name.equals(Schema.INSTANCE);
+    return isId ? id : labels.getOrDefault(name, "");
   }
 
   /**

@@ -165,6 +165,10 @@ public final class WireReader {
     return value;
   }
 
+  public boolean hasRemaining() {
+    return bytes.hasRemaining();
+  }
+
   public void skipRest() {
     bytes.position(bytes.limit());
   }

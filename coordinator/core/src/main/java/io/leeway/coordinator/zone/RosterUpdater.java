@@ -1,5 +1,7 @@
 package io.leeway.coordinator.zone;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Command.Enrol;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -87,7 +90,7 @@ public final class RosterUpdater {
     List<Member> joining =
         applications.joining().stream()
             .filter(member -> !proposed.contains(member.id()))
-            .filter(member -> needsEnrolling(member, zone, nowUs))
+            .filter(member -> needsEnrolling(member, zone, applications.pins(), nowUs))
             .limit(Math.max(0, MAX_PROPOSED_MEMBERS - proposed.size()))
             .toList();
     for (Enrol enrol : inBatches(joining, members -> new Enrol(zone, members))) {
@@ -109,20 +112,39 @@ public final class RosterUpdater {
     replica.submit("", enrol, outcome -> ids.forEach(proposed::remove));
   }
 
-  private boolean needsEnrolling(Member member, String zone, long nowUs) {
-    Zone home = rosters().zoneOf(member.id());
-    if (home == null || home.isOfUnenrolled() || home.name().equals(zone)) {
+  private boolean needsEnrolling(
+      Member member, String zone, Map<String, Set<String>> pins, long nowUs) {
+    String elsewhere = placeElsewhere(member.id(), zone, pins);
+    if (elsewhere == null) {
       return replica.catalog().fleet().afterEnrolment(member, zone) != null;
     }
     if (warnings.tryTake(nowUs)) {
       LOG.warn(
-          "an agent in zone {} claims the id {}, which is enrolled in zone {}. It is not counted:"
-              + " give it an id of its own or, if the server has moved, retire the old source",
+          "an agent in zone {} claims the id {}, which is {}. It is not counted: give it an id of"
+              + " its own or, if the server has moved, retire the old source and correct any inventory",
           zone,
           member.id(),
-          home.name());
+          elsewhere);
     }
     return false;
+  }
+
+  /** Where the roster has a source, if that is beyond what a zone may speak for; otherwise null. */
+  private @Nullable String placeElsewhere(String id, String zone, Map<String, Set<String>> pins) {
+    Zone home = rosters().zoneOf(id);
+    if (home == null || home.name().equals(zone)) {
+      return null;
+    } else if (!home.isOfUnenrolled()) {
+      return "enrolled in zone " + home.name();
+    }
+    for (Map.Entry<String, String> label :
+        requireNonNull(rosters().member(id)).labels().entrySet()) {
+      Set<String> allowed = pins.get(label.getKey());
+      if (allowed != null && !label.getValue().isEmpty() && !allowed.contains(label.getValue())) {
+        return "expected with " + label + ", beyond the zone's pins";
+      }
+    }
+    return null;
   }
 
   private boolean isIn(String source, String zone) {

@@ -142,7 +142,7 @@ final class Deploys {
     if (!context.isCalm() || !isIdle()) {
       return;
     }
-    Set<String> expected = context.catalog().fleet().inventory();
+    Set<String> expected = context.catalog().fleet().inventory().keySet();
     if (!expected.isEmpty()) {
       submit(new FleetChange.StopExpecting(List.copyOf(expected)));
     }

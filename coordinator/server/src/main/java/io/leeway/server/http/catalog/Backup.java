@@ -25,7 +25,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -138,7 +137,6 @@ final class Backup {
   @JsonProperty private final List<SavedZone> zones;
   @JsonProperty private final List<SavedQuery> queries;
 
-  /** Those that are enrolled are here by id alone. */
   @JsonProperty
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
   @JsonSetter(nulls = Nulls.FAIL, contentNulls = Nulls.FAIL)
@@ -179,7 +177,7 @@ final class Backup {
     SettingsJson settings = SettingsJson.of(catalog.settings());
     Roster roster = catalog.rosters().latest();
     List<StandingQuery> queries = List.copyOf(catalog.queries().values());
-    List<String> expected = List.copyOf(catalog.fleet().inventory());
+    List<Member> expected = List.copyOf(catalog.fleet().inventory().values());
     List<MaintenanceWindow> windows = List.copyOf(catalog.fleet().maintenance().windows().values());
     return () -> {
       Backup backup =
@@ -199,14 +197,14 @@ final class Backup {
     };
   }
 
-  private static List<SavedSource> saveInventory(List<String> ids, Roster roster) {
+  private static List<SavedSource> saveInventory(List<Member> expected, Roster roster) {
     Map<String, SavedSource> unenrolled =
         roster.zones().stream()
             .filter(Zone::isOfUnenrolled)
             .flatMap(zone -> zone.members().stream())
             .collect(Collectors.toMap(Member::id, SavedSource::new));
-    return ids.stream()
-        .map(id -> unenrolled.getOrDefault(id, new SavedSource(id, new TreeMap<>())))
+    return expected.stream()
+        .map(member -> unenrolled.getOrDefault(member.id(), new SavedSource(member)))
         .toList();
   }
 

@@ -8,10 +8,8 @@ import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +23,9 @@ final class InventoryChange {
   private static final int MAX_WARNINGS = 10;
 
   /** The catalog's inventory, and its latest roster. */
-  record Current(Set<String> inventory, Roster roster) {
+  record Current(Map<String, Member> inventory, Roster roster) {
     static Current of(Catalog catalog) {
-      return new Current(new HashSet<>(catalog.fleet().inventory()), catalog.rosters().latest());
+      return new Current(new HashMap<>(catalog.fleet().inventory()), catalog.rosters().latest());
     }
   }
 
@@ -54,7 +52,10 @@ final class InventoryChange {
       zone.members().forEach(member -> byId.put(member.id(), member));
     }
     this.removed =
-        current.inventory().stream().filter(id -> !listed.containsKey(id)).sorted().toList();
+        current.inventory().keySet().stream()
+            .filter(id -> !listed.containsKey(id))
+            .sorted()
+            .toList();
   }
 
   /** Why it needs an operator's confirmation, or null if it does not. */
@@ -100,7 +101,7 @@ final class InventoryChange {
 
   private boolean isNews(Member member) {
     Member expected = unenrolled.get(member.id());
-    return !current.inventory().contains(member.id())
+    return !member.equals(current.inventory().get(member.id()))
         || (expected != null && !expected.labels().equals(member.labels()));
   }
 

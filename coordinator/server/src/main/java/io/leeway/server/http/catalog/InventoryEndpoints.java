@@ -40,7 +40,7 @@ public final class InventoryEndpoints {
 
   private Future<Reply> list(ApiRequest request) {
     return gateway
-        .readCostly(request, catalog -> List.copyOf(catalog.fleet().inventory()))
+        .readCostly(request, catalog -> List.copyOf(catalog.fleet().inventory().keySet()))
         .compose(ids -> routes.offLoop(request, () -> Reply.json(Map.of("sources", ids))));
   }
 

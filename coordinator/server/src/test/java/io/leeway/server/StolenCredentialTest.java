@@ -1,0 +1,125 @@
+package io.leeway.server;
+
+import static io.leeway.server.Cluster.LOAD;
+import static io.leeway.server.Cluster.await;
+import static io.leeway.server.SecureCluster.ZONE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.agent.Agent;
+import io.leeway.agent.SourceConfig;
+import io.leeway.agent.series.Feed;
+import io.leeway.agent.series.FeedConfig;
+import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.Scrape;
+import io.leeway.agent.series.Scrape.Family;
+import io.leeway.client.Answer;
+import io.leeway.client.Inventory;
+import io.leeway.protocol.time.Clock;
+import io.leeway.server.alerting.AlertingOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.ResourceLock;
+
+/** A valid key or join token is misused, against a real relay and a real coordinator. */
+@ResourceLock(SecureCluster.LOCK)
+class StolenCredentialTest {
+  private static final int FIRST_IDEOGRAPH = 0x4E00;
+
+  @TempDir Path dir;
+
+  @Test
+  void aSeriesWithThousandsOfLabelsIsUnknownAndDelaysNoOtherAlert() throws Exception {
+    Map<String, String> thousands = new HashMap<>();
+    for (int label = 0; label < 3_000; label++) {
+      thousands.put(Character.toString(FIRST_IDEOGRAPH + label), "x");
+    }
+    Family family = Family.of(List.of(Labels.of(thousands)), new double[] {99});
+    Scrape unchecked = new Scrape(Map.of("disk_pct", family));
+    List<Feed> feeds = new ArrayList<>();
+    try (Alertmanager alertmanager = new Alertmanager(dir.resolve("alertmanager"));
+        SecureCluster cluster = new SecureCluster(dir, sendingTo(alertmanager))) {
+      cluster.own(
+          Agent.start(
+              cluster.config("hostile", cluster.relay.address()).build(),
+              store -> feeds.add(store.addFeed(FeedConfig.of(Duration.ofHours(1))))));
+      cluster.start(cluster.config("hot", cluster.relay.address()), 950);
+      cluster.admin.putQuery("Disk", "disk_pct > 90");
+
+      Answer disk =
+          await(
+              () -> {
+                feeds.get(0).publish(unchecked, Clock.SYSTEM.monotonicUs());
+                return cluster.admin.answer("Disk");
+              },
+              answer -> "over_limit".equals(answer.reason()));
+      cluster.admin.putQuery("Hot", "max(load) > 900");
+
+      assertThat(disk.missingSources()).contains("hostile");
+      await(() -> alertmanager.told("Hot"), List.of("firing")::equals);
+    }
+  }
+
+  @Test
+  void aJoinTokenCannotEnrolAServerThatTheInventoryExpectsBeyondItsPins() throws Exception {
+    try (SecureCluster cluster = new SecureCluster(dir)) {
+      cluster.admin.putQuery("lon", "sum(load{site=\"lon\"}) within 1");
+      cluster.admin.putQuery("here", "sum(load{site=\"%s\"}) within 1".formatted(ZONE));
+      Agent early = join(cluster, "lon-2", 100);
+      await(early::isEnrolled, Boolean::booleanValue);
+      String targets =
+          """
+          [{"targets": ["lon-1", "lon-2"], "labels": {"site": "lon"}},
+           {"targets": ["own-1"], "labels": {"site": "%s", "rack": "r7"}},
+           {"targets": ["own-2"]}]
+          """;
+      cluster
+          .admin
+          .fleet()
+          .loadInventory(new Inventory(targets.formatted(ZONE), null), Inventory.LargeChange.FORCE);
+
+      // The load warns of the id that was taken before it, and so an operator retires that one.
+      cluster.admin.retireSource("lon-2");
+      join(cluster, "lon-1", 100);
+      join(cluster, "own-1", 1);
+      join(cluster, "own-2", 2);
+      Answer first = await(() -> cluster.admin.answer("here"), StolenCredentialTest::isOfOwnTwo);
+
+      await(
+          () -> cluster.admin.answer("here"),
+          later -> isOfOwnTwo(later) && later.timestampUs() > first.timestampUs());
+      assertThat(cluster.admin.answer("lon").missingSources()).containsExactly("lon-1", "lon-2");
+    }
+  }
+
+  private static boolean isOfOwnTwo(Answer answer) {
+    return answer.members() == 2 && answer.bounded().filter(sum -> sum.hi() < 100).isPresent();
+  }
+
+  private Agent join(SecureCluster cluster, String id, double load) throws IOException {
+    Instant expiresAt = Instant.now().plus(Duration.ofHours(1));
+    Path token = dir.resolve(id + ".token");
+    Files.writeString(token, cluster.authority.issueJoinToken(ZONE, expiresAt, null).text());
+    SourceConfig.Builder config =
+        SourceConfig.builder(id)
+            .keyFile(dir.resolve(id + ".key"), token)
+            .label("site", ZONE)
+            .relay(cluster.relay.address())
+            .gauges(LOAD.name());
+    Agent agent = cluster.own(Agent.start(config.build()));
+    agent.gauge(LOAD.name()).set(load);
+    return agent;
+  }
+
+  private static AlertingOptions sendingTo(Alertmanager alertmanager) {
+    return new AlertingOptions(List.of(alertmanager.url()), Map.of(), Duration.ofMinutes(1));
+  }
+}
