@@ -6,6 +6,7 @@ import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.protocol.number.Range;
 import io.leeway.server.series.Series;
+import io.leeway.server.series.ExportedLabels;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
@@ -40,13 +41,17 @@ final class AlertMessages {
     this.clusterLabels = clusterLabels;
   }
 
-  /** A query's own labels win over its group's, but not over those that identify the alert. */
+  /**
+   * The labels that identify the alert win over the query's own. A group's label that has the name
+   * of any of those is renamed, so a server can neither change one nor make two groups one alert.
+   */
   Map<String, String> labels(StandingQuery query, Map<String, String> group) {
-    Map<String, String> labels = new HashMap<>(Series.trackOf(query.id(), group));
+    Map<String, String> labels = new HashMap<>();
     labels.put(AlertmanagerAlert.NAME_LABEL, query.id());
     labels.putAll(query.metadata().labels());
     labels.put(AlertmanagerAlert.QUERY_LABEL, query.id());
     labels.putAll(clusterLabels);
+    labels.putAll(ExportedLabels.of(group, labels.keySet()));
     return labels;
   }
 

@@ -3,13 +3,12 @@ package io.leeway.server.series;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.answer.Notice;
+import io.leeway.server.series.TrackIndex.Track;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The most recent answers, in a fixed number of bytes. Any thread may call.
@@ -19,25 +18,10 @@ import org.jspecify.annotations.Nullable;
  * less far back they all reach.
  */
 public final class History implements AnswerListener {
-  /** What the index knows of a track. It leaves the index when its newest point is dropped. */
-  static final class Track {
-    final Map<String, String> labels;
-    long newest;
-    long newestUs;
-    boolean deleted;
-
-    Track(Map<String, String> labels) {
-      this.labels = labels;
-    }
-  }
-
-  /** A label in the index takes as much memory as this many points. */
-  private static final int POINTS_PER_LABEL = 4;
-
   private final int capacity;
   private final RecentRankings rankings = new RecentRankings();
   private final List<Page> pages = new ArrayList<>();
-  private final Map<TrackKey, Track> tracks = new HashMap<>();
+  private final TrackIndex index;
 
   /** Points are numbered as they come, and the ring holds the last of them. */
   private long count;
@@ -45,13 +29,11 @@ public final class History implements AnswerListener {
   /** The number of the oldest point that is held. */
   private long oldest;
 
-  /** The labels of all the tracks in the index. */
-  private long labelCount;
-
   /** Takes the memory as it is needed. The index of tracks may take as much again. */
   public History(long maxBytes) {
     long pageCount = Math.max(1, maxBytes / (Page.POINTS * Page.BYTES_PER_POINT));
     capacity = Math.toIntExact(pageCount * Page.POINTS);
+    index = new TrackIndex((long) capacity * Page.BYTES_PER_POINT);
   }
 
   @Override
@@ -68,7 +50,7 @@ public final class History implements AnswerListener {
   @Override
   public synchronized void onDeleted(String query) {
     rankings.remove(query);
-    Track track = find(Series.trackOf(query));
+    Track track = index.find(Series.trackOf(query));
     if (track != null) {
       track.deleted = true;
     }
@@ -91,7 +73,7 @@ public final class History implements AnswerListener {
   }
 
   synchronized List<Map<String, String>> tracks() {
-    return tracks.keySet().stream().map(TrackKey::labels).toList();
+    return index.labels();
   }
 
   synchronized List<RecentRankings.Shown> rankings() {
@@ -99,13 +81,13 @@ public final class History implements AnswerListener {
   }
 
   synchronized boolean isDeleted(Map<String, String> labels) {
-    Track track = find(Series.wholeOf(labels));
+    Track track = index.find(Series.trackOf(Series.queryOf(labels)));
     return track == null || track.deleted;
   }
 
   /** Shows a track's points, newest first, for as long as the visitor returns true. */
   synchronized void walkBack(Map<String, String> labels, Predicate<Point> visitor) {
-    Track track = find(labels);
+    Track track = index.find(labels);
     if (track == null) {
       return;
     }
@@ -119,12 +101,8 @@ public final class History implements AnswerListener {
     }
   }
 
-  private @Nullable Track find(Map<String, String> labels) {
-    return tracks.get(new TrackKey(labels));
-  }
-
   private void add(Map<String, String> labels, Point point) {
-    Track track = find(labels);
+    Track track = index.find(labels);
     // An answer for the same instant is a better one, and takes the earlier one's place.
     if (track == null || track.newestUs != point.timestampUs()) {
       track = extend(labels);
@@ -136,7 +114,7 @@ public final class History implements AnswerListener {
 
   /** Gives the next place in the ring to a track. */
   private Track extend(Map<String, String> labels) {
-    while (count - oldest >= capacity || labelCount > capacity / POINTS_PER_LABEL) {
+    if (count - oldest == capacity) {
       dropOldest();
     }
     long number = count++;
@@ -144,10 +122,8 @@ public final class History implements AnswerListener {
       pages.add(new Page());
     }
     Page page = page(number);
-    TrackKey key = new TrackKey(labels);
-    boolean known = tracks.containsKey(key);
-    Track track = tracks.computeIfAbsent(key, first -> new Track(labels));
-    labelCount += known ? 0 : labels.size();
+    boolean known = index.find(labels) != null;
+    Track track = index.refresh(labels);
     page.tracks[slot(number)] = track;
     page.distancesBack[slot(number)] = known ? (int) (number - track.newest) : 0;
     track.newest = number;
@@ -157,8 +133,7 @@ public final class History implements AnswerListener {
   private void dropOldest() {
     Track track = page(oldest).removeTrack(slot(oldest));
     if (track.newest == oldest) {
-      tracks.remove(new TrackKey(track.labels));
-      labelCount -= track.labels.size();
+      index.remove(track);
     }
     oldest++;
   }

@@ -19,7 +19,7 @@ final class Page {
   private static final byte NONE = -1;
 
   /** Each point's track. */
-  final History.@Nullable Track[] tracks = new History.Track[POINTS];
+  final TrackIndex.@Nullable Track[] tracks = new TrackIndex.Track[POINTS];
 
   /** How far back in the history the track's point before is, or 0 if it has none. */
   final int[] distancesBack = new int[POINTS];
@@ -58,8 +58,8 @@ final class Page {
     alerts[slot] = point.alert() == null ? NONE : (byte) point.alert().ordinal();
   }
 
-  History.Track removeTrack(int slot) {
-    History.Track track = Objects.requireNonNull(tracks[slot]);
+  TrackIndex.Track removeTrack(int slot) {
+    TrackIndex.Track track = Objects.requireNonNull(tracks[slot]);
     tracks[slot] = null;
     return track;
   }

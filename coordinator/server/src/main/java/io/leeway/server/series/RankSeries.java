@@ -69,7 +69,11 @@ enum RankSeries implements MetricFamily {
     labels.putAll(ranked.labels());
     Map<String, String> track = Series.trackOf(answer.query(), labels);
     if (ranked.labels().isEmpty()) {
-      track.put(Series.freeName(SOURCE_LABEL, track.keySet()), ranked.source());
+      String name = SOURCE_LABEL;
+      while (track.containsKey(name)) {
+        name = ExportedLabels.EXPORTED + name;
+      }
+      track.put(name, ranked.source());
     }
     return new Entry(track, ranked);
   }

@@ -14,7 +14,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,9 +39,6 @@ public enum Series implements MetricFamily {
 
   static final String NAME_LABEL = "__name__";
   private static final String QUERY_LABEL = "query";
-  private static final String NO_VALUE = "(none)";
-  private static final Pattern LEGAL_NAME = Pattern.compile("[a-zA-Z_]\\w*");
-  private static final Pattern ILLEGAL_CHARACTER = Pattern.compile("\\W");
 
   /** A point, and the labels of its track. */
   record Sample(Map<String, String> track, Point point) {}
@@ -71,25 +67,14 @@ public enum Series implements MetricFamily {
 
   /** The track of one of a query's groups, or with no labels that of the whole query. */
   public static Map<String, String> trackOf(String query, Map<String, String> labels) {
-    Map<String, String> track = new TreeMap<>(trackOf(query));
-    // Names that need no change come first, so that they keep them.
-    labels.forEach(
-        (name, value) -> {
-          if (isExportable(name)) {
-            track.put(name, exportedValue(value));
-          }
-        });
-    for (Map.Entry<String, String> label : new TreeMap<>(labels).entrySet()) {
-      if (!isExportable(label.getKey())) {
-        track.put(freeName(label.getKey(), track.keySet()), exportedValue(label.getValue()));
-      }
-    }
+    Map<String, String> track = ExportedLabels.of(labels, Set.of(QUERY_LABEL));
+    track.put(QUERY_LABEL, query);
     return track;
   }
 
-  /** The track of the query that a group's track belongs to. */
-  static Map<String, String> wholeOf(Map<String, String> track) {
-    return trackOf(requireNonNull(track.get(QUERY_LABEL)));
+  /** The id of the query that a track belongs to. */
+  static String queryOf(Map<String, String> track) {
+    return requireNonNull(track.get(QUERY_LABEL));
   }
 
   static List<Sample> samplesOf(Answer answer) {
@@ -116,33 +101,6 @@ public enum Series implements MetricFamily {
       }
     }
     return samples;
-  }
-
-  /**
-   * Prometheus drops a whole scrape for one illegal name, and reserves a leading __. The names in a
-   * ranking of series come from agents, and so may be any text.
-   */
-  private static boolean isExportable(String name) {
-    return LEGAL_NAME.matcher(name).matches()
-        && !name.startsWith("__")
-        && !name.equals(QUERY_LABEL);
-  }
-
-  /** Adds a prefix until the name is free, as Prometheus does when labels clash. */
-  static String freeName(String name, Set<String> taken) {
-    String free = ILLEGAL_CHARACTER.matcher(name).replaceAll("_");
-    while (!isExportable(free) || taken.contains(free)) {
-      free = "exported_" + free;
-    }
-    return free;
-  }
-
-  /** An empty label is no label to Prometheus. Values that differ here must differ there too. */
-  private static String exportedValue(String value) {
-    if (value.isEmpty()) {
-      return NO_VALUE;
-    }
-    return value.startsWith(NO_VALUE) ? value + "_" : value;
   }
 
   private static @Nullable Double valueOf(@Nullable AlertState alert) {

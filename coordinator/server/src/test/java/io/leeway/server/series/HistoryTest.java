@@ -13,6 +13,7 @@ import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -162,7 +163,7 @@ class HistoryTest {
     Map<String, String> labels = Map.of("x} 1\nforged{y", "1", "9", "2", "", "3");
 
     assertThat(Series.trackOf("q", labels))
-        .containsOnlyKeys("query", "x__1_forged_y", "exported_9", "exported_");
+        .containsOnlyKeys("query", "U__x_7d__20_1_a_forged_7b_y", "U__9", "U__");
   }
 
   @Test
@@ -175,18 +176,55 @@ class HistoryTest {
             Map.of(
                 "query",
                 "q",
-                "exported_a_b",
+                "U__a_3a_b",
                 "1",
                 "a_b",
                 "2",
-                "exported_exported_query",
-                "3",
                 "exported_query",
+                "3",
+                "exported_exported_query",
                 "4",
-                "exported___x",
+                "U___3a___x",
                 "5"));
     assertThat(Series.trackOf("q", Map.of("a", "")))
         .isNotEqualTo(Series.trackOf("q", Map.of("a", "(none)")));
+  }
+
+  @Test
+  void groupsWhoseLabelNamesDifferNeverShareATrack() {
+    List<String> names =
+        List.of("a:b", "a_b", "a.b", "U__a_3a_b", "query", "exported_query", "é", "è", "_", "");
+
+    assertThat(names).map(name -> Series.trackOf("q", Map.of(name, "1"))).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void groupsThatAreNewAtEveryBeatCostNoSteadyTrackItsPoints() {
+    String padding = "x".repeat(1_000);
+    for (int second = 1; second <= 100; second++) {
+      Answer whole = answer("churning", second, Status.BOUNDED);
+      List<Answer.Group> groups = new ArrayList<>(List.of(group("steady", whole)));
+      for (int group = 0; group < 50; group++) {
+        groups.add(group(second + "-" + group + padding, whole));
+      }
+      history.onAnswers(
+          List.of(
+              new Answer(
+                  whole.query(), 1, whole.timestampUs(), whole.expiresUs(), whole.result(), groups),
+              answer("bystander", second, Status.BOUNDED)));
+    }
+
+    assertThat(points("bystander")).hasSize(100);
+    assertThat(
+            history.between(
+                Series.trackOf("churning", Map.of("disk", "steady")), 0, Long.MAX_VALUE, 100))
+        .hasSize(100);
+    assertThat(history.tracks().toString().length())
+        .isLessThan(2 * Page.POINTS * Page.BYTES_PER_POINT);
+  }
+
+  private static Answer.Group group(String disk, Answer like) {
+    return new Answer.Group(new TreeMap<>(Map.of("disk", disk)), like.result());
   }
 
   private List<Point> points(String query) {
