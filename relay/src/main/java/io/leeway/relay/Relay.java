@@ -89,6 +89,10 @@ public final class Relay implements StateMachine, Link.Listener {
   }
 
   public void onDatagram(InetSocketAddress from, Datagram datagram) {
+    SourceState sender = sourceTable.find(datagram.source());
+    if (sender != null && !sender.limits().mayBeHeard(clock.monotonicUs())) {
+      return;
+    }
     TimeFix now = time.read();
     if (assignment != null && !assignment.active() && isReport(datagram)) {
       // The active relay contacts only enrolled sources, so any other must be told to look for it.

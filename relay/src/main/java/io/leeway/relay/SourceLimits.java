@@ -19,14 +19,23 @@ final class SourceLimits {
 
   private static final int MOVES_PER_SECOND = 16;
 
+  /** Enough for all the pieces of the largest report, a hundred times a second. */
+  private static final int DATAGRAMS_PER_SECOND = 2_000;
+
+  private final TokenBucket datagrams;
   private final TokenBucket asks;
   private final TokenBucket alarms;
   private final TokenBucket moves;
 
   SourceLimits(long nowUs) {
+    this.datagrams = new TokenBucket(DATAGRAMS_PER_SECOND, DATAGRAMS_PER_SECOND, nowUs);
     this.asks = new TokenBucket(ASKS_AT_ONCE, ASKS_PER_SECOND, nowUs);
     this.alarms = new TokenBucket(ALARMS_AT_ONCE, ALARMS_PER_SECOND, nowUs);
     this.moves = new TokenBucket(MOVES_AT_ONCE, MOVES_PER_SECOND, nowUs);
+  }
+
+  boolean mayBeHeard(long nowUs) {
+    return datagrams.tryTake(nowUs);
   }
 
   boolean mayAskAgain(long nowUs) {

@@ -1,6 +1,10 @@
 package io.leeway.network;
 
 import static io.leeway.protocol.wire.WireReader.require;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toSet;
 
 import io.leeway.link.Frame;
 import io.leeway.link.PeerHello;
@@ -10,12 +14,17 @@ import io.leeway.model.roster.Member;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.MalformedMessageException;
 import io.leeway.security.Identity;
+import io.leeway.security.Identity.Pin;
 import io.leeway.security.Role;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * the hello that opens a link, so the hello must match the certificate.
  */
 final class LinkAuthorization {
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
   /** Null on a link without TLS, where nothing is checked. */
   private final @Nullable Identity sender;
 
@@ -60,6 +71,24 @@ final class LinkAuthorization {
     }
   }
 
+  /**
+   * Handles what the sender sent, and charges a relay's zone for the time. Only the thread's own
+   * processor time counts, so no zone is charged for a pause of the process or a busy machine.
+   */
+  void runCharged(Runnable handling) {
+    if (sender == null || sender.role() != Role.RELAY) {
+      handling.run();
+      return;
+    }
+    long beganNs = THREADS.getCurrentThreadCpuTime();
+    try {
+      handling.run();
+    } finally {
+      long spentUs = NANOSECONDS.toMicros(THREADS.getCurrentThreadCpuTime() - beganNs);
+      links.quotaOf(sender.zone()).chargeTime(spentUs, Clock.SYSTEM.monotonicUs());
+    }
+  }
+
   /** The most list elements that one frame from this sender may hold. */
   int maxElements() {
     boolean fromRelay = sender != null && sender.role() == Role.RELAY;
@@ -81,7 +110,9 @@ final class LinkAuthorization {
           sender.role() == Role.RELAY && sender.zone().equals(hello.zone()),
           sender + " claims to be a relay of zone " + hello.zone());
     } else if (frame instanceof RosterRequests requests) {
-      return new RosterRequests(permitted(requests.joining(), sender), requests.leaving());
+      Map<String, Set<String>> pins =
+          sender.pins().stream().collect(groupingBy(Pin::label, mapping(Pin::value, toSet())));
+      return new RosterRequests(permitted(requests.joining(), sender), requests.leaving(), pins);
     }
     return frame;
   }

@@ -22,10 +22,17 @@ final class RelayQuota {
   /** A new link is sent the zone's roster. This allows 32 a second. */
   private static final int LINK_CHARGE = 256 << 10;
 
+  /** A byte can cost a hundred times what another does, so the time itself is limited too. */
+  private static final int PROCESSOR_US_PER_SECOND = 500_000;
+
+  static final int PROCESSOR_US_AT_ONCE = 2_000_000;
+
   private final TokenBucket bytes;
+  private final TokenBucket processorUs;
 
   RelayQuota(long nowUs) {
     this.bytes = new TokenBucket(BYTES_AT_ONCE, BYTES_PER_SECOND, nowUs);
+    this.processorUs = new TokenBucket(PROCESSOR_US_AT_ONCE, PROCESSOR_US_PER_SECOND, nowUs);
   }
 
   void chargeLink(long nowUs) {
@@ -33,9 +40,15 @@ final class RelayQuota {
   }
 
   void chargeFrame(long length, long nowUs) {
+    WireReader.require(processorUs.tryTake(0, nowUs), "its zone's relays take too much time");
     WireReader.require(length <= MAX_FRAME_BYTES, "a relay's frame is over 16 MiB");
     WireReader.require(
         bytes.tryTake((int) Math.max(length, LEAST_FRAME_CHARGE), nowUs),
         "its zone's relays send too much");
+  }
+
+  /** Once the zone is in debt its next frame is refused, on this link or on a new one. */
+  void chargeTime(long spentUs, long nowUs) {
+    processorUs.take(spentUs, nowUs);
   }
 }

@@ -109,7 +109,7 @@ final class TcpLink implements Link, TcpConnection.Listener {
       authorization = LinkAuthorization.of(channel, links);
       peerAddress = channel.remoteAddress();
     }
-    links.runner().deliver(() -> handle(() -> endpoint.onStream(bytes)));
+    links.runner().deliver(() -> receive(() -> endpoint.onStream(bytes)));
   }
 
   @Override
@@ -156,7 +156,11 @@ final class TcpLink implements Link, TcpConnection.Listener {
   }
 
   private void onDatagram(DatagramCipher.Opened datagram) {
-    handle(() -> endpoint.onDatagram(datagram.packetNumber(), datagram.body()));
+    receive(() -> endpoint.onDatagram(datagram.packetNumber(), datagram.body()));
+  }
+
+  private void receive(Runnable arrival) {
+    handle(() -> requireNonNull(authorization).runCharged(arrival));
   }
 
   private void handle(Runnable event) {

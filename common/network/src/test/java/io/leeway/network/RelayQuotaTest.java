@@ -86,6 +86,15 @@ class RelayQuotaTest implements Link.Listener {
     quota.chargeLink(1_000_000);
   }
 
+  @Test
+  void aZoneThatHasTakenTooMuchTimeIsRefusedUntilItHasPaidItBack() {
+    RelayQuota quota = new RelayQuota(0);
+    quota.chargeTime(RelayQuota.PROCESSOR_US_AT_ONCE + 1_000_000, 0);
+
+    assertThatThrownBy(() -> quota.chargeFrame(1, 1_900_000)).hasMessageContaining("much time");
+    quota.chargeFrame(1, 2_100_000);
+  }
+
   private void assertOnlyTheHostileZoneIsCutOff(List<Frame> frames) throws Exception {
     send("hostile", frames);
     assertThat(endings.take()).isEqualTo("closed");

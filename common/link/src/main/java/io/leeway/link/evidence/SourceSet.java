@@ -6,9 +6,14 @@ import io.leeway.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /** One metric of some sources in one zone. */
-public record SourceSet(int metric, Positions sources) {
+public record SourceSet(int metric, Positions sources) implements Comparable<SourceSet> {
   public boolean fits(int zoneSize, int metrics) {
     return metric < metrics && sources.allBelow(zoneSize);
+  }
+
+  @Override
+  public int compareTo(SourceSet other) {
+    return metric == other.metric ? sources.compareTo(other.sources) : metric - other.metric;
   }
 
   // A record's own go through method handles, which the compiler leaves as calls in a map's code.

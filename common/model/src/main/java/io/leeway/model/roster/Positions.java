@@ -8,8 +8,11 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Some sources of one zone, by their positions in its roster, in rising order. */
-public final class Positions {
+/**
+ * Some sources of one zone, by their positions in its roster, in rising order. Instances have an
+ * order, so that a hash table stays quick when a relay makes up groups whose hash codes collide.
+ */
+public final class Positions implements Comparable<Positions> {
   private final int[] positions;
   private final int hash;
 
@@ -121,6 +124,11 @@ public final class Positions {
       positions[i] = (int) next++;
     }
     return new Positions(positions);
+  }
+
+  @Override
+  public int compareTo(Positions other) {
+    return Arrays.compare(positions, other.positions);
   }
 
   @Override

@@ -19,12 +19,22 @@ public final class TokenBucket {
   }
 
   public boolean tryTake(int count, long nowUs) {
-    tokens = Math.min(capacity, tokens + (nowUs - filledAtUs) * tokensPerUs);
-    filledAtUs = nowUs;
+    refill(nowUs);
     if (tokens < count) {
       return false;
     }
     tokens -= count;
     return true;
+  }
+
+  /** Takes what has already been spent, which may leave the bucket in debt. */
+  public void take(long count, long nowUs) {
+    refill(nowUs);
+    tokens -= (double) count;
+  }
+
+  private void refill(long nowUs) {
+    tokens = Math.min(capacity, tokens + (nowUs - filledAtUs) * tokensPerUs);
+    filledAtUs = nowUs;
   }
 }

@@ -8,6 +8,7 @@ import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Term;
 import io.leeway.model.reduction.TopK;
+import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
@@ -71,7 +72,7 @@ public record Operand(
       return buckets;
     }
     int edge = term.keys().indexOf(HistogramQuantile.EDGE);
-    Map<List<String>, Integer> servers = new HashMap<>();
+    Map<Key, Integer> servers = new HashMap<>();
     for (KeyedValue bucket : buckets.listed()) {
       servers.merge(histogramOf(bucket, edge), bucket.surely(), Math::max);
     }
@@ -85,9 +86,9 @@ public record Operand(
     return new KeyedSummary(widened, buckets.unlisted());
   }
 
-  private static List<String> histogramOf(KeyedValue bucket, int edge) {
+  private static Key histogramOf(KeyedValue bucket, int edge) {
     List<String> labels = new ArrayList<>(bucket.key().values());
     labels.remove(edge);
-    return labels;
+    return new Key(labels);
   }
 }

@@ -5,6 +5,7 @@ import io.leeway.link.MovePlan;
 import io.leeway.link.Moves;
 import io.leeway.link.Spike;
 import io.leeway.model.metric.Metric;
+import io.leeway.model.roster.Roster;
 import io.leeway.protocol.wire.WireReader;
 import java.util.Arrays;
 import java.util.List;
@@ -12,6 +13,9 @@ import java.util.Set;
 
 /** The values that a relay has passed on between beats in one session, and the terms they move. */
 final class ZoneMoves {
+  /** Each move costs a look at every group, so the rest of a larger batch is ignored. */
+  private static final int MAX_MOVES_AT_ONCE = 10_000;
+
   private final RelaySession session;
 
   /** By metric and source; NaN where none has been passed on. */
@@ -50,13 +54,8 @@ final class ZoneMoves {
   /** Adds to {@code moved} the terms whose own parts may have changed. */
   void apply(Moves moves, Set<TermEstimate> moved) {
     relayFollows = true;
-    for (Moves.OfSource move : moves.sources()) {
-      WireReader.require(
-          move.metric() < values.length && move.position() < session.zone().size(),
-          "a move of an unknown source");
-      apply(move, moves.beatUs(), moved);
-    }
-    for (Moves.OfZone move : moves.zone()) {
+    apply(moves.sources().stream().limit(MAX_MOVES_AT_ONCE).toList(), moves.beatUs(), moved);
+    for (Moves.OfZone move : moves.zone().stream().limit(Roster.MAX_METRICS).toList()) {
       for (ZoneGroup group : groups) {
         if (group.isSum() && group.metric() == move.metric()) {
           addToSums(group, moves.beatUs(), move.share() * usualTotal(group), moved);
@@ -70,19 +69,30 @@ final class ZoneMoves {
     int position = session.zone().positionOf(spike.source());
     int metric = session.metrics().stream().map(Metric::name).toList().indexOf(spike.metric());
     if (relayFollows && position >= 0 && metric >= 0) {
-      apply(new Moves.OfSource(position, metric, spike.value(), 0), 0, moved);
+      apply(List.of(new Moves.OfSource(position, metric, spike.value(), 0)), 0, moved);
     }
   }
 
-  private void apply(Moves.OfSource move, long beatUs, Set<TermEstimate> moved) {
-    values[move.metric()][move.position()] = move.value();
+  private void apply(List<Moves.OfSource> moves, long beatUs, Set<TermEstimate> moved) {
+    for (Moves.OfSource move : moves) {
+      WireReader.require(
+          move.metric() < values.length && move.position() < session.zone().size(),
+          "a move of an unknown source");
+      values[move.metric()][move.position()] = move.value();
+    }
     for (ZoneGroup group : groups) {
-      if (group.metric() != move.metric() || !group.sources().contains(move.position())) {
-        continue;
+      boolean extremeMayMove = false;
+      for (Moves.OfSource move : moves) {
+        if (group.metric() != move.metric() || !group.sources().contains(move.position())) {
+          continue;
+        }
+        if (group.isSum()) {
+          addToSums(group, beatUs, move.change(), moved);
+        } else {
+          extremeMayMove = true;
+        }
       }
-      if (group.isSum()) {
-        addToSums(group, beatUs, move.change(), moved);
-      } else if (findExtreme(group)) {
+      if (extremeMayMove && findExtreme(group)) {
         group.terms().forEach(TermEstimate::findOwnExtreme);
         moved.addAll(group.terms());
       }

@@ -7,10 +7,12 @@ import io.leeway.catalog.state.Command;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.link.Spikes;
 import io.leeway.link.evidence.Digest;
+import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.Alarm;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.Hello;
+import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.wire.MessageCodec;
@@ -23,7 +25,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
@@ -91,6 +95,23 @@ class HostileAgentTest {
         countFromRelays(message -> message instanceof Spikes spikes ? spikes.reports() : 0);
 
     assertThat(passedOn).isBetween(1, 3 * BEATS);
+  }
+
+  @Test
+  void aFloodOfValidDatagramsIsMostlyIgnored() {
+    int flood = 20_000;
+    followEachReportWith(
+        report -> runs++ == 0 ? Collections.<Datagram>nCopies(flood, hello(report)) : List.of());
+    scene.put("everyone", "sum(load{site=\"a\"}) within 20%");
+
+    assertThat(countFromRelays(message -> message instanceof Order ? 1 : 0)).isLessThan(flood / 5);
+  }
+
+  @Test
+  void anAgentCannotTakeAnothersIdAsItsInstance() {
+    Member claiming = new Member("a0", new TreeMap<>(Map.of("instance", "b1")));
+
+    assertThat(claiming.label("instance")).isEqualTo("a0");
   }
 
   @Test
