@@ -159,7 +159,13 @@ final class SourceState {
     if (current == null || address == null || position < 0) {
       return null;
     }
-    return new RunningAgent(id, position, address, current.id(), current.expressions());
+    return new RunningAgent(
+        current.member(),
+        current.fingerprint(),
+        position,
+        address,
+        current.id(),
+        current.expressions());
   }
 
   Reassembler reassembler() {

@@ -15,6 +15,9 @@ public final class AgentExpressions {
   /** More than await a digest at one time. */
   private static final int MAX_INSTANTS = 64;
 
+  /** Readings keep their own edition of the dictionaries, and each report may begin a new one. */
+  private static final int MAX_BYTES_OF_NAMES = 4 * EncodedReadings.MAX_BYTES_OF_NAMES;
+
   private final ReadingsDecoder decoder = new ReadingsDecoder();
   private final NavigableMap<Long, Readings> byInstant = new TreeMap<>();
   private Readings latest = Readings.NONE;
@@ -36,10 +39,11 @@ public final class AgentExpressions {
     latest = readings;
     if (encoded != null) {
       byInstant.headMap(report.instantUs() - keptUs).clear();
-      if (byInstant.size() == MAX_INSTANTS) {
+      byInstant.putIfAbsent(report.instantUs(), readings);
+      while (byInstant.size() > MAX_INSTANTS
+          || Readings.bytesOfNames(byInstant.values()) > MAX_BYTES_OF_NAMES) {
         forgetFarthestFrom(report.instantUs());
       }
-      byInstant.putIfAbsent(report.instantUs(), readings);
     }
     return true;
   }

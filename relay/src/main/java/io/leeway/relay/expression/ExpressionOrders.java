@@ -28,7 +28,7 @@ final class ExpressionOrders {
   /** Each fits a datagram and stands alone. Drops come first, since they make room. */
   static List<ExpressionOrder> of(RunningAgent agent, PlanIndex plan) {
     List<Long> held = agent.expressions().held();
-    ExpressionOrders batch = new ExpressionOrders(agent.id(), agent.incarnation());
+    ExpressionOrders batch = new ExpressionOrders(agent.member().id(), agent.incarnation());
     for (Long id : held) {
       if (!plan.has(agent.position(), id)) {
         batch.withRoomFor(Long.BYTES).dropped().add(id);

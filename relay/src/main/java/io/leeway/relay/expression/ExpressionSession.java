@@ -7,12 +7,14 @@ import io.leeway.link.Poll;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.ExpressionDigest;
 import io.leeway.link.evidence.TallyEncoder;
+import io.leeway.model.roster.KeyValidator;
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.ExpressionReading;
+import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.relay.evidence.GroupTallies;
 import io.leeway.relay.evidence.OutlierFinder;
 import java.util.BitSet;
@@ -78,7 +80,7 @@ public final class ExpressionSession {
 
   public void onPlan(ExpressionPlan next, long nowUs) {
     PlanIndex previous = plan;
-    PlanIndex index = new PlanIndex(next, assignment.sources().size());
+    PlanIndex index = new PlanIndex(next, assignment.sources().size(), previous);
     plan = index;
     outliers.watch(index.expressions());
     if (previous == null) {
@@ -184,12 +186,32 @@ public final class ExpressionSession {
     @Override
     public LongFunction<ExpressionReading> readingsOf(int source) {
       RunningAgent agent = agents.apply(source);
-      Map<Long, ExpressionReading> readings =
-          agent == null ? Map.of() : agent.expressions().at(instantUs).decode();
+      Map<Long, ExpressionReading> readings = agent == null ? Map.of() : validReadingsOf(agent);
       return expression -> {
         ExpressionReading reading = readings.get(expression);
         return reading == null ? ExpressionReading.unknown(whyNot(source, expression)) : reading;
       };
+    }
+
+    private Map<Long, ExpressionReading> validReadingsOf(RunningAgent agent) {
+      Map<Long, ExpressionReading> readings =
+          new HashMap<>(agent.expressions().at(instantUs).decode());
+      readings.replaceAll(
+          (expression, reading) ->
+              hasValidKeys(agent, expression, reading.values())
+                  ? reading
+                  : ExpressionReading.unknown(Unknown.INVALID_KEY));
+      return readings;
+    }
+
+    /** A relay knows the roster's labels of a source only while its agent states the same. */
+    private boolean hasValidKeys(RunningAgent agent, long expression, List<KeyedValue> values) {
+      if (agent.fingerprint() != assignment.sources().get(agent.position()).fingerprint()
+          && values.stream().anyMatch(value -> value.key().length() > 0)) {
+        return false;
+      }
+      KeyValidator validator = index.validatorOf(expression);
+      return validator == null || validator.accepts(values, agent.member());
     }
 
     private Unknown whyNot(int source, long expression) {

@@ -6,8 +6,10 @@ import io.leeway.protocol.keyed.KeyedValue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Combines the values of different servers, key by key. Relays, coordinators and the merge all use
@@ -142,7 +144,9 @@ public final class Combiner {
     }
     Running rest = new Running(Key.NONE);
     rest.cover(unlisted);
-    List<Running> candidates = keepCandidates(listing, rest);
+    boolean namesServers = combination.keepsServersApart() && listing.leaders() >= Listing.LONG;
+    List<Running> candidates =
+        namesServers ? new ArrayList<>(inOrder) : keepCandidates(listing, rest);
     // Rounded values are written as steps, which are short if they are in order.
     boolean rounds = listing.bits() < Listing.EXACT && combination != Combination.DISTRIBUTION;
     if (candidates.size() > listing.leaders() || weight > weightLeft || rounds) {
@@ -150,8 +154,13 @@ public final class Combiner {
     }
     List<KeyedValue> listed = new ArrayList<>(candidates.size());
     int leadersLeft = listing.leaders();
+    Set<String> servers = new HashSet<>();
     for (Running running : candidates) {
-      boolean chosen = running.isWanted || leadersLeft-- > 0;
+      boolean isServersFirst =
+          namesServers
+              && servers.size() < listing.leaders()
+              && servers.add(running.key.values().get(0));
+      boolean chosen = running.isWanted || leadersLeft-- > 0 || isServersFirst;
       if (chosen && KeyedSummary.weightOf(running.key) <= weightLeft) {
         weightLeft -= KeyedSummary.weightOf(running.key);
         listed.add(running.value());

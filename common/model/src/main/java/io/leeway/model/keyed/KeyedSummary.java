@@ -75,8 +75,12 @@ public record KeyedSummary(List<KeyedValue> listed, @Nullable KeyedValue unliste
   }
 
   public static KeyedSummary read(WireReader in, List<Key> keysByNumber) {
+    List<KeyedValue> listed = KeyedValueCodec.read(in, keysByNumber);
+    WireReader.require(
+        listed.stream().mapToLong(value -> weightOf(value.key())).sum() <= MAX_WEIGHT,
+        "a summary lists too much");
     return new KeyedSummary(
-        KeyedValueCodec.read(in, keysByNumber),
+        listed,
         in.optional(from -> new KeyedValue(Key.NONE, in.float32(), in.float32(), 0, in.index())));
   }
 }

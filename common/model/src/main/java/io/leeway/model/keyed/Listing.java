@@ -21,6 +21,12 @@ import java.util.TreeSet;
 public record Listing(int leaders, Set<Key> wanted, int bits) {
   public static final int EXACT = FloatGrid.BITS_OF_A_DOUBLE;
 
+  /**
+   * A listing of servers' series that has this many leaders also has the foremost series of as many
+   * servers, so that one server with many series cannot hide all the others.
+   */
+  public static final int LONG = 100;
+
   /** As many as a summary can hold. */
   public static final Listing ALL = of(Integer.MAX_VALUE);
 

@@ -12,7 +12,8 @@ public enum Unknown {
   TOO_MANY_EXPRESSIONS("the server has too many expressions"),
   KEY_TOO_LARGE("a group's labels are too many, too long or not valid Unicode"),
   MALFORMED("an input has a sample that makes no sense"),
-  TOO_MUCH_WORK("the expression takes too much of the agent's time");
+  TOO_MUCH_WORK("the expression takes too much of the agent's time"),
+  INVALID_KEY("a group's labels contradict the server's entry in the roster");
 
   private final String explanation;
 

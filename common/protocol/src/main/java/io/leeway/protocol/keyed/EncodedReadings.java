@@ -30,6 +30,11 @@ public record EncodedReadings(
     }
   }
 
+  /** The bytes that count towards {@link #MAX_BYTES}. */
+  int size() {
+    return bytesOfNames() + body.length();
+  }
+
   /** Of the names alone. */
   int bytesOfNames() {
     WireWriter out = new WireWriter().list(keys.names(), Key::write);
@@ -44,10 +49,13 @@ public record EncodedReadings(
   }
 
   public static EncodedReadings read(WireReader in) {
-    return new EncodedReadings(
-        in.index(),
-        new NewNames<>(in.index(), in.list(WireReader::fixed64)),
-        new NewNames<>(in.index(), in.list(Key::read)),
-        Bytes.read(in));
+    EncodedReadings readings =
+        new EncodedReadings(
+            in.index(),
+            new NewNames<>(in.index(), in.list(WireReader::fixed64)),
+            new NewNames<>(in.index(), in.list(Key::read)),
+            Bytes.read(in));
+    WireReader.require(readings.size() <= MAX_BYTES, "a report is too large");
+    return readings;
   }
 }

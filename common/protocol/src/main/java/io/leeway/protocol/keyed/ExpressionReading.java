@@ -16,15 +16,16 @@ public record ExpressionReading(@Nullable Unknown reason, List<KeyedValue> value
 
   /** Agents and relays both make readings here, so a reading over a limit is unknown to both. */
   public static ExpressionReading of(List<KeyedValue> values) {
-    if (values.size() > MAX_KEYS) {
-      return unknown(Unknown.TOO_MANY_KEYS);
-    }
+    int length = 0;
     for (KeyedValue value : values) {
       if (!value.key().isReportable()) {
         return unknown(Unknown.KEY_TOO_LARGE);
       }
+      length += value.key().length();
     }
-    return new ExpressionReading(null, values);
+    return values.size() > MAX_KEYS || length > EncodedReadings.MAX_BYTES
+        ? unknown(Unknown.TOO_MANY_KEYS)
+        : new ExpressionReading(null, values);
   }
 
   public static ExpressionReading unknown(Unknown why) {

@@ -17,6 +17,9 @@ public final class Key implements Comparable<Key> {
   /** The greatest {@link #length} of a key that a server reports. */
   public static final int MAX_LENGTH = 1_500;
 
+  /** About what an object with an array takes, such as a string, besides the array's elements. */
+  private static final int OBJECT_BYTES = 48;
+
   private final List<String> values;
 
   /** Kept, since a relay looks up every key of every report several times. */
@@ -43,6 +46,11 @@ public final class Key implements Comparable<Key> {
   /** Its characters, and one for each value. */
   public int length() {
     return length;
+  }
+
+  /** About how many bytes of memory it takes, which can be many times its bytes on the wire. */
+  public int footprint() {
+    return OBJECT_BYTES * (1 + values.size()) + Character.BYTES * length;
   }
 
   /** Whether a server may report this key: it is within the limits, and UTF-8 can spell it. */

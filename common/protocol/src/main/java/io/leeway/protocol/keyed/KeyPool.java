@@ -8,23 +8,21 @@ import java.util.Map;
  * compare.
  */
 public final class KeyPool {
-  /** Forgetting them only loses the sharing for a while. */
-  private static final int MAX_KEYS = 50_000;
-
-  private static final int MAX_CHARACTERS = 4 << 20;
+  /** Forgetting the keys only loses the sharing for a while. */
+  private static final int MAX_FOOTPRINT = 16 << 20;
 
   private final Map<Key, Key> keys = new HashMap<>();
-  private int characters;
+  private int footprint;
 
   public Key intern(Key key) {
     Key known = keys.get(key);
     if (known != null) {
       return known;
     }
-    characters += key.length();
-    if (keys.size() == MAX_KEYS || characters > MAX_CHARACTERS) {
+    footprint += key.footprint();
+    if (footprint > MAX_FOOTPRINT) {
       keys.clear();
-      characters = key.length();
+      footprint = key.footprint();
     }
     keys.put(key, key);
     return key;

@@ -6,6 +6,7 @@ import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.MalformedMessageException;
 import io.leeway.protocol.wire.WireReader;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,18 +20,37 @@ import org.jspecify.annotations.Nullable;
 public final class ReadingsDecoder {
   private static final Unknown[] REASONS = Unknown.values();
 
+  /** The dictionaries, from when the agent empties them until it next does. */
+  private static final class Edition {
+    final int number;
+    final List<Long> expressions = new ArrayList<>();
+    final List<Key> keys = new ArrayList<>();
+    int bytesOfNames;
+
+    Edition(int number) {
+      this.number = number;
+    }
+  }
+
   /** A report's readings, left encoded until they are needed: decoded, they take 15 times more. */
   public static final class Readings {
-    public static final Readings NONE = new Readings(Bytes.EMPTY, List.of(), List.of());
+    public static final Readings NONE = new Readings(Bytes.EMPTY, new Edition(-1));
 
     private final Bytes body;
-    private final List<Long> expressions;
-    private final List<Key> keys;
+    private final Edition edition;
 
-    private Readings(Bytes body, List<Long> expressions, List<Key> keys) {
+    private Readings(Bytes body, Edition edition) {
       this.body = body;
-      this.expressions = expressions;
-      this.keys = keys;
+      this.edition = edition;
+    }
+
+    /** The size of all the dictionaries that these readings keep in memory, as they were sent. */
+    public static int bytesOfNames(Collection<Readings> kept) {
+      return kept.stream()
+          .map(readings -> readings.edition)
+          .distinct()
+          .mapToInt(edition -> edition.bytesOfNames)
+          .sum();
     }
 
     /** The ids of the expressions that the agent has. None if the report is malformed. */
@@ -58,7 +78,7 @@ public final class ReadingsDecoder {
     }
 
     private List<Long> readIds(WireReader in) {
-      List<Long> ids = Dictionary.read(in, expressions);
+      List<Long> ids = Dictionary.read(in, edition.expressions);
       WireReader.require(ids.size() <= EncodedReadings.MAX_EXPRESSIONS, "too many expressions");
       return ids;
     }
@@ -77,7 +97,7 @@ public final class ReadingsDecoder {
       if (state > 0) {
         return ExpressionReading.unknown(REASONS[state - 1]);
       }
-      List<KeyedValue> values = KeyedValueCodec.read(in, keys);
+      List<KeyedValue> values = KeyedValueCodec.read(in, edition.keys);
       for (KeyedValue value : values) {
         WireReader.require(value.possibly() == 1, "one server counts as several");
       }
@@ -85,14 +105,11 @@ public final class ReadingsDecoder {
     }
   }
 
-  private int edition = -1;
-  private List<Long> expressions = new ArrayList<>();
-  private List<Key> keys = new ArrayList<>();
-  private int bytesOfNames;
+  private Edition edition = new Edition(-1);
 
   /** Whether the agent has emptied its dictionaries since it sent these. */
   public boolean isOutdated(EncodedReadings encoded) {
-    return encoded.edition() < edition;
+    return encoded.edition() < edition.number;
   }
 
   /**
@@ -101,26 +118,26 @@ public final class ReadingsDecoder {
    * @param intern gives an equal key that other agents' dictionaries share
    */
   public @Nullable Readings accept(EncodedReadings encoded, UnaryOperator<Key> intern) {
-    if (encoded.edition() > edition) {
-      edition = encoded.edition();
-      expressions = new ArrayList<>();
-      keys = new ArrayList<>();
-      bytesOfNames = 0;
+    if (encoded.edition() > edition.number) {
+      edition = new Edition(encoded.edition());
     }
+    List<Long> expressions = edition.expressions;
+    List<Key> keys = edition.keys;
     if (isOutdated(encoded)
         || encoded.expressions().first() > expressions.size()
         || encoded.keys().first() > keys.size()) {
       return null;
     }
     if (encoded.expressions().end() > expressions.size() || encoded.keys().end() > keys.size()) {
-      if (bytesOfNames + encoded.bytesOfNames() > 2 * EncodedReadings.MAX_BYTES_OF_NAMES) {
+      int bytesOfNames = edition.bytesOfNames + encoded.bytesOfNames();
+      if (bytesOfNames > EncodedReadings.MAX_BYTES_OF_NAMES) {
         return null;
       }
-      bytesOfNames += encoded.bytesOfNames();
+      edition.bytesOfNames = bytesOfNames;
       append(encoded.expressions(), expressions, UnaryOperator.identity());
       append(encoded.keys(), keys, intern);
     }
-    return new Readings(encoded.body(), expressions, keys);
+    return new Readings(encoded.body(), edition);
   }
 
   private static <T> void append(NewNames<T> added, List<T> names, UnaryOperator<T> intern) {

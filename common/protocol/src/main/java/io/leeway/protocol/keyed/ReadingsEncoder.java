@@ -49,7 +49,7 @@ public final class ReadingsEncoder {
     }
     Map<Long, ExpressionReading> fitting = new LinkedHashMap<>(readings);
     EncodedReadings encoded = write(fitting);
-    while (encoded.bytesOfNames() + encoded.body().length() > EncodedReadings.MAX_BYTES) {
+    while (encoded.size() > EncodedReadings.MAX_BYTES) {
       Long largest =
           Collections.max(fitting.keySet(), Comparator.comparingInt(id -> sizeOf(fitting, id)));
       fitting.put(largest, ExpressionReading.unknown(Unknown.TOO_MANY_KEYS));

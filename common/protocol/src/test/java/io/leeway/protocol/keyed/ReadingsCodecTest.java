@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -103,6 +104,27 @@ class ReadingsCodecTest {
         .containsEntry(1L, ExpressionReading.unknown(Unknown.KEY_TOO_LARGE));
     assertThatThrownBy(() -> Bytes.of(huge.toBytes()).decode(Key::read))
         .hasMessage("a key is too large");
+  }
+
+  @Example
+  void namesThatWereSentEarlierDoNotLetAReadingGrow() {
+    List<KeyedValue> values =
+        IntStream.range(0, 50)
+            .mapToObj(key -> KeyedValue.of(Key.of(key + "x".repeat(1_000)), 1, 1))
+            .toList();
+
+    assertThat(ExpressionReading.of(values).reason()).isEqualTo(Unknown.TOO_MANY_KEYS);
+  }
+
+  @Example
+  void aReportOverTheLimitIsRefused() {
+    EncodedReadings none = new ReadingsEncoder().encode(Map.of());
+    WireWriter out = new WireWriter();
+    Bytes body = Bytes.of(new byte[EncodedReadings.MAX_BYTES + 1]);
+    new EncodedReadings(0, none.expressions(), none.keys(), body).write(out);
+
+    assertThatThrownBy(() -> Bytes.of(out.toBytes()).decode(EncodedReadings::read))
+        .hasMessage("a report is too large");
   }
 
   @Example

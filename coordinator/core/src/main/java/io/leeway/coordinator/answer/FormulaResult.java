@@ -12,10 +12,12 @@ import io.leeway.model.formula.Vector;
 import io.leeway.model.query.Alert;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
+import io.leeway.model.query.Schema;
 import io.leeway.model.reduction.TopK;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -86,8 +88,7 @@ final class FormulaResult {
           : List.of(Labels.NONE);
     } else if (expression.terms().get(0).reduction() instanceof TopK top
         && overReported.listed().size() > top.k()) {
-      // Each zone lists its own foremost series, which together may be too many.
-      return new Ranking(top.k(), top.direction(), expression.formula()).leaders(overReported);
+      return foremostSeries(top);
     }
     return overReported.listed().entrySet().stream()
         .filter(
@@ -97,6 +98,23 @@ final class FormulaResult {
         .map(Map.Entry::getKey)
         .sorted()
         .toList();
+  }
+
+  /**
+   * Each zone lists its own foremost series, which together may be too many. This keeps the first
+   * k, and the first series of each of the first k servers.
+   */
+  private List<Labels> foremostSeries(TopK top) {
+    Ranking all = new Ranking(overReported.listed().size(), top.direction(), expression.formula());
+    List<Labels> kept = new ArrayList<>();
+    Set<String> servers = new HashSet<>();
+    for (Labels series : all.leaders(overReported)) {
+      boolean isServersFirst = servers.size() < top.k() && servers.add(series.get(Schema.INSTANCE));
+      if (kept.size() < top.k() || isServersFirst) {
+        kept.add(series);
+      }
+    }
+    return kept;
   }
 
   private Value valueOf(Labels labels) {

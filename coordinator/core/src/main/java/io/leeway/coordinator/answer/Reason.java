@@ -26,7 +26,7 @@ public enum Reason {
   /** A member has more series, groups or expressions than an agent may. */
   OVER_LIMIT,
 
-  /** A member is alive, but its value is unset, too old or NaN. */
+  /** A member is alive, but its value is unset, too old, NaN or under labels not its own. */
   VALUE_UNKNOWN,
 
   /** The inventory lists a member that no agent has enrolled. */
@@ -67,7 +67,7 @@ public enum Reason {
       case AMBIGUOUS -> AMBIGUOUS_SERIES;
       case TOO_MANY_SERIES, TOO_MANY_KEYS, KEY_TOO_LARGE, TOO_MANY_EXPRESSIONS, TOO_MUCH_WORK ->
           OVER_LIMIT;
-      case INPUT_FAILED, MALFORMED -> VALUE_UNKNOWN;
+      case INPUT_FAILED, MALFORMED, INVALID_KEY -> VALUE_UNKNOWN;
     };
   }
 }

@@ -261,7 +261,7 @@ public final class LocalEvidence {
     for (Slice slice : term.resolveMembers(roster).slicesIn(heardZones)) {
       ZoneEvidence zone = heard(slice.zone().number());
       RelaySession session = zone.relaySession();
-      GroupResult found = talliesOf(session).find(question, session.positionsOf(slice), zone);
+      GroupResult found = talliesOf(session).find(term.series(), session.positionsOf(slice), zone);
       for (Absence absence : found.absences()) {
         absences.add(inRoster(absence, session.zone(), slice.zone()));
       }

@@ -12,7 +12,6 @@ import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.query.Term;
 import io.leeway.model.reduction.PartialAggregate.Keyed;
 import io.leeway.model.reduction.Quantile;
-import io.leeway.model.reduction.TopK;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.LabelChoice;
@@ -91,7 +90,6 @@ final class SeriesResults {
             ? new KeyedSummary(List.of(any), null)
             : new KeyedSummary(List.of(), any);
     return withPossibleKeys(
-        term.term(),
         missing == 0 ? reported : reported.with(times(one, missing, combination), combination));
   }
 
@@ -105,19 +103,11 @@ final class SeriesResults {
     return servers % 2 == 0 ? even : even.with(one, combination);
   }
 
-  /**
-   * Leaves out the keys that no member has. Keys of the wrong length are left out too: only a liar
-   * sends them, and it could as well have sent none.
-   */
-  private static KeyedSummary withPossibleKeys(Term term, KeyedSummary summary) {
-    boolean hasAnyLength =
-        term.reduction() instanceof TopK
-            || !(term.expression() instanceof Aggregation root
-                && root.by().mode() == LabelChoice.Mode.ONLY);
-    int length = term.keys().size();
+  /** Leaves out the keys that no member has. */
+  private static KeyedSummary withPossibleKeys(KeyedSummary summary) {
     List<KeyedValue> possible = new ArrayList<>(summary.listed().size());
     for (KeyedValue value : summary.listed()) {
-      if (value.possibly() > 0 && (hasAnyLength || value.key().values().size() == length)) {
+      if (value.possibly() > 0) {
         possible.add(value);
       }
     }

@@ -3,12 +3,16 @@ package io.leeway.coordinator.evidence;
 import io.leeway.link.evidence.ExpressionDigest.Question;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.ExpressionRange;
+import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.query.Term;
 import io.leeway.model.reduction.Extreme;
 import io.leeway.model.reduction.Quantile;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.model.reduction.TopK;
+import io.leeway.model.roster.KeyValidator;
+import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.number.Range;
@@ -24,6 +28,7 @@ public final class SeriesTerm {
   private final EncodedExpression encoded;
   private final Question question;
   private final List<String> metrics;
+  private final KeyValidator keys;
 
   SeriesTerm(Term term) {
     this.expression = term.expression();
@@ -31,6 +36,7 @@ public final class SeriesTerm {
     this.encoded = EncodedExpression.of(expression);
     this.question = new Question(encoded.id(), combinationOf(term.reduction()));
     this.metrics = expression.metrics();
+    this.keys = new KeyValidator(expression);
   }
 
   public EncodedExpression encoded() {
@@ -39,6 +45,11 @@ public final class SeriesTerm {
 
   public Question question() {
     return question;
+  }
+
+  /** Whether these sources of a zone could have made the summary's keys. */
+  boolean accepts(KeyedSummary summary, Zone zone, Positions sources) {
+    return keys.accepts(summary, question.combination(), zone, sources);
   }
 
   String text() {
