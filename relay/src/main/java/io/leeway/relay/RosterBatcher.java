@@ -3,7 +3,6 @@ package io.leeway.relay;
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.AgentAddresses.Listing;
 import io.leeway.link.Assignment;
-import io.leeway.link.RosterRequests;
 import io.leeway.protocol.time.ReportTimes;
 import java.util.List;
 
@@ -38,10 +37,10 @@ final class RosterBatcher {
   /** Sends the batch if it is due, and returns when to be called again. */
   long poll(Assignment assignment, long nowUs) {
     if (nowUs >= dueAtUs) {
-      RosterRequests requests = sourceTable.rosterRequests(assignment.sources(), begunAtUs, nowUs);
-      if (!requests.joining().isEmpty() || !requests.leaving().isEmpty()) {
-        uplink.send(requests);
-      }
+      sourceTable
+          .rosterRequests(assignment.sources(), begunAtUs, nowUs)
+          .split()
+          .forEach(uplink::send);
       List<Listing> listings = sourceTable.takeUnsentAddresses();
       if (!listings.isEmpty()) {
         uplink.send(new AgentAddresses(listings));

@@ -1,5 +1,6 @@
 package io.leeway.link;
 
+import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.Names;
 import io.leeway.protocol.wire.MalformedMessageException;
 import io.leeway.protocol.wire.WireReader;
@@ -11,6 +12,9 @@ import java.util.List;
 
 /** Where agents are. The coordinator passes it between a zone's relays, so either can take over. */
 public record AgentAddresses(List<Listing> listings) implements Frame {
+  /** A relay's table holds its roster, and at most two zones' worth of others. */
+  private static final int MAX_LISTINGS = 3 * Zone.MAX_SOURCES;
+
   /** The address is numeric: nothing is looked up. */
   public record Listing(String source, InetSocketAddress address) {
     public Listing {
@@ -37,6 +41,6 @@ public record AgentAddresses(List<Listing> listings) implements Frame {
   }
 
   static AgentAddresses read(WireReader in) {
-    return new AgentAddresses(in.list(Listing::read));
+    return new AgentAddresses(in.list(MAX_LISTINGS, Listing::read));
   }
 }

@@ -3,6 +3,7 @@ package io.leeway.link;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,8 +16,24 @@ import java.util.Set;
  */
 public record RosterRequests(
     List<Member> joining, List<String> leaving, Map<String, Set<String>> pins) implements Frame {
+  /** The most members in one frame, so that reading it holds the coordinator only briefly. */
+  public static final int MAX_JOINING = 600;
+
   public RosterRequests(List<Member> joining, List<String> leaving) {
     this(joining, leaving, Map.of());
+  }
+
+  /** The same requests in frames that a coordinator accepts; none if there are no requests. */
+  public List<RosterRequests> split() {
+    List<RosterRequests> frames = new ArrayList<>();
+    for (int from = 0; from < joining.size(); from += MAX_JOINING) {
+      int to = Math.min(joining.size(), from + MAX_JOINING);
+      frames.add(new RosterRequests(joining.subList(from, to), List.of()));
+    }
+    if (!leaving.isEmpty()) {
+      frames.add(new RosterRequests(List.of(), leaving));
+    }
+    return frames;
   }
 
   @Override
@@ -25,6 +42,6 @@ public record RosterRequests(
   }
 
   static RosterRequests read(WireReader in) {
-    return new RosterRequests(in.list(Member::read), in.texts());
+    return new RosterRequests(in.list(MAX_JOINING, Member::read), in.texts());
   }
 }

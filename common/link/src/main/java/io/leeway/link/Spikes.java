@@ -1,5 +1,6 @@
 package io.leeway.link;
 
+import io.leeway.model.roster.Zone;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
@@ -17,6 +18,6 @@ public record Spikes(List<Spike> spikes) implements Frame {
   }
 
   static Spikes read(WireReader in) {
-    return new Spikes(in.list(Spike::read));
+    return new Spikes(in.list(Zone.MAX_SOURCES, Spike::read));
   }
 }

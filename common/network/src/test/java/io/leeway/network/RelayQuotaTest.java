@@ -9,6 +9,7 @@ import io.leeway.link.RelayHeartbeat;
 import io.leeway.link.RelayHello;
 import io.leeway.link.RosterRequests;
 import io.leeway.link.Route;
+import io.leeway.model.roster.Member;
 import io.leeway.security.Credentials;
 import io.leeway.security.Role;
 import io.leeway.security.authority.Authority;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
@@ -70,6 +72,13 @@ class RelayQuotaTest implements Link.Listener {
   void aSmallFrameOfMillionsOfElementsCostsTheLink() throws Exception {
     List<String> empties = Collections.nCopies(RelayQuota.MAX_FRAME_ELEMENTS + 1, "");
     assertOnlyTheHostileZoneIsCutOff(List.of(new RosterRequests(List.of(), empties)));
+  }
+
+  @Test
+  void aFrameOfMoreMembersThanCanBeReadQuicklyCostsTheLink() throws Exception {
+    List<Member> members = Collections.nCopies(100_000, new Member("x", new TreeMap<>()));
+
+    assertOnlyTheHostileZoneIsCutOff(List.of(new RosterRequests(members, List.of())));
   }
 
   @Test

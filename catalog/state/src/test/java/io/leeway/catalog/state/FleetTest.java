@@ -25,6 +25,7 @@ import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.Timetable;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -175,6 +176,17 @@ class FleetTest {
     apply(new Retire(List.of("z0-0")));
 
     assertThat(members("sum(load{site='z1'})")).isEqualTo(101);
+  }
+
+  @Test
+  void aSnapshotFromBeforeTheInventorysLabelsWereKeptIsStillRead() {
+    apply(new Expect(List.of(new Member("new", new TreeMap<>()))));
+    byte[] snapshot = catalog.toSnapshot();
+    byte[] withoutLabels = Arrays.copyOf(snapshot, snapshot.length - 1);
+
+    Catalog read = Catalog.fromSnapshot(withoutLabels, new RosterScanner(Progress.IGNORED));
+
+    assertThat(read.fleet().inventory()).containsOnlyKeys("new");
   }
 
   @Test

@@ -2,9 +2,13 @@ package io.leeway.model.keyed;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.leeway.protocol.keyed.Dictionary;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.wire.Bytes;
+import io.leeway.protocol.wire.WireWriter;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
@@ -66,6 +70,18 @@ class CombinerTest {
       }
       return values;
     }
+  }
+
+  @Example
+  void aSummaryThatListsMoreThanAnyCombinerWouldIsRefused() {
+    Key large = Key.of("x".repeat(1_000));
+    WireWriter out = new WireWriter();
+    new KeyedSummary(Collections.nCopies(1_000, KeyedValue.of(large, 1, 1)), null)
+        .write(new Dictionary<>(), out);
+
+    assertThatThrownBy(
+            () -> Bytes.of(out.toBytes()).decode(in -> KeyedSummary.read(in, List.of(large))))
+        .hasMessage("a summary lists too much");
   }
 
   @Property(tries = 2_000)

@@ -204,7 +204,13 @@ public final class WireReader {
   }
 
   public <T> List<T> list(Function<WireReader, T> read) {
+    return list(Integer.MAX_VALUE, read);
+  }
+
+  /** Refuses a list of more than so many items before it reads any, since each takes time. */
+  public <T> List<T> list(int most, Function<WireReader, T> read) {
     int length = length();
+    require(length <= most, "a list is too long");
     List<T> items = new ArrayList<>(length);
     for (int i = 0; i < length; i++) {
       items.add(read.apply(this));
