@@ -117,6 +117,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [joining](joining.md) | Relays give servers their keys for a token, and the same exchange says why an agent is not connected. |
 | [hostile-input](hostile-input.md) | Decoders are fuzzed, and so is a running cluster in which one zone lies. |
 | [damage-stays-local](damage-stays-local.md) | A bad relay or agent costs only the queries that include it. |
+| [limits-at-the-receiver](limits-at-the-receiver.md) | Keys are limited and checked where they arrive, and a zone cannot enrol what the inventory expects elsewhere. |
 | [hostile-clients](hostile-clients.md) | Costly requests take turns by token. |
 
 ## Testing and releasing
