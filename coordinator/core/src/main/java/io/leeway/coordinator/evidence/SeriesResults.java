@@ -9,7 +9,6 @@ import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Distribution;
 import io.leeway.model.keyed.KeyedSummary;
-import io.leeway.model.query.Term;
 import io.leeway.model.reduction.PartialAggregate.Keyed;
 import io.leeway.model.reduction.Quantile;
 import io.leeway.model.roster.Roster;

@@ -5,7 +5,6 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.protocol.number.Range;
-import io.leeway.server.series.Series;
 import io.leeway.server.series.ExportedLabels;
 import java.math.BigDecimal;
 import java.math.MathContext;
