@@ -158,6 +158,7 @@ public final class Combiner {
     for (Running running : candidates) {
       boolean isServersFirst =
           namesServers
+              && !running.key.equals(Key.NONE)
               && servers.size() < listing.leaders()
               && servers.add(running.key.values().get(0));
       boolean chosen = running.isWanted || leadersLeft-- > 0 || isServersFirst;

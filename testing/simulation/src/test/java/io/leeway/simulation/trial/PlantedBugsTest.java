@@ -29,8 +29,8 @@ class PlantedBugsTest {
         "TrueSeries",
         new Patch(
             "protocol.keyed.ReadingsDecoder",
-            "keys = new ArrayList<>();\n      bytesOfNames = 0;",
-            "bytesOfNames = 0;")),
+            "edition = new Edition(encoded.edition());",
+            "var old = edition.keys; (edition = new Edition(encoded.edition())).keys.addAll(old);")),
 
     /** A server that has no value of an expression is taken to have no such series. */
     UNKNOWN_IS_TAKEN_AS_NO_SERIES(
@@ -389,8 +389,7 @@ class PlantedBugsTest {
         new Patch("catalog.state.AutomaticRetirements", "earlier + more <=", "more <=")),
 
     AN_EXPECTED_SOURCE_IS_RETIRED_FROM_THE_ROSTER(
-        "ExpectedSources",
-        new Patch("catalog.state.Fleet", "if (inventory.contains(source))", "if (false)")),
+        "ExpectedSources", new Patch("catalog.state.Fleet", "if (expected != null)", "if (false)")),
 
     AN_INVENTORY_REMOVES_AN_ENROLLED_SOURCE(
         "ExpectedSources|RosterRetention",
