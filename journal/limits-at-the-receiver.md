@@ -41,11 +41,13 @@ Only the chosen options were built. The others lost by argument.
 | --- | --- | --- |
 | An agent has the label `instance="b1"`. | It was selected and grouped as that server. | `instance` is always the id. |
 | An agent has 300 disks that are fuller than anyone's. | No other server's alert was listed. | The worst series of each of 100 servers is listed too. |
+| An agent reports 450 new groups at each beat. | Every group's `for` began again, so another server's alert never fired. | Only groups that have gone are forgotten. |
+| An agent's pages cannot be decided, and it adds more. | Alertmanager was sent them all. | None is started beyond 1,000. Ending the old ones would end pages without evidence. |
 | An agent begins a new edition of its dictionaries in every report. | The relay kept 64 editions. | It keeps 240 KB of names. |
 | An agent sends 20,000 valid hellos at once. | They drew orders without limit. | 2,000 datagrams a second are heard. |
 | A relay asks to enrol 400,000 members a frame, within its quota of bytes. | Each frame held the thread for 1.2 s. | A frame has 600, and takes 2 ms. |
 
-Three more were found by reading, and have no test of their cost: groups whose hash codes collide, a batch of a million moves, and tallies
+Three more were found by reading, and have no test of their cost: groups of sources or sets of labels whose hash codes collide, a batch of a million moves, and tallies
 that are few in values but large in bytes.
 
 ## Wrong guesses

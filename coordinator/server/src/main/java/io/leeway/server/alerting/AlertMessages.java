@@ -16,6 +16,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -45,7 +46,7 @@ final class AlertMessages {
    * of any of those is renamed, so a server can neither change one nor make two groups one alert.
    */
   Map<String, String> labels(StandingQuery query, Map<String, String> group) {
-    Map<String, String> labels = new HashMap<>();
+    Map<String, String> labels = new TreeMap<>();
     labels.put(AlertmanagerAlert.NAME_LABEL, query.id());
     labels.putAll(query.metadata().labels());
     labels.put(AlertmanagerAlert.QUERY_LABEL, query.id());
@@ -56,7 +57,7 @@ final class AlertMessages {
 
   /** Those of an alert's labels that come from its group, and that no other label hides. */
   Map<String, String> groupLabels(StandingQuery query, Map<String, String> group) {
-    Map<String, String> labels = new HashMap<>(Series.trackOf(query.id(), group));
+    Map<String, String> labels = new TreeMap<>(Series.trackOf(query.id(), group));
     labels.keySet().removeAll(labels(query, Map.of()).keySet());
     return labels;
   }

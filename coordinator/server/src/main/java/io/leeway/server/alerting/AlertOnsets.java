@@ -6,8 +6,8 @@ import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.answer.Notice;
+import io.leeway.server.series.LabelOrder;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -70,7 +70,7 @@ public final class AlertOnsets implements AnswerListener {
 
   /** An answer without groups, as when it is unavailable, does not end those that were known. */
   private Map<Map<String, String>, Onset> onsetsAfter(Answer answer) {
-    Map<Map<String, String>, Onset> next = new HashMap<>();
+    Map<Map<String, String>, Onset> next = LabelOrder.newMap();
     if (answer.groups().isEmpty()) {
       next.putAll(onsets.getOrDefault(answer.query(), Map.of()));
     }

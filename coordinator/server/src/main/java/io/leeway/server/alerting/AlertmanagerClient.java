@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -48,7 +49,10 @@ final class AlertmanagerClient {
 
     AlertmanagerAlert toAlert() {
       return new AlertmanagerAlert(
-          labels, annotations == null ? Map.of() : annotations, parse(startsAt), parse(endsAt));
+          new TreeMap<>(labels),
+          annotations == null ? Map.of() : annotations,
+          parse(startsAt),
+          parse(endsAt));
     }
 
     private static Instant parse(String time) {

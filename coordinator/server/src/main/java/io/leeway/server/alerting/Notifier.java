@@ -2,6 +2,7 @@ package io.leeway.server.alerting;
 
 import io.leeway.catalog.state.Command;
 import io.leeway.coordinator.CoordinatorApi;
+import io.leeway.server.series.LabelOrder;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
@@ -9,7 +10,6 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,7 +36,7 @@ public final class Notifier implements MeterBinder, AutoCloseable {
       Map<Map<String, String>, Set<String>> serversOfFiring,
       Map<String, QueryAlerts.Doubts> doubts) {
     static Summary of(AlertStates states, Instant now) {
-      Map<Map<String, String>, Set<String>> servers = new HashMap<>();
+      Map<Map<String, String>, Set<String>> servers = LabelOrder.newMap();
       for (AlertmanagerAlert alert : states.firing(Map.of(), now)) {
         servers.put(alert.labels(), Set.copyOf(AlertMessages.serversOf(alert)));
       }

@@ -11,8 +11,8 @@ import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.answer.UnlistedAlerts;
 import io.leeway.model.query.Schema;
+import io.leeway.server.series.LabelOrder;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -50,11 +50,11 @@ final class PageVerdicts {
   private final StandingQuery query;
   private final Answer answer;
 
-  /** By the labels of their pages. The query's own may hide those that tell two groups apart. */
-  private final Map<Map<String, String>, List<Candidate>> byLabels = new HashMap<>();
+  /** By the labels of their pages. */
+  private final Map<Map<String, String>, List<Candidate>> byLabels = LabelOrder.newMap();
 
   /** With the unlisted groups, by the labels that stay when an operator changes the query's own. */
-  private final Map<Map<String, String>, List<Candidate>> byGroupLabels = new HashMap<>();
+  private final Map<Map<String, String>, List<Candidate>> byGroupLabels = LabelOrder.newMap();
 
   PageVerdicts(
       StandingQuery query, Answer answer, List<Answer.Group> listed, AlertMessages messages) {

@@ -32,7 +32,14 @@ public final class Selection {
   private static final long LOOKBACK_US = 300_000_000;
 
   /** One series that is selected. */
-  public record Match(MetricFamily series, Map<String, String> track) {
+  public record Match(MetricFamily series, Map<String, String> track) implements Comparable<Match> {
+    /** A hash table needs an order to stay quick when hash codes collide. */
+    @Override
+    public int compareTo(Match other) {
+      int order = series.metricName().compareTo(other.series.metricName());
+      return order == 0 ? LabelOrder.compare(track, other.track) : order;
+    }
+
     public SortedMap<String, String> labels() {
       SortedMap<String, String> labels = new TreeMap<>(track);
       labels.put(Series.NAME_LABEL, series.metricName());

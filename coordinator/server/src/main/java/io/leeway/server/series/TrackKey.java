@@ -2,7 +2,6 @@ package io.leeway.server.series;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,10 +26,6 @@ record TrackKey(Map<String, String> labels) implements Comparable<TrackKey> {
 
   @Override
   public int compareTo(TrackKey other) {
-    return inOrder().compareTo(other.inOrder());
-  }
-
-  private String inOrder() {
-    return new TreeMap<>(labels).toString();
+    return LabelOrder.compare(labels, other.labels);
   }
 }

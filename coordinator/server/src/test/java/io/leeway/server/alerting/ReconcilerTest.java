@@ -23,6 +23,7 @@ import io.leeway.model.roster.Zone;
 import io.leeway.protocol.number.Range;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -182,6 +183,39 @@ class ReconcilerTest {
     assertThat(Reconciler.changes(states, List.of(page), at(102)))
         .singleElement()
         .satisfies(renewed -> assertThat(renewed.annotations()).containsEntry("servers", "b"));
+  }
+
+  @Test
+  void aServersLabelsNeitherReplaceTheQuerysNorMakeTwoGroupsOneAlert() {
+    Map<String, String> claimed =
+        Map.of("alertname", "Other", "query", "Other", "severity", "none", "monitor", "theirs");
+    AlertMessages messages = new AlertMessages(Map.of("monitor", "leeway"));
+
+    claimed.forEach(
+        (name, value) ->
+            assertThat(messages.labels(QUERY, Map.of("site", "ams", name, value)))
+                .containsAllEntriesOf(LABELS)
+                .containsEntry("exported_" + name, value));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"flooding, false", "another, true"})
+  void aServerWithTooManyUndecidedPagesStartsNoMore(String server, boolean starts) {
+    Result firing = answer(102, "ams", AlertState.FIRING).result();
+    Result unknown = answer(102, "ams", AlertState.UNKNOWN).result();
+    List<Answer.Group> groups = new ArrayList<>();
+    List<AlertmanagerAlert> active = new ArrayList<>();
+    for (int disk = 0; disk < 1_000; disk++) {
+      Map<String, String> group = Map.of("instance", "flooding", "site", "ams", "disk", "d" + disk);
+      groups.add(new Answer.Group(new TreeMap<>(group), unknown));
+      Map<String, String> labels = new TreeMap<>(LABELS);
+      labels.putAll(group);
+      active.add(new AlertmanagerAlert(labels, Map.of(), at(100), at(100_000)));
+    }
+    groups.add(new Answer.Group(new TreeMap<>(Map.of("instance", server)), firing));
+    see(102, new Answer("Hot", 1, 102_000_000, Long.MAX_VALUE, firing, groups), null);
+
+    assertThat(Reconciler.changes(states, active, at(102))).hasSize(starts ? 1 : 0);
   }
 
   private static MissingMembers lacking(String server) {
