@@ -53,7 +53,12 @@ class RelayQuotaTest implements Link.Listener {
             new Counts(),
             Credentials.open(keys.coordinator(), Role.COORDINATOR));
     address = "127.0.0.1:" + links.listen(new InetSocketAddress("127.0.0.1", 0));
-    runner.execute(() -> links.start(this));
+    // A test that uses no link could otherwise close the loops while the port is still starting.
+    runner.call(
+        () -> {
+          links.start(this);
+          return links;
+        });
   }
 
   @AfterEach

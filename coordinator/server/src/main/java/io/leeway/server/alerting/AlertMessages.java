@@ -6,6 +6,7 @@ import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.protocol.number.Range;
 import io.leeway.server.series.ExportedLabels;
+import io.leeway.server.series.Series;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
