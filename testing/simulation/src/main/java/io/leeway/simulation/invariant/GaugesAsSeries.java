@@ -4,13 +4,17 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Schema;
+import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
 import io.leeway.protocol.number.Range;
 import io.leeway.simulation.truth.MemberValues;
 import io.leeway.simulation.truth.TrueValue;
 import io.leeway.simulation.truth.Truth;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -34,10 +38,51 @@ final class GaugesAsSeries {
     if (!TrueValue.isModelled(query)) {
       return;
     }
-    check(answer, answer.result(), TrueValue.ofGroup(query, Map.of()), rosters);
-    for (Answer.Group group : answer.groups()) {
-      check(answer, group.result(), TrueValue.ofGroup(query, group.labels()), rosters);
+    List<Roster> accounts = rosters;
+    for (String label : asSeries.expression().schema().seriesLabels()) {
+      accounts = accounts.stream().flatMap(it -> asAgentsHave(label, it, answer)).toList();
     }
+    check(answer, answer.result(), TrueValue.ofGroup(query, Map.of()), accounts);
+    for (Answer.Group group : answer.groups()) {
+      check(answer, group.result(), TrueValue.ofGroup(query, group.labels()), accounts);
+    }
+  }
+
+  /**
+   * A label of series is each agent's own, and the roster may not have caught up with it. Twins may
+   * differ in it, and each gives an account of its own.
+   */
+  private Stream<Roster> asAgentsHave(String label, Roster roster, Answer answer) {
+    List<Roster> accounts = List.of(roster);
+    for (Zone zone : roster.zones()) {
+      for (Member member : zone.members()) {
+        List<String> values =
+            truth.values().labelsAt(member.id(), answer.timestampUs()).stream()
+                .map(labels -> labels.getOrDefault(label, ""))
+                .distinct()
+                .toList();
+        if (!values.isEmpty()) {
+          accounts =
+              accounts.stream()
+                  .flatMap(
+                      it -> values.stream().map(value -> relabel(it, zone, member, label, value)))
+                  .toList();
+        }
+      }
+    }
+    return accounts.stream();
+  }
+
+  private static Roster relabel(Roster roster, Zone zone, Member old, String label, String value) {
+    SortedMap<String, String> labels = new TreeMap<>(old.labels());
+    labels.put(label, value);
+    Member changed = new Member(old.id(), labels, old.limits(), old.metrics());
+    List<Member> members =
+        roster.versionOf(zone).members().stream()
+            .map(member -> member.id().equals(old.id()) ? changed : member)
+            .toList();
+    return roster.withZone(
+        roster.version(), zone.number(), zone.name(), members, zone.maintenance());
   }
 
   private void check(Answer answer, Result result, Query query, List<Roster> rosters) {

@@ -44,6 +44,7 @@ final class Server {
         context.hasSeries() ? new Exporter(context, random.split(), host.config().id()) : null;
     this.periodUs = random.between(100_000, 700_000);
     this.host = host;
+    series.label(context.nowUs(), host.config().labels());
     sample();
     keepSampling();
     sampleNearBeats();
@@ -74,6 +75,7 @@ final class Server {
   void moveTo(SourceHost successor) {
     host.kill();
     host = successor;
+    series.label(context.nowUs(), host.config().labels());
     host.start();
     sample();
   }

@@ -7,12 +7,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Every value that was handed to a source. Twins share an id, and each has a series of its own. */
 public final class Values {
   /** The values of one server. NaN stands for none, and the largest double for infinity. */
   public static final class Series {
     private final Map<String, NavigableMap<Long, Double>> byMetric = new HashMap<>();
+    private final NavigableMap<Long, Map<String, String>> labels = new TreeMap<>();
     private final long fromUs;
     private long untilUs = Long.MAX_VALUE;
 
@@ -23,6 +25,11 @@ public final class Values {
     public void add(String metric, long atUs, double value) {
       double finite = Math.max(-Double.MAX_VALUE, Math.min(Double.MAX_VALUE, value));
       byMetric.computeIfAbsent(metric, name -> new TreeMap<>()).put(atUs, finite);
+    }
+
+    /** Its agent has these labels from now on, whatever the roster says. */
+    public void label(long atUs, Map<String, String> given) {
+      labels.put(atUs, given);
     }
 
     /** The server is gone for good. */
@@ -50,6 +57,15 @@ public final class Values {
     Series series = new Series(atUs);
     bySource.computeIfAbsent(source, id -> new ArrayList<>()).add(series);
     return series;
+  }
+
+  /** The labels of each agent with this id at an instant, as far as they were recorded. */
+  public List<Map<String, String>> labelsAt(String source, long instantUs) {
+    return bySource.getOrDefault(source, List.of()).stream()
+        .filter(series -> instantUs <= series.untilUs)
+        .flatMap(series -> Stream.ofNullable(series.labels.floorEntry(instantUs)))
+        .map(Map.Entry::getValue)
+        .toList();
   }
 
   /** All that any server with this id held from one instant to another, inclusive. */
