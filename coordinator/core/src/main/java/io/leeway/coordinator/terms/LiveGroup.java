@@ -73,7 +73,9 @@ public final class LiveGroup implements Certifier.Group {
     }
     TermWidths widths = TermWidths.of(asked.expression(), asked.bound(), valuesWith(term, range));
     double strictest = Math.min(widths.of(index), widths.of(terms.lastIndexOf(term)));
-    return new AllowedWidth(strictest * ticksPerUnit, widths.isRelative());
+    // A formula may be far from zero while this term is at zero, of which no share can be taken.
+    boolean relative = widths.isRelative() && range.smallestMagnitude() > 0;
+    return new AllowedWidth(strictest * ticksPerUnit, relative);
   }
 
   /** How wide a term may be for the interval over those that reported to meet the bound. */
