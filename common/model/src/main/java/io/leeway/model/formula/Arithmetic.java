@@ -57,35 +57,47 @@ public record Arithmetic(Operator operator, Formula left, Formula right, List<St
   }
 
   private Sample apply(Sample a, Sample b) {
-    Sample both = new Sample(a.range(), a.exists().and(b.exists()), a.passes().and(b.passes()));
+    Sample both = a.withPresence(a.exists().and(b.exists()), a.passes().and(b.passes()));
     return switch (operator.kind()) {
-      case FILTER -> both.onlyIf(Truth.of(a.range(), operator, b.range()));
-      case BOOL -> both.withRange(Truth.of(a.range(), operator, b.range()).asNumber());
+      case FILTER -> both.onlyIf(compare(a, b));
+      case BOOL -> both.withRange(compare(a, b).asNumber());
       case ARITHMETIC, SET ->
-          both.withRange(calculate(a.range(), b.range())).onlyIf(isNumber(a, b));
+          givesNaN(a, b) ? both.asNaN() : both.withRange(calculate(a.range(), b.range()));
     };
   }
 
-  /** Zero divided by zero is left out, as a NaN passes no comparison and is no max in PromQL. */
-  private Truth isNumber(Sample a, Sample b) {
-    if (operator != Operator.DIVIDE) {
-      return Truth.TRUE;
+  private Truth compare(Sample a, Sample b) {
+    if (a.isNaN() || b.isNaN()) {
+      return operator.symbol().startsWith("!=") ? Truth.TRUE : Truth.FALSE;
     }
-    Range zero = Range.exactly(0);
-    return Truth.of(a.range(), Operator.NOT_EQUAL, zero)
-        .or(Truth.of(b.range(), Operator.NOT_EQUAL, zero));
+    return Truth.of(a.range(), operator, b.range());
+  }
+
+  private boolean givesNaN(Sample a, Sample b) {
+    return a.isNaN() || b.isNaN() || (operator == Operator.DIVIDE && isZero(a) && isZero(b));
+  }
+
+  private static boolean isZero(Sample sample) {
+    return Truth.of(sample.range(), Operator.EQUAL, Range.exactly(0)) == Truth.TRUE;
   }
 
   private @Nullable Range calculate(@Nullable Range a, @Nullable Range b) {
     if (a == null || b == null) {
       return null;
     }
+    // An open end may be an infinite series. PromQL makes NaN of Inf * 0 and of Inf / Inf, and only
+    // the widest range holds that.
     return switch (operator) {
       case ADD -> a.plus(b);
       case SUBTRACT -> a.plus(b.negated());
-      case MULTIPLY -> a.times(b);
-      case DIVIDE -> a.dividedBy(b);
+      case MULTIPLY -> isOpenTimesZero(a, b) || isOpenTimesZero(b, a) ? Range.ALL : a.times(b);
+      case DIVIDE ->
+          a.isOpen() && b.isOpen() && b.smallestMagnitude() > 0 ? Range.ALL : a.dividedBy(b);
       default -> throw new IllegalStateException(operator + " cannot be applied to aggregates");
     };
+  }
+
+  private static boolean isOpenTimesZero(Range open, Range zero) {
+    return open.isOpen() && zero.smallestMagnitude() == 0;
   }
 }

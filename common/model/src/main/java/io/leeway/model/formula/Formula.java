@@ -50,11 +50,12 @@ public sealed interface Formula
     }
   }
 
-  /** A finite constant. */
+  /** A finite constant, or NaN. */
   record Fixed(double value) implements Formula {
     @Override
     public Vector evaluate(Inputs inputs) {
-      return Vector.of(Sample.certain(Range.exactly(value)));
+      Sample sample = Sample.certain(Range.exactly(value));
+      return Vector.of(Double.isNaN(value) ? sample.asNaN() : sample);
     }
 
     @Override

@@ -31,11 +31,21 @@ public record GroupAggregate(Aggregation.Function function, List<String> labels,
     if (function == Aggregation.Function.COUNT) {
       return new Sample(count(groups), groups.existence(), Truth.TRUE);
     }
+    Sample result = new Sample(null, groups.existence(), groups.presence());
+    if (function == Aggregation.Function.GROUP) {
+      return result.withRange(Range.exactly(1));
+    }
+    // A max or a min passes over NaN, and is NaN only if there is no number.
+    boolean skipsNaN = function == Aggregation.Function.MAX || function == Aggregation.Function.MIN;
+    Vector numbers = groups.withoutNaN();
+    if (numbers.presence() == Truth.FALSE) {
+      return result.asNaN();
+    }
+    Vector counted = skipsNaN && numbers.presence() == Truth.TRUE ? numbers : groups;
     List<Sample> possible =
-        groups.samples().stream().filter(sample -> sample.presence() != Truth.FALSE).toList();
-    Range hull = possible.isEmpty() ? null : Sample.hullOf(possible);
-    Range range = hull == null ? null : combine(groups, possible, hull);
-    return new Sample(range, groups.existence(), groups.presence());
+        counted.samples().stream().filter(sample -> sample.presence() != Truth.FALSE).toList();
+    Range hull = Sample.hullOf(possible);
+    return hull == null ? result : result.withRange(combine(counted, possible, hull));
   }
 
   /** Every group that may be present has a range, and the hull holds them all. */
@@ -52,8 +62,7 @@ public record GroupAggregate(Aggregation.Function function, List<String> labels,
           new Range(certain.stream().mapToDouble(Range::lo).max().orElse(hull.lo()), hull.hi());
       case MIN ->
           new Range(hull.lo(), certain.stream().mapToDouble(Range::hi).min().orElse(hull.hi()));
-      case GROUP -> Range.exactly(1);
-      case COUNT, STDDEV, STDVAR ->
+      case COUNT, GROUP, STDDEV, STDVAR ->
           throw new IllegalStateException(function + " is not supported here");
     };
   }

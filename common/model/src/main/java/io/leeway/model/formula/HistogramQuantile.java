@@ -62,12 +62,13 @@ public record HistogramQuantile(double q, Formula operand) implements Formula {
     return operand.labels().contains(EDGE);
   }
 
-  /** A histogram with no observations has no quantile, and passes no comparison. */
+  /** As in PromQL, the quantile of a histogram with no observations or no edges is NaN. */
   private Sample quantileOf(Vector buckets) {
     Cumulative counts = isClassic() ? ofClassic(buckets) : ofExponential(buckets);
     Truth observed = Truth.of(counts.total(), Operator.GREATER, NONE);
-    if (observed != Truth.TRUE) {
-      return new Sample(null, buckets.existence(), observed);
+    if (observed != Truth.TRUE || (isClassic() && counts.ifHigh().size() < 2)) {
+      Sample undefined = new Sample(null, buckets.existence(), buckets.presence());
+      return observed == Truth.FALSE ? undefined.asNaN() : undefined;
     }
     Range rank = counts.total().times(Range.exactly(q));
     double lo = firstEdge(counts.ifLow(), count -> count.hi() >= rank.lo(), -INFINITY);

@@ -15,7 +15,9 @@ public record MathFunction(Call.Function function, Formula operand, List<Double>
     implements Formula {
   @Override
   public Vector evaluate(Inputs inputs) {
-    return operand.evaluate(inputs).map(sample -> sample.withRange(apply(sample.range())));
+    return operand
+        .evaluate(inputs)
+        .map(sample -> sample.isNaN() ? sample : sample.withRange(apply(sample.range())));
   }
 
   @Override
@@ -44,6 +46,9 @@ public record MathFunction(Call.Function function, Formula operand, List<Double>
     if (range == null) {
       return null;
     }
-    return RangeFunctions.apply(function, range, parameters.stream().map(Range::exactly).toList());
+    Range result =
+        RangeFunctions.apply(function, range, parameters.stream().map(Range::exactly).toList());
+    // An agent reports NaN as the widest range, and every function of NaN is NaN.
+    return result != null && range.equals(Range.ALL) ? Range.ALL : result;
   }
 }

@@ -21,7 +21,7 @@ public record Ranking(int k, int direction, Formula operand) implements Formula 
 
   @Override
   public Vector evaluate(Inputs inputs) {
-    return operand.evaluate(inputs);
+    return operand.evaluate(inputs).withoutNaN();
   }
 
   @Override

@@ -11,8 +11,13 @@ import org.jspecify.annotations.Nullable;
  * @param range null if the value may be undefined, as after a division by zero
  * @param exists whether there are series behind it; never {@link Truth#FALSE}
  * @param passes whether it passes the comparisons that were applied to it
+ * @param isNaN whether the value is certainly NaN, as 0 / 0 is. The range is then null
  */
-public record Sample(@Nullable Range range, Truth exists, Truth passes) {
+public record Sample(@Nullable Range range, Truth exists, Truth passes, boolean isNaN) {
+  public Sample(@Nullable Range range, Truth exists, Truth passes) {
+    this(range, exists, passes, false);
+  }
+
   public static Sample certain(@Nullable Range range) {
     return new Sample(range, Truth.TRUE, Truth.TRUE);
   }
@@ -57,6 +62,14 @@ public record Sample(@Nullable Range range, Truth exists, Truth passes) {
   }
 
   Sample onlyIf(Truth condition) {
-    return new Sample(range, exists, passes.and(condition));
+    return withPresence(exists, passes.and(condition));
+  }
+
+  Sample withPresence(Truth otherExists, Truth otherPasses) {
+    return new Sample(range, otherExists, otherPasses, isNaN);
+  }
+
+  Sample asNaN() {
+    return new Sample(null, exists, passes, true);
   }
 }

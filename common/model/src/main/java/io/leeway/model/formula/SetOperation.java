@@ -82,9 +82,9 @@ public record SetOperation(Operator operator, Formula left, Formula right, List<
     Truth exists = first.exists().or(second.exists());
     Truth passes = first.presence().or(second.presence());
     if (first.presence() == Truth.TRUE || second.presence() == Truth.FALSE) {
-      return new Sample(first.range(), exists, passes);
+      return first.withPresence(exists, passes);
     } else if (first.presence() == Truth.FALSE) {
-      return new Sample(second.range(), exists, passes);
+      return second.withPresence(exists, passes);
     }
     return new Sample(Sample.hullOf(List.of(first, second)), exists, passes);
   }

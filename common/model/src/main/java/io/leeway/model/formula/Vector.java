@@ -49,6 +49,12 @@ public record Vector(Map<Labels, Sample> listed, @Nullable Sample unlisted) {
                 : sample.withRange(Range.exactly(sample.range().middle())));
   }
 
+  /** The groups that are NaN fail here, as they do a threshold, a ranking, a max and a min. */
+  public Vector withoutNaN() {
+    boolean hasNaN = listed.values().stream().anyMatch(Sample::isNaN);
+    return hasNaN ? map(sample -> sample.isNaN() ? sample.onlyIf(Truth.FALSE) : sample) : this;
+  }
+
   /** Those of the other groups, listed or not. */
   public List<Sample> samplesBesides(Set<Labels> groups) {
     List<Sample> others = new ArrayList<>(listed.size() + 1);

@@ -70,9 +70,10 @@ final class FormulaResult {
   }
 
   private Vector evaluate(Function<Operand, Vector> part) {
-    return expression
-        .formula()
-        .evaluate(new Formula.Inputs(operands.stream().map(part).toList(), instantUs));
+    Formula.Inputs inputs = new Formula.Inputs(operands.stream().map(part).toList(), instantUs);
+    Vector result = expression.formula().evaluate(inputs);
+    Alert alert = query.alert();
+    return alert != null && alert.threshold() != null ? result.withoutNaN() : result;
   }
 
   /**
