@@ -27,7 +27,9 @@ public interface Command extends MessageCodec.Message {
           .with(
               1,
               PutQuery.class,
-              in -> new PutQuery(in.text(), Query.parse(in.text()), in.text(), Metadata.read(in)))
+              in ->
+                  new PutQuery(
+                      in.text(), Query.parseStored(in.text()), in.text(), Metadata.read(in)))
           .with(2, DeleteQuery.class, in -> new DeleteQuery(in.text()))
           .with(3, DeclareMetric.class, in -> new DeclareMetric(Metric.read(in)))
           .with(50, DeleteMetric.class, in -> new DeleteMetric(in.text()))

@@ -30,7 +30,7 @@ public record StandingQuery(
   static StandingQuery read(WireReader in) {
     return new StandingQuery(
         in.text(),
-        Query.parse(in.text()),
+        Query.parseStored(in.text()),
         in.unsigned(),
         in.signed(),
         in.text(),

@@ -36,6 +36,11 @@ public record Expression(
     return isOfGauges() && formula instanceof Formula.Leaf ? uses.get(0).aggregate() : null;
   }
 
+  /** False if an earlier release stored it, and this one would refuse it. */
+  public boolean isAnswerable() {
+    return !formula.equals(Terms.UNKNOWN);
+  }
+
   /** Whether its members are divided into groups. */
   public boolean isGrouped() {
     return !by.isEmpty();
@@ -57,13 +62,7 @@ public record Expression(
 
   /** The labels that it tests or groups by. */
   public List<String> labels() {
-    Stream<String> tested =
-        partsOfKind(Syntax.Series.class)
-            .flatMap(series -> series.selector().matchers().stream())
-            .map(Matcher::label);
-    Stream<String> grouped =
-        partsOfKind(Syntax.Reduce.class).flatMap(reduce -> reduce.by().labels().stream());
-    return Stream.concat(tested, grouped).distinct().toList();
+    return Shapes.namedLabels(syntax);
   }
 
   /** The labels that it sets with {@code label_replace}. */

@@ -11,6 +11,7 @@ import io.leeway.protocol.expression.Operator;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Rewrites an expression so that every series is inside a fleet-wide aggregate, and every such
@@ -56,7 +57,9 @@ final class Normalizer {
   }
 
   private static boolean isOrZero(Infix infix) {
-    return infix.operator() == Operator.OR && infix.right().toString().equals("vector(0)");
+    return infix.operator() == Operator.OR
+        && infix.right().toString().equals("vector(0)")
+        && List.of(LabelChoice.ALL, LabelChoice.NONE).contains(infix.matching().on());
   }
 
   private Syntax inside(Syntax operand) {
@@ -72,12 +75,11 @@ final class Normalizer {
           new Apply(
               column,
               call.function(),
-              List.of(arguments.get(0), normalize(withBuckets(arguments.get(1)))));
+              List.of(arguments.get(0), addedAtOnce(normalize(withBuckets(arguments.get(1))))));
       case "scalar" -> new Apply(column, "scalar", List.of(onlySeriesOf(arguments.get(0))));
-      case "absent" -> new Apply(column, "absent", List.of(anyOf(arguments.get(0))));
+      case "absent" -> absent(column, arguments.get(0), arguments.get(0));
       case "absent_over_time" ->
-          new Apply(
-              column, "absent", List.of(anyOf(new Apply(column, "present_over_time", arguments))));
+          absent(column, new Apply(column, "present_over_time", arguments), arguments.get(0));
       default ->
           isUnaggregated(call)
               ? byItsOwnLabels(call)
@@ -86,8 +88,26 @@ final class Normalizer {
     };
   }
 
-  private Syntax anyOf(Syntax operand) {
-    return overAll(Aggregate.GROUP, operand);
+  /** As in PromQL, the result has the labels that the argument, if a selector, tests with "=". */
+  private Syntax absent(int column, Syntax operand, Syntax argument) {
+    Syntax absent = new Apply(column, "absent", List.of(overAll(Aggregate.GROUP, operand)));
+    List<Matcher> matchers =
+        argument instanceof Series series ? series.selector().matchers() : List.of();
+    for (Matcher matcher : matchers) {
+      String value = matcher.onlyValue();
+      if (value == null) {
+        continue;
+      } else if (matchers.stream().filter(it -> it.label().equals(matcher.label())).count() > 1) {
+        // PromQL's labels then depend on the order of the tests, which a selector does not keep.
+        throw argument.refusal("beside \"=\", leave out the other tests of " + matcher.label());
+      }
+      List<Syntax> arguments = new ArrayList<>(List.of(absent));
+      for (String text : List.of(matcher.label(), value.replace("$", "$$"), "", "")) {
+        arguments.add(new Syntax.Text(column, text));
+      }
+      absent = value.isEmpty() ? absent : new Apply(column, "label_replace", arguments);
+    }
+    return absent;
   }
 
   /** It has no value unless there is exactly one series, as with PromQL's {@code scalar}. */
@@ -121,12 +141,38 @@ final class Normalizer {
         || sum.by().keeps(HistogramQuantile.EDGE)) {
       return histogram;
     }
-    boolean isClassic =
-        sum.parts()
-            .anyMatch(part -> part instanceof Series series && series.metric().endsWith(BUCKETS));
+    if (sum.parts().anyMatch(part -> part instanceof Series it && it.metric().endsWith(BUCKETS))) {
+      throw histogram.refusal("keep the buckets apart, as in sum by (le) (rate(m_bucket[1m]))");
+    }
     List<String> labels = new ArrayList<>(sum.by().labels());
-    labels.add(isClassic ? HistogramQuantile.EDGE : HistogramQuantile.SPAN);
+    labels.add(HistogramQuantile.SPAN);
     return sum.with(LabelChoice.only(labels), sum.operand());
+  }
+
+  /**
+   * Makes one aggregate of a sum of sums of classic buckets, and refuses any other way of merging
+   * groups of them. Only an innermost aggregate knows how many servers have each bucket, and so
+   * which buckets lack the observations of servers with other edges.
+   */
+  private Syntax addedAtOnce(Syntax buckets) {
+    List<String> labels = Objects.requireNonNullElse(Shapes.labelsOf(buckets), List.of());
+    if (!labels.contains(HistogramQuantile.EDGE)
+        || (buckets instanceof Reduce reduce && Shapes.isPerServer(reduce.operand(), schema))) {
+      return buckets;
+    } else if (buckets instanceof Reduce outer
+        && outer.aggregate() == Aggregate.SUM
+        && outer.operand() instanceof Reduce inner
+        && inner.aggregate() == Aggregate.SUM) {
+      LabelChoice both = LabelChoice.only(labels.stream().filter(inner.by()::keeps).toList());
+      return addedAtOnce(outer.with(both, inner.operand()));
+    } else if (buckets instanceof Infix infix && infix.operator() != Operator.OR) {
+      return infix.with(addedAtOnce(infix.left()), addedAtOnce(infix.right()));
+    } else if (buckets instanceof Apply call && !Shapes.replaces(call, HistogramQuantile.EDGE)) {
+      List<Syntax> arguments = call.operands().stream().map(this::addedAtOnce).toList();
+      return new Apply(call.column(), call.function(), arguments);
+    }
+    throw buckets.refusal(
+        "this may merge histograms whose buckets differ: add them up in one sum by (le)");
   }
 
   private boolean matchesAcrossServers(Infix infix) {
@@ -146,6 +192,9 @@ final class Normalizer {
           "this has a value for each series of each server: put it inside an aggregate, such as"
               + " sum(...), max by (instance) (...) or topk(10, ...)");
     }
-    return new Reduce(perServer.column(), Aggregate.SUM, null, LabelChoice.only(labels), perServer);
+    // An agent does not take the max without () of two series with equal labels, so none are added.
+    Syntax distinct =
+        new Reduce(perServer.column(), Aggregate.MAX, null, LabelChoice.ALL, perServer);
+    return new Reduce(perServer.column(), Aggregate.SUM, null, LabelChoice.only(labels), distinct);
   }
 }

@@ -25,10 +25,22 @@ public record Query(
 
   /** Throws {@link QuerySyntaxException}, which says where and what was expected. */
   public static Query parse(String text) {
-    Query query = parseOnce(text);
+    return parse(text, false);
+  }
+
+  /**
+   * Reads a {@link #storedText}. If an earlier release accepted an expression that this one
+   * refuses, the catalog must still be read, so the query stays and its answers are unavailable.
+   */
+  public static Query parseStored(String text) {
+    return parse(text, true);
+  }
+
+  private static Query parse(String text, boolean wasStored) {
+    Query query = parseOnce(text, wasStored);
     try {
       // The catalog keeps the canonical text, and every coordinator must be able to read it.
-      return parseOnce(query.storedText());
+      return parseOnce(query.storedText(), wasStored);
     } catch (QuerySyntaxException e) {
       throw new QuerySyntaxException(
           1, "written out in full, it or one of its numbers is too long");
@@ -36,8 +48,8 @@ public record Query(
   }
 
   /** The constructors of server expressions refuse some names, and know no column. */
-  private static Query parseOnce(String text) {
-    return QuerySyntaxException.at(1, () -> new QueryParser(text).query());
+  private static Query parseOnce(String text, boolean wasStored) {
+    return QuerySyntaxException.at(1, () -> new QueryParser(text).query(wasStored));
   }
 
   /** The same text, with its names read another way. Throws {@link QuerySyntaxException}. */

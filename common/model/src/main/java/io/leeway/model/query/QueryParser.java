@@ -49,7 +49,12 @@ final class QueryParser {
     this.expressions = new ExpressionParser(cursor);
   }
 
-  Query query() {
+  /**
+   * Reads the whole text.
+   *
+   * @param wasStored whether an expression that cannot be split is to be unknown, and not refused
+   */
+  Query query(boolean wasStored) {
     Syntax syntax = expressions.expression();
     long forUs = forUs(syntax);
     Bound bound = bound(syntax);
@@ -63,10 +68,21 @@ final class QueryParser {
     if (!cursor.atEnd()) {
       throw cursor.expected("the end of the query");
     }
-    Threshold threshold =
-        Splitter.isAlertOnEachServer(syntax, schema) ? null : Constants.thresholdOf(syntax);
-    Syntax value = threshold == null ? syntax : syntax.operands().get(0);
-    Expression expression = Splitter.split(value, schema);
+    Threshold threshold;
+    Expression expression;
+    try {
+      threshold =
+          Splitter.isAlertOnEachServer(syntax, schema) ? null : Constants.thresholdOf(syntax);
+      expression = Splitter.split(threshold == null ? syntax : syntax.operands().get(0), schema);
+    } catch (QuerySyntaxException refusal) {
+      Syntax series =
+          syntax.parts().filter(Syntax.Series.class::isInstance).findFirst().orElse(syntax);
+      if (!wasStored || !(series instanceof Syntax.Series first)) {
+        throw refusal;
+      }
+      threshold = null;
+      expression = Terms.unanswerable(syntax, schema, first.metric());
+    }
     Alert alert = Shapes.isCondition(syntax) ? new Alert(threshold, forUs) : null;
     if (alert != null && expression.isRanking()) {
       throw syntax.refusal("a ranking cannot be an alert: use max, min or count instead");

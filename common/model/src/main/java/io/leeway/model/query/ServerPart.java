@@ -5,6 +5,7 @@ import io.leeway.model.query.Syntax.Infix;
 import io.leeway.model.query.Syntax.Reduce;
 import io.leeway.model.query.Syntax.Series;
 import io.leeway.model.reduction.Reduction;
+import io.leeway.model.reduction.TopK;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.Call;
@@ -45,10 +46,20 @@ final class ServerPart {
     return term(reduction, () -> new Aggregation(onServer, LabelChoice.only(keys), of(syntax)));
   }
 
-  /** The term in which each series is an entry of its own, with all its labels as its key. */
+  /**
+   * The term in which each series is an entry of its own, with all its labels as its key. An agent
+   * that has two series with equal labels reports it as unknown.
+   */
   Term termOfEachSeries(Reduction reduction) {
-    return term(
-        reduction, () -> new Aggregation(Aggregation.Function.MAX, LabelChoice.ALL, of(syntax)));
+    Supplier<ServerExpression> each =
+        () -> new Aggregation(Aggregation.Function.MAX, LabelChoice.ALL, of(syntax));
+    List<String> known = Shapes.labelsOf(syntax);
+    if (reduction instanceof TopK && known != null && known.contains(Schema.INSTANCE)) {
+      // An agent leaves its server's labels out of a key, unless they are asked for by name.
+      LabelChoice by = LabelChoice.only(known);
+      return term(reduction, () -> new Aggregation(Aggregation.Function.MAX, by, each.get()));
+    }
+    return term(reduction, each);
   }
 
   /** The term that counts the series which pass, and is 0 where they exist and all fail. */

@@ -1,5 +1,6 @@
 package io.leeway.model.query;
 
+import io.leeway.model.formula.HistogramQuantile;
 import io.leeway.model.query.Syntax.Apply;
 import io.leeway.model.query.Syntax.Infix;
 import io.leeway.model.query.Syntax.Reduce;
@@ -43,11 +44,8 @@ final class Shapes {
     } else if (syntax instanceof Infix infix) {
       return schema.keepsServersApart(infix.matching().on());
     }
-    if (isCallOf(syntax, "label_replace") && syntax.operands().size() > 1) {
-      return !(syntax.operands().get(1) instanceof Syntax.Text target
-          && target.value().equals(Schema.INSTANCE));
-    }
-    return !(syntax instanceof Apply call && FLEET_WIDE.contains(call.function()));
+    return !replaces(syntax, Schema.INSTANCE)
+        && !(syntax instanceof Apply call && FLEET_WIDE.contains(call.function()));
   }
 
   /** Whether it asks if something holds, which makes a query an alert. */
@@ -75,12 +73,63 @@ final class Shapes {
         || syntax.operands().stream().anyMatch(Shapes::hasUnaggregatedSeries);
   }
 
+  /** The labels that it tests or groups by. A {@link Schema} speaks only of these. */
+  static List<String> namedLabels(Syntax syntax) {
+    return syntax.parts().flatMap(Shapes::labelsNamedBy).distinct().toList();
+  }
+
+  private static Stream<String> labelsNamedBy(Syntax part) {
+    if (part instanceof Series series) {
+      return series.selector().matchers().stream().map(Matcher::label);
+    }
+    return part instanceof Reduce reduce ? reduce.by().labels().stream() : Stream.empty();
+  }
+
+  /** Whether every series of a per-server expression still has this label of its server. */
+  static boolean keepsServerLabel(Syntax syntax, String label) {
+    if (syntax instanceof Reduce reduce) {
+      return reduce.by().keeps(label) && keepsServerLabel(reduce.operand(), label);
+    } else if (syntax instanceof Infix infix && infix.operator() != Operator.OR) {
+      Syntax origin = originOf(label, infix);
+      return origin != null && keepsServerLabel(origin, label);
+    }
+    return !replaces(syntax, label)
+        && syntax.operands().stream().allMatch(operand -> keepsServerLabel(operand, label));
+  }
+
+  /** The operand from which an operator's result takes a label. Null if it drops the label. */
+  private static @Nullable Syntax originOf(String label, Infix infix) {
+    if (isScalar(infix.left())) {
+      return infix.right();
+    } else if (infix.operator().kind() == Operator.Kind.SET) {
+      return infix.left();
+    }
+    Matching matching = infix.matching();
+    boolean isCopied = matching.copied().contains(label);
+    return switch (matching.cardinality()) {
+      case ONE_TO_ONE -> matching.on().keeps(label) ? infix.left() : null;
+      case GROUP_LEFT -> isCopied ? infix.right() : infix.left();
+      case GROUP_RIGHT -> isCopied ? infix.left() : infix.right();
+    };
+  }
+
+  /** Whether it is a call of {@code label_replace} that sets this label. */
+  static boolean replaces(Syntax syntax, String label) {
+    return isCallOf(syntax, "label_replace")
+        && syntax.operands().size() > 1
+        && syntax.operands().get(1) instanceof Syntax.Text target
+        && target.value().equals(label);
+  }
+
   /** The labels that its result has. Null if they depend on the series that servers have. */
   static @Nullable List<String> labelsOf(Syntax syntax) {
     if (syntax instanceof Reduce reduce) {
       return keep(reduce.by(), labelsOf(reduce.operand()));
     } else if (syntax instanceof Infix infix) {
       return labelsOfResult(infix);
+    } else if (isCallOf(syntax, "histogram_quantile") && syntax.operands().size() > 1) {
+      LabelChoice allButEdge = LabelChoice.allBut(List.of(HistogramQuantile.EDGE));
+      return keep(allButEdge, labelsOf(syntax.operands().get(1)));
     } else if (syntax instanceof Apply call && !call.operands().isEmpty()) {
       List<String> labels = labelsOf(call.operands().get(0));
       boolean relabels = isCallOf(call, "label_replace") && call.operands().size() > 1;

@@ -31,17 +31,19 @@ final class Splitter {
   private final List<String> by;
   private final Terms terms;
 
-  private Splitter(Syntax normalized, Schema schema) {
+  private Splitter(Syntax syntax, Schema schema) {
     this.schema = schema;
-    this.root = normalized;
-    this.by = separableLabels(normalized);
-    this.terms = areAllOfGauges(normalized) ? Terms.ofGauges(by) : Terms.ofSeries(schema, by);
+    this.root = new Normalizer(schema).normalize(syntax);
+    this.by = separableLabels(Shapes.namedLabels(syntax));
+    this.terms = areAllOfGauges(root) ? Terms.ofGauges(by) : Terms.ofSeries(schema, by);
   }
 
   /** Throws {@link QuerySyntaxException}, which says what to write instead. */
   static Expression split(Syntax syntax, Schema schema) {
     if (syntax.parts().noneMatch(Syntax.Series.class::isInstance)) {
       throw syntax.refusal("a query must name a metric");
+    } else if (syntax.toString().contains("__name__")) {
+      throw syntax.refusal("__name__ is not a label here: write one query for each metric");
     } else if (isAlertOnEachServer(syntax, schema)) {
       Terms terms = Terms.ofSeries(schema, List.of());
       return terms.expression(syntax, terms.addOffenders(syntax));
@@ -49,7 +51,7 @@ final class Splitter {
       Terms terms = Terms.ofSeries(schema, List.of());
       return terms.expression(syntax, terms.addListing(unsorted(syntax), Need.REQUIRED));
     }
-    Splitter splitter = new Splitter(new Normalizer(schema).normalize(syntax), schema);
+    Splitter splitter = new Splitter(syntax, schema);
     return splitter.terms.expression(syntax, splitter.formula(splitter.root, Need.REQUIRED));
   }
 
@@ -58,7 +60,7 @@ final class Splitter {
     return Shapes.isCondition(syntax)
         && Shapes.isPerServer(syntax, schema)
         && (Shapes.hasUnaggregatedSeries(syntax)
-            || !new Splitter(new Normalizer(schema).normalize(syntax), schema).terms.areOfGauges());
+            || !new Splitter(syntax, schema).terms.areOfGauges());
   }
 
   private static Syntax unsorted(Syntax syntax) {
@@ -70,7 +72,10 @@ final class Splitter {
     if (Constants.isConstant(syntax)) {
       return new Formula.Fixed(Constants.valueOf(syntax));
     } else if (syntax instanceof Reduce reduce) {
-      return aggregate(reduce, need);
+      Formula aggregate = aggregate(reduce, need);
+      return hasZerosToDrop(reduce)
+          ? new Arithmetic(Operator.GREATER, aggregate, new Formula.Fixed(0))
+          : aggregate;
     } else if (syntax instanceof Infix infix && infix.operator().kind() == Operator.Kind.SET) {
       return setOperation(infix, need);
     } else if (syntax instanceof Infix infix) {
@@ -99,12 +104,7 @@ final class Splitter {
       throw reduce.refusal(
           "a quantile is of servers, not of groups: use min, max or avg, or group by instance");
     }
-    boolean zerosChangeNothing =
-        List.of(Aggregate.SUM, Aggregate.MAX, Aggregate.TOPK).contains(aggregate);
-    Formula operand =
-        zerosChangeNothing
-            ? formula(reduce.operand(), need)
-            : withoutZeroCounts(reduce.operand(), need);
+    Formula operand = formula(reduce.operand(), need);
     return aggregate.isRanking()
         ? Terms.ranking(reduce, operand)
         : new GroupAggregate(aggregate.onServer(), keys, operand);
@@ -115,24 +115,38 @@ final class Splitter {
       throw infix.refusal(infix.operator().symbol() + " needs series: write vector(0) for 0");
     }
     boolean isFallback = infix.operator() == Operator.OR && !Shapes.isCondition(infix);
-    Formula left = withoutZeroCounts(infix.left(), isFallback ? Need.OPTIONAL : need);
+    Formula left = formula(infix.left(), isFallback ? Need.OPTIONAL : need);
     boolean mayLackRight =
         infix.operator() == Operator.UNLESS || (isFallback && hasMetric(infix.left()));
-    Formula right = withoutZeroCounts(infix.right(), mayLackRight ? Need.OPTIONAL : need);
+    Formula right = formula(infix.right(), mayLackRight ? Need.OPTIONAL : need);
     return new SetOperation(infix.operator(), left, right, matchedLabels(infix, left, right));
   }
 
   /**
-   * For where it matters which groups there are. A count of series that all fail their test is 0
-   * here, but PromQL has no such group.
+   * Whether it is a count that can come to 0 where PromQL has no such group, and that must not show
+   * the zero. A count of a condition shows it, unless something depends on which groups there are.
    */
-  private Formula withoutZeroCounts(Syntax syntax, Need need) {
-    Formula formula = formula(syntax, need);
-    boolean mayBeZero =
-        syntax instanceof Reduce count
-            && count.aggregate() == Aggregate.COUNT
-            && Shapes.isCondition(count.operand());
-    return mayBeZero ? new Arithmetic(Operator.GREATER, formula, new Formula.Fixed(0)) : formula;
+  private boolean hasZerosToDrop(Reduce reduce) {
+    if (reduce.aggregate() != Aggregate.COUNT) {
+      return false;
+    }
+    return Shapes.isCondition(reduce.operand())
+        ? partsThatShowZeros(root).noneMatch(reduce::equals)
+        : !isInnermost(reduce);
+  }
+
+  private static Stream<Syntax> partsThatShowZeros(Syntax syntax) {
+    Stream<Syntax> inner = syntax.operands().stream();
+    if (syntax instanceof Reduce reduce) {
+      boolean zerosChangeNothing =
+          List.of(Aggregate.SUM, Aggregate.MAX, Aggregate.TOPK).contains(reduce.aggregate());
+      inner = inner.filter(operand -> zerosChangeNothing && operand instanceof Reduce);
+    } else if (syntax instanceof Infix infix && infix.operator().kind() == Operator.Kind.SET) {
+      inner = inner.filter(Shapes::isCondition);
+    } else if (Shapes.isCallOf(syntax, "absent") || Shapes.isCallOf(syntax, "scalar")) {
+      inner = Stream.empty();
+    }
+    return Stream.concat(Stream.of(syntax), inner.flatMap(Splitter::partsThatShowZeros));
   }
 
   private Formula arithmetic(Infix infix, Need need) {
@@ -169,6 +183,14 @@ final class Splitter {
               "expected the same \"by\" on both sides; if the right side has fewer labels, write"
                   + " on (its labels) group_left before it");
     }
+    for (String copied : infix.matching().copied()) {
+      if (!matched.contains(copied)
+          && (left.labels().contains(copied) || right.labels().contains(copied))) {
+        throw infix.refusal(
+            "the side that %s is to be copied from lacks it: leave it out of the list"
+                .formatted(copied));
+      }
+    }
   }
 
   private static List<String> matchedLabels(Infix infix, Formula left, Formula right) {
@@ -182,7 +204,8 @@ final class Splitter {
     return switch (call.function()) {
       case "time" -> new Formula.Time();
       case "absent" -> new Formula.Absent(formula(arguments.get(0), Need.OPTIONAL));
-      case "scalar", "vector" -> single(call, formula(arguments.get(0), need));
+      case "vector" -> single(call, formula(arguments.get(0), need));
+      case "scalar" -> orNaN(single(call, formula(arguments.get(0), need)));
       case "histogram_quantile" -> histogramQuantile(call, formula(arguments.get(1), need));
       case "label_replace" -> relabel(call, formula(arguments.get(0), need));
       default -> mathFunction(call, need);
@@ -194,6 +217,11 @@ final class Splitter {
       throw call.refusal(call.function() + " needs a number");
     }
     return operand;
+  }
+
+  /** In PromQL, the scalar of no series is NaN. */
+  private static Formula orNaN(Formula single) {
+    return new SetOperation(Operator.OR, single, new Formula.Fixed(Double.NaN), List.of());
   }
 
   private static Formula histogramQuantile(Apply call, Formula buckets) {
@@ -224,22 +252,36 @@ final class Splitter {
     return new MathFunction(function, formula(call.operands().get(0), need), parameters);
   }
 
-  /** The server labels in whose values every part of the expression keeps the servers apart. */
-  private List<String> separableLabels(Syntax normalized) {
-    List<Syntax> parts = fleetParts(normalized).toList();
+  /**
+   * The server labels in whose values every part of the expression keeps the servers apart.
+   *
+   * @param named the labels that the schema speaks of. Any other, as in {@code on (job)}, may be a
+   *     label of series
+   */
+  private List<String> separableLabels(List<String> named) {
+    List<Syntax> parts = fleetParts(root).toList();
     return parts.stream()
         .filter(Reduce.class::isInstance)
         .flatMap(part -> ((Reduce) part).by().labels().stream())
-        .filter(schema::isServerLabel)
+        .filter(
+            label -> namesServer(label) || (named.contains(label) && schema.isServerLabel(label)))
         .filter(label -> parts.stream().allMatch(part -> keepsApart(part, label)))
         .distinct()
         .sorted()
         .toList();
   }
 
-  private static boolean keepsApart(Syntax part, String label) {
+  private boolean namesServer(String label) {
+    return (label.equals(Schema.INSTANCE) || label.equals(Schema.ID))
+        && schema.isServerLabel(label);
+  }
+
+  private boolean keepsApart(Syntax part, String label) {
     if (part instanceof Reduce reduce) {
-      return reduce.by().keeps(label);
+      return reduce.by().keeps(label)
+          && (!isInnermost(reduce)
+              || namesServer(label)
+              || Shapes.keepsServerLabel(reduce.operand(), label));
     } else if (part instanceof Infix infix) {
       return infix.matching().on().keeps(label);
     } else if (part instanceof Apply call) {
@@ -253,10 +295,11 @@ final class Splitter {
     return true;
   }
 
+  /** An aggregate of aggregates is of series, since a gauge's sum is 0 even with no members. */
   private boolean areAllOfGauges(Syntax normalized) {
     return schema.ofGauges()
         && fleetParts(normalized)
-            .filter(part -> part instanceof Reduce reduce && isInnermost(reduce))
+            .filter(Reduce.class::isInstance)
             .map(Reduce.class::cast)
             .allMatch(reduce -> reduce.by().labels().equals(by) && Terms.isOfGauge(reduce))
         && fleetParts(normalized).noneMatch(part -> Shapes.isCallOf(part, "label_replace"));

@@ -2,6 +2,7 @@ package io.leeway.model.query;
 
 import io.leeway.model.formula.Labels;
 import io.leeway.model.reduction.Reduction;
+import io.leeway.model.reduction.TopK;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.SeriesSelector;
@@ -43,13 +44,20 @@ public record Term(Reduction reduction, ServerExpression expression, Selector se
 
   /** The labels of the group that has this key in the term's result. */
   public Labels labelsOf(List<String> key) {
-    if (expression instanceof Aggregation root && root.by().mode() == LabelChoice.Mode.ONLY) {
-      return Labels.of(root.by().labels(), key);
+    boolean isBy =
+        expression instanceof Aggregation root && root.by().mode() == LabelChoice.Mode.ONLY;
+    if (isBy && !(reduction instanceof TopK)) {
+      return Labels.of(keys(), key);
     }
-    // A ranking's key is a server's id, and then the name and the value of each label of a series.
+    // A ranking's key is a server's id, and then the values of the labels in "by", or else the name
+    // and the value of each label of a series.
     SortedMap<String, String> labels = new TreeMap<>();
-    for (int index = 1; index + 1 < key.size(); index += 2) {
-      labels.put(key.get(index), key.get(index + 1));
+    if (isBy) {
+      labels.putAll(Labels.of(keys(), key.subList(1, key.size())).toMap());
+    } else {
+      for (int index = 1; index + 1 < key.size(); index += 2) {
+        labels.put(key.get(index), key.get(index + 1));
+      }
     }
     if (!key.isEmpty()) {
       labels.put(Schema.INSTANCE, key.get(0));

@@ -13,12 +13,20 @@ import io.leeway.model.reduction.Reduction;
 import io.leeway.model.reduction.TopK;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Operator;
+import io.leeway.protocol.expression.SeriesSelector;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Makes the terms of one expression, and the formulas that read them. */
 final class Terms {
+  /** Has no value and decides no alert, since 1 / 0 is undefined. */
+  static final Formula UNKNOWN =
+      new Arithmetic(
+          Operator.GREATER,
+          new Arithmetic(Operator.DIVIDE, new Formula.Fixed(1), new Formula.Fixed(0)),
+          new Formula.Fixed(0));
+
   private static final int MAX_TERMS = 16;
   private static final List<String> SERVER = List.of(Schema.INSTANCE);
 
@@ -58,6 +66,15 @@ final class Terms {
   static Ranking ranking(Reduce reduce, Formula groups) {
     TopK top = (TopK) reductionOf(reduce);
     return new Ranking(top.k(), top.direction(), groups);
+  }
+
+  /** Stands in for an expression that cannot be split. It has the members of one metric. */
+  static Expression unanswerable(Syntax syntax, Schema schema, String metric) {
+    Aggregation any = Aggregation.of(Aggregation.Function.GROUP, SeriesSelector.of(metric));
+    Terms terms = ofSeries(schema, List.of());
+    Term term = new Term(Reduction.MAX, any, new Selector(List.of()));
+    terms.leaf(term, new Expression.Use(Aggregate.GROUP, Need.REQUIRED), List.of());
+    return terms.expression(syntax, UNKNOWN);
   }
 
   boolean areOfGauges() {

@@ -45,6 +45,9 @@ public final class LabelWarnings {
     }
 
     public List<String> of(Expression expression) {
+      if (!expression.isAnswerable()) {
+        return List.of("this query is no longer supported; put it again to see what to write");
+      }
       Set<String> warnings = new LinkedHashSet<>();
       synchronized (counts) {
         counts.moveTo(roster);

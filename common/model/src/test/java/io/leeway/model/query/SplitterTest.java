@@ -1,12 +1,18 @@
 package io.leeway.model.query;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.leeway.model.formula.Formula;
+import io.leeway.model.formula.Labels;
+import io.leeway.model.formula.Truth;
+import io.leeway.model.formula.Vector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -66,9 +72,9 @@ class SplitterTest {
       sum without (instance) (max by (instance, disk) (m)) within 1
         sum(sum by (disk) (max by (disk, instance) (m)))
 
-      load / count by (instance) (cpu) > 2 for 1m
-        topk(100, max without () ((load / count by (instance) (cpu)) > 2))
-        sum(count((load / count by (instance) (cpu)) > bool 2))
+      load / on (instance) count by (instance) (cpu) > 2 for 1m
+        topk(100, max by (instance) (max without () ((load / on (instance) count by (instance) (cpu)) > 2)))
+        sum(count((load / on (instance) count by (instance) (cpu)) > bool 2))
 
       free{site="a"} < 1 or errors > 0
         bottomk(100, max without () ((free{site="a"} < 1) or (errors > 0)))
@@ -142,11 +148,31 @@ class SplitterTest {
       sum(m) ^ 2                                  | or inside an aggregate
       sum(hour())                                 | must name a metric
       sum(m) for 5s                               | must follow a condition
+      sum by (__name__) (m or n)                  | one query for each metric
+      absent(m{a="x", a!="y"})                    | leave out the other tests of a
+      histogram_quantile(0.9, sum(m_bucket))      | keep the buckets apart
+      histogram_quantile(0.9, max by (le) (sum by (le, a) (m)))       | in one sum by (le)
+      histogram_quantile(0.9, sum by (le) (sum by (le, a) (m) * 2))   | in one sum by (le)
+      histogram_quantile(0.9, sum by (le) (m) or sum by (le) (n))     | in one sum by (le)
+      sum by (a, b) (m) * ignoring (b) group_left (b) sum by (a) (n)  | leave it out of the list
       """)
   void whatCannotBeAnsweredIsRefusedWithWhatToWriteInstead(String text, String advice) {
     assertThatThrownBy(() -> ofSeries(text + " within 1"))
         .isInstanceOf(QuerySyntaxException.class)
         .hasMessageContaining(advice);
+  }
+
+  @Test
+  void aStoredQueryThatIsNowRefusedCanStillBeReadAndDecidesNothing() {
+    String stored = "sum(m) by (__name__) > 5 for 10s within 5% series (__name__)";
+
+    Query query = Query.parseStored(stored);
+
+    assertThat(query.storedText()).isEqualTo(stored);
+    assertThat(query.expression().isAnswerable()).isFalse();
+    Vector value = query.expression().formula().evaluate(new Formula.Inputs(List.of(), 0));
+    assertThat(requireNonNull(query.alert()).holdsOf(value.get(Labels.NONE)))
+        .isEqualTo(Truth.UNKNOWN);
   }
 
   private static Query ofSeries(String text) {

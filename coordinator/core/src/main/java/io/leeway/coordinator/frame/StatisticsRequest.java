@@ -18,6 +18,6 @@ public record StatisticsRequest(long id, Query query, boolean probe) implements 
   }
 
   static StatisticsRequest read(WireReader in) {
-    return new StatisticsRequest(in.fixed64(), Query.parse(in.text()), in.flag());
+    return new StatisticsRequest(in.fixed64(), Query.parseStored(in.text()), in.flag());
   }
 }

@@ -123,7 +123,7 @@ final class Backup {
 
     StandingQuery standing() {
       return new StandingQuery(
-          id, Query.parse(query), revision, 0, owner, Metadata.of(labels, annotations));
+          id, Query.parseStored(query), revision, 0, owner, Metadata.of(labels, annotations));
     }
   }
 
