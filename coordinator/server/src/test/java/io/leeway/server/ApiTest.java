@@ -133,7 +133,8 @@ class ApiTest {
     assertThat(client.explain(query).warnings()).containsExactly(warning);
     assertThat(http.get("/v1/queries/typo").status()).isEqualTo(200);
     assertThat(client.getQuery("total").warnings()).isEmpty();
-    assertThat(await(() -> client.answer("typo"), seen -> seen.bounded().isPresent()).alert())
+    assertThat(
+            await(() -> client.answer("typo"), seen -> "no_members".equals(seen.reason())).alert())
         .isEqualTo(Alert.UNKNOWN);
     client.deleteQuery("typo");
   }

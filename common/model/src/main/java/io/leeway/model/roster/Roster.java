@@ -11,6 +11,8 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +41,9 @@ public final class Roster {
   private final Map<String, BitSet> zonesExcludingByMetric = new HashMap<>();
 
   private final Map<String, Boolean> anyoneHasByMetric = new HashMap<>();
+
+  /** Built on demand. Two threads that race build equal sets. */
+  private volatile @Nullable Set<String> labelNames;
 
   Roster(long version, List<Metric> metrics, Zone[] byNumber) {
     this.version = version;
@@ -74,6 +79,20 @@ public final class Roster {
     return zones.stream()
         .flatMap(zone -> zone.members().stream())
         .anyMatch(member -> member.metrics().includes(gauge));
+  }
+
+  /** Whether there are sources and none has the label, so that only series can have it. */
+  public boolean lacksLabel(String label) {
+    Set<String> names = labelNames;
+    if (names == null) {
+      names =
+          zones.stream()
+              .filter(zone -> zone.size() > 0)
+              .flatMap(zone -> zone.labelNames().stream())
+              .collect(Collectors.toSet());
+      labelNames = names;
+    }
+    return !names.isEmpty() && !names.contains(label);
   }
 
   /** Negative if there is no such metric. */

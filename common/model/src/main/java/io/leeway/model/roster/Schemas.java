@@ -23,7 +23,11 @@ public final class Schemas {
   /** The same on any thread, for a caller that has counted the gauges and the labels itself. */
   static Schema of(
       Expression expression, Roster roster, Predicate<String> isGauge, Predicate<String> mostHave) {
-    if (expression.replacedLabels().isEmpty() && expression.metrics().stream().allMatch(isGauge)) {
+    // An exporter may have series of a gauge's name, with a label that no source has.
+    if (expression.replacedLabels().isEmpty()
+        && expression.metrics().stream().allMatch(isGauge)
+        && expression.labels().stream()
+            .allMatch(label -> !roster.lacksLabel(label) || waitsFor(label, expression))) {
       return Schema.GAUGES;
     }
     List<String> seriesLabels = new ArrayList<>(expression.replacedLabels());
@@ -36,6 +40,17 @@ public final class Schemas {
       }
     }
     return Schema.ofSeries(seriesLabels);
+  }
+
+  /**
+   * Whether it is a query of gauges that selects no source without the label. Those sources may
+   * come later, so it keeps its cheaper path, and is unavailable until they do.
+   */
+  private static boolean waitsFor(String label, Expression expression) {
+    return expression.isOfGauges()
+        && expression.terms().stream()
+            .flatMap(term -> term.selector().matchers().stream())
+            .anyMatch(matcher -> matcher.label().equals(label) && !matcher.accepts(""));
   }
 
   /** Whether it is declared, and is a gauge of some agent or no agent has enrolled yet. */

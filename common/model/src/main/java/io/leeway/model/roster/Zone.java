@@ -168,17 +168,18 @@ public final class Zone {
     Map<String, Positions> known = byLabel.get(label);
     return known != null
         ? known
-        : byLabel.computeIfAbsent(hasLabel(label) ? label : ABSENT_LABEL, this::index);
+        : byLabel.computeIfAbsent(labelNames().contains(label) ? label : ABSENT_LABEL, this::index);
   }
 
-  private boolean hasLabel(String label) {
+  /** The names of the labels that any of its members has. The caller must not change the set. */
+  synchronized Set<String> labelNames() {
     if (labelNames == null) {
       labelNames = new HashSet<>(Set.of(Schema.ID, Schema.INSTANCE));
       for (Member member : members) {
         labelNames.addAll(member.labels().keySet());
       }
     }
-    return labelNames.contains(label);
+    return labelNames;
   }
 
   /** Selectors that pick the same members here share one slice, and so the work done on it. */

@@ -34,6 +34,9 @@ class SchemasTest {
       textBlock =
           """
       sum(load{device="x", colour="y"})          => sum(load{colour="y", device="x"})
+      sum(load{code!="500"})                     => sum(sum(load{code!="500"}))
+      sum by (code) (load)                       => sum(sum by (code) (load))
+      sum(abs(load{region="x", code="500"}))     => sum(sum(abs(load{code="500"})){region="x"})
       sum(bytes{region="x", device="y"})         => sum(sum(bytes{device="y"}){region="x"})
       sum(bytes{instance="a", id="/"})           => sum(sum(bytes{id="/"}){instance="a"})
       sum(free{id="a", mount="/"})               => sum(sum(free{mount="/"}){id="a"})

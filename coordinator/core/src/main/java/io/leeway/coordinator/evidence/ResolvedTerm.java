@@ -81,13 +81,16 @@ public class ResolvedTerm {
   }
 
   /**
-   * Whether it selects sources, and yet no source at all has its gauge. The metric may then come
-   * from their exporters, so its sum is not known to be zero.
+   * Whether it has no members because no source at all has its gauge, or a label that it asks for.
+   * The metric may then come from exporters, so its sum is not known to be zero.
    */
   final boolean isOfUnknownGauge(Roster in) {
-    return resolveMembers(in).members() == 0
-        && membership.resolve(in).members() > 0
-        && !in.anyoneHas(term.metric());
+    if (resolveMembers(in).members() > 0) {
+      return false;
+    }
+    return membership.resolve(in).members() > 0
+        ? !in.anyoneHas(term.metric())
+        : term.selector().matchers().stream().anyMatch(test -> in.lacksLabel(test.label()));
   }
 
   /** The index of its gauge; negative if the roster has none of that name, or it is of series. */

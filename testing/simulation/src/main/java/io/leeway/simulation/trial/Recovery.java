@@ -232,7 +232,16 @@ final class Recovery {
     List<Term> terms = query.expression().terms();
     Roster roster = context.catalog().rosters().latest();
     return result.reason() == Reason.NO_MEMBERS
-        && TrueValue.members(terms.get(terms.size() - 1), roster).findAny().isEmpty();
+        && (TrueValue.members(terms.get(terms.size() - 1), roster).findAny().isEmpty()
+            || waitsForLabel(terms.get(0), roster));
+  }
+
+  /** Whether it has no members and tests a label that no server has, and that series may have. */
+  private static boolean waitsForLabel(Term term, Roster roster) {
+    List<Member> all = roster.zones().stream().flatMap(zone -> zone.members().stream()).toList();
+    return TrueValue.members(term, roster).findAny().isEmpty()
+        && term.selector().matchers().stream()
+            .anyMatch(test -> all.stream().allMatch(one -> one.label(test.label()).isEmpty()));
   }
 
   /** Intervals are rounded outwards, so none can tell which side such a value is on. */
