@@ -4,10 +4,10 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /** Seeded choices. */
-final class SeededRandom {
+public final class SeededRandom {
   private final SplittableRandom random;
 
-  SeededRandom(SplittableRandom random) {
+  public SeededRandom(SplittableRandom random) {
     this.random = random;
   }
 
@@ -16,12 +16,12 @@ final class SeededRandom {
     return new SeededRandom(random.split());
   }
 
-  boolean of(double probability) {
+  public boolean of(double probability) {
     return random.nextDouble() < probability;
   }
 
   /** Both ends included. */
-  int count(int least, int most) {
+  public int count(int least, int most) {
     return random.nextInt(least, most + 1);
   }
 
@@ -46,7 +46,7 @@ final class SeededRandom {
     return of(0.5) ? 1 : -1;
   }
 
-  <T> T pick(List<T> options) {
+  public <T> T pick(List<T> options) {
     return options.get(random.nextInt(options.size()));
   }
 
