@@ -47,6 +47,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [unknown-labels](unknown-labels.md) | A selector that matches nothing is accepted with a warning. |
 | [formulas](formulas.md) | A query is terms and one formula of intervals over them, with three-valued presence of groups. |
 | [server-or-series-labels](server-or-series-labels.md) | A label is a server's if most servers have it when the query is put. |
+| [promql-fuzzer](promql-fuzzer.md) | Random queries are compared with a real Prometheus, and what differed was mended, refused or listed. |
 
 ## Time and long links
 
