@@ -6,7 +6,11 @@ import io.leeway.protocol.expression.Regex.Save;
 import io.leeway.protocol.expression.Regex.Split;
 import io.leeway.protocol.expression.Regex.Take;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -125,7 +129,7 @@ final class RegexCompiler {
       return List.of(new Take(namedSet()));
     }
     int only = literal();
-    return List.of(new Take(range(only, only)));
+    return List.of(new Take(inEitherCase(character -> character == only, only)));
   }
 
   private List<Instruction> group() {
@@ -138,26 +142,43 @@ final class RegexCompiler {
     return code;
   }
 
+  /** A test of one character takes about as long however many members the set has. */
   private IntPredicate bracketed() {
     boolean negated = skip("^");
-    List<IntPredicate> members = new ArrayList<>();
+    Map<Character, IntPredicate> named = new HashMap<>();
+    NavigableMap<Integer, Integer> ranges = new TreeMap<>();
     do {
       require(!sees("[:"), "write the characters of [:name:] as ranges");
-      members.add(seesNamedSet() ? namedSet() : bracketedRange());
+      if (seesNamedSet()) {
+        named.put(pattern.charAt(at + 1), namedSet());
+      } else {
+        int first = literal();
+        int last = !sees("-]") && skip("-") ? literal() : first;
+        require(first <= last, "a range runs backwards");
+        ranges.merge(first, last, Math::max);
+      }
     } while (!skip("]"));
-    return character -> members.stream().anyMatch(member -> member.test(character)) != negated;
+    IntPredicate set = named.values().stream().reduce(anyOf(ranges), IntPredicate::or);
+    return negated ? set.negate() : set;
   }
 
-  private IntPredicate bracketedRange() {
-    int first = literal();
-    int last = !sees("-]") && skip("-") ? literal() : first;
-    require(first <= last, "a range runs backwards");
-    return range(first, last);
+  /** Each range is first extended as far as those before it reach, so one lookup will do. */
+  private IntPredicate anyOf(NavigableMap<Integer, Integer> lastByFirst) {
+    int furthest = -1;
+    for (Map.Entry<Integer, Integer> range : lastByFirst.entrySet()) {
+      furthest = Math.max(furthest, range.getValue());
+      range.setValue(furthest);
+    }
+    IntPredicate exact =
+        character -> {
+          Map.Entry<Integer, Integer> range = lastByFirst.floorEntry(character);
+          return range != null && character <= range.getValue();
+        };
+    return inEitherCase(exact, furthest);
   }
 
-  private IntPredicate range(int first, int last) {
-    IntPredicate exact = character -> first <= character && character <= last;
-    require(!ignoringCase || last < 0x80, "(?i) works only with ASCII");
+  private IntPredicate inEitherCase(IntPredicate exact, int highest) {
+    require(!ignoringCase || highest < 0x80, "(?i) works only with ASCII");
     return ignoringCase ? exact.or(it -> isLetter(it) && exact.test(it ^ ('a' - 'A'))) : exact;
   }
 
