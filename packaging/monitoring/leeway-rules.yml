@@ -99,4 +99,4 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} queries are not answered, for lack of memory."
+          summary: "{{ $value }} queries are not answered, for lack of memory or time."

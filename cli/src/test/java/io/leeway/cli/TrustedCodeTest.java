@@ -62,7 +62,7 @@ class TrustedCodeTest {
                 .or(resideInAnyPackage(FOUNDATIONS))
                 .or(JavaClass.Predicates.resideOutsideOfPackage("io.leeway.."))
                 .or(equivalentTo(Rate.class))
-.or(equivalentTo(Frame.class))
+                .or(equivalentTo(Frame.class))
                 .or(equivalentTo(Probe.class))
                 .or(equivalentTo(Assignment.Enrolled.class)))
         .check(LEEWAY);

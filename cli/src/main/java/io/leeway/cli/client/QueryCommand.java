@@ -159,6 +159,10 @@ public final class QueryCommand {
     if (answer.reason() != null) {
       table.row("reason", answer.reason());
     }
+    if ("too_slow".equals(answer.reason())) {
+      table.row(
+          "advice", "it is suspended: simplify it, or delete other costly queries of its token");
+    }
     if (answer.missing() > 0) {
       table.row("missing", AnswerText.missing(answer));
     }

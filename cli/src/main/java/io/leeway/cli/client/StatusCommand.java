@@ -185,7 +185,7 @@ public final class StatusCommand implements Callable<Integer> {
                 AnswerText.megabytes(memory.tokenLimitBytes()));
     return memory.suspendedQueries() == 0
         ? use
-        : use + "; no room to serve " + memory.suspendedQueries() + " of the queries";
+        : use + "; no room or time to serve " + memory.suspendedQueries() + " of the queries";
   }
 
   private static Table coordinators(ClusterStatus status) {

@@ -74,7 +74,7 @@ public record ClusterStatus(
    * The heap that each coordinator sets aside for queries.
    *
    * @param tokenLimitBytes what the queries of one token may take, unless it is an administrator's
-   * @param suspendedQueries how many are registered, but not served for lack of room
+   * @param suspendedQueries how many are registered, but not served for lack of memory or time
    */
   public record QueryMemory(
       long capacityBytes, long usedBytes, long tokenLimitBytes, int suspendedQueries) {}

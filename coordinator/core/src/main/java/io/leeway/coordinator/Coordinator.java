@@ -10,6 +10,7 @@ import io.leeway.catalog.state.Placement;
 import io.leeway.coordinator.admission.Admission;
 import io.leeway.coordinator.admission.Capacity;
 import io.leeway.coordinator.admission.QueryBudget;
+import io.leeway.coordinator.admission.TimeBudget;
 import io.leeway.coordinator.allocation.Planner;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.cluster.Decisions;
@@ -85,6 +86,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
   private final BusyHeartbeats busyHeartbeats;
   private final Sharing sharing;
   private final Rounds rounds;
+  private final TimeBudget timeBudget;
   private final OutlierRegistry outliers = new OutlierRegistry();
   private final Retries retries;
   private final LeaseChangeTimer leaseChangeTimer;
@@ -133,6 +135,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
             wiring);
     this.busyHeartbeats = new BusyHeartbeats(clock, wallClock, peers, health, relayManager);
     QueryBudget budget = new QueryBudget(capacity(), replica.scanner(), busyHeartbeats);
+    this.timeBudget = budget.time();
     TermRegistry registry = new TermRegistry(budget, replica.scanner());
     this.estimator = new Estimator(wiring, registry, answerListener);
     LatestAnswers latestAnswers = new LatestAnswers(estimator, clock);
@@ -276,6 +279,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     }
     maintainedBeatUs = beatUs;
     rounds.onBeatClosed(now);
+    timeBudget.onBeatClosed(beatUs / timetable().beatUs());
     planner.onBeatClosed(beatUs);
     sharing.onBeatClosed(beatUs, now);
     expressionPlanner.onBeatClosed();

@@ -50,6 +50,8 @@ import org.jspecify.annotations.Nullable;
 /** All that clients and operators can ask of a coordinator. Use it on the coordinator's thread. */
 public final class CoordinatorApi {
 
+  private static final int STEPS_LIKE_ONE_SOURCE = 1_000;
+
   private final String id;
   private final WallClock wallClock;
   private final CatalogReplica replica;
@@ -206,7 +208,7 @@ public final class CoordinatorApi {
     Roster roster = rounds.rosterInFocus(now);
     if (query == null
         || !health.isHealthy()
-        || !refreshBudget.tryTake(query.membersIn(roster), roster, now.monotonicUs())) {
+        || !refreshBudget.tryTake(costOfRefreshing(query, roster), roster, now.monotonicUs())) {
       return OptionalLong.empty();
     }
     Refresh refresh = new Refresh(rounds.freshInstantUs(now), queryId);
@@ -228,6 +230,16 @@ public final class CoordinatorApi {
         members -> refreshBudget.tryTake(members, roster, now.monotonicUs()),
         now,
         done);
+  }
+
+  /** As {@link Admission#problemWith}. */
+  public @Nullable String problemWith(Query query) {
+    return admission.problemWith(query);
+  }
+
+  /** As {@link Admission#rehearse}. */
+  public void rehearse(PutQuery put) {
+    admission.rehearse(put);
   }
 
   /** The catalog must have no problem with the query's expression. */
@@ -298,5 +310,11 @@ public final class CoordinatorApi {
       gatherStatistics(query.standing().query(), unused -> {});
     }
     return Optional.of(survey);
+  }
+
+  /** In sources polled. A query with few members can still take long to evaluate. */
+  private int costOfRefreshing(LiveQuery query, Roster roster) {
+    long steps = registry.time().stepsMeasured(query.standing().id());
+    return query.membersIn(roster) + (int) (steps / STEPS_LIKE_ONE_SOURCE);
   }
 }

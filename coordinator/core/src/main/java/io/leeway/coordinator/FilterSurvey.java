@@ -68,7 +68,8 @@ public record FilterSurvey(
       RosterScanner scanner,
       Map<Integer, RelaySession> relaySessions) {
     Term term = query.standing().query().expression().terms().get(0);
-    MemberSet selected = scanner.findMembers(term, roster);
+    // A query may have been suspended because this search takes too long.
+    MemberSet selected = query.isSuspended() ? MemberSet.NONE : scanner.findMembers(term, roster);
     int index = roster.metricIndex(term.metric());
     if (index < 0) {
       return new FilterSurvey(coordinator, "", selected.members(), 0, List.of(), List.of());

@@ -64,6 +64,12 @@ final class HostileClient {
               "puts with costly patterns",
               8,
               n -> put("changing", "sum(load{id=~\"(.*){60}" + n + "\"}) within 1")),
+          new Attack("explain with Unicode classes", 32, n -> explain(withUnicodeClasses())),
+          new Attack("puts with Unicode classes", 32, n -> put("refused", withUnicodeClasses())),
+          new Attack(
+              "deep nests",
+              32,
+              n -> put("refused", "absent_over_time(".repeat(96) + "load" + ")".repeat(96))),
           new Attack(
               "watches of ids with one hash code",
               4,
@@ -193,6 +199,14 @@ final class HostileClient {
 
   private static String bodyOf(String query) {
     return Http.JSON.valueToTree(Map.of("query", query)).toString();
+  }
+
+  private static String withUnicodeClasses() {
+    String selector =
+        IntStream.range(0, 16)
+            .mapToObj(n -> "site!~`(?i)" + "\\PL|".repeat(97) + n + "`")
+            .collect(joining(",", "{", "}"));
+    return "sum(load" + selector + ") + max(load" + selector + ") within 1";
   }
 
   private static String madeUpLabels(int n) {

@@ -139,13 +139,6 @@ public final class Catalog {
     return Schemas.of(expression, rosters.latest()).ofGauges();
   }
 
-  /** In the latest roster. A source counts once for each term that selects it. */
-  public int countMembers(Expression expression) {
-    return expression.terms().stream()
-        .mapToInt(term -> scanner.findMembers(term, rosters.latest()).members())
-        .sum();
-  }
-
   /** Why an expression could not be registered as things stand, or null if it could. */
   public @Nullable String problemWith(Expression expression) {
     Roster roster = rosters.latest();

@@ -36,7 +36,7 @@ public sealed interface FleetChange extends Command {
       return new StartMaintenance(
           in.text(),
           in.texts(),
-          in.optional(i -> Selector.parse(i.text())),
+          in.optional(i -> Selector.parseStored(i.text())),
           in.signed(),
           in.text());
     }

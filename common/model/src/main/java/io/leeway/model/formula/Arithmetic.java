@@ -20,7 +20,7 @@ public record Arithmetic(Operator operator, Formula left, Formula right, List<St
   }
 
   @Override
-  public Vector evaluate(Inputs inputs) {
+  public Vector compute(Inputs inputs) {
     Vector lefts = left.evaluate(inputs);
     Vector rights = right.evaluate(inputs);
     return left.labels().size() >= right.labels().size()

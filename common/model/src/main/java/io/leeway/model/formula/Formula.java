@@ -1,5 +1,6 @@
 package io.leeway.model.formula;
 
+import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.expression.LabelReplace;
 import io.leeway.protocol.expression.Regex;
 import io.leeway.protocol.number.Range;
@@ -23,9 +24,24 @@ public sealed interface Formula
         Ranking {
 
   /** The results of an expression's terms, in their order, at one instant. */
-  record Inputs(List<Vector> terms, long instantUs) {}
+  record Inputs(List<Vector> terms, long instantUs, WorkMeter meter) {
+    public Inputs(List<Vector> terms, long instantUs) {
+      this(terms, instantUs, WorkMeter.unlimited());
+    }
+  }
 
-  Vector evaluate(Inputs inputs);
+  /**
+   * Computes the result, and charges the meter for one pass over it. That pays for the formula that
+   * reads the result, so only a formula that does more than one pass need charge anything itself.
+   */
+  default Vector evaluate(Inputs inputs) {
+    Vector result = compute(inputs);
+    inputs.meter().charge(result.stepsToRead());
+    return result;
+  }
+
+  /** Only {@link #evaluate} calls this. */
+  Vector compute(Inputs inputs);
 
   /** The names of the labels that its groups may have, sorted. */
   List<String> labels();
@@ -34,13 +50,21 @@ public sealed interface Formula
 
   /** This formula and all those inside it. */
   default Stream<Formula> parts() {
-    return Stream.concat(Stream.of(this), operands().stream().flatMap(Formula::parts));
+    Stream.Builder<Formula> parts = Stream.builder();
+    addPartsTo(parts);
+    return parts.build();
+  }
+
+  /** Nested streams would pass each part through every level above it. */
+  private void addPartsTo(Stream.Builder<Formula> parts) {
+    parts.add(this);
+    operands().forEach(operand -> operand.addPartsTo(parts));
   }
 
   /** The result of the term with this index. */
   record Leaf(int term, List<String> labels) implements Formula {
     @Override
-    public Vector evaluate(Inputs inputs) {
+    public Vector compute(Inputs inputs) {
       return inputs.terms().get(term);
     }
 
@@ -53,7 +77,7 @@ public sealed interface Formula
   /** A finite constant, or NaN. */
   record Fixed(double value) implements Formula {
     @Override
-    public Vector evaluate(Inputs inputs) {
+    public Vector compute(Inputs inputs) {
       Sample sample = Sample.certain(Range.exactly(value));
       return Vector.of(Double.isNaN(value) ? sample.asNaN() : sample);
     }
@@ -72,7 +96,7 @@ public sealed interface Formula
   /** The instant, in seconds since 1970. */
   record Time() implements Formula {
     @Override
-    public Vector evaluate(Inputs inputs) {
+    public Vector compute(Inputs inputs) {
       return Vector.of(
           Sample.certain(Range.exactly((double) inputs.instantUs()).dividedBy(1_000_000)));
     }
@@ -91,7 +115,7 @@ public sealed interface Formula
   /** The value 1, which passes if the operand has no group. */
   record Absent(Formula operand) implements Formula {
     @Override
-    public Vector evaluate(Inputs inputs) {
+    public Vector compute(Inputs inputs) {
       Truth absent = operand.evaluate(inputs).presence().not();
       return Vector.of(Sample.certain(Range.exactly(1)).onlyIf(absent));
     }
@@ -114,9 +138,14 @@ public sealed interface Formula
   record Relabel(Formula operand, String target, String replacement, String source, String pattern)
       implements Formula {
     private static final int LONGEST_VALUE = 2_000;
+    private static final int STEPS_TO_COMPILE_A_CHARACTER = 10;
+    private static final int STEPS_PER_REFERENCE = 5;
+    private static final int REGEX_STATES_PER_STEP = 3;
 
     @Override
-    public Vector evaluate(Inputs inputs) {
+    public Vector compute(Inputs inputs) {
+      WorkMeter meter = inputs.meter();
+      meter.charge((long) STEPS_TO_COMPILE_A_CHARACTER * pattern.length());
       Regex regex = Regex.compile(pattern);
       long references = replacement.chars().filter(character -> character == '$').count();
       Vector vector = operand.evaluate(inputs);
@@ -127,8 +156,10 @@ public sealed interface Formula
         if (replacement.length() + references * old.length() > LONGEST_VALUE) {
           return new Vector(Map.of(), Sample.possible(null));
         }
-        List<String> captured = regex.groups(old);
+        List<String> captured =
+            regex.groups(old, states -> meter.charge(states / REGEX_STATES_PER_STEP));
         if (captured != null) {
+          meter.charge(STEPS_PER_REFERENCE * (1 + references) + replacement.length() / 4);
           name = name.with(target, LabelReplace.expand(replacement, captured));
         }
         renamed.merge(name, entry.getValue(), (one, other) -> Sample.possible(null));

@@ -18,7 +18,7 @@ public record GroupAggregate(Aggregation.Function function, List<String> labels,
   private static final Range ANY_NUMBER = new Range(0, Double.POSITIVE_INFINITY);
 
   @Override
-  public Vector evaluate(Inputs inputs) {
+  public Vector compute(Inputs inputs) {
     return operand.evaluate(inputs).reduceBy(labels, this::reduce);
   }
 

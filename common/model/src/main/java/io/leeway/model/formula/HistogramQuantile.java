@@ -42,7 +42,7 @@ public record HistogramQuantile(double q, Formula operand) implements Formula {
   }
 
   @Override
-  public Vector evaluate(Inputs inputs) {
+  public Vector compute(Inputs inputs) {
     return operand.evaluate(inputs).reduceBy(labels(), this::quantileOf);
   }
 

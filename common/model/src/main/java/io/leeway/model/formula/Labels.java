@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 public final class Labels implements Comparable<Labels> {
   public static final Labels NONE = new Labels(new String[0]);
 
+  private static final int CHARACTERS_PER_STEP = 16;
+
   /** Each name and then its value, in the order of the names. */
   private final String[] pairs;
 
@@ -58,6 +60,15 @@ public final class Labels implements Comparable<Labels> {
       map.put(pairs[index], pairs[index + 1]);
     }
     return map;
+  }
+
+  /** What it costs to look this name up, to compare it, or to make another from it. */
+  public int stepsToRead() {
+    int characters = 0;
+    for (String text : pairs) {
+      characters += text.length();
+    }
+    return 1 + pairs.length / 2 + characters / CHARACTERS_PER_STEP;
   }
 
   /** The names must be sorted. */

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public record MathFunction(Call.Function function, Formula operand, List<Double> parameters)
     implements Formula {
   @Override
-  public Vector evaluate(Inputs inputs) {
+  public Vector compute(Inputs inputs) {
     return operand
         .evaluate(inputs)
         .map(sample -> sample.isNaN() ? sample : sample.withRange(apply(sample.range())));

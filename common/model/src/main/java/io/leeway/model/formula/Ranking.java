@@ -20,7 +20,7 @@ public record Ranking(int k, int direction, Formula operand) implements Formula 
   public static final int UNBOUNDED = Integer.MAX_VALUE;
 
   @Override
-  public Vector evaluate(Inputs inputs) {
+  public Vector compute(Inputs inputs) {
     return operand.evaluate(inputs).withoutNaN();
   }
 

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record SetOperation(Operator operator, Formula left, Formula right, List<String> matched)
     implements Formula {
   @Override
-  public Vector evaluate(Inputs inputs) {
+  public Vector compute(Inputs inputs) {
     Vector lefts = left.evaluate(inputs);
     Vector rights = right.evaluate(inputs);
     return switch (operator) {
@@ -50,14 +50,15 @@ public record SetOperation(Operator operator, Formula left, Formula right, List<
 
   /** Keeps the groups for which the test is true of whether they have a match. */
   private Vector filter(Vector groups, Vector others, UnaryOperator<Truth> test) {
-    Map<Labels, Vector> matches = others.partition(matched);
-    Vector noneListed = new Vector(Map.of(), others.unlisted());
+    Map<Labels, Truth> matches = new HashMap<>();
+    others.partition(matched).forEach((key, part) -> matches.put(key, part.presence()));
+    Truth ifNoneListed = Sample.presenceOf(others.unlisted());
     Map<Labels, Sample> kept = new HashMap<>();
     groups
         .listed()
         .forEach(
             (group, sample) -> {
-              Truth hasMatch = matches.getOrDefault(group.only(matched), noneListed).presence();
+              Truth hasMatch = matches.getOrDefault(group.only(matched), ifNoneListed);
               kept.put(group, sample.onlyIf(test.apply(hasMatch)));
             });
     Sample unlisted = groups.unlisted();

@@ -70,6 +70,14 @@ public record Vector(Map<Labels, Sample> listed, @Nullable Sample unlisted) {
     return others;
   }
 
+  long stepsToRead() {
+    long steps = 1;
+    for (Labels group : listed.keySet()) {
+      steps += group.stepsToRead();
+    }
+    return steps;
+  }
+
   /** The listed ones, and the one that stands for the rest. */
   List<Sample> samples() {
     return samplesBesides(Set.of());

@@ -1,6 +1,5 @@
 package io.leeway.model.query;
 
-import com.google.re2j.PatternSyntaxException;
 import io.leeway.model.query.Syntax.Apply;
 import io.leeway.model.query.Syntax.Infix;
 import io.leeway.model.query.Syntax.Literal;
@@ -37,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class ExpressionParser {
+
   private static final int MAX_OPERANDS = 100;
   private static final int MAX_LABELS = 8;
   private static final int MAX_MATCHERS = 16;
@@ -55,10 +55,16 @@ final class ExpressionParser {
           Matcher.Operator.MISMATCHES);
 
   private final Cursor cursor;
-  private int operands;
 
-  ExpressionParser(Cursor cursor) {
+  /** Whether some version has accepted the text, so that its patterns need no check. */
+  private final boolean wasStored;
+
+  private int operands;
+  private long stepsToCompile;
+
+  ExpressionParser(Cursor cursor, boolean wasStored) {
     this.cursor = cursor;
+    this.wasStored = wasStored;
   }
 
   Syntax expression() {
@@ -262,14 +268,24 @@ final class ExpressionParser {
     for (Matcher.Operator operator : MATCHER_OPERATORS) {
       if (cursor.takeSymbol(operator.symbol())) {
         int column = cursor.column();
-        try {
-          return new Matcher(label, operator, cursor.string("a value in quotes"));
-        } catch (PatternSyntaxException e) {
-          throw new QuerySyntaxException(column, "a bad regular expression: " + e.getDescription());
+        Matcher matcher = new Matcher(label, operator, cursor.string("a value in quotes"));
+        if (!wasStored) {
+          checkPattern(matcher, column);
         }
+        return matcher;
       }
     }
     throw cursor.expected("=, !=, =~ or !~");
+  }
+
+  private void checkPattern(Matcher matcher, int column) {
+    stepsToCompile += matcher.stepsToCompile();
+    if (stepsToCompile > Matcher.MAX_STEPS_TO_COMPILE) {
+      throw new QuerySyntaxException(
+          column,
+          "it costs too much to compile the regular expressions; use fewer and shorter ones, without \\p, or list the values as a|b|c");
+    }
+    QuerySyntaxException.at(column, matcher::instructions);
   }
 
   /** Items with commas between them, and perhaps one after the last. */

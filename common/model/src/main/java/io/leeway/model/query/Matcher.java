@@ -1,6 +1,9 @@
 package io.leeway.model.query;
 
+import com.google.re2j.PatternSyntaxException;
+import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.expression.LabelMatcher;
+import java.lang.ref.SoftReference;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -25,21 +28,30 @@ public final class Matcher {
     }
   }
 
+  /** The most that the patterns of one query may take to compile. */
+  public static final long MAX_STEPS_TO_COMPILE = 100_000;
+
+  private static final int INSTRUCTIONS_PER_STEP = 10;
+
   /** A regular expression that only lists values, as {@code ams|fra} does. */
   private static final Pattern PLAIN_LIST = Pattern.compile("[\\w|:/-]*");
 
   private final String label;
   private final Operator operator;
   private final String value;
-  private final Patterns.Compiled pattern;
 
-  /** Throws {@link com.google.re2j.PatternSyntaxException} for a bad regular expression. */
+  /**
+   * A compiled pattern can take hundreds of times the memory of its text. The catalog holds every
+   * query, even those that are not served, so a pattern is compiled only when it is needed and the
+   * collector may take it when it must.
+   */
+  private volatile @Nullable SoftReference<Patterns.Compiled> compiled;
+
+  /** A regular expression is not checked until it is used. */
   public Matcher(String label, Operator operator, String value) {
     this.label = label;
     this.operator = operator;
     this.value = value;
-    boolean regular = operator == Operator.MATCHES || operator == Operator.MISMATCHES;
-    this.pattern = regular ? Patterns.compile(value) : new Patterns.Compiled(value::equals, 0);
   }
 
   public String label() {
@@ -51,14 +63,22 @@ public final class Matcher {
     return operator == Operator.EQUALS ? value : null;
   }
 
-  /** The size of its regular expression's program, or 0 if it needs none. */
+  /**
+   * The size of its regular expression's program, or 0 if it needs none. Throws {@link
+   * IllegalArgumentException} if the expression is bad.
+   */
   public int instructions() {
-    return pattern.instructions();
+    return isRegular() ? compiled().instructions() : 0;
+  }
+
+  /** What its first use costs. This does not compile it. */
+  public long stepsToCompile() {
+    return isRegular() ? Patterns.stepsToCompile(value) : 0;
   }
 
   /** The values that it spells out. None, if it is a regular expression and no plain list. */
   public List<String> namedValues() {
-    if (operator == Operator.EQUALS || operator == Operator.DIFFERS) {
+    if (!isRegular()) {
       return List.of(value);
     }
     return PLAIN_LIST.matcher(value).matches() ? List.of(value.split("\\|", -1)) : List.of();
@@ -66,11 +86,18 @@ public final class Matcher {
 
   /** Whether this is the value, or fits the pattern, whichever way the operator then decides. */
   public boolean matches(String candidate) {
-    return pattern.matches().test(candidate);
+    return isRegular() ? compiled().matches().test(candidate) : value.equals(candidate);
   }
 
   public boolean accepts(String candidate) {
     return matches(candidate) == (operator == Operator.EQUALS || operator == Operator.MATCHES);
+  }
+
+  /** Like {@link #accepts(String)}, but it first charges for the most that it can take. */
+  public boolean accepts(String candidate, WorkMeter meter) {
+    meter.charge(compiled == null ? stepsToCompile() : 0);
+    meter.charge(1 + (long) instructions() * candidate.length() / INSTRUCTIONS_PER_STEP);
+    return accepts(candidate);
   }
 
   @Override
@@ -101,6 +128,24 @@ public final class Matcher {
           case MISMATCHES -> LabelMatcher.Kind.NOT_MATCHES;
         };
     return new LabelMatcher(name, kind, value);
+  }
+
+  private boolean isRegular() {
+    return operator == Operator.MATCHES || operator == Operator.MISMATCHES;
+  }
+
+  private Patterns.Compiled compiled() {
+    SoftReference<Patterns.Compiled> reference = compiled;
+    Patterns.Compiled pattern = reference == null ? null : reference.get();
+    if (pattern == null) {
+      try {
+        pattern = Patterns.compile(value);
+      } catch (PatternSyntaxException e) {
+        throw new IllegalArgumentException("a bad regular expression: " + e.getDescription(), e);
+      }
+      compiled = new SoftReference<>(pattern);
+    }
+    return pattern;
   }
 
   static String quoted(String text) {

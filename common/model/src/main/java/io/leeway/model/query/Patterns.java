@@ -2,7 +2,6 @@ package io.leeway.model.query;
 
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
-import java.lang.ref.SoftReference;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -20,6 +19,13 @@ final class Patterns {
   /** What may be compiled in order to count its instructions. The estimate is far from tight. */
   private static final double MAX_ESTIMATE = 50_000;
 
+  /** A query thus has no more patterns than a zone remembers. */
+  private static final long LEAST_STEPS = 1_600;
+
+  private static final long STEPS_PER_CHARACTER = 25;
+  private static final long STEPS_PER_UNICODE_CLASS = 1_200;
+  private static final long UNROLLED_PER_STEP = 8;
+
   private static final String OPERATORS = "\\.+*?()|[]{}^$";
   private static final Pattern COUNTED_REPEAT = Pattern.compile("\\{(\\d*,)?(\\d+),?\\}");
   private static final Pattern IGNORING_CASE = Pattern.compile("\\(\\?[a-zA-Z]*i");
@@ -34,37 +40,23 @@ final class Patterns {
 
   private Patterns() {}
 
+  /**
+   * What it would cost to compile, judged from its text. RE2/J sorts the hundreds of ranges of a
+   * Unicode class, such as {@code \pL}, again for each mention.
+   */
+  static long stepsToCompile(String pattern) {
+    if (asList(pattern) != null) {
+      return 0;
+    }
+    int unicodeClasses = pattern.split("\\\\[pP]", -1).length - 1;
+    return LEAST_STEPS
+        + STEPS_PER_CHARACTER * pattern.length()
+        + STEPS_PER_UNICODE_CLASS * unicodeClasses
+        + (long) Math.min(MAX_ESTIMATE, unrolledSize(pattern)) / UNROLLED_PER_STEP;
+  }
+
   /** Throws {@link PatternSyntaxException} if it is wrong, or costs too much. */
   static Compiled compile(String pattern) {
-    Compiled compiled = build(pattern);
-    return new Compiled(new Evictable(pattern, compiled), compiled.instructions());
-  }
-
-  /**
-   * A compiled pattern can take hundreds of times the memory of its text. The catalog holds every
-   * query, even those that there is no room to serve, so the collector may take it when it must.
-   */
-  private static final class Evictable implements Predicate<String> {
-    private final String pattern;
-    private volatile SoftReference<Predicate<String>> cached;
-
-    Evictable(String pattern, Compiled compiled) {
-      this.pattern = pattern;
-      this.cached = new SoftReference<>(compiled.matches());
-    }
-
-    @Override
-    public boolean test(String value) {
-      Predicate<String> matches = cached.get();
-      if (matches == null) {
-        matches = build(pattern).matches();
-        cached = new SoftReference<>(matches);
-      }
-      return matches.test(value);
-    }
-  }
-
-  private static Compiled build(String pattern) {
     Set<String> listed = asList(pattern);
     if (listed != null) {
       return new Compiled(listed::contains, 0);

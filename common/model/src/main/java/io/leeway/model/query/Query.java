@@ -25,36 +25,33 @@ public record Query(
 
   /** Throws {@link QuerySyntaxException}, which says where and what was expected. */
   public static Query parse(String text) {
-    return parse(text, false);
-  }
-
-  /**
-   * Reads a {@link #storedText}. If an earlier release accepted an expression that this one
-   * refuses, the catalog must still be read, so the query stays and its answers are unavailable.
-   */
-  public static Query parseStored(String text) {
-    return parse(text, true);
-  }
-
-  private static Query parse(String text, boolean wasStored) {
-    Query query = parseOnce(text, wasStored);
+    Query query = parseOnce(text, false);
     try {
       // The catalog keeps the canonical text, and every coordinator must be able to read it.
-      return parseOnce(query.storedText(), wasStored);
+      return parseStored(query.storedText());
     } catch (QuerySyntaxException e) {
       throw new QuerySyntaxException(
           1, "written out in full, it or one of its numbers is too long");
     }
   }
 
+  /**
+   * Reads the {@link #storedText} of a query that was accepted, whatever its patterns cost. If an
+   * earlier release accepted an expression that this one refuses, the catalog must still be read,
+   * so the query stays and its answers are unavailable.
+   */
+  public static Query parseStored(String text) {
+    return parseOnce(text, true);
+  }
+
   /** The constructors of server expressions refuse some names, and know no column. */
   private static Query parseOnce(String text, boolean wasStored) {
-    return QuerySyntaxException.at(1, () -> new QueryParser(text).query(wasStored));
+    return QuerySyntaxException.at(1, () -> new QueryParser(text, wasStored).query());
   }
 
   /** The same text, with its names read another way. Throws {@link QuerySyntaxException}. */
   public Query withSchema(Schema schema) {
-    return schema.equals(expression.schema()) ? this : parse(this + schema.clause());
+    return schema.equals(expression.schema()) ? this : parseStored(this + schema.clause());
   }
 
   /** The canonical text, and the schema. */

@@ -36,7 +36,10 @@ final class QueryParser {
   private final Cursor cursor;
   private final ExpressionParser expressions;
 
-  QueryParser(String text) {
+  /** Whether an expression that cannot be split is to be unknown, and not refused. */
+  private final boolean wasStored;
+
+  QueryParser(String text, boolean wasStored) {
     if (text.length() > LONGEST_QUERY) {
       throw new QuerySyntaxException(
           LONGEST_QUERY, "a query can have at most " + LONGEST_QUERY + " characters");
@@ -46,15 +49,12 @@ final class QueryParser {
       throw new QuerySyntaxException(1, "a query must be valid Unicode");
     }
     this.cursor = new Cursor(text);
-    this.expressions = new ExpressionParser(cursor);
+    this.wasStored = wasStored;
+    this.expressions = new ExpressionParser(cursor, wasStored);
   }
 
-  /**
-   * Reads the whole text.
-   *
-   * @param wasStored whether an expression that cannot be split is to be unknown, and not refused
-   */
-  Query query(boolean wasStored) {
+  /** Reads the whole text. */
+  Query query() {
     Syntax syntax = expressions.expression();
     long forUs = forUs(syntax);
     Bound bound = bound(syntax);

@@ -13,7 +13,12 @@ public record Selector(List<Matcher> matchers) {
 
   /** Reads one on its own, braces and all. Throws {@link QuerySyntaxException}. */
   public static Selector parse(String text) {
-    return new QueryParser(text).loneSelector();
+    return new QueryParser(text, false).loneSelector();
+  }
+
+  /** Reads one that was accepted earlier, whatever the limits on patterns are now. */
+  public static Selector parseStored(String text) {
+    return new QueryParser(text, true).loneSelector();
   }
 
   @Override

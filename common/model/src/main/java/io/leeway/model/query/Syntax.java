@@ -23,7 +23,15 @@ public sealed interface Syntax {
 
   /** This expression and all those inside it. */
   default Stream<Syntax> parts() {
-    return Stream.concat(Stream.of(this), operands().stream().flatMap(Syntax::parts));
+    Stream.Builder<Syntax> parts = Stream.builder();
+    addPartsTo(parts);
+    return parts.build();
+  }
+
+  /** Nested streams would pass each part through every level above it. */
+  private void addPartsTo(Stream.Builder<Syntax> parts) {
+    parts.add(this);
+    operands().forEach(operand -> operand.addPartsTo(parts));
   }
 
   /** How tightly its text holds together. */

@@ -51,10 +51,10 @@ public final class Grouping {
               membersBySelector.getOrDefault(term.selector(), MemberSet.NONE));
       membersBySelector.put(term.selector(), selected);
       for (Slice slice : scanner.scan(selected.countingFor(term).slices())) {
-        Set<SortedMap<String, String>> here =
-            Objects.requireNonNullElseGet(known.get(slice), () -> groupsIn(slice));
-        bySlice.put(slice, here);
-        groups.addAll(here);
+        groups.addAll(
+            bySlice.computeIfAbsent(
+                slice,
+                first -> Objects.requireNonNullElseGet(known.get(slice), () -> groupsIn(slice))));
 
         if (groups.size() > MAX_GROUPS) {
           return Optional.empty();

@@ -23,6 +23,9 @@ public final class LabelWarnings {
   /** How many words one check may compare in search of near misses. Later warnings suggest none. */
   private static final int MAX_COMPARISONS = 100_000;
 
+  /** Patterns draw on the same limit. One that is beyond it gets no warning. */
+  private static final int STEPS_PER_COMPARISON = 25;
+
   /** Short labels, such as mode and node, are often alike by chance. */
   private static final int SHORTEST_SUSPECT = 5;
 
@@ -38,7 +41,7 @@ public final class LabelWarnings {
     private final Map<Matcher, List<String>> byMatcher = new HashMap<>();
     private final Map<String, Boolean> isGauge = new HashMap<>();
     private final Map<String, Integer> sourcesByLabel = new HashMap<>();
-    private int comparisonsLeft = MAX_COMPARISONS;
+    private long comparisonsLeft = MAX_COMPARISONS;
 
     private Check(Roster roster) {
       this.roster = roster;
@@ -154,7 +157,9 @@ public final class LabelWarnings {
         return ofLabel(label);
       }
       List<String> named = matcher.namedValues();
-      if (named.isEmpty() && values.stream().noneMatch(matcher::matches)) {
+      if (named.isEmpty()
+          && canAfford(matcher, values)
+          && values.stream().noneMatch(matcher::matches)) {
         return List.of("no source's %s matches the pattern in %s".formatted(label, matcher));
       }
       List<String> warnings = new ArrayList<>();
@@ -168,11 +173,22 @@ public final class LabelWarnings {
       return warnings;
     }
 
+    /** A pattern is paid for before it is compiled, and again before it is run. */
+    private boolean canAfford(Matcher matcher, Set<String> values) {
+      return tryCompare(matcher.stepsToCompile() / STEPS_PER_COMPARISON)
+          && tryCompare((long) matcher.instructions() * values.size() / STEPS_PER_COMPARISON);
+    }
+
+    private boolean tryCompare(long comparisons) {
+      boolean affordable = comparisons <= comparisonsLeft;
+      comparisonsLeft -= affordable ? comparisons : 0;
+      return affordable;
+    }
+
     private String suggestion(String word, Set<String> candidates) {
-      if (candidates.size() > comparisonsLeft) {
+      if (!tryCompare(candidates.size())) {
         return "";
       }
-      comparisonsLeft -= candidates.size();
       return Spelling.nearest(word, candidates).map("; did you mean %s?"::formatted).orElse("");
     }
   }

@@ -25,6 +25,9 @@ public final class RosterScanner {
   /** Between the few rosters that are in use at once. */
   private static final int DIFFERENCES_KEPT = 6;
 
+  private static final int LOOKUPS_PER_STEP = 4;
+  private static final int SOURCES_PER_STEP = 32;
+
   private final Map<String, ZoneIndex> indexByLabel = new HashMap<>();
   private final Deque<RosterDifference> newestDifferences = new ArrayDeque<>();
   private final Progress progress;
@@ -69,12 +72,34 @@ public final class RosterScanner {
     long cost = 0;
     for (Matcher matcher : selector.matchers()) {
       if (matcher.instructions() > 0) {
-        for (Zone zone : scan(roster.zones())) {
-          cost += (long) matcher.instructions() * zone.byValueOf(matcher.label()).size();
-        }
+        cost += matcher.instructions() * countValues(matcher.label(), roster);
       }
     }
     return cost;
+  }
+
+  /**
+   * What it would cost to find a selector's members, beyond what any search does. Each matcher but
+   * an equality is tried on every value of its label, and its verdicts are applied to every source.
+   */
+  public long stepsToSearch(Selector selector, Roster roster) {
+    long steps = matchingCost(selector, roster);
+    for (Matcher matcher : selector.matchers()) {
+      if (matcher.onlyValue() == null) {
+        steps += countValues(matcher.label(), roster) / LOOKUPS_PER_STEP;
+        steps += roster.sources() / SOURCES_PER_STEP;
+      }
+    }
+    return steps;
+  }
+
+  /** A value counts once for each zone that has it. */
+  private long countValues(String label, Roster roster) {
+    long values = 0;
+    for (Zone zone : scan(roster.zones())) {
+      values += zone.byValueOf(label).size();
+    }
+    return values;
   }
 
   /** For a loop that does the work of one zone for each item. Each turn is reported as progress. */

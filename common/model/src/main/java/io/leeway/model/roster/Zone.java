@@ -40,7 +40,10 @@ public final class Zone {
   private static final String ABSENT_LABEL = "";
 
   /** As many as one query can have. Its check, its groups and its terms all ask for the same. */
-  private static final int PATTERNS_KEPT = 32;
+  private static final int PATTERNS_KEPT = 64;
+
+  /** Up to an eighth of the members are tested one by one, and more by the index of values. */
+  private static final int SHARE_THAT_IS_FEW = 8;
 
   private record AssumedRanges(List<Interval> byPosition, @Nullable Interval common) {}
 
@@ -211,16 +214,23 @@ public final class Zone {
     chosen = chosen == null ? Positions.upTo(size()) : chosen;
     for (Matcher matcher : selector.matchers()) {
       if (matcher.onlyValue() == null && chosen.size() > 0) {
-        chosen = chosen.within(passing(matcher));
+        chosen = passingAmong(chosen, matcher);
       }
     }
     return chosen.size() == 0 ? null : chosen;
   }
 
-  private BitSet passing(Matcher matcher) {
-    if (matcher.instructions() == 0) {
-      return match(matcher);
+  /** Each of a query's groups has few members, and must not cost a look at the whole zone. */
+  private Positions passingAmong(Positions chosen, Matcher matcher) {
+    if (matcher.instructions() > 0) {
+      return chosen.within(passingPattern(matcher));
+    } else if (chosen.size() > size() / SHARE_THAT_IS_FEW) {
+      return chosen.within(match(matcher));
     }
+    return chosen.where(position -> matcher.accepts(members.get(position).label(matcher.label())));
+  }
+
+  private BitSet passingPattern(Matcher matcher) {
     BitSet passing = byPattern.computeIfAbsent(matcher, this::match);
     if (byPattern.size() > PATTERNS_KEPT) {
       byPattern.remove(byPattern.keySet().iterator().next());

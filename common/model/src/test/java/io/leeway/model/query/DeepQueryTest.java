@@ -9,6 +9,7 @@ import io.leeway.model.formula.Sample;
 import io.leeway.model.formula.Vector;
 import io.leeway.protocol.number.Range;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -61,6 +62,19 @@ class DeepQueryTest {
 
     assertThat(query.expression().formula().evaluate(inputsOf(query, group)))
         .isEqualTo(new Vector(Map.of(), Sample.possible(null)));
+  }
+
+  /** If each group looked at all the groups that it matches, this would outlast the timeout. */
+  @Test
+  void manyGroupsAreMatchedWithManyInOnePass() {
+    Query query = Query.parse("sum(m) by (k) and on () sum(n) by (k) within 1% series (k)");
+    Map<Labels, Sample> groups = new HashMap<>();
+    for (int key = 0; key < 200_000; key++) {
+      groups.put(Labels.of(List.of("k"), List.of("key-" + key)), TWO);
+    }
+    Formula.Inputs inputs = new Formula.Inputs(Collections.nCopies(2, new Vector(groups, null)), 0);
+
+    assertThat(query.expression().formula().evaluate(inputs).listed()).hasSameSizeAs(groups);
   }
 
   @Test

@@ -24,6 +24,7 @@ class PatternsTest {
         "a{1000}\\Q\\E{1000}\\Q\\E{1000}",
         "a{1000}(?i){1000}(?i){1000}",
         "(.?){900}",
+        "(?i)" + "\\PL|".repeat(97),
         "(".repeat(5_000) + ")".repeat(5_000));
   }
 
@@ -61,6 +62,18 @@ class PatternsTest {
   @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void ignoringCaseCannotHangTheCompiler(String pattern) {
     assertThatThrownBy(() -> Patterns.compile(pattern)).hasMessageContaining("only with ASCII");
+  }
+
+  @Test
+  void patternsThatAreEachCheapAreLimitedTogetherUnlessTheyWereStored() {
+    String matchers =
+        IntStream.range(0, 16).mapToObj(n -> "l" + n + "=~'\\pL\\pN'").collect(joining(","));
+    String one = "sum(load{" + matchers + "})";
+
+    assertThat(Query.parse(one + " within 1")).isNotNull();
+    assertThatThrownBy(() -> Query.parse(one + " / " + one + " within 1"))
+        .hasMessageContaining("costs too much to compile");
+    assertThat(Query.parseStored(one + " / " + one + " within 1")).isNotNull();
   }
 
   @Test

@@ -55,6 +55,34 @@ public final class Admission {
     return new Quote(costOf(query).aloneBytes(), Math.max(0, Math.min(forOwner, inAll)));
   }
 
+  /**
+   * Why no token could register a query as things stand, or null if one could. The query's names
+   * must have been resolved.
+   */
+  public @Nullable String problemWith(Query query) {
+    if (budget.searches().isTooCostly(query, replica.catalog().rosters().latest())) {
+      return "the selectors cost too much for labels with so many values; use fewer and shorter regular expressions, or give those sources a label";
+    }
+    if (query.expression().isGrouped() && TimeBudget.isTooCostly(query, costOf(query))) {
+      return "this query would take too long at each beat; group by fewer labels, shorten it, or split it into several";
+    }
+    String problem = replica.catalog().problemWith(query.expression());
+    return problem != null ? problem : impossibleValueIn(query);
+  }
+
+  /** Makes the checks that a put will meet, so that its caller can tell how long they take. */
+  public void rehearse(PutQuery put) {
+    Query query;
+    try {
+      query = replica.catalog().resolve(put.query());
+    } catch (QuerySyntaxException refusedWhenSubmitted) {
+      return;
+    }
+    if (problemWith(query, put.owner()) == null) {
+      costOf(query);
+    }
+  }
+
   /** As {@link CatalogReplica#submit}. */
   public void submit(String key, PutQuery put, Consumer<Outcome> done) {
     int characters = put.query().toString().length() + put.metadata().characters();
@@ -111,16 +139,7 @@ public final class Admission {
       replica.submit(key, put, done);
       return null;
     }
-    String problem = replica.catalog().problemWith(put.query().expression());
-    if (problem == null) {
-      problem = impossibleValueIn(put.query());
-    }
-    if (problem == null) {
-      problem =
-          budget
-              .expressions()
-              .problemWith(put.query(), put.owner(), replica.catalog().rosters().latest());
-    }
+    String problem = problemWith(put.query(), put.owner());
     if (problem != null) {
       return problem;
     }
@@ -141,6 +160,13 @@ public final class Admission {
           done.accept(outcome);
         });
     return null;
+  }
+
+  private @Nullable String problemWith(Query query, String owner) {
+    String problem = problemWith(query);
+    return problem != null
+        ? problem
+        : budget.expressions().problemWith(query, owner, replica.catalog().rosters().latest());
   }
 
   /** A value that no server's label can have is a mistake, and would only fill the log. */
@@ -178,7 +204,7 @@ public final class Admission {
       return noRoom(cost, whose, owned.bytes(), budget.limitOf(owner));
     }
     Account served = budget.servedInAll();
-    Cost freed = budget.serves(put.id()) ? oldCost : null;
+    Cost freed = budget.hasMemory(put.id()) ? oldCost : null;
     if (!fits(served, freed, pending.total(), budget.capacityBytes())) {
       return noRoom(cost, "the whole cluster", served.bytes(), budget.capacityBytes());
     }

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.admission;
 
+import io.leeway.model.query.Expression;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Metadata;
 import io.leeway.model.query.Query;
@@ -9,17 +10,19 @@ import io.leeway.model.reduction.TopK;
 import io.leeway.model.roster.Cardinalities.Selection;
 import io.leeway.model.roster.Cardinalities.Size;
 import java.util.HashMap;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.Function;
 
 /**
- * An estimate of the heap that a query takes at each coordinator. For how near it comes, see
- * journal/query-admission.md.
+ * An estimate of the heap and the time that a query takes at each coordinator. For how near it
+ * comes, see journal/query-admission.md.
  *
  * @param ownBytes for its text, terms and groups
  * @param inputBytes for its members; queries that have an input in common pay for it once
+ * @param steps for each instant, of the work that is not metered while it runs
  */
-record Cost(long ownBytes, Map<Input, Long> inputBytes) {
+record Cost(long ownBytes, Map<Input, Long> inputBytes, long steps) {
   private static final long PER_CHARACTER = 32;
   private static final long PER_METADATA_CHARACTER = 8;
   private static final long PER_REGEX_INSTRUCTION = 64;
@@ -53,11 +56,22 @@ record Cost(long ownBytes, Map<Input, Long> inputBytes) {
 
   private static final long PER_KEYED_GROUP = 40_000;
 
+  /** A group's terms are made, hashed and compared by their text. */
+  private static final long CHARACTERS_PER_STEP = 16;
+
+  /** How often the share of the bound that a term of gauges gets is worked out for an instant. */
+  private static final long ALLOWANCES_PER_TERM = 4;
+
+  private static final long MEMBERS_PER_STEP = 16;
+
+  /** An ordinary query may look at each member of two terms, as a ratio does. */
+  private static final long ORDINARY_TERMS = 2;
+
   /** One metric, or one server expression, of some sources. */
   record Input(String metric, Selection selection) {}
 
   static Cost of(Query query, Function<Selection, Size> sizes, Capacity capacity) {
-    long own = PER_CHARACTER * query.toString().length();
+    long own = ofText(query).ownBytes();
     Map<Input, Long> inputs = new HashMap<>();
     for (Term term : query.expression().terms()) {
       Selection selection = new Selection(term.selector(), query.expression().by());
@@ -68,12 +82,17 @@ record Cost(long ownBytes, Map<Input, Long> inputBytes) {
       owned += hasKeys(term) ? PER_OWNED_KEYED_SLICE * size.slices() : 0;
       inputs.put(new Input(term.metric(), selection), everywhere + owned / capacity.owners());
     }
-    return new Cost(own, Map.copyOf(inputs));
+    return new Cost(own, Map.copyOf(inputs), stepsOf(query, sizes, capacity));
+  }
+
+  /** Of a query whose members are not searched for. */
+  static Cost ofText(Query query) {
+    return new Cost(PER_CHARACTER * query.toString().length(), Map.of(), 0);
   }
 
   /** With a query's labels and annotations, which are only stored. */
   Cost with(Metadata metadata) {
-    return new Cost(ownBytes + PER_METADATA_CHARACTER * metadata.characters(), inputBytes);
+    return new Cost(ownBytes + PER_METADATA_CHARACTER * metadata.characters(), inputBytes, steps);
   }
 
   /** If it shared nothing. */
@@ -83,6 +102,30 @@ record Cost(long ownBytes, Map<Input, Long> inputBytes) {
       bytes += input;
     }
     return bytes;
+  }
+
+  private static long stepsOf(Query query, Function<Selection, Size> sizes, Capacity capacity) {
+    Expression expression = query.expression();
+    long steps = 0;
+    long groups = 0;
+    LongSummaryStatistics members = new LongSummaryStatistics();
+    for (Term term : expression.terms()) {
+      Size size = sizes.apply(new Selection(term.selector(), expression.by()));
+      groups = Math.max(groups, size.groups());
+      members.accept(size.members());
+    }
+    if (expression.isGrouped()) {
+      long characters =
+          expression.terms().stream().mapToLong(term -> term.toString().length()).sum();
+      steps += groups * (characters / CHARACTERS_PER_STEP);
+    }
+    if (expression.isOfGauges() && expression.aggregate() == null) {
+      // Sharing out the bound evaluates each part of the formula once for each part around it.
+      long evaluations = expression.formula().parts().mapToLong(part -> part.parts().count()).sum();
+      steps += groups * expression.terms().size() * ALLOWANCES_PER_TERM * evaluations;
+    }
+    long beyondOrdinary = Math.max(0, members.getSum() - ORDINARY_TERMS * members.getMax());
+    return steps + beyondOrdinary / MEMBERS_PER_STEP / capacity.owners();
   }
 
   private static boolean hasKeys(Term term) {

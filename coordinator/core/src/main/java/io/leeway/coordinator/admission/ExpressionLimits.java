@@ -7,6 +7,7 @@ import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
+import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.keyed.EncodedReadings;
 import java.util.ArrayList;
@@ -25,6 +26,10 @@ import org.jspecify.annotations.Nullable;
 final class ExpressionLimits {
   static final int MAX_IN_ALL = 10_000;
   private static final int SERVERS_CHECKED = 8;
+
+  /** The check runs other queries' selectors, and is given up if they take longer than this. */
+  private static final int MAX_STEPS = 200_000;
+
   private static final String ADVICE = "delete some queries, or merge them with \"by\"";
 
   /** The terms of some queries: for each expression, how many have each selector. */
@@ -46,7 +51,7 @@ final class ExpressionLimits {
           });
     }
 
-    @Nullable String problemWith(List<Term> terms, Roster roster, Share share) {
+    @Nullable String problemWith(List<Term> terms, Roster roster, Share share, WorkMeter meter) {
       List<Term> added = terms.stream().filter(term -> !has(term)).toList();
       long inAll = counts.size() + countExpressions(added, this::isUnused);
       if (inAll <= share.onAServer()) {
@@ -60,10 +65,10 @@ final class ExpressionLimits {
         someMembersOf(term, roster).forEach(member -> checked.put(member.id(), member));
       }
       for (Member member : checked.values()) {
-        long held = counts.keySet().stream().filter(one -> isHeld(one, member)).count();
+        long held = counts.keySet().stream().filter(one -> isHeld(one, member, meter)).count();
         List<Term> ofMember =
-            added.stream().filter(term -> selects(term.selector(), member)).toList();
-        long more = countExpressions(ofMember, one -> !isHeld(one, member));
+            added.stream().filter(term -> selects(term.selector(), member, meter)).toList();
+        long more = countExpressions(ofMember, one -> !isHeld(one, member, meter));
         if (more > 0 && held + more > share.onAServer()) {
           return "the server %s already evaluates %d expressions%s, and may have %d; %s"
               .formatted(member.id(), held, share.whose(), share.onAServer(), ADVICE);
@@ -80,9 +85,9 @@ final class ExpressionLimits {
       return !counts.containsKey(expression);
     }
 
-    private boolean isHeld(ServerExpression expression, Member member) {
+    private boolean isHeld(ServerExpression expression, Member member, WorkMeter meter) {
       return counts.getOrDefault(expression, Map.of()).keySet().stream()
-          .anyMatch(selector -> selects(selector, member));
+          .anyMatch(selector -> selects(selector, member, meter));
     }
   }
 
@@ -125,11 +130,16 @@ final class ExpressionLimits {
   /** Which limit the query would break, or null if none. Administrators have no owner. */
   @Nullable String problemWith(Query query, String owner, Roster roster) {
     List<Term> terms = seriesTermsOf(query);
-    String problem = ofAll.problemWith(terms, roster, Share.WHOLE);
-    Uses owned = byOwner.get(owner);
-    return problem != null || owner.isEmpty() || owned == null
-        ? problem
-        : owned.problemWith(terms, roster, Share.ofToken(owner));
+    WorkMeter meter = new WorkMeter(MAX_STEPS);
+    try {
+      String problem = ofAll.problemWith(terms, roster, Share.WHOLE, meter);
+      Uses owned = byOwner.get(owner);
+      return problem != null || owner.isEmpty() || owned == null
+          ? problem
+          : owned.problemWith(terms, roster, Share.ofToken(owner), meter);
+    } catch (WorkMeter.Overrun leftToTheRelays) {
+      return null;
+    }
   }
 
   private List<Member> someMembersOf(Term term, Roster roster) {
@@ -145,9 +155,9 @@ final class ExpressionLimits {
     return terms.stream().map(Term::expression).distinct().filter(test).count();
   }
 
-  private static boolean selects(Selector selector, Member member) {
+  private static boolean selects(Selector selector, Member member, WorkMeter meter) {
     return selector.matchers().stream()
-        .allMatch(matcher -> matcher.accepts(member.label(matcher.label())));
+        .allMatch(matcher -> matcher.accepts(member.label(matcher.label()), meter));
   }
 
   private static List<Term> seriesTermsOf(Query query) {

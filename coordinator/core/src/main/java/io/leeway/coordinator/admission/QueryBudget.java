@@ -7,8 +7,8 @@ import io.leeway.model.query.Query;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
-import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,12 +18,14 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which of the registered queries are served, and which are suspended for lack of memory.
+ * Decides which of the registered queries are served, and which are suspended for lack of memory or
+ * time.
  *
- * <p>A review takes the queries from the cheapest to the costliest, and serves each that fits both
- * its token's limit and the capacity. The result depends only on the queries, the rosters and the
- * capacity, and not on their history, so coordinators agree without exchanging anything. While they
- * do not, a query that one of them suspends has missing members at the others, and is not bounded.
+ * <p>Time is left to the {@link SearchBudget} and the {@link TimeBudget}. For memory, a review
+ * takes the queries from the cheapest to the costliest, and serves each that fits both its token's
+ * limit and the capacity. The result depends on the queries, their steps, the rosters and the
+ * capacity, so coordinators agree without exchanging anything. While they do not, a query that one
+ * of them suspends has missing members at the others, and is not bounded.
  */
 public final class QueryBudget {
   private record Entry(StandingQuery standing, Cost cost) {
@@ -40,6 +42,8 @@ public final class QueryBudget {
       Comparator.comparingLong((Entry entry) -> entry.cost().aloneBytes()).thenComparing(Entry::id);
 
   private final Pricing pricing;
+  private final SearchBudget searches;
+  private final TimeBudget time = new TimeBudget();
   private final ExpressionLimits expressions;
   private final Map<String, Entry> entries = new HashMap<>();
   private final Progress progress;
@@ -53,17 +57,30 @@ public final class QueryBudget {
   public QueryBudget(Capacity capacity, RosterScanner scanner, Progress progress) {
     this.pricing = new Pricing(scanner);
     this.expressions = new ExpressionLimits(scanner);
+    this.searches = new SearchBudget(scanner);
     this.capacity = capacity;
     this.progress = progress;
   }
 
   public boolean serves(String id) {
-    return !suspended.contains(id);
+    return hasMemory(id) && !isTooSlow(id);
+  }
+
+  /** Whether a query is suspended for its time, whatever its memory. */
+  public boolean isTooSlow(String id) {
+    return !searches.serves(id) || !time.serves(id);
+  }
+
+  public TimeBudget time() {
+    return time;
   }
 
   public MemoryUse use() {
+    Set<String> unserved = new HashSet<>(suspended);
+    unserved.addAll(searches.suspended());
+    unserved.addAll(time.suspended());
     return new MemoryUse(
-        capacityBytes(), served.total().bytes(), tokenLimitBytes(), suspended.size());
+        capacityBytes(), served.total().bytes(), tokenLimitBytes(), unserved.size());
   }
 
   /** It decides what is served from the next review. */
@@ -78,10 +95,15 @@ public final class QueryBudget {
 
   /** Until the next review, it is served if it fits beside those that are. */
   public void put(StandingQuery standing) {
-    remove(standing.id());
-    pricing.track(standing.id(), standing.query());
+    Entry old = release(standing.id());
+    if (old != null && !old.standing().query().expression().equals(standing.query().expression())) {
+      time.remove(standing.id());
+    }
+    searches.put(standing);
+    followSearches(standing);
     expressions.add(standing.query(), standing.owner());
     Entry entry = price(standing);
+    time.put(standing, entry.cost());
     entries.put(entry.id(), entry);
     registered.add(entry.owner(), entry.cost());
     serveIfItFits(entry);
@@ -89,14 +111,9 @@ public final class QueryBudget {
   }
 
   public void remove(String id) {
-    Entry entry = entries.remove(id);
-    if (entry != null) {
-      pricing.untrack(id, entry.standing().query());
-      expressions.remove(entry.standing().query(), entry.owner());
-      credit(entry);
-      suspended.remove(id);
-      needsReview |= !suspended.isEmpty();
-    }
+    release(id);
+    searches.remove(id);
+    time.remove(id);
   }
 
   /**
@@ -106,22 +123,39 @@ public final class QueryBudget {
    * @return the ids of the queries that are suspended or resumed by it, the suspended first
    */
   public List<String> review(Collection<Roster> rosters) {
+    Roster newest = Collections.max(rosters, Comparator.comparingLong(Roster::version));
+    Set<String> searchesChanged =
+        searches.review(newest, () -> entries.values().stream().map(Entry::standing).iterator());
+    searchesChanged.forEach(id -> followSearches(requireNonNull(entries.get(id)).standing()));
+    Set<String> stale = new HashSet<>(searchesChanged);
     if (!pricing.isUsing(rosters)) {
       sources = rosters.stream().mapToInt(Roster::sources).max().orElseThrow();
-      reprice(pricing.use(rosters));
-    } else if (!needsReview) {
-      return List.of();
+      stale.addAll(pricing.use(rosters));
+      needsReview = true;
     }
+    reprice(stale);
+    Set<String> changed = new HashSet<>(searchesChanged);
+    changed.addAll(time.review());
+    changed.addAll(reviewMemory());
+    return changed.stream()
+        .sorted(Comparator.comparing(this::serves).thenComparing(Comparator.naturalOrder()))
+        .toList();
+  }
+
+  private Set<String> reviewMemory() {
+    boolean isSettled = !needsReview || (suspended.isEmpty() && isWithinLimits());
     needsReview = false;
-    if (suspended.isEmpty() && isWithinLimits()) {
-      return List.of();
+    if (isSettled) {
+      return Set.of();
     }
     Set<String> before = suspended;
     serveWhatFits(entries.values().stream().sorted(CHEAPEST_FIRST).toList());
-    List<String> changed = new ArrayList<>();
-    suspended.stream().filter(id -> !before.contains(id)).sorted().forEach(changed::add);
-    before.stream().filter(this::serves).sorted().forEach(changed::add);
-    return changed;
+    return TimeShares.inOnlyOne(before, suspended);
+  }
+
+  /** A query that is suspended for its time keeps its memory, so that it can resume. */
+  boolean hasMemory(String id) {
+    return !suspended.contains(id);
   }
 
   Cost costIn(Roster roster, Query query) {
@@ -137,6 +171,10 @@ public final class QueryBudget {
   /** With those that are suspended, so that a token cannot pile them up. */
   Account registeredBy(String owner) {
     return registered.of(owner);
+  }
+
+  SearchBudget searches() {
+    return searches;
   }
 
   ExpressionLimits expressions() {
@@ -160,15 +198,37 @@ public final class QueryBudget {
     return capacityBytes() / 2;
   }
 
+  /** Gives back a query's memory, and returns its entry, or null if there was no such query. */
+  private @Nullable Entry release(String id) {
+    Entry entry = entries.remove(id);
+    if (entry != null) {
+      pricing.untrack(id, entry.standing().query());
+      expressions.remove(entry.standing().query(), entry.owner());
+      credit(entry);
+      suspended.remove(id);
+      needsReview |= !suspended.isEmpty();
+    }
+    return entry;
+  }
+
+  private void followSearches(StandingQuery standing) {
+    if (searches.serves(standing.id())) {
+      pricing.track(standing.id(), standing.query());
+    } else {
+      pricing.untrack(standing.id(), standing.query());
+    }
+  }
+
   /** All that share an input are taken out first, or its old size would stay on the accounts. */
   private void reprice(Collection<String> ids) {
     List<Entry> stale = ids.stream().map(id -> requireNonNull(entries.get(id))).toList();
     stale.forEach(this::credit);
     for (Entry old : stale) {
       Entry entry = price(old.standing());
+      time.reprice(entry.standing(), entry.cost());
       entries.put(entry.id(), entry);
       registered.add(entry.owner(), entry.cost());
-      if (serves(entry.id())) {
+      if (hasMemory(entry.id())) {
         served.add(entry.owner(), entry.cost());
       }
       progress.onStep();
@@ -177,7 +237,7 @@ public final class QueryBudget {
 
   private void credit(Entry entry) {
     registered.remove(entry.owner(), entry.cost());
-    if (serves(entry.id())) {
+    if (hasMemory(entry.id())) {
       served.remove(entry.owner(), entry.cost());
     }
   }
@@ -210,7 +270,9 @@ public final class QueryBudget {
   }
 
   private Entry price(StandingQuery standing) {
-    return new Entry(
-        standing, pricing.costOf(standing.query(), capacity).with(standing.metadata()));
+    Query query = standing.query();
+    Cost cost =
+        searches.serves(standing.id()) ? pricing.costOf(query, capacity) : Cost.ofText(query);
+    return new Entry(standing, cost.with(standing.metadata()));
   }
 }

@@ -6,6 +6,7 @@ import io.leeway.model.query.Aggregate;
 import io.leeway.model.query.Alert;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
+import io.leeway.model.work.WorkMeter;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -43,23 +44,26 @@ public final class Evaluation {
    *
    * @param members how many sources are members of any of its terms
    */
-  public static Evaluation ofGauges(Query query, List<TermResult> terms, int members) {
+  public static Evaluation ofGauges(
+      Query query, List<TermResult> terms, int members, WorkMeter meter) {
     if (query.aggregate() != null) {
       return ofOneTerm(query, terms.get(0));
     }
     List<Operand> operands = operandsOf(query.expression(), terms);
-    return new FormulaResult(query, operands, members, terms.get(0).instantUs()).evaluation();
+    return new FormulaResult(query, operands, members, terms.get(0).instantUs(), meter)
+        .evaluation();
   }
 
   /** The same, of a query of series. */
   public static Evaluation ofSeries(
-      Query query, List<SeriesResult> terms, int members, long instantUs) {
+      Query query, List<SeriesResult> terms, int members, long instantUs, WorkMeter meter) {
     Expression expression = query.expression();
     List<Operand> operands = new ArrayList<>();
     for (int index = 0; index < terms.size(); index++) {
+      meter.charge(terms.get(index).overAll().listed().size());
       operands.add(Operand.of(terms.get(index), expression.terms().get(index), expression));
     }
-    return new FormulaResult(query, operands, members, instantUs).evaluation();
+    return new FormulaResult(query, operands, members, instantUs, meter).evaluation();
   }
 
   /** Of a query of gauges of which nothing can be said. */

@@ -14,6 +14,7 @@ import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Schema;
 import io.leeway.model.reduction.TopK;
+import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -30,10 +31,17 @@ import org.jspecify.annotations.Nullable;
  * that reported. It then labels each value by its evidence, as for a single term.
  */
 final class FormulaResult {
+  /** A value is labelled, recorded in the history and encoded for clients. */
+  private static final long PASSES_PER_VALUE = 4;
+
+  private static final long COMPARISONS_PER_STEP = 4;
+
   private final Query query;
   private final Expression expression;
   private final List<Operand> operands;
   private final long instantUs;
+  private final WorkMeter meter;
+  private final List<Formula> parts;
   private final Coverage coverage;
   private final Vector overAll;
   private final Vector overReported;
@@ -44,11 +52,15 @@ final class FormulaResult {
    *
    * @param members how many sources are members of any of the terms
    */
-  FormulaResult(Query query, List<Operand> operands, int members, long instantUs) {
+  FormulaResult(Query query, List<Operand> operands, int members, long instantUs, WorkMeter meter) {
     this.query = query;
     this.expression = query.expression();
     this.operands = operands;
     this.instantUs = instantUs;
+    this.meter = meter;
+    this.parts = expression.formula().parts().toList();
+    // A part finds its labels by asking the parts inside it.
+    meter.charge((long) parts.size() * parts.size() / 2);
     this.coverage = Coverage.ofTerms(operands, members, query.tolerance());
     this.overAll = evaluate(Operand::overAll);
     this.overReported = coverage.isComplete() ? overAll : evaluate(Operand::overReported);
@@ -70,7 +82,8 @@ final class FormulaResult {
   }
 
   private Vector evaluate(Function<Operand, Vector> part) {
-    Formula.Inputs inputs = new Formula.Inputs(operands.stream().map(part).toList(), instantUs);
+    Formula.Inputs inputs =
+        new Formula.Inputs(operands.stream().map(part).toList(), instantUs, meter);
     Vector result = expression.formula().evaluate(inputs);
     Alert alert = query.alert();
     return alert != null && alert.threshold() != null ? result.withoutNaN() : result;
@@ -119,6 +132,7 @@ final class FormulaResult {
   }
 
   private Value valueOf(Labels labels) {
+    meter.charge(PASSES_PER_VALUE * labels.stepsToRead() + parts.size());
     Result result = resultOf(labels);
     if (result.reason() != null && isDueToBuckets(labels, result)) {
       result = result.withReason(Reason.BUCKETS_TOO_WIDE);
@@ -170,6 +184,7 @@ final class FormulaResult {
       return Result.unavailable(whyNoValue(overReported.anyGroup()), coverage);
     }
     Vector contenders = ranking.contenders(overAll, leaders);
+    meter.charge((long) leaders.size() * contenders.listed().size() / COMPARISONS_PER_STEP);
     List<Ranked> ranked = new ArrayList<>();
     for (Labels leader : leaders) {
       ranked.add(
@@ -209,12 +224,12 @@ final class FormulaResult {
   private boolean isDueToBuckets(Labels labels, Result result) {
     if (!coverage.isComplete()
         || result.range() == null
-        || expression.formula().parts().noneMatch(HistogramQuantile.class::isInstance)) {
+        || parts.stream().noneMatch(HistogramQuantile.class::isInstance)) {
       return false;
     }
     if (sharpened == null) {
       List<Operand> exact = operands.stream().map(Operand::sharpened).toList();
-      sharpened = new FormulaResult(query, exact, coverage.members(), instantUs);
+      sharpened = new FormulaResult(query, exact, coverage.members(), instantUs, meter);
     }
     return !sharpened.resultOf(labels).withinBound();
   }

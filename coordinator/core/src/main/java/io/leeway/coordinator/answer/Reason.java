@@ -51,6 +51,9 @@ public enum Reason {
   /** The queries no longer all fit in memory, and this is among the costliest. */
   OVER_CAPACITY,
 
+  /** The query takes too much of a coordinator's time, alone or with its token's older queries. */
+  TOO_SLOW,
+
   /** The coordinator could not confirm that it knows the latest queries and roster. */
   CATALOG_UNCONFIRMED,
 

@@ -9,6 +9,7 @@ import io.leeway.coordinator.evidence.Certifier;
 import io.leeway.coordinator.terms.LiveGroup;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.model.query.Query;
+import io.leeway.model.work.WorkMeter;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -38,9 +39,9 @@ final class AnswerBuilder {
     this.batch = batch;
   }
 
-  Draft of(StandingQuery standing, List<LiveGroup> groups) {
+  Draft of(StandingQuery standing, List<LiveGroup> groups, WorkMeter meter) {
     Query query = standing.query();
-    Answer answer = batch.answer(standing, groups);
+    Answer answer = batch.answer(standing, groups, meter);
 
     if (!query.expression().isOfGauges()) {
       // Relays pass on server expressions as exactly as they have them, so no probe could help.
@@ -60,7 +61,7 @@ final class AnswerBuilder {
       boolean groupSettled = terms.stream().allMatch(TermResult::isSettled);
       settled &= groupSettled;
       if (groupSettled && batch.isConfirmed()) {
-        Evaluation value = batch.evaluationOf(query, group);
+        Evaluation value = batch.evaluationOf(query, group, meter);
         Set<Shortfall> shortfalls = noteShortfalls(query, group, value, terms);
         narrowable |= !shortfalls.isEmpty();
         settled &= !Shortfall.areWorthWaitingFor(shortfalls, group, terms);

@@ -18,6 +18,7 @@ import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.TimeFix;
 import java.util.ArrayList;
@@ -156,9 +157,12 @@ public final class QueryEvaluator {
     return hasBacklog;
   }
 
+  /** A new bound for a long query waits for the next instant, or puts could have it run nonstop. */
   public void onQueryChanged(LiveQuery query) {
-    queue.reopen(query.number());
-    reconsider(query);
+    if (!registry.time().isLong(query.standing().id())) {
+      queue.reopen(query.number());
+      reconsider(query);
+    }
   }
 
   public void reconsiderAll() {
@@ -235,9 +239,13 @@ public final class QueryEvaluator {
         new AnswerBuilder(
             certifier.batch(
                 roster, deadline.isEvidenceDue() ? AbsentZones.SILENT : AbsentZones.AWAITED));
+    long steps = 0;
     for (LiveQuery query : queue.takeSome(registry)) {
-      if (queries.includes(query) && context.answered().includes(query)) {
+      if (steps > QueryQueue.STEPS_PER_TURN) {
+        queue.add(query.number());
+      } else if (queries.includes(query) && context.answered().includes(query)) {
         answerOrGiveUp(query, builder, pacing);
+        steps += registry.time().stepsMeasured(query.standing().id());
         context.progress().onStep();
       }
     }
@@ -260,12 +268,27 @@ public final class QueryEvaluator {
   private void answerOrGiveUp(LiveQuery query, AnswerBuilder builder, Pacing pacing) {
     try {
       answer(query, builder, pacing);
+    } catch (WorkMeter.Overrun e) {
+      giveUp(query, Reason.TOO_SLOW);
     } catch (RuntimeException e) {
       context.onFailure("answering the query " + query.standing().id(), e);
-      latestAnswers.offer(
-          Answer.unavailable(
-              query.standing(), instantUs, certifier.expiresUs(), Reason.INTERNAL_ERROR));
-      queue.markFinished(query.number());
+      giveUp(query, Reason.INTERNAL_ERROR);
+    }
+  }
+
+  private void giveUp(LiveQuery query, Reason reason) {
+    latestAnswers.offer(
+        Answer.unavailable(query.standing(), instantUs, certifier.expiresUs(), reason));
+    queue.markFinished(query.number());
+  }
+
+  private AnswerBuilder.Draft draft(
+      StandingQuery standing, List<LiveGroup> groups, AnswerBuilder builder) {
+    WorkMeter meter = registry.time().meterFor(standing);
+    try {
+      return builder.of(standing, groups, meter);
+    } finally {
+      registry.time().record(standing, meter);
     }
   }
 
@@ -284,7 +307,7 @@ public final class QueryEvaluator {
       Reason reason = isConfirmed() ? whyNoGroups(query) : Reason.CATALOG_UNCONFIRMED;
       latestAnswers.offer(Answer.unavailable(standing, instantUs, certifier.expiresUs(), reason));
     } else if (isWorthDrafting(query)) {
-      AnswerBuilder.Draft draft = builder.of(standing, groups.get());
+      AnswerBuilder.Draft draft = draft(standing, groups.get(), builder);
       boolean bounded = draft.answer().status() == Status.BOUNDED;
       if (!bounded && draft.narrowable() && awaitsARetry(query, pacing)) {
         // The beat may close meanwhile, since the retry has a round of its own.
@@ -313,7 +336,10 @@ public final class QueryEvaluator {
     return !isConfirmed() && context.isCutOffSince(instantUs);
   }
 
-  private static Reason whyNoGroups(LiveQuery query) {
+  private Reason whyNoGroups(LiveQuery query) {
+    if (registry.isTooSlow(query)) {
+      return Reason.TOO_SLOW;
+    }
     return query.isSuspended() ? Reason.OVER_CAPACITY : Reason.TOO_MANY_GROUPS;
   }
 

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evaluation;
 
+import io.leeway.coordinator.admission.TimeBudget;
 import io.leeway.coordinator.terms.LiveGroup;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.TermRegistry;
@@ -7,6 +8,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /** How far each query has got in one round, by the queries' numbers. */
 final class QueryQueue {
@@ -17,6 +21,9 @@ final class QueryQueue {
    */
   private static final int QUERIES_PER_TURN = 1_500;
 
+  /** A turn ends early once its queries have taken this many steps. */
+  static final long STEPS_PER_TURN = 75_000;
+
   /** A term of series has many keys, and takes as long as this many queries of gauges. */
   private static final int COST_OF_A_SERIES_TERM = 5;
 
@@ -26,6 +33,9 @@ final class QueryQueue {
   private final BitSet held = new BitSet();
   private final BitSet settled = new BitSet();
   private final BitSet finished = new BitSet();
+
+  /** The queries that wait for all of a lower {@linkplain TimeBudget#rankOf rank}, by their own. */
+  private final NavigableMap<Integer, BitSet> postponed = new TreeMap<>();
 
   /** Where the last turn left off, so that a query that is put back does not jump the queue. */
   private int cursor;
@@ -70,6 +80,7 @@ final class QueryQueue {
   /** One turn's queries. Those that share a term come together, so that it is merged only once. */
   List<LiveQuery> takeSome(TermRegistry registry) {
     BitSet candidates = (BitSet) waiting.clone();
+    int rank = keepLowestRank(candidates);
     if (candidates.intersects(watched)) {
       candidates.and(watched);
     }
@@ -78,16 +89,20 @@ final class QueryQueue {
     while (cost < QUERIES_PER_TURN && !candidates.isEmpty()) {
       int next = candidates.nextSetBit(cursor);
       cursor = next >= 0 ? next : candidates.nextSetBit(0);
-      LiveQuery query = registry.withNumber(cursor);
-      take(cursor, candidates);
-      if (query != null) {
-        taken.add(query);
-        cost += costOf(query);
-        for (LiveGroup sharer : sharers(query)) {
-          if (take(sharer.query().number(), candidates)) {
-            taken.add(sharer.query());
-            cost += costOf(sharer.query());
-          }
+      LiveQuery first = registry.withNumber(cursor);
+      if (first == null) {
+        candidates.clear(cursor);
+        take(cursor);
+        continue;
+      }
+      for (LiveQuery query : withSharers(first, candidates)) {
+        int itsRank = registry.time().rankOf(query.standing());
+        if (itsRank > rank) {
+          postponed.computeIfAbsent(itsRank, absent -> new BitSet()).set(query.number());
+        } else {
+          take(query.number());
+          taken.add(query);
+          cost += costOf(query);
         }
       }
     }
@@ -128,20 +143,38 @@ final class QueryQueue {
     return isOfGauges ? 1 : COST_OF_A_SERIES_TERM * query.terms().size();
   }
 
-  private static Collection<LiveGroup> sharers(LiveQuery query) {
-    return query.terms().size() == 1 ? query.terms().get(0).groups() : List.of();
+  /** Removes the candidates that wait for others, and returns the rank of the rest. */
+  private int keepLowestRank(BitSet candidates) {
+    for (Map.Entry<Integer, BitSet> ofRank : postponed.descendingMap().entrySet()) {
+      BitSet lower = (BitSet) candidates.clone();
+      lower.andNot(ofRank.getValue());
+      if (lower.isEmpty()) {
+        return ofRank.getKey();
+      }
+      candidates.and(lower);
+    }
+    return 0;
   }
 
-  /** Returns whether it was among the candidates. */
-  private boolean take(int query, BitSet candidates) {
-    if (!candidates.get(query)) {
-      return false;
+  /** Removes from the candidates a query and those that share its only term, and returns them. */
+  private static List<LiveQuery> withSharers(LiveQuery first, BitSet candidates) {
+    List<LiveQuery> queries = new ArrayList<>(List.of(first));
+    candidates.clear(first.number());
+    if (first.terms().size() == 1) {
+      for (LiveGroup sharer : first.terms().get(0).groups()) {
+        if (candidates.get(sharer.query().number())) {
+          candidates.clear(sharer.query().number());
+          queries.add(sharer.query());
+        }
+      }
     }
-    candidates.clear(query);
+    return queries;
+  }
+
+  private void take(int query) {
     waiting.clear(query);
     tooWide.clear(query);
     held.clear(query);
     settled.clear(query);
-    return true;
   }
 }

@@ -15,6 +15,7 @@ import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import java.util.ArrayList;
@@ -48,6 +49,9 @@ public final class Certifier {
 
     AlertDeciders alertDeciders();
   }
+
+  /** For merging the partials of one term of one group. */
+  private static final long STEPS_PER_TERM = 15;
 
   private final long instantUs;
   private final PartialMerger merger;
@@ -125,7 +129,8 @@ public final class Certifier {
       return confirmed;
     }
 
-    public Answer answer(StandingQuery standing, List<? extends Group> groups) {
+    /** An overrun of the meter comes before any alert's history has been changed. */
+    public Answer answer(StandingQuery standing, List<? extends Group> groups, WorkMeter meter) {
       if (!standing.equals(view.catalog().queries().get(standing.id()))) {
         throw new IllegalArgumentException("the catalog has another revision of " + standing.id());
       }
@@ -135,7 +140,7 @@ public final class Certifier {
       List<AnswerAssembler.Part> parts = new ArrayList<>(groups.size());
       for (Group group : groups) {
         int excluded = countExcluded(group);
-        Evaluation measured = evaluationOf(standing.query(), group);
+        Evaluation measured = evaluationOf(standing.query(), group, meter);
         Evaluation evaluation =
             excluded == 0 ? measured : measured.map(result -> result.withExcluded(excluded));
         parts.add(new AnswerAssembler.Part(group.labels(), evaluation, group::alertDeciders));
@@ -147,8 +152,8 @@ public final class Certifier {
     }
 
     /** What one of a query's groups comes to, whether or not the catalog is confirmed. */
-    public Evaluation evaluationOf(Query query, Group group) {
-      return evaluations.computeIfAbsent(group, absent -> evaluate(query, group));
+    public Evaluation evaluationOf(Query query, Group group, WorkMeter meter) {
+      return evaluations.computeIfAbsent(group, absent -> evaluate(query, group, meter));
     }
 
     public SeriesResult seriesResultOf(ResolvedTerm term) {
@@ -181,7 +186,8 @@ public final class Certifier {
       return most;
     }
 
-    private Evaluation evaluate(Query query, Group group) {
+    private Evaluation evaluate(Query query, Group group, WorkMeter meter) {
+      meter.charge(STEPS_PER_TERM * group.terms().size());
       Expression expression = query.expression();
       List<Term> asked =
           expression.isGrouped() ? expression.ofGroup(group.labels()).terms() : expression.terms();
@@ -195,13 +201,13 @@ public final class Certifier {
       }
       if (!expression.isOfGauges()) {
         List<SeriesResult> terms = group.terms().stream().map(this::seriesResultOf).toList();
-        return Evaluation.ofSeries(query, terms, MemberSet.countInAny(members), instantUs);
+        return Evaluation.ofSeries(query, terms, MemberSet.countInAny(members), instantUs, meter);
       }
       if (group.terms().stream().anyMatch(term -> term.isOfUnknownGauge(answeredBy))) {
         return Evaluation.unavailable(Reason.NO_MEMBERS);
       }
       List<TermResult> terms = group.terms().stream().map(this::resultOf).toList();
-      return Evaluation.ofGauges(query, terms, MemberSet.countInAny(members));
+      return Evaluation.ofGauges(query, terms, MemberSet.countInAny(members), meter);
     }
   }
 }

@@ -10,6 +10,7 @@ import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
 import io.leeway.model.reduction.Readings;
 import io.leeway.model.reduction.Reduction;
+import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,7 +44,9 @@ final class MeasuredGroup {
     if (byTerm.stream().anyMatch(List::isEmpty)) {
       return null;
     }
-    return Evaluation.ofGauges(query, results(), members(0).size()).result().range();
+    return Evaluation.ofGauges(query, results(), members(0).size(), WorkMeter.unlimited())
+        .result()
+        .range();
   }
 
   /** Each term's value. It must have a {@link #value}. */

@@ -53,7 +53,7 @@ public final class LiveQuery {
     return standing;
   }
 
-  /** Whether it has no groups and no terms, for lack of memory. */
+  /** Whether it has no groups and no terms, for lack of memory or time. */
   public boolean isSuspended() {
     return suspended;
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.admission.QueryBudget;
+import io.leeway.coordinator.admission.TimeBudget;
 import io.leeway.coordinator.evidence.MemberSetCache;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
@@ -85,6 +86,15 @@ public final class TermRegistry {
   /** The queries that ask for answers at a pace of their own. */
   public Collection<StandingQuery> frequent() {
     return frequent.values();
+  }
+
+  public TimeBudget time() {
+    return budget.time();
+  }
+
+  /** Whether a query is suspended for its time. */
+  public boolean isTooSlow(LiveQuery query) {
+    return budget.isTooSlow(query.standing().id());
   }
 
   /** Rises with every change. */

@@ -9,6 +9,7 @@ import io.leeway.model.query.Query;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.model.reduction.SelectiveReduction;
 import io.leeway.model.reduction.TopK;
+import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.number.Range;
 import java.util.List;
 import java.util.Map;
@@ -158,7 +159,8 @@ class TermResultTest {
         Evaluation.ofGauges(
                 Query.parse("sum(m) / sum(m) within 5%"),
                 List.of(top.find(Reduction.SUM, Interval.ZERO), denominator),
-                top.members.size() + bottom.members.size())
+                top.members.size() + bottom.members.size(),
+                WorkMeter.unlimited())
             .result();
 
     Range range = result.range();

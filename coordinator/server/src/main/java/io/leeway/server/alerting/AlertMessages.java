@@ -15,7 +15,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -31,6 +30,9 @@ final class AlertMessages {
   private static final String MISSING = "missing";
   private static final int DIGITS = 4;
   private static final int MAX_MISSING_NAMED = 20;
+
+  /** For each annotation. A template could otherwise repeat a long label hundreds of times. */
+  private static final int MAX_CHARACTERS_FILLED_IN = 2_000;
 
   /** A pipeline after the variable, as in Prometheus's templates, is accepted and ignored. */
   private static final Pattern PLACEHOLDER =
@@ -158,16 +160,18 @@ final class AlertMessages {
     return facts;
   }
 
+  /** A placeholder is left empty if there is no such label, or no room for its value. */
   private static String expand(
       String template, Map<String, String> facts, Map<String, String> labels) {
-    return PLACEHOLDER
-        .matcher(template)
-        .replaceAll(
-            found -> {
-              String text =
-                  found.group(1) != null ? facts.get(found.group(1)) : labels.get(found.group(2));
-              return Matcher.quoteReplacement(Objects.requireNonNullElse(text, ""));
-            });
+    int longest = template.length() + MAX_CHARACTERS_FILLED_IN;
+    StringBuilder expanded = new StringBuilder();
+    Matcher found = PLACEHOLDER.matcher(template);
+    while (found.find()) {
+      String text = found.group(1) != null ? facts.get(found.group(1)) : labels.get(found.group(2));
+      found.appendReplacement(expanded, "");
+      expanded.append(text != null && expanded.length() + text.length() <= longest ? text : "");
+    }
+    return found.appendTail(expanded).toString();
   }
 
   /** Rounded outwards, so that it still holds the true value. */

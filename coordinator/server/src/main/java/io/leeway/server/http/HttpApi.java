@@ -187,7 +187,8 @@ public final class HttpApi implements AutoCloseable {
     new WatchEndpoints(gateway, streams, new FairQueue(1, loop, Clock.SYSTEM), clock).addTo(table);
     QueryWarnings warnings = new QueryWarnings(gateway, table);
     new CatalogEndpoints(gateway, warnings).addTo(table);
-    new ExplainEndpoints(gateway, warnings, new FairQueue(1, loop, Clock.SYSTEM)).addTo(table);
+    new ExplainEndpoints(gateway, warnings, new FairQueue(WORKERS, loop, Clock.SYSTEM))
+        .addTo(table);
     new AnswerEndpoints(gateway, freshReads, history, clock).addTo(table);
     new BackupEndpoints(gateway, new FairQueue(1, loop, Clock.SYSTEM)).addTo(table);
     new ClusterEndpoints(gateway, redundancy, clock).addTo(table);

@@ -2,6 +2,7 @@ package io.leeway.server.series;
 
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Selector;
+import io.leeway.model.work.WorkMeter;
 import io.leeway.server.series.RecentRankings.Shown;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -28,6 +29,8 @@ public final class Selection {
       Pattern.compile("([a-zA-Z_:][\\w:]*)?\\s*(\\{.*})?", Pattern.DOTALL);
   private static final int MAX_VALUES = 250_000;
 
+  private static final int LOOKS_PER_STEP = 4;
+
   /** As in Prometheus, a series ends this long after it was last heard of. */
   private static final long LOOKBACK_US = 300_000_000;
 
@@ -46,10 +49,10 @@ public final class Selection {
       return labels;
     }
 
-    private boolean passes(Matcher matcher) {
+    private boolean passes(Matcher matcher, WorkMeter meter) {
       boolean byName = matcher.label().equals(Series.NAME_LABEL);
       return matcher.accepts(
-          byName ? series.metricName() : track.getOrDefault(matcher.label(), ""));
+          byName ? series.metricName() : track.getOrDefault(matcher.label(), ""), meter);
     }
   }
 
@@ -60,11 +63,15 @@ public final class Selection {
 
   private final List<Matcher> matchers;
 
-  private Selection(List<Matcher> matchers) {
+  private final WorkMeter meter;
+
+  private Selection(List<Matcher> matchers, WorkMeter meter) {
+    this.meter = meter;
     this.matchers = matchers;
   }
 
-  public static Selection parse(String text) {
+  /** The meter is charged for compiling it, and for each use of it. */
+  public static Selection parse(String text, WorkMeter meter) {
     java.util.regex.Matcher form = FORM.matcher(text.strip());
     if (text.isBlank() || !form.matches()) {
       throw new IllegalArgumentException(
@@ -78,7 +85,8 @@ public final class Selection {
     if (form.group(2) != null) {
       matchers.addAll(Selector.parse(form.group(2)).matchers());
     }
-    return new Selection(matchers);
+    meter.charge(matchers.stream().mapToLong(Matcher::stepsToCompile).sum());
+    return new Selection(matchers, meter);
   }
 
   public List<Match> matches(History history) {
@@ -97,6 +105,7 @@ public final class Selection {
         (series, match) -> {
           Sampler sampler = new Sampler(series, steps, history.isDeleted(match.track()));
           history.walkBack(match.track(), sampler);
+          meter.charge(sampler.looks / LOOKS_PER_STEP);
           Collections.reverse(sampler.values);
           sampler.values.forEach(value -> results.add(match, value));
         });
@@ -134,7 +143,8 @@ public final class Selection {
   }
 
   private boolean selects(Match match) {
-    return matchers.stream().allMatch(match::passes);
+    meter.charge(1);
+    return matchers.stream().allMatch(matcher -> match.passes(matcher, meter));
   }
 
   /** Collects values by series, and refuses too many. */
@@ -161,6 +171,10 @@ public final class Selection {
   /** Goes back through the steps as it is shown older and older points. */
   private static final class Sampler implements Predicate<Point> {
     final List<Value> values = new ArrayList<>();
+
+    /** At points and at instants. */
+    long looks;
+
     private final Series series;
     private final Steps steps;
     private final boolean deleted;
@@ -178,12 +192,14 @@ public final class Selection {
      */
     @Override
     public boolean test(Point point) {
+      looks++;
       long endsUs = point.expiresUs() + (deleted ? 0 : LOOKBACK_US);
       while (instantUs >= Math.max(steps.startUs(), point.timestampUs())) {
         Double value = instantUs < endsUs ? series.valueAt(instantUs, point) : null;
         if (value != null) {
           values.add(new Value(instantUs, value));
         }
+        looks++;
         instantUs -= steps.stepUs();
       }
       return instantUs >= steps.startUs();

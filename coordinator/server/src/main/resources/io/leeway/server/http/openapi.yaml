@@ -890,8 +890,8 @@ components:
       enum: [too_wide, buckets_too_wide, division_by_zero, value_too_large, value_unknown, not_enrolled,
              warming_up, window_too_short, ambiguous_series, over_limit, no_series,
              source_silent, duplicate_source, zone_silent,
-             no_members, too_many_groups, over_capacity, catalog_unconfirmed, no_current_answer,
-             internal_error]
+             no_members, too_many_groups, over_capacity, too_slow, catalog_unconfirmed,
+             no_current_answer, internal_error]
 
     Answer:
       type: object

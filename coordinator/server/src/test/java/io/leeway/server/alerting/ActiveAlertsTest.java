@@ -80,6 +80,20 @@ class ActiveAlertsTest {
         .containsExactly(Map.of("site", "fra"));
   }
 
+  @Test
+  void aTemplateCannotRepeatALongLabelWithoutEnd() {
+    Metadata repeating =
+        Metadata.of(Map.of(), Map.of("summary", "{{$labels.site}}".repeat(200) + "end"));
+    StandingQuery query = new StandingQuery("Hot", QUERY.query(), 1, 0, "", repeating);
+
+    AlertmanagerAlert alert =
+        new AlertMessages(Map.of())
+            .firingAlert(
+                query, group("x".repeat(1_000), FIRING), List.of(), Instant.EPOCH, Instant.EPOCH);
+
+    assertThat(alert.annotations().get("summary")).hasSizeBetween(1_000, 6_000).endsWith("xend");
+  }
+
   private ActiveAlerts see(Answer answer) {
     onsets.onAnswers(List.of(answer));
     return ActiveAlerts.of(snapshot(answer), onsets, "", 10);

@@ -12,6 +12,7 @@ import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Ranked;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
+import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.number.Range;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -71,7 +72,7 @@ class AlertsAndRankingsTest {
 
   private List<String> values(String selector, long fromS, long untilS) {
     Steps steps = new Steps(fromS * SECOND, untilS * SECOND, SECOND);
-    return Selection.parse(selector).evaluate(history, steps).stream()
+    return Selection.parse(selector, WorkMeter.unlimited()).evaluate(history, steps).stream()
         .map(
             result ->
                 result.match().track()

@@ -11,6 +11,7 @@ import io.leeway.coordinator.answer.Ranked;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
+import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -105,7 +106,8 @@ class HistoryTest {
   @ParameterizedTest
   @ValueSource(strings = {"", "rate(a[1m])", "a{x='1'} - a{x='2'}", "a{x=1}", "a offset 1m"})
   void refusesWhatIsNotASelector(String text) {
-    assertThatThrownBy(() -> Selection.parse(text)).isInstanceOf(IllegalArgumentException.class);
+    assertThatThrownBy(() -> Selection.parse(text, WorkMeter.unlimited()))
+        .isInstanceOf(IllegalArgumentException.class);
   }
 
   @Test
@@ -227,13 +229,25 @@ class HistoryTest {
     return new Answer.Group(new TreeMap<>(Map.of("disk", disk)), like.result());
   }
 
+  @Test
+  void aSelectionIsCutOffOnceItsPatternsHaveTakenItsSteps() {
+    for (int query = 0; query < 100; query++) {
+      history.onAnswers(List.of(answer("query-" + query, 1, Status.BOUNDED)));
+    }
+    Selection plain = Selection.parse("{query=~'query-1.*'}", new WorkMeter(100_000));
+    Selection costly = Selection.parse("{query=~'(.*){60}x'}", new WorkMeter(100_000));
+
+    assertThat(plain.matches(history)).isNotEmpty();
+    assertThatThrownBy(() -> costly.matches(history)).isInstanceOf(WorkMeter.Overrun.class);
+  }
+
   private List<Point> points(String query) {
     return history.between(Series.trackOf(query), 0, Long.MAX_VALUE, Integer.MAX_VALUE);
   }
 
   /** As second=value, for each second up to the tenth. */
   private List<String> values(String selector) {
-    return Selection.parse(selector)
+    return Selection.parse(selector, WorkMeter.unlimited())
         .evaluate(history, new Steps(0, 10 * SECOND + 1, SECOND))
         .stream()
         .flatMap(result -> result.values().stream())

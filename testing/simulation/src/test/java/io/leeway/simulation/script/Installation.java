@@ -164,13 +164,17 @@ final class Installation {
 
   /** Each coordinator's, which must be for the last beat. */
   List<Answer> answers(String id) {
-    StandingQuery query =
-        requireNonNull(truth.catalogHistory().catalog().queries().get(id), "no such query");
-    List<Answer> answers =
-        world.coordinators().stream().map(host -> host.coordinatorApi().latest(query)).toList();
+    List<Answer> answers = latestAnswers(id);
     assertThat(answers)
         .allMatch(answer -> answer.timestampUs() == Timetable.DEFAULT.beatAtOrBefore(nowUs()));
     return answers;
+  }
+
+  /** Each coordinator's, for whatever instant. */
+  List<Answer> latestAnswers(String id) {
+    StandingQuery query =
+        requireNonNull(truth.catalogHistory().catalog().queries().get(id), "no such query");
+    return world.coordinators().stream().map(host -> host.coordinatorApi().latest(query)).toList();
   }
 
   /** Those since the last call, each as "QUERY [LABEL=VALUE ...] SOURCE [firing]". */

@@ -107,12 +107,12 @@ public final class AnswerEndpoints {
       if (fresh) {
         throw ApiException.badRequest("give fresh or stale, and not both");
       }
-      return lastKnown(id).map(this::reply);
+      return lastKnown(id).map(answer -> reply(request, answer));
     }
     return gateway
         .requireQuery(id)
         .compose(exists -> fresh ? fresh(id) : current(id))
-        .map(this::reply);
+        .map(answer -> reply(request, answer));
   }
 
   private Future<Answer> current(String id) {
@@ -149,10 +149,10 @@ public final class AnswerEndpoints {
     return answer;
   }
 
-  private Reply reply(Answer answer) {
+  private Reply reply(ApiRequest request, Answer answer) {
     if (Snapshot.wasPublished(answer) && clock.nowUs() >= answer.expiresUs()) {
       throw ApiException.unavailable("the answer expired before it could be sent");
     }
-    return Reply.json(AnswerJson.of(answer));
+    return request.onLoop(() -> Reply.json(AnswerJson.of(answer)));
   }
 }

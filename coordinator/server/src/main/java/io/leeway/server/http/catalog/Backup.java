@@ -12,6 +12,7 @@ import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.MaintenanceWindow;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.model.metric.Metric;
+import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Metadata;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Member;
@@ -122,8 +123,12 @@ final class Backup {
     }
 
     StandingQuery standing() {
-      return new StandingQuery(
-          id, Query.parseStored(query), revision, 0, owner, Metadata.of(labels, annotations));
+      Query parsed = Query.parseStored(query);
+      // The file may have been edited, and coordinators take a stored pattern to be a valid one.
+      parsed.expression().terms().stream()
+          .flatMap(term -> term.selector().matchers().stream())
+          .forEach(Matcher::instructions);
+      return new StandingQuery(id, parsed, revision, 0, owner, Metadata.of(labels, annotations));
     }
   }
 

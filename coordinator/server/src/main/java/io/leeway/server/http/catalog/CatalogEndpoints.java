@@ -34,6 +34,8 @@ import java.util.Map;
  * for a list that is asked for as stale.
  */
 public final class CatalogEndpoints {
+  private static final int SHORT_BODY_BYTES = 300;
+
   record QueryJson(
       String id,
       String query,
@@ -100,7 +102,7 @@ public final class CatalogEndpoints {
   public void addTo(Routes routes) {
     routes.add(GET, "/v1/queries", request -> listQueries(request, routes));
     routes.add(GET, "/v1/queries/:id", this::getQuery);
-    routes.add(PUT, "/v1/queries/:id", this::putQuery);
+    routes.add(PUT, "/v1/queries/:id", request -> putQuery(request, routes));
     routes.add(DELETE, "/v1/queries/:id", this::deleteQuery);
     routes.add(GET, "/v1/metrics", this::listMetrics);
     routes.add(PUT, "/v1/metrics/:id", this::putMetric);
@@ -138,16 +140,20 @@ public final class CatalogEndpoints {
         .compose(
             standing ->
                 warnings
-                    .ofRegistered(request, standing.query())
+                    .of(request, standing.query())
                     .map(found -> Reply.json(QueryJson.of(standing, found))));
   }
 
-  private Future<Reply> putQuery(ApiRequest request) {
+  private Future<Reply> putQuery(ApiRequest request, Routes routes) {
     String id = request.id("query id");
     return request
         .body("query", "labels", "annotations")
-        .map(body -> putOf(id, body, request.owner()))
-        .compose(put -> awaitTurn(request, put.query().expression()).map(put))
+        .compose(
+            body ->
+                isShortAndTrusted(request)
+                    ? Future.succeededFuture(putOf(id, body, request.owner()))
+                    : routes.offLoop(request, () -> putOf(id, body, request.owner())))
+        .compose(put -> awaitTurn(request, put))
         .compose(
             put ->
                 gateway
@@ -164,30 +170,37 @@ public final class CatalogEndpoints {
     StandingQuery standing =
         new StandingQuery(put.id(), put.query(), revision, 0, put.owner(), put.metadata());
     return warnings
-        .of(request, put.query())
+        .ofPut(request, put.id())
         .map(found -> Reply.json(QueryJson.of(standing, found)));
   }
 
   /**
-   * Every coordinator stops to find a new query's members and groups. Where that may take long, the
-   * search is tried first as a costly question, which spaces such puts out by what they cost.
+   * Every coordinator stops to read a new query, and to find its members and groups. So that is
+   * first tried as a costly question, which spaces puts out by what they cost. Deletes take no
+   * turn.
    */
-  private Future<?> awaitTurn(ApiRequest request, Expression expression) {
-    boolean hasPattern =
-        expression.terms().stream()
-            .flatMap(term -> term.selector().matchers().stream())
-            .anyMatch(matcher -> matcher.instructions() > 0);
-    return hasPattern || expression.isGrouped()
-        ? gateway.askCostly(
-            request, coordinatorApi -> countMembers(coordinatorApi.catalog(), expression))
-        : Future.succeededFuture();
+  private Future<Command.PutQuery> awaitTurn(ApiRequest request, Command.PutQuery put) {
+    if (isShortAndTrusted(request) && isPlain(put.query().expression())) {
+      return Future.succeededFuture(put);
+    }
+    return gateway.askCostly(
+        request,
+        coordinatorApi -> {
+          coordinatorApi.rehearse(put);
+          return put;
+        });
   }
 
-  private static int countMembers(Catalog catalog, Expression expression) {
-    if (catalog.problemWith(expression) != null) {
-      return 0;
-    }
-    return catalog.countMembers(expression);
+  /** Administrators register tens of thousands of these, which turns would slow down. */
+  private static boolean isShortAndTrusted(ApiRequest request) {
+    return request.owner().isEmpty() && request.bodyBytes() <= SHORT_BODY_BYTES;
+  }
+
+  private static boolean isPlain(Expression expression) {
+    return !expression.isGrouped()
+        && expression.terms().stream()
+            .flatMap(term -> term.selector().matchers().stream())
+            .allMatch(matcher -> matcher.instructions() == 0);
   }
 
   private Future<Reply> deleteQuery(ApiRequest request) {

@@ -48,21 +48,27 @@ public final class ExplainEndpoints {
             request
                 .body("query")
                 .map(body -> body.text("query"))
+                .compose(text -> routes.offLoop(request, () -> Query.parse(text)))
+                .compose(asTyped -> resolve(request, asTyped, routes))
                 .compose(
-                    text ->
-                        explanations.submit(
-                            request,
-                            () ->
-                                resolve(request, Query.parse(text))
-                                    .compose(query -> explain(request, query, routes)))));
+                    query -> explanations.submit(request, () -> explain(request, query, routes))));
   }
 
   /** What could not be registered is refused in the same words. */
-  private Future<Query> resolve(ApiRequest request, Query asTyped) {
+  private Future<Query> resolve(ApiRequest request, Query asTyped, Routes routes) {
     return gateway
         .readCostly(
             request, catalog -> Schemas.of(asTyped.expression(), catalog.rosters().latest()))
-        .map(asTyped::withSchema);
+        .compose(schema -> routes.offLoop(request, () -> asTyped.withSchema(schema)))
+        .compose(
+            query ->
+                gateway
+                    .askCostly(request, api -> Optional.ofNullable(api.problemWith(query)))
+                    .compose(
+                        problem ->
+                            problem.isEmpty()
+                                ? Future.succeededFuture(query)
+                                : Future.failedFuture(ApiException.badRequest(problem.get()))));
   }
 
   private Future<Reply> explain(ApiRequest request, Query query, Routes routes) {
@@ -85,14 +91,8 @@ public final class ExplainEndpoints {
 
   private Future<QueryStatistics> gatherStatistics(ApiRequest request, Query query) {
     return gateway
-        .readCostly(
-            request, catalog -> Optional.ofNullable(catalog.problemWith(query.expression())))
-        .compose(
-            problem ->
-                problem.isEmpty()
-                    ? gateway.<Optional<QueryStatistics>>visit(
-                        (coordinatorApi, reply) -> coordinatorApi.gatherStatistics(query, reply))
-                    : Future.failedFuture(ApiException.badRequest(problem.get())))
+        .<Optional<QueryStatistics>>visitCostly(
+            request, (coordinatorApi, reply) -> coordinatorApi.gatherStatistics(query, reply))
         .map(
             gatherStatistics ->
                 gatherStatistics.orElseThrow(

@@ -36,7 +36,7 @@ public final class MaintenanceEndpoints {
 
   public void addTo(Routes routes) {
     routes.add(GET, "/v1/maintenance", request -> list(request, routes));
-    routes.add(PUT, "/v1/maintenance/:id", this::start);
+    routes.add(PUT, "/v1/maintenance/:id", request -> start(request, routes));
     routes.add(DELETE, "/v1/maintenance/:id", this::end);
   }
 
@@ -46,11 +46,11 @@ public final class MaintenanceEndpoints {
         .compose(windows -> routes.offLoop(request, () -> Reply.json(Map.of("windows", windows))));
   }
 
-  private Future<Reply> start(ApiRequest request) {
+  private Future<Reply> start(ApiRequest request, Routes routes) {
     String name = request.id("maintenance name");
     return request
         .body("duration_ms", "sources", "selector")
-        .map(body -> command(name, body, request.owner()))
+        .compose(body -> routes.offLoop(request, () -> command(name, body, request.owner())))
         .compose(command -> write(request, command))
         .compose(
             done ->

@@ -9,6 +9,7 @@ import io.leeway.server.http.request.ApiRequest;
 import io.leeway.server.http.request.Routes;
 import io.vertx.core.Future;
 import java.util.List;
+import java.util.Optional;
 
 /** Checks queries against the latest roster, on neither the coordinator's thread nor the API's. */
 public final class QueryWarnings {
@@ -42,18 +43,18 @@ public final class QueryWarnings {
   }
 
   /**
-   * For a query that the catalog admits. It has none if the coordinator is too busy to check, since
+   * For a query that has just been put. It has none if the coordinator is too busy to check, since
    * a write that was made must not be reported as failed.
    */
-  Future<Findings> of(ApiRequest request, Query query) {
+  Future<Findings> ofPut(ApiRequest request, String id) {
     return gateway
-        .ask(coordinatorApi -> coordinatorApi.catalog().resolve(query))
-        .compose(resolved -> ofRegistered(request, resolved))
+        .ask(coordinatorApi -> Optional.ofNullable(coordinatorApi.catalog().queries().get(id)))
+        .compose(found -> of(request, found.orElseThrow().query()))
         .otherwise(Findings.NONE);
   }
 
-  /** The same for a query whose names are read as they were when it was put. */
-  Future<Findings> ofRegistered(ApiRequest request, Query query) {
+  /** For a query whose names have been resolved. */
+  Future<Findings> of(ApiRequest request, Query query) {
     return check()
         .compose(check -> routes.offLoop(request, () -> Findings.of(query.expression(), check)))
         .otherwise(Findings.NONE);

@@ -14,6 +14,8 @@ import io.leeway.server.http.request.ApiException;
 import io.leeway.server.http.request.ApiException.Code;
 import io.leeway.server.http.request.ApiRequest;
 import io.leeway.server.http.request.FairQueue;
+import io.leeway.server.http.request.PacedQueue;
+import io.leeway.server.http.request.PacedQueue.Timed;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
@@ -38,19 +40,14 @@ public final class CoordinatorGateway {
   private static final int MAX_WAITING = 20_000;
   private static final int KEY_BYTES = 16;
 
-  /** Costly questions get at most a tenth of the coordinator's thread. */
-  private static final int REST_PER_WORK = 9;
-
   /** As many as the coordinator can apply between two other pieces of work without being missed. */
   private static final int COMMANDS_AT_ONCE = 16;
-
-  private record Timed<T>(T value, long tookUs) {}
 
   private final CoordinatorApi frontCoordinatorApi;
   private final Executor coordinatorThread;
   private final Vertx vertx;
   private final Executor apiLoop;
-  private final FairQueue costlyQuestions;
+  private final PacedQueue costlyQuestions;
   private final FairQueue costlyWrites;
   private final ApiClock clock;
   private final SingleFlight<ClusterOverview> overview =
@@ -76,7 +73,7 @@ public final class CoordinatorGateway {
       Executor apiLoop,
       ApiClock clock) {
     this.vertx = vertx;
-    this.costlyQuestions = new FairQueue(1, apiLoop, Clock.SYSTEM);
+    this.costlyQuestions = new PacedQueue(apiLoop, Clock.SYSTEM, vertx::timer);
     this.costlyWrites = new FairQueue(1, apiLoop, Clock.SYSTEM);
     this.frontCoordinatorApi = coordinatorApi;
     this.coordinatorThread = coordinatorThread;
@@ -94,19 +91,23 @@ public final class CoordinatorGateway {
    * one at a time, and after each the thread is left alone for a multiple of the time that it took.
    */
   public <T> Future<T> askCostly(ApiRequest request, Function<CoordinatorApi, T> question) {
-    Promise<T> answer = Promise.promise();
-    costlyQuestions
-        .submit(
+    return costlyQuestions.submit(
+        request.owner(),
+        request.bodyBytes(),
+        () -> ask(coordinatorApi -> Timed.of(() -> question.apply(coordinatorApi))));
+  }
+
+  /** Like {@link #visit}, for an errand that is costly to begin. */
+  public <T> Future<T> visitCostly(
+      ApiRequest request, BiConsumer<CoordinatorApi, Consumer<T>> errand) {
+    Promise<T> result = Promise.promise();
+    return askCostly(
             request,
-            () ->
-                ask(coordinatorApi -> timed(coordinatorApi, question))
-                    .compose(
-                        timed -> {
-                          answer.complete(timed.value());
-                          return rest(REST_PER_WORK * timed.tookUs());
-                        }))
-        .onFailure(answer::tryFail);
-    return answer.future();
+            coordinatorApi -> {
+              errand.accept(coordinatorApi, value -> apiLoop.execute(() -> result.complete(value)));
+              return true;
+            })
+        .compose(begun -> result.future());
   }
 
   /** Like {@link #read}, for a question that is costly. */
@@ -233,13 +234,6 @@ public final class CoordinatorGateway {
         (coordinatorApi, reply) ->
             coordinatorApi.whenAnswered(
                 ids, () -> reply.accept(Snapshot.take(coordinatorApi, ids))));
-  }
-
-  private static <T> Timed<T> timed(
-      CoordinatorApi coordinatorApi, Function<CoordinatorApi, T> question) {
-    long beganAtUs = Clock.SYSTEM.monotonicUs();
-    T value = question.apply(coordinatorApi);
-    return new Timed<>(value, Clock.SYSTEM.monotonicUs() - beganAtUs);
   }
 
   private Future<Void> rest(long durationUs) {

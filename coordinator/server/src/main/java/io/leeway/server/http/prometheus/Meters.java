@@ -121,7 +121,7 @@ public final class Meters implements AnswerListener {
         .description("The heap that is set aside for queries.")
         .register(registry);
     Gauge.builder("leeway.suspended.queries", () -> overview.queryMemory().suspendedQueries())
-        .description("Queries that are not served, for lack of memory.")
+        .description("Queries that are not served, for lack of memory or time.")
         .register(registry);
   }
 

@@ -3,6 +3,7 @@ package io.leeway.server.http.prometheus;
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.POST;
 
+import io.leeway.model.work.WorkMeter;
 import io.leeway.server.http.gateway.CoordinatorGateway;
 import io.leeway.server.http.request.ApiClock;
 import io.leeway.server.http.request.ApiRequest;
@@ -33,6 +34,9 @@ public final class PrometheusEndpoints {
 
   /** Each is run over the whole history. */
   private static final int MAX_SELECTORS = 32;
+
+  /** About two seconds of a worker, in which a request can test every series of a full history. */
+  private static final long MAX_STEPS = 20_000_000;
 
   /** What Grafana asks when it tests a data source. */
   private static final String HEALTH_CHECK = "1+1";
@@ -76,9 +80,15 @@ public final class PrometheusEndpoints {
       Object data = endpoint.apply(new PrometheusForm(form));
       return Reply.json(Map.of("status", "success", "data", data));
     } catch (IllegalArgumentException e) {
-      String error = String.valueOf(e.getMessage());
-      return Reply.json(400, Map.of("status", "error", "errorType", "bad_data", "error", error));
+      return refusal(400, "bad_data", String.valueOf(e.getMessage()));
+    } catch (WorkMeter.Overrun e) {
+      return refusal(
+          422, "execution", "that takes too long; name a query, or use simpler patterns");
     }
+  }
+
+  private static Reply refusal(int status, String type, String error) {
+    return Reply.json(status, Map.of("status", "error", "errorType", type, "error", error));
   }
 
   private Object instant(PrometheusForm form) {
@@ -104,7 +114,8 @@ public final class PrometheusEndpoints {
       Steps steps,
       String field,
       Function<List<Value>, Object> format) {
-    List<Result> results = Selection.parse(form.text("query")).evaluate(history, steps);
+    List<Result> results =
+        Selection.parse(form.text("query"), new WorkMeter(MAX_STEPS)).evaluate(history, steps);
     // Made one at a time as they are written, since all at once they would be ten times as large.
     Iterable<Object> items =
         () ->
@@ -127,8 +138,9 @@ public final class PrometheusEndpoints {
     if (selectors.size() > MAX_SELECTORS) {
       throw new IllegalArgumentException("give match[] at most " + MAX_SELECTORS + " times");
     }
+    WorkMeter meter = new WorkMeter(MAX_STEPS);
     return selectors.stream()
-        .flatMap(selector -> Selection.parse(selector).matches(history).stream())
+        .flatMap(selector -> Selection.parse(selector, meter).matches(history).stream())
         .distinct();
   }
 

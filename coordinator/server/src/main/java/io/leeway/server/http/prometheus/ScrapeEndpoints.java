@@ -14,6 +14,7 @@ import io.leeway.server.http.watch.WatchStreams;
 import io.leeway.server.redundancy.Redundancy;
 import io.leeway.server.series.Exposition;
 import io.vertx.core.Future;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -59,7 +60,7 @@ public final class ScrapeEndpoints {
   }
 
   private Future<Reply> answers(ApiRequest request, Routes routes) {
-    Set<String> ids = Set.copyOf(request.allowing("query").parameters("query"));
+    Set<String> ids = new HashSet<>(request.allowing("query").parameters("query"));
     return gateway
         .snapshot(ids)
         .compose(now -> render(request, routes, () -> Exposition.of(now.answers(), clock.nowUs())));

@@ -19,6 +19,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One request, read strictly: whatever does not fit is refused with the reason. */
@@ -31,9 +32,11 @@ public final class ApiRequest {
   private final RoutingContext context;
   private final String owner;
   private final Connections connections;
+  private final LoopShares loop;
   private long bodyBytes;
 
-  ApiRequest(RoutingContext context, String owner, Connections connections) {
+  ApiRequest(RoutingContext context, String owner, Connections connections, LoopShares loop) {
+    this.loop = loop;
     this.context = context;
     this.owner = owner;
     this.connections = connections;
@@ -47,6 +50,16 @@ public final class ApiRequest {
   /** How much of the body has been read. */
   public long bodyBytes() {
     return bodyBytes;
+  }
+
+  /** Does work on the API's loop, and throws instead if the token has had its share of that. */
+  public <T> T onLoop(Supplier<T> work) {
+    return loop.spend(owner, work);
+  }
+
+  /** Throws if {@link #onLoop} would, which spares the work that would come before it. */
+  public void requireShareOfLoop() {
+    loop.check(owner);
   }
 
   HttpServerRequest http() {

@@ -1,6 +1,7 @@
 package io.leeway.server.http.request;
 
 import io.leeway.model.query.QuerySyntaxException;
+import io.leeway.protocol.time.Clock;
 import io.leeway.server.http.request.ApiException.Code;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
@@ -52,6 +53,7 @@ public final class Routes {
   private final ApiClock clock;
   private final List<String> endpoints = new ArrayList<>();
   private final FairQueue workers;
+  private final LoopShares loopShares = new LoopShares(Clock.SYSTEM);
 
   public Routes(
       Vertx vertx,
@@ -107,7 +109,7 @@ public final class Routes {
 
   private ApiRequest admit(HttpMethod method, String path, RoutingContext context) {
     String owner = authorizer == null ? "" : authorizer.admit(method, path, context.request());
-    return new ApiRequest(context, owner, connections);
+    return new ApiRequest(context, owner, connections, loopShares);
   }
 
   private void refuseWith(Code code, String message) {

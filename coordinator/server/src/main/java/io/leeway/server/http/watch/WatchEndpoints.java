@@ -97,20 +97,23 @@ public final class WatchEndpoints {
   private Future<Void> watch(
       ApiRequest request, Request wanted, Function<Set<String>, Future<Snapshot>> takeSnapshot) {
     long resumeUs = Math.max(wanted.afterUs(), request.wholeHeader("Last-Event-ID", 0));
+    request.requireShareOfLoop();
     return takeSnapshot
         .apply(wanted.queries())
-        .andThen(
-            taken -> {
-              if (taken.succeeded() && !request.response().closed()) {
-                open(request, wanted.queries(), resumeUs, taken.result());
-              }
-            })
+        .map(taken -> request.onLoop(() -> open(request, wanted.queries(), resumeUs, taken)))
         .mapEmpty();
   }
 
-  /** The snapshot came by the same queue as the feed, so nothing is missed or seen out of order. */
-  private void open(ApiRequest request, Set<String> queries, long afterUs, Snapshot snapshot) {
+  /**
+   * The snapshot came by the same queue as the feed, so nothing is missed or seen out of order.
+   *
+   * @return false if the client has gone
+   */
+  private boolean open(ApiRequest request, Set<String> queries, long afterUs, Snapshot snapshot) {
     HttpServerResponse response = request.response();
+    if (response.closed()) {
+      return false;
+    }
     WatchStream stream = new WatchStream(new ResponseSocket(response), clock, afterUs);
     streams.add(request.owner(), stream, queries);
     response
@@ -127,6 +130,7 @@ public final class WatchEndpoints {
       }
     }
     stream.flush();
+    return true;
   }
 
   private record ResponseSocket(HttpServerResponse response) implements WatchStream.Socket {

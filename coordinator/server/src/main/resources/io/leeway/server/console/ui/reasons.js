@@ -92,6 +92,12 @@ const REASONS = {
     meaning: "The queries no longer all fit in memory, and this is among the costliest.",
     advice: "Delete or narrow some queries, or give every coordinator a larger heap.",
   },
+  too_slow: {
+    title: "Too slow",
+    meaning:
+      "The query takes too much of a coordinator's time, alone or with its token's older queries.",
+    advice: "Simplify it, select fewer series, or delete other costly queries of its token.",
+  },
   catalog_unconfirmed: {
     title: "Catalog unconfirmed",
     meaning:

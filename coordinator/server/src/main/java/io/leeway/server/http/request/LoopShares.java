@@ -1,0 +1,48 @@
+package io.leeway.server.http.request;
+
+import io.leeway.protocol.time.Clock;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * Gives each token a quarter of the API's loop for encoding answers, which must be sent at once or
+ * not at all. A token that has had more is refused until it has rested. Administrators have no
+ * limit. Use it on the API's loop.
+ */
+final class LoopShares {
+  private static final int SHARES = 4;
+
+  /** How much a token that has rested may take at once. */
+  private static final long BURST_US = 200_000;
+
+  /** One piece of work that takes longer has probably met a pause, or cold code. */
+  private static final long MOST_CHARGED_US = BURST_US / 2;
+
+  private final Clock clock;
+  private final Map<String, Long> restedAtUs = new HashMap<>();
+
+  LoopShares(Clock clock) {
+    this.clock = clock;
+  }
+
+  /** Throws if the token has had its share. */
+  void check(String owner) {
+    long nowUs = clock.monotonicUs();
+    if (!owner.isEmpty() && restedAtUs.getOrDefault(owner, nowUs) - nowUs > SHARES * BURST_US) {
+      throw ApiException.unavailable("this token has had its share of the API's time");
+    }
+  }
+
+  <T> T spend(String owner, Supplier<T> work) {
+    check(owner);
+    long beganAtUs = clock.monotonicUs();
+    try {
+      return work.get();
+    } finally {
+      long tookUs = Math.min(clock.monotonicUs() - beganAtUs, MOST_CHARGED_US);
+      long fromUs = Math.max(beganAtUs, restedAtUs.getOrDefault(owner, beganAtUs));
+      restedAtUs.put(owner, fromUs + SHARES * tookUs);
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package io.leeway.server.http.request;
+
+import io.leeway.protocol.time.Clock;
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+
+/**
+ * Leaves a shared thread alone after each piece of work, for a multiple of the time that the piece
+ * took. A token thus gets about a tenth of the thread, and all tokens together half. Only the token
+ * whose work it was waits for the longer rest. Use it on the API's loop.
+ */
+public final class PacedQueue {
+  private static final int TOKEN_REST_PER_WORK = 9;
+
+  /** Work this short holds nobody up, so thousands of ordinary puts follow each other closely. */
+  private static final long FREE_US = 1_000;
+
+  /** A result, and how long the thread took over it. */
+  public record Timed<T>(T value, long tookUs) {
+    public static <T> Timed<T> of(Supplier<T> work) {
+      long beganAtUs = Clock.SYSTEM.monotonicUs();
+      T value = work.get();
+      return new Timed<>(value, Clock.SYSTEM.monotonicUs() - beganAtUs);
+    }
+  }
+
+  private final FairQueue tokens;
+  private final FairQueue thread;
+  private final LongFunction<Future<?>> timer;
+
+  /** The timer takes milliseconds. */
+  public PacedQueue(Executor loop, Clock clock, LongFunction<Future<?>> timer) {
+    this.tokens = new FairQueue(Integer.MAX_VALUE, loop, clock);
+    this.thread = new FairQueue(1, loop, clock);
+    this.timer = timer;
+  }
+
+  /** The result does not wait for the rest that follows it. */
+  public <T> Future<T> submit(String owner, long bodyBytes, Supplier<Future<Timed<T>>> work) {
+    Promise<T> result = Promise.promise();
+    Supplier<Future<Timed<T>>> workAndRest =
+        () ->
+            work.get()
+                .andThen(done -> result.handle(done.map(Timed::value)))
+                .compose(timed -> rest(timed, 1).map(timed));
+    tokens
+        .submit(
+            owner,
+            bodyBytes,
+            () ->
+                thread
+                    .submit(owner, 0, workAndRest)
+                    .compose(timed -> rest(timed, TOKEN_REST_PER_WORK - 1)))
+        .onFailure(result::tryFail);
+    return result.future();
+  }
+
+  private Future<?> rest(Timed<?> work, int multiple) {
+    long durationMs = TimeUnit.MICROSECONDS.toMillis(multiple * (work.tookUs() - FREE_US));
+    return durationMs <= 0 ? Future.succeededFuture() : timer.apply(durationMs);
+  }
+}

@@ -1,0 +1,43 @@
+package io.leeway.server.http.request;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.protocol.time.ManualClock;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class LoopSharesTest {
+  private final ManualClock clock = new ManualClock();
+  private final LoopShares shares = new LoopShares(clock);
+
+  @Test
+  void aTokenThatHasHadItsShareIsRefusedUntilItHasRested() {
+    assertThat(IntStream.range(0, 100).filter(n -> spend("greedy", 10_000)).count())
+        .isBetween(20L, 30L);
+    assertThat(spend("another", 10_000)).isTrue();
+
+    clock.pass(100_000);
+    assertThat(spend("greedy", 10_000)).isTrue();
+  }
+
+  @Test
+  void neitherAPauseNorAnAdministratorIsRefused() {
+    spend("paused", 5_000_000);
+
+    assertThat(spend("paused", 10_000)).isTrue();
+    assertThat(IntStream.range(0, 100)).allMatch(n -> spend("", 10_000));
+  }
+
+  private boolean spend(String owner, long workUs) {
+    try {
+      return shares.spend(
+          owner,
+          () -> {
+            clock.pass(workUs);
+            return true;
+          });
+    } catch (ApiException refused) {
+      return false;
+    }
+  }
+}
