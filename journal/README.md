@@ -120,6 +120,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [damage-stays-local](damage-stays-local.md) | A bad relay or agent costs only the queries that include it. |
 | [limits-at-the-receiver](limits-at-the-receiver.md) | Keys are limited and checked where they arrive, and a zone cannot enrol what the inventory expects elsewhere. |
 | [hostile-clients](hostile-clients.md) | Costly requests take turns by token. |
+| [time-budgets](time-budgets.md) | The work of queries is counted in steps and shared by token, and a query that overruns is suspended. |
 
 ## Testing and releasing
 

@@ -34,6 +34,8 @@ at most four a second. Clients that share a token, and all clients of a cluster 
 connection is closed, and got no reply at all. Work that has waited 20 s for its turn is now refused with a 503, and is not done. And once undeclared metrics
 were allowed, the 25,000 long puts were accepted, and left 81 MB in [the catalog's log](catalog-growth.md). A value too long for any server's label is now refused.
 
+**Since changed:** [all puts of a token take turns, and the long pause is that token's alone](time-budgets.md).
+
 **Left.** One search is not divided, so a pattern at the limit of cost can still delay a beat on a large fleet. Plain puts and deletes,
 connections, waiting fresh reads and unread replies are limited in all, and not for each token.
 

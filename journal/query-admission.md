@@ -59,5 +59,5 @@ bounded and the same 203 `over_capacity`. With all but 25 deleted, those were al
 **What failed.** The first version worked out every query's cost again for each new roster. That took 300 to 400 ms for
 50,000 queries on 240,000 sources, at the start of a beat. Doing so only for those whose sizes changed takes 15 to 40 ms.
 
-**Left open.** The budget is of memory, not of time. Two tokens can fill it between them. A suspended query still takes
+**Left open.** The budget is of memory, and [time has its own](time-budgets.md). Two tokens can fill it between them. A suspended query still takes
 the memory of its text, though not of its compiled patterns.
