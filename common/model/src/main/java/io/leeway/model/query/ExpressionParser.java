@@ -57,14 +57,14 @@ final class ExpressionParser {
   private final Cursor cursor;
 
   /** Whether some version has accepted the text, so that its patterns need no check. */
-  private final boolean wasStored;
+  private final boolean wasAccepted;
 
   private int operands;
   private long stepsToCompile;
 
-  ExpressionParser(Cursor cursor, boolean wasStored) {
+  ExpressionParser(Cursor cursor, boolean wasAccepted) {
     this.cursor = cursor;
-    this.wasStored = wasStored;
+    this.wasAccepted = wasAccepted;
   }
 
   Syntax expression() {
@@ -269,7 +269,7 @@ final class ExpressionParser {
       if (cursor.takeSymbol(operator.symbol())) {
         int column = cursor.column();
         Matcher matcher = new Matcher(label, operator, cursor.string("a value in quotes"));
-        if (!wasStored) {
+        if (!wasAccepted) {
           checkPattern(matcher, column);
         }
         return matcher;

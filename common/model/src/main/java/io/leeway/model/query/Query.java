@@ -25,10 +25,10 @@ public record Query(
 
   /** Throws {@link QuerySyntaxException}, which says where and what was expected. */
   public static Query parse(String text) {
-    Query query = parseOnce(text, false);
+    Query query = parseOnce(text, false, false);
     try {
       // The catalog keeps the canonical text, and every coordinator must be able to read it.
-      return parseStored(query.storedText());
+      return parseOnce(query.storedText(), true, false);
     } catch (QuerySyntaxException e) {
       throw new QuerySyntaxException(
           1, "written out in full, it or one of its numbers is too long");
@@ -41,17 +41,19 @@ public record Query(
    * so the query stays and its answers are unavailable.
    */
   public static Query parseStored(String text) {
-    return parseOnce(text, true);
+    return parseOnce(text, true, true);
   }
 
   /** The constructors of server expressions refuse some names, and know no column. */
-  private static Query parseOnce(String text, boolean wasStored) {
-    return QuerySyntaxException.at(1, () -> new QueryParser(text, wasStored).query());
+  private static Query parseOnce(String text, boolean wasAccepted, boolean wasStored) {
+    return QuerySyntaxException.at(1, () -> new QueryParser(text, wasAccepted).query(wasStored));
   }
 
   /** The same text, with its names read another way. Throws {@link QuerySyntaxException}. */
   public Query withSchema(Schema schema) {
-    return schema.equals(expression.schema()) ? this : parseStored(this + schema.clause());
+    return schema.equals(expression.schema())
+        ? this
+        : parseOnce(this + schema.clause(), true, false);
   }
 
   /** The canonical text, and the schema. */

@@ -36,10 +36,8 @@ final class QueryParser {
   private final Cursor cursor;
   private final ExpressionParser expressions;
 
-  /** Whether an expression that cannot be split is to be unknown, and not refused. */
-  private final boolean wasStored;
-
-  QueryParser(String text, boolean wasStored) {
+  /** A text that was accepted before is not refused for what its patterns cost. */
+  QueryParser(String text, boolean wasAccepted) {
     if (text.length() > LONGEST_QUERY) {
       throw new QuerySyntaxException(
           LONGEST_QUERY, "a query can have at most " + LONGEST_QUERY + " characters");
@@ -49,12 +47,15 @@ final class QueryParser {
       throw new QuerySyntaxException(1, "a query must be valid Unicode");
     }
     this.cursor = new Cursor(text);
-    this.wasStored = wasStored;
-    this.expressions = new ExpressionParser(cursor, wasStored);
+    this.expressions = new ExpressionParser(cursor, wasAccepted);
   }
 
-  /** Reads the whole text. */
-  Query query() {
+  /**
+   * Reads the whole text.
+   *
+   * @param wasStored whether an expression that cannot be split is to be unknown, and not refused
+   */
+  Query query(boolean wasStored) {
     Syntax syntax = expressions.expression();
     long forUs = forUs(syntax);
     Bound bound = bound(syntax);

@@ -175,6 +175,14 @@ class SplitterTest {
         .isEqualTo(Truth.UNKNOWN);
   }
 
+  @Test
+  void aQueryThatCannotBeReadAsOneOfSeriesIsRefusedWhenItIsPut() {
+    Query query = Query.parse("quantile(0.2, errors) by (pool) within 1");
+
+    assertThatThrownBy(() -> query.withSchema(Schema.ofSeries(List.of("pool"))))
+        .isInstanceOf(QuerySyntaxException.class);
+  }
+
   private static Query ofSeries(String text) {
     Query query = Query.parse(text);
     List<String> labels = new ArrayList<>(query.expression().labels());
