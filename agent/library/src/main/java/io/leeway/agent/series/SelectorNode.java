@@ -28,6 +28,8 @@ final class SelectorNode extends Node {
   void take(Feed feed, Scrape scrape, ScrapeContext context) {
     for (SelectedSeries selected : byFeed) {
       if (selected.feed() == feed) {
+        // An input that was in doubt may turn out to have no bearing, which is a change too.
+        changed |= problem != null;
         note(selected.take(scrape.family(selection.metric()), context));
       }
     }

@@ -64,6 +64,16 @@ class SeriesStoreTest extends StoreFixture {
   }
 
   @Test
+  void anInputThatHasNeverHadAMetricMayHaveAnyOnlyWhileItIsDown() {
+    want(sum(X));
+    scrape();
+    feed.fail();
+    assertThat(read(sum(X))).isEqualTo("INPUT_FAILED");
+    scrape();
+    assertThat(read(sum(X))).isEmpty();
+  }
+
+  @Test
   void labelsThatClashAreRenamedApart() {
     feed.close();
     feed = store.addFeed(EXPORTER.withLabels(Labels.of("job", "web")));
@@ -203,7 +213,9 @@ class SeriesStoreTest extends StoreFixture {
       newest.add(read(large.get(9)));
     }
     assertThat(newest).containsOnly("WINDOW_FILLING", "TOO_MANY_SERIES");
-    assertThat(large.subList(0, 5).stream().map(this::read)).containsOnly("4000.0");
+    assertThat(large.subList(0, 7).stream().map(this::read)).containsOnly("4000.0");
+    assertThat(large.subList(7, 10).stream().map(this::read))
+        .isSubsetOf("WINDOW_FILLING", "TOO_MANY_SERIES");
     assertThat(read(small)).isEqualTo("0.0");
 
     want(large.get(9));
