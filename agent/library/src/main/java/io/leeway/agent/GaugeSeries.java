@@ -51,15 +51,17 @@ final class GaugeSeries {
     return atInstant;
   }
 
-  /** Reads a plain aggregate of a gauge at the instant itself, and anything else from samples. */
+  /** Reads the present values of gauges at the instant itself, and anything else from samples. */
   SeriesStore.Reader readerOf(ServerExpression expression) {
     SeriesStore.Reader sampled = store.readerOf(expression);
-    String gauge = atInstant.gaugeOf(expression);
-    if (gauge == null) {
+    if (!atInstant.evaluates(expression)) {
       return sampled;
     }
+    List<String> metrics = expression.metrics();
     return (fromUs, untilUs) ->
-        store.mayHide(gauge) ? sampled.between(fromUs, untilUs) : atInstant.read(expression);
+        metrics.stream().anyMatch(store::mayHide)
+            ? sampled.between(fromUs, untilUs)
+            : atInstant.read(expression);
   }
 
   /** With no other input, only this can find out that the server has no series of a metric. */

@@ -1,6 +1,7 @@
 package io.leeway.agent.series;
 
 import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -24,18 +25,30 @@ public record Scrape(Map<String, Family> metrics, Family others, boolean mayReve
   /**
    * The series of one metric, and a value for each.
    *
+   * @param upperValues the same array, unless each value is only known to be in a range
    * @param problem why they are not given, though the input may have some
    */
-  public record Family(List<Labels> series, double[] values, @Nullable Unknown problem) {
+  public record Family(
+      List<Labels> series, double[] values, double[] upperValues, @Nullable Unknown problem) {
     private static final Family NONE = of(List.of(), new double[0]);
     private static final Family SKIPPED = unknown(Unknown.NOT_EVALUATED);
 
     public static Family of(List<Labels> series, double[] values) {
-      return new Family(series, values, null);
+      return new Family(series, values, values, null);
     }
 
-    private static Family unknown(Unknown problem) {
-      return new Family(List.of(), new double[0], problem);
+    /** Makes one series without labels, for an input that no window will be taken of. */
+    public static Family within(double lo, double hi) {
+      return new Family(List.of(Labels.NONE), new double[] {lo}, new double[] {hi}, null);
+    }
+
+    public static Family unknown(Unknown problem) {
+      return new Family(List.of(), new double[0], new double[0], problem);
+    }
+
+    Range valueAt(int index) {
+      Range value = new Range(values[index], upperValues[index]);
+      return value.isOpen() && !value.isExact() ? Arithmetic.UNKNOWN : value;
     }
   }
 

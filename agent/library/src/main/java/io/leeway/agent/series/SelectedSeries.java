@@ -2,7 +2,6 @@ package io.leeway.agent.series;
 
 import io.leeway.agent.series.Scrape.Family;
 import io.leeway.protocol.expression.Unknown;
-import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -82,7 +81,7 @@ final class SelectedSeries {
       offered = List.copyOf(family.series());
       rearrange(selected, atUs);
     }
-    sample(family.values(), scrape);
+    sample(family, scrape);
     if (series != before) {
       return Change.SERIES;
     }
@@ -153,9 +152,9 @@ final class SelectedSeries {
     sampled = false;
   }
 
-  private void sample(double[] offeredValues, ScrapeContext scrape) {
+  private void sample(Family family, ScrapeContext scrape) {
     for (int i = 0; i < series.length; i++) {
-      values.set(i, i < indexes.length ? Range.exactly(offeredValues[indexes[i]]) : null);
+      values.set(i, i < indexes.length ? family.valueAt(indexes[i]) : null);
     }
     problem = null;
     for (int i = 0; i < stages.length && problem == null; i++) {

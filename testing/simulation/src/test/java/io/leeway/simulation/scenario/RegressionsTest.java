@@ -26,6 +26,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Bugs that seeds found, as scripts: a seed gives a different run as soon as any code changes.
@@ -264,9 +266,11 @@ class RegressionsTest {
   }
 
   /** A gauge that is read as a series was sampled, and so missed a value set just before a beat. */
-  @Test
-  void aGaugeThatIsReadAsASeriesHasItsValueAtTheBeat() {
-    scene.put("series", "max(load) or max(other) within 1");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"max(load) or max(other)", "max(load * 2) / 2", "500 * count(load * 1 >= 500)"})
+  void aGaugeThatIsReadAsASeriesHasItsValueAtTheBeat(String query) {
+    scene.put("series", query + " within 1");
     scene.run(3 * BEAT_US);
     scene.runPastBeat(BEAT_US - 20 * MILLISECOND_US);
 
