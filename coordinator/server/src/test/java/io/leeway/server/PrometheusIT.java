@@ -97,7 +97,10 @@ class PrometheusIT {
           cluster
               .config("s1", cluster.relay.address())
               .label("k8s:zone", "a")
-              .label("k8s_zone", "b"),
+              .label("k8s_zone", "b")
+              .label("query", "c")
+              .label("job", "d")
+              .label("__name__", "e"),
           42);
       cluster.admin.putQuery(
           ID, "sum(load) by (k8s:zone, k8s_zone, query, job, instance, __name__) within 1");
@@ -108,7 +111,7 @@ class PrometheusIT {
         await(() -> instant("http://" + scraper, "status"), List.of(2.0, 2.0)::equals);
         assertThat(
                 promtool("", "query", "series", "--match=" + LABELS, "http://" + scraper).output())
-            .contains("exported_k8s_zone=\"a\"", " k8s_zone=\"b\"");
+            .contains("U__k8s_3a_zone=\"a\"", " k8s_zone=\"b\"");
       } finally {
         prometheus.destroyForcibly().waitFor();
       }

@@ -88,7 +88,7 @@ final class MetricStream {
   private static final long SKEW_NS = 10_000_000;
 
   /** A collection's requests have stopped when none has come for this long. */
-  static final long QUIET_US = 500_000;
+  private static final long QUIET_US = 500_000;
 
   /** The collection before stands while one has been open for no longer than this. */
   private static final long PATIENCE_US = 2 * QUIET_US;

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StatsdTotalsTest {
   private static final long SILENCE_US = 10_000_000;
@@ -44,9 +46,10 @@ class StatsdTotalsTest {
     assertThat(totals.counter("other", 0)).isNaN();
   }
 
-  @Test
-  void aRiseThatCannotBeCountedLeavesItsCounterUnknown() {
-    send("hits:1|c", "hits:1|c|@0", "hits:1|c");
+  @ParameterizedTest
+  @ValueSource(strings = {"hits:1|c|@0", "hits:NaN|c"})
+  void aRiseThatCannotBeCountedLeavesItsCounterUnknown(String nonsense) {
+    send("hits:1|c", nonsense, "hits:1|c");
     assertThat(totals.counter("hits", 0)).isNaN();
   }
 

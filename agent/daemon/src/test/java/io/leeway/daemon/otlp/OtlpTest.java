@@ -287,8 +287,7 @@ class OtlpTest {
   }
 
   private void pushAfter(int seconds, String sender, String... metrics) throws IOException {
-    streams.take(
-        parse(sender, metrics), probe.nowUs + seconds * 1_000_000L - MetricStream.QUIET_US);
+    streams.take(parse(sender, metrics), probe.nowUs + seconds * 1_000_000L - 500_000);
     publishAfter(seconds);
   }
 

@@ -84,6 +84,8 @@ record Claim(
     }
     List<Part> parts = missingParts();
     return IntStream.rangeClosed(0, parts.size())
+        .filter(end -> namesEachOnce(parts.subList(0, end)))
+        .filter(end -> namesEachOnce(parts.subList(end, parts.size())))
         .mapToObj(
             end ->
                 moment
@@ -93,6 +95,11 @@ record Claim(
 
   private List<Part> missingParts() {
     return answer.result().coverage().missing().parts();
+  }
+
+  private static boolean namesEachOnce(List<Part> parts) {
+    return idsOf(parts.stream()).size()
+        == parts.stream().mapToInt(part -> part.sources().size()).sum();
   }
 
   private static Set<String> idsOf(Stream<Part> parts) {

@@ -2,11 +2,14 @@ package io.leeway.simulation.invariant;
 
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Basis;
+import io.leeway.model.metric.Threshold;
 import io.leeway.model.query.Alert;
 import io.leeway.model.query.Query;
+import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.truth.TrueValue;
 import io.leeway.simulation.truth.Truth;
@@ -22,14 +25,14 @@ import java.util.stream.LongStream;
  * An alert is firing only if its condition held at every instant of its window, and clear only if
  * it failed at one. With no members it is neither. That is judged by what was so, and not by what
  * any coordinator saw. One that says it was decided over the members that reported is judged by
- * those, and must tolerate the rest. Its window may leave out beats at which members were missing,
- * but must then reach back over as many more.
+ * those, and must tolerate the rest. Its window may leave out undecided beats that lacked tolerated
+ * members, but must then reach back over as many more.
  */
 final class TrueAlerts implements Invariant {
   private final Truth truth;
 
-  /** By query and group, whether each instant's answers have all had every member. */
-  private final Map<List<Object>, Map<Long, Boolean>> completeAt = new HashMap<>();
+  /** By query and group, whether each instant's latest answer must count in a window. */
+  private final Map<List<Object>, Map<Long, Boolean>> countsAt = new HashMap<>();
 
   TrueAlerts(Truth truth) {
     this.truth = truth;
@@ -40,12 +43,11 @@ final class TrueAlerts implements Invariant {
     Alert alert = claim.query().alert();
     AlertState state = claim.answer().result().alert();
     require((alert == null) == (state == null), "only an alert has a state, and each has", claim);
-    Map<Long, Boolean> complete =
-        completeAt.computeIfAbsent(
+    Map<Long, Boolean> counts =
+        countsAt.computeIfAbsent(
             List.of(claim.answer().query(), claim.labels()), key -> new HashMap<>());
-    if (claim.answer().members() > 0) {
-      complete.merge(
-          claim.answer().timestampUs(), claim.answer().missing() == 0, Boolean::logicalAnd);
+    if (alert != null && claim.answer().members() > 0) {
+      counts.put(claim.answer().timestampUs(), mayNotBeSkipped(claim, alert));
     }
     if (alert == null || state == AlertState.UNKNOWN) {
       return;
@@ -69,9 +71,7 @@ final class TrueAlerts implements Invariant {
                 || (overReported && isSoOverReported(claim, alert, instantUs, firing));
     require(
         isBorneOut(truth, alert, timestampUs, requireNonNull(state), bearsOut)
-            || (firing
-                && overReported
-                && hasHeldAroundGaps(alert, timestampUs, bearsOut, complete)),
+            || (firing && overReported && hasHeldAroundGaps(alert, timestampUs, bearsOut, counts)),
         "it is wrongly " + state,
         claim);
   }
@@ -85,9 +85,22 @@ final class TrueAlerts implements Invariant {
         .anyMatch(window -> firing ? window.allMatch(bearsOut) : window.anyMatch(bearsOut));
   }
 
+  private static boolean mayNotBeSkipped(Claim claim, Alert alert) {
+    Answer answer = claim.answer();
+    Threshold threshold = requireNonNull(alert.threshold());
+    Range range = answer.range();
+    AlertDecision.Failure failure = requireNonNull(answer.result().alertDecision()).failure();
+    boolean failed =
+        (range != null && !threshold.passes(range.lo()) && !threshold.passes(range.hi()))
+            || (failure != null && failure.atUs() == answer.timestampUs());
+    return failed
+        || answer.missing() == 0
+        || answer.missing() > claim.mostTolerated(answer.members());
+  }
+
   private boolean hasHeldAroundGaps(
-      Alert alert, long timestampUs, LongPredicate holds, Map<Long, Boolean> complete) {
-    long firstAnsweredUs = complete.keySet().stream().min(Long::compare).orElse(timestampUs);
+      Alert alert, long timestampUs, LongPredicate holds, Map<Long, Boolean> counts) {
+    long firstAnsweredUs = counts.keySet().stream().min(Long::compare).orElse(timestampUs);
     for (Timetable timetable : truth.catalogHistory().timetablesSince(timestampUs)) {
       long needed = window(alert, timestampUs, timetable).count();
       long atUs = timestampUs;
@@ -96,7 +109,7 @@ final class TrueAlerts implements Invariant {
           atUs = timetable.beatAtOrBefore(atUs - 1)) {
         if (holds.test(atUs)) {
           needed--;
-        } else if (atUs == timestampUs || complete.getOrDefault(atUs, false)) {
+        } else if (atUs == timestampUs || counts.getOrDefault(atUs, false)) {
           break;
         }
       }
