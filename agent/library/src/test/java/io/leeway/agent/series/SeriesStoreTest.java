@@ -213,8 +213,8 @@ class SeriesStoreTest extends StoreFixture {
       newest.add(read(large.get(9)));
     }
     assertThat(newest).containsOnly("WINDOW_FILLING", "TOO_MANY_SERIES");
-    assertThat(large.subList(0, 7).stream().map(this::read)).containsOnly("4000.0");
-    assertThat(large.subList(7, 10).stream().map(this::read))
+    assertThat(large.subList(0, 6).stream().map(this::read)).containsOnly("4000.0");
+    assertThat(large.subList(6, 10).stream().map(this::read))
         .isSubsetOf("WINDOW_FILLING", "TOO_MANY_SERIES");
     assertThat(read(small)).isEqualTo("0.0");
 

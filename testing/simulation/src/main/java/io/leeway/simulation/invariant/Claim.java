@@ -68,6 +68,11 @@ record Claim(
     return answer.missingSources().size() == answer.missing();
   }
 
+  /** Counts the members that it lists as missing, who may be more than a client is told of. */
+  int listedAsMissing() {
+    return idsOf(missingParts().stream()).size();
+  }
+
   /** The members that are listed as lacking a metric. */
   Set<String> missingOf(String metric) {
     return idsOf(missingParts().stream().filter(part -> part.assumed().name().equals(metric)));
@@ -75,7 +80,8 @@ record Claim(
 
   /**
    * An account without the members that are listed as missing. Two sums of one metric may lack
-   * different members, and the answer does not say where the first one's list ends.
+   * different members, and the answer does not say where the first one's list ends. If some are not
+   * listed, one sum's list may stand for both.
    */
   Stream<MemberValues> overReported(MemberValues moment) {
     MemberValues denominator = moment.denominator();
@@ -83,14 +89,20 @@ record Claim(
       return Stream.of(moment.without(this::missingOf));
     }
     List<Part> parts = missingParts();
-    return IntStream.rangeClosed(0, parts.size())
-        .filter(end -> namesEachOnce(parts.subList(0, end)))
-        .filter(end -> namesEachOnce(parts.subList(end, parts.size())))
-        .mapToObj(
-            end ->
-                moment
-                    .without(idsOf(parts.stream().limit(end)))
-                    .over(denominator.without(idsOf(parts.stream().skip(end)))));
+    Stream<MemberValues> lackingAlike =
+        listedAsMissing() < answer.missing()
+            ? Stream.of(moment.without(this::missingOf))
+            : Stream.empty();
+    Stream<MemberValues> lackingEachItsOwn =
+        IntStream.rangeClosed(0, parts.size())
+            .filter(end -> namesEachOnce(parts.subList(0, end)))
+            .filter(end -> namesEachOnce(parts.subList(end, parts.size())))
+            .mapToObj(
+                end ->
+                    moment
+                        .without(idsOf(parts.stream().limit(end)))
+                        .over(denominator.without(idsOf(parts.stream().skip(end)))));
+    return Stream.concat(lackingAlike, lackingEachItsOwn);
   }
 
   private List<Part> missingParts() {

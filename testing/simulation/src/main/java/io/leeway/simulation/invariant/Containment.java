@@ -28,7 +28,7 @@ final class Containment implements Invariant {
     }
     Range reported = answer.reported();
     if (reported != null) {
-      int unnamed = answer.missing() - answer.missingSources().size();
+      int unnamed = answer.missing() - claim.listedAsMissing();
       require(
           claim
               .matching()
