@@ -100,10 +100,10 @@ class PrometheusIT {
               .label("k8s_zone", "b")
               .label("query", "c")
               .label("job", "d")
-              .label("__name__", "e"),
+              .label("__own", "e"),
           42);
       cluster.admin.putQuery(
-          ID, "sum(load) by (k8s:zone, k8s_zone, query, job, instance, __name__) within 1");
+          ID, "sum(load) by (k8s:zone, k8s_zone, query, job, instance, __own) within 1");
       String scraper = Addresses.format(Cluster.freePorts(1));
       Process prometheus = startPrometheus(scraper, documentedConfig(cluster));
       try {
