@@ -26,6 +26,7 @@ import io.leeway.coordinator.round.SilentSources;
 import io.leeway.coordinator.share.Sharing;
 import io.leeway.coordinator.survey.Survey;
 import io.leeway.coordinator.survey.Surveyor;
+import io.leeway.coordinator.terms.LiveGroup;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.coordinator.zone.RelayManager;
@@ -45,6 +46,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** All that clients and operators can ask of a coordinator. Use it on the coordinator's thread. */
@@ -183,12 +185,20 @@ public final class CoordinatorApi {
    * shows. No tolerance will overlook them until they have been heard.
    */
   public void recallWitnesses(String queryId, Map<String, String> labels, Set<String> sources) {
-    LiveQuery query = registry.query(queryId);
-    if (query != null) {
-      query.groups().stream()
-          .filter(group -> labels.entrySet().containsAll(group.labels().entrySet()))
-          .forEach(group -> group.alertDeciders().recall(group.labels(), labels, sources));
-    }
+    groupsWith(queryId, labels)
+        .forEach(group -> group.alertDeciders().recall(group.labels(), labels, sources));
+  }
+
+  /** Undoes {@link #recallWitnesses}, because the page has ended. */
+  public void releaseWitnesses(String queryId, Map<String, String> labels, Set<String> sources) {
+    groupsWith(queryId, labels)
+        .forEach(group -> group.alertDeciders().release(group.labels(), labels, sources));
+  }
+
+  private Stream<LiveGroup> groupsWith(String queryId, Map<String, String> labels) {
+    return Stream.ofNullable(registry.query(queryId))
+        .flatMap(query -> query.groups().stream())
+        .filter(group -> labels.entrySet().containsAll(group.labels().entrySet()));
   }
 
   /** A coordinator of a large cluster has answers only to the queries that it is asked for. */

@@ -1,5 +1,7 @@
 package io.leeway.model.query;
 
+import io.leeway.model.formula.Formula;
+import io.leeway.model.metric.Threshold;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +72,20 @@ public record Query(
   public boolean hasEstimates() {
     Aggregate aggregate = aggregate();
     return !withoutEstimates && aggregate != null && ESTIMATED.contains(aggregate);
+  }
+
+  /** Whether it is an alert whose condition holds of some members exactly when it does of one. */
+  public boolean isMetByOneMember() {
+    Threshold threshold = alert == null ? null : alert.threshold();
+    if (threshold == null || !(expression.formula() instanceof Formula.Leaf)) {
+      return false;
+    }
+    return switch (expression.uses().get(0).aggregate()) {
+      case MAX -> threshold.isUpward();
+      case MIN -> !threshold.isUpward();
+      case COUNT -> threshold.isUpward() && threshold.passes(1);
+      default -> false;
+    };
   }
 
   /**

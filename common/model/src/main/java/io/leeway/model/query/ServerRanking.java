@@ -55,6 +55,16 @@ public final class ServerRanking {
     return isKnown ? lowPasses || highPasses : lowPasses && highPasses;
   }
 
+  /** Whether a ranked server's own value may be beyond the threshold of a plain aggregate. */
+  public static boolean mayPassAlone(Query alert, Range value) {
+    Threshold threshold = requireNonNull(alert.alert()).threshold();
+    return threshold != null
+        && alert.expression().syntax() instanceof Syntax.Reduce reduce
+        && reduce.aggregate() != Aggregate.COUNT
+        && isOfSingleServers(reduce.operand(), alert.expression().schema())
+        && (threshold.passes(value.lo()) || threshold.passes(value.hi()));
+  }
+
   private static String textOf(Syntax.Reduce reduce, Query alert) {
     String by = String.join(", ", alert.expression().by());
     return "%s(%d, %s)%s %s"

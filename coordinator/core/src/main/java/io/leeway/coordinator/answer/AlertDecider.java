@@ -3,10 +3,7 @@ package io.leeway.coordinator.answer;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.AlertDecision.Failure;
-import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.Truth;
-import io.leeway.model.metric.Threshold;
-import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import io.leeway.protocol.time.Timetable;
 import java.util.Set;
@@ -46,8 +43,12 @@ final class AlertDecider {
 
   /** The failures that it has seen lacked these witnesses, and so showed nothing. */
   void recall(Set<String> sources) {
-    witnesses.onRecalled(sources, latestFailure.missing());
+    witnesses.onRecalled(sources);
     overTolerated = new AlertHistory();
+  }
+
+  void release(Set<String> sources) {
+    witnesses.onReleased(sources);
   }
 
   AlertDecision decide(Query query, Value value, long instantUs, Timetable timetable) {
@@ -55,7 +56,7 @@ final class AlertDecider {
     Coverage coverage = value.result().coverage();
     Condition condition = value.condition() == null ? Condition.UNKNOWN : value.condition();
     Truth holds = weigh(query, condition, coverage.missing(), instantUs);
-    if (holds == Truth.UNKNOWN && coverage.isComplete()) {
+    if (holds == Truth.UNKNOWN && !witnesses.areAnyAmong(coverage.missing())) {
       overTolerated.keep(instantUs);
     } else if (holds == Truth.UNKNOWN && coverage.tolerated()) {
       overTolerated.skip(condition.overTolerated() == Truth.FALSE, instantUs, timetable);
@@ -66,6 +67,9 @@ final class AlertDecider {
     AlertState certain =
         overAll.observe(forUs, AlertState.of(condition.overAll()), instantUs, timetable);
     AlertState tolerant = overTolerated.observe(forUs, AlertState.of(holds), instantUs, timetable);
+    if (certain == AlertState.FIRING || tolerant == AlertState.FIRING) {
+      witnesses.onFired();
+    }
     if (certain == AlertState.FIRING && tolerant != AlertState.FIRING) {
       // A late report has overturned a failure over those that had reported.
       overTolerated = overAll.copy();
@@ -86,31 +90,16 @@ final class AlertDecider {
   /** What the tolerance makes of the condition. A failure that lacks a witness is unknown. */
   private Truth weigh(Query query, Condition condition, MissingMembers missing, long instantUs) {
     if (condition.overTolerated() == Truth.TRUE) {
-      witnesses.onHeld(missing, instantUs);
+      witnesses.onHeld(missing, query.isMetByOneMember(), instantUs);
     } else if (condition.overAll() == Truth.FALSE) {
       witnesses.onFailedOverAll(instantUs);
       latestFailure = new Failure(instantUs, witnesses.heldAtUs(), MissingMembers.NONE);
     } else if (condition.overTolerated() == Truth.FALSE) {
-      if (!witnesses.onFailedOverReported(missing, isMetByOneMember(query), instantUs)) {
+      if (!witnesses.onFailedOverReported(missing, query.isMetByOneMember(), instantUs)) {
         return Truth.UNKNOWN;
       }
       latestFailure = new Failure(instantUs, witnesses.heldAtUs(), missing);
     }
     return condition.overTolerated();
-  }
-
-  /** Whether the condition holds of some members exactly when it holds of one of them. */
-  private static boolean isMetByOneMember(Query query) {
-    Expression expression = query.expression();
-    Threshold threshold = requireNonNull(query.alert()).threshold();
-    if (threshold == null || !(expression.formula() instanceof Formula.Leaf)) {
-      return false;
-    }
-    return switch (expression.uses().get(0).aggregate()) {
-      case MAX -> threshold.isUpward();
-      case MIN -> !threshold.isUpward();
-      case COUNT -> threshold.isUpward() && threshold.passes(1);
-      default -> false;
-    };
   }
 }

@@ -15,7 +15,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 
 /**
  * Decides the alerts of one group of members, whose series' groups come and go. One history is kept
@@ -55,18 +58,20 @@ public final class AlertDeciders {
    * @param group as an answer labels it. With only the shared labels it is every unlisted group too
    */
   public void recall(Map<String, String> shared, Map<String, String> group, Set<String> sources) {
-    byLabels.forEach(
-        (labels, remembered) -> {
-          Map<String, String> all = labels.toMap();
-          group.keySet().forEach(name -> all.putIfAbsent(name, ""));
-          all.putAll(shared);
-          if (all.equals(group)) {
-            remembered.decider.recall(sources);
-          }
-        });
-    if (shared.equals(group)) {
-      unlisted.recall(sources);
-    }
+    decidersOf(shared, group).forEach(decider -> decider.recall(sources));
+  }
+
+  /** Undoes a {@link #recall}. The witnesses that it has seen for itself stay. */
+  public void release(Map<String, String> shared, Map<String, String> group, Set<String> sources) {
+    decidersOf(shared, group).forEach(decider -> decider.release(sources));
+  }
+
+  private Stream<AlertDecider> decidersOf(Map<String, String> shared, Map<String, String> group) {
+    SortedMap<String, String> ofSeries = new TreeMap<>(group);
+    ofSeries.keySet().removeAll(shared.keySet());
+    return Stream.concat(
+        Stream.ofNullable(byLabels.get(Labels.of(ofSeries))).map(remembered -> remembered.decider),
+        Stream.ofNullable(ofSeries.isEmpty() ? unlisted : null));
   }
 
   /** The same evaluation, with its alerts decided. */

@@ -9,7 +9,7 @@ import io.leeway.protocol.time.Timetable;
  * the whole duration before it. It is firing if the condition certainly held at all of them, and
  * clear if it certainly failed at one. A beat that this coordinator missed, or could not decide,
  * proves neither: so a restart or a gap makes an alert unknown for a while, and never wrong. Under
- * a tolerance, a beat that lacks members may be skipped instead.
+ * a tolerance, a beat that lacks witnesses may be skipped instead.
  */
 final class AlertHistory {
   private static final long NEVER = Long.MIN_VALUE;
@@ -69,7 +69,7 @@ final class AlertHistory {
     }
   }
 
-  /** Takes a skipped beat back into the window, since it is undecided with every report in. */
+  /** Takes a skipped beat back into the window, since it is undecided with every witness heard. */
   void keep(long instantUs) {
     if (instantUs == skippedAtUs) {
       heldUntilUs = NEVER;

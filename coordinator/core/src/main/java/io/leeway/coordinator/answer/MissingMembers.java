@@ -34,6 +34,11 @@ public final class MissingMembers {
       return ids().toList() + " " + reason;
     }
 
+    private Part without(Set<String> ids) {
+      Positions rest = sources.where(position -> !ids.contains(zone.members().get(position).id()));
+      return new Part(zone, rest, reason, assumed);
+    }
+
     private Stream<String> ids() {
       return IntStream.range(0, sources.size()).mapToObj(this::id);
     }
@@ -109,11 +114,8 @@ public final class MissingMembers {
     return Collections.unmodifiableSet(lacking().keySet());
   }
 
-  /** The ids of those that lack a value which they had earlier. Null if some are not listed. */
-  @Nullable Set<String> besides(MissingMembers earlier) {
-    if (!areAllListed()) {
-      return null;
-    }
+  /** The ids of those that are listed, and lack a value which they had earlier. */
+  Set<String> besides(MissingMembers earlier) {
     Set<String> ids = new HashSet<>();
     lacking()
         .forEach(
@@ -123,6 +125,16 @@ public final class MissingMembers {
               }
             });
     return ids;
+  }
+
+  /** Those of these that are certainly missing later too. */
+  MissingMembers alsoIn(MissingMembers later) {
+    Set<String> heard = besides(later);
+    if (heard.isEmpty()) {
+      return this;
+    }
+    List<Part> rest = parts.get().map(part -> part.without(heard)).toList();
+    return new MissingMembers(lacking().size() - heard.size(), rest);
   }
 
   @Override

@@ -5,12 +5,12 @@ import java.util.Set;
 
 /**
  * The members that reported when an alert's condition last held. A tolerance lets an alert overlook
- * missing members, but never one of these, since the condition may have held because of it.
+ * missing members, but never one of these, since the condition may have held because of it. If one
+ * member is enough to make it hold, those that have gone missing since it fired are witnesses too.
  *
  * <pre>
  * any     to HEARD   when the condition holds; those that report are the new witnesses
  * HEARD   to SILENT  when it fails over those that report, and a witness is missing
- * any     to SILENT  when a page shows that some of the missing are witnesses
  * any     to NONE    when it fails over those that report, and no witness is missing
  * any     to NONE    when it fails whatever the missing members hold
  * </pre>
@@ -41,35 +41,49 @@ final class Witnesses {
   /** In the state SILENT, the witnesses that were missing at the latest failure. */
   private Set<String> silent = Set.of();
 
+  /** Whether the alert has fired since the state was last NONE. */
+  private boolean hasFired;
+
+  /** The missing members that a page shows to be witnesses, for as long as that page lasts. */
+  private final Set<String> recalled = new HashSet<>();
+
   /** The latest instant at which the condition was seen to hold, or {@link #NEVER}. */
   long heldAtUs() {
     return heldAtUs;
   }
 
   boolean areAwaited() {
-    return state != State.NONE;
+    return state != State.NONE || !recalled.isEmpty();
   }
 
-  void onHeld(MissingMembers missing, long instantUs) {
+  boolean areAnyAmong(MissingMembers missing) {
+    return state != State.NONE && (!missing.areAllListed() || !unheard(missing, false).isEmpty());
+  }
+
+  void onHeld(MissingMembers missing, boolean eachByItself, long instantUs) {
     if (transitionTo(State.HEARD, instantUs)) {
       heldAtUs = instantUs;
-      missingWhenHeld = missing;
+      missingWhenHeld = eachByItself && hasFired ? missingWhenHeld.alsoIn(missing) : missing;
+      recalled.removeIf(source -> !eachByItself || !missing.mayInclude(source));
     }
   }
 
-  /** Takes the word of others that these, alone among the missing, made the condition hold. */
-  void onRecalled(Set<String> sources, MissingMembers missing) {
-    Set<String> all = new HashSet<>(sources);
-    if (state == State.SILENT) {
-      all.addAll(silent);
-    }
-    state = State.SILENT;
-    silent = all;
-    missingWhenHeld = missing;
+  void onFired() {
+    hasFired = state != State.NONE;
+  }
+
+  void onRecalled(Set<String> sources) {
+    recalled.addAll(sources);
+  }
+
+  void onReleased(Set<String> sources) {
+    recalled.removeAll(sources);
   }
 
   void onFailedOverAll(long instantUs) {
-    transitionTo(State.NONE, instantUs);
+    if (transitionTo(State.NONE, instantUs)) {
+      recalled.clear();
+    }
   }
 
   /**
@@ -80,23 +94,28 @@ final class Witnesses {
    *     together
    */
   boolean onFailedOverReported(MissingMembers missing, boolean eachByItself, long instantUs) {
-    if (state == State.NONE) {
-      return true;
+    if (eachByItself || recalled.stream().noneMatch(missing::mayInclude)) {
+      recalled.removeIf(source -> !missing.mayInclude(source));
     }
-    Set<String> unheard = missing.besides(missingWhenHeld);
-    if (unheard == null) {
+    if (state == State.NONE) {
+      return recalled.isEmpty();
+    } else if (!missing.areAllListed()) {
       return false;
     }
-    if (state == State.SILENT) {
-      if (eachByItself) {
-        unheard.clear();
-      }
-      silent.stream().filter(missing::mayInclude).forEach(unheard::add);
-    }
+    Set<String> unheard = unheard(missing, eachByItself);
     if (transitionTo(unheard.isEmpty() ? State.NONE : State.SILENT, instantUs)) {
       silent = unheard;
     }
-    return unheard.isEmpty();
+    return unheard.isEmpty() && recalled.isEmpty();
+  }
+
+  private Set<String> unheard(MissingMembers missing, boolean eachByItself) {
+    if (state == State.HEARD) {
+      return missing.besides(missingWhenHeld);
+    }
+    Set<String> unheard = eachByItself ? new HashSet<>() : missing.besides(missingWhenHeld);
+    silent.stream().filter(missing::mayInclude).forEach(unheard::add);
+    return unheard;
   }
 
   private boolean transitionTo(State next, long instantUs) {
@@ -105,6 +124,7 @@ final class Witnesses {
     }
     state = next;
     changedAtUs = instantUs;
+    hasFired &= next != State.NONE;
     return true;
   }
 }

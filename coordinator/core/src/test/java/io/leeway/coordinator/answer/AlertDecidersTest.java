@@ -6,11 +6,17 @@ import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Truth;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Schema;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Positions;
+import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.Timetable;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
@@ -60,6 +66,49 @@ class AlertDecidersTest {
     assertThat(stateAt(3, holding("x"))).isEqualTo(AlertState.FIRING);
 
     assertThat(stateAt(4, silent)).isEqualTo(AlertState.UNKNOWN);
+  }
+
+  /** The list is cut short at beats 3 to 9, so the group may have been low then. */
+  @Test
+  void aServerThatWasDeadAllAlongDoesNotStopTheWaitOfAFor() {
+    Query query = Query.parse("max(load) > 5 for 3s tolerate 1 missing");
+    Result result = lacking("dead");
+    AlertState state = AlertState.UNKNOWN;
+    for (int beat = 0; beat <= 10; beat++) {
+      Truth holds = beat < 3 || beat == 10 ? Truth.TRUE : Truth.UNKNOWN;
+      Value value = new Value(Labels.NONE, result, new Condition(holds, holds, holds));
+      state =
+          decider
+              .decide(query, value, beat * Timetable.DEFAULT.beatUs(), Timetable.DEFAULT)
+              .state();
+    }
+
+    assertThat(state).isEqualTo(AlertState.UNKNOWN);
+  }
+
+  @Test
+  void aRecalledWitnessIsAwaitedUntilItIsReleased() {
+    Condition fails = new Condition(Truth.UNKNOWN, Truth.FALSE, Truth.FALSE);
+    Value value = new Value(holding("x").labels(), lacking("b"), fails);
+    Map<String, String> shared = Map.of("site", "ams");
+    Map<String, String> group = Map.of("site", "ams", "app", "x");
+    decide(0, List.of(value));
+
+    deciders.recall(shared, group, Set.of("b"));
+    assertThat(decide(1, List.of(value)).result().alert()).isEqualTo(AlertState.UNKNOWN);
+
+    deciders.release(shared, group, Set.of("b"));
+    assertThat(decide(2, List.of(value)).result().alert()).isEqualTo(AlertState.CLEAR);
+  }
+
+  private static Result lacking(String server) {
+    Member member = new Member(server, new TreeMap<>());
+    Zone zone = Roster.EMPTY.withZone(1, 0, "ams", List.of(member)).zones().get(0);
+    Assumption assumed = new Assumption.OfExpression("load", Range.ALL);
+    MissingMembers.Part part =
+        new MissingMembers.Part(zone, Positions.only(0), Reason.SOURCE_SILENT, assumed);
+    return Result.unavailable(
+        Reason.SOURCE_SILENT, new Coverage(2, new MissingMembers(1, List.of(part)), true, 0));
   }
 
   private AlertState stateAt(int beat, Value value) {
