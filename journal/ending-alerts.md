@@ -24,6 +24,16 @@ An aggregate does not say who made it cross a threshold. Only the last option wa
 The set is kept as its complement, the members that were missing then, so it costs nothing while all is well. The witnesses of a sum must be heard at one instant: two
 servers that take turns to be silent are each under the threshold with the rest. Those of a max, a min or a count above zero may be heard one after the other.
 
+### Two servers at fault
+
+At first only the ranking remembered a server at fault that died while another kept the alert firing. So `max by (app) (...) > x`, which has no ranking, ended when the
+second recovered. Now, where one member is enough, only those that have been missing ever since the alert fired are overlooked. That is the table's second row, and it has
+that row's price: an unrelated server that dies for good during an incident holds the page until it is retired. A coordinator cannot tell it from a second culprit. The page names
+such servers, for coordinators that start later. A pending `for` does not collect witnesses in this way, or a dead bystander would turn its failures into skipped beats.
+
+A sum's page waited for any of its ten greatest contributors, however small. To let no named server hold it would end the page of two servers at 900, over a threshold of 500, when one
+dies and the other recovers. So names still hold a page, but if some servers are beyond the threshold by themselves, only they are named.
+
 ## A coordinator that has forgotten
 
 It cannot take every tolerated server to be a witness, or a restart would leave every alert unknown for as long as any server is dead.
@@ -35,7 +45,8 @@ It cannot take every tolerated server to be a witness, or a restart would leave 
 | **Chosen:** read them from the page, which [is already the memory](alertmanager.md) of what fires. | Without an Alertmanager, a restarted coordinator's answers are clear over those that report. |
 
 A page says who was missing when it last fired, and names the servers at fault. `PageVerdicts` holds a clear answer to both, and hands back the servers that it overlooked, so
-that the answers turn unknown too. The names also cover two servers at fault of which one dies while the other keeps the alert firing.
+that the answers turn unknown too. The names also cover two servers at fault of which one dies while the other keeps the alert firing. What a page has shown is kept apart from what the
+coordinator has seen, and is dropped when that page ends.
 
 ## A pending `for`
 
@@ -45,7 +56,7 @@ that the answers turn unknown too. The names also cover two servers at fault of 
 | counts as one at which the condition held | Two samples and a long silence would page. |
 | **Chosen:** is left out, and the window reaches back one beat further. | The page comes later by the length of the silence. |
 
-Only a query with a tolerance does this, and its `alert_on` then says `reported`. What is decided over all keeps its meaning.
+A beat is left out only if a witness is missing: with any missing server, a list that was cut short joined two spikes an hour apart. Only a query with a tolerance does this, and its `alert_on` then says `reported`. What is decided over all keeps its meaning.
 
 ## Wrong guesses
 
@@ -58,9 +69,12 @@ Only a query with a tolerance does this, and its `alert_on` then says `reported`
 
 ## What is left
 
-- A server that dies in the very beat at which the one at fault recovers holds the page until it is heard or retired. A sum's page also waits for any of its ten greatest contributors.
-- Of two servers at fault, one that dies first is remembered only by the ranking. So it is overlooked where there is none: without an Alertmanager, in groups by a series label, or beyond the tenth.
-- A page names twenty of the missing. With more, a coordinator that never saw the condition hold cannot end it over those that report.
+- A server that dies in the very beat at which the one at fault recovers holds the page until it is heard or retired. The page of a ratio, or of a sum that no server passes alone, also waits for any of its ten greatest contributors.
+- The ranking often shows that a server was innocent at its last beat, but nothing uses that to release the page of a max.
+- Of two servers at fault in a sum or a formula, one that dies first is remembered only by the ranking. So it is overlooked where there is none: without an Alertmanager, in groups by a series label, or beyond the tenth.
+- While one server has over 100 offending series, the page of another that has recovered stays open. A list of fewer than 100 servers does not prove that no other offends: a relay
+  leaves out even a server's worst series if its summary is too large (`Combiner.summary`), and the coordinator is not told. A summary would have to say whether it names every server.
+- A page names twenty of the missing. With more, a coordinator that never saw the condition hold cannot end it over those that report, and one that started after a second server at fault had died may overlook that server.
 - An Alertmanager that restarts forgets a page that is unknown, and it is not sent again until it fires.
 
-`alerts-end.test`, `series-alerts-end.test`, `ReconcilerTest` and `AlertmanagerTest` pin these rules.
+`alerts-end.test`, `series-alerts-end.test`, `two-at-fault.test`, `ReconcilerTest`, `PageEndsTest` and `AlertmanagerTest` pin these rules.

@@ -140,6 +140,31 @@ class AlertmanagerTest {
     }
   }
 
+  @Test
+  void aCoordinatorStopsWaitingForWhatAPageShowedOnceThePageIsGone() throws Exception {
+    try (Alertmanager alertmanager = new Alertmanager(dir.resolve("alertmanager"));
+        Cluster cluster = new Cluster(dir.resolve("catalog"), sendingTo(alertmanager))) {
+      CoordinatorHost first = cluster.coordinator("c1");
+      RelayHost relay = cluster.relay("ams", first);
+      LeewayClient client = cluster.client(first);
+      client.putMetric(Cluster.LOAD);
+      cluster.agent("cool", relay.address(), 100);
+      cluster.agent("dead", relay.address(), Double.NaN);
+      Agent hot = cluster.agent("hot", relay.address(), 950);
+      client.putQuery(HOT, "max(load) > 900 tolerate 2 missing", Map.of(), Map.of());
+      await(() -> annotations(alertmanager, HOT, "missing"), List.of("1 of 3: dead")::equals);
+      hot.gauge(Cluster.LOAD.name()).clear();
+      await(() -> client.answer(HOT), AlertmanagerTest::awaitsTheSilentServer);
+      LeewayClient ofSecond = cluster.client(cluster.coordinator("c2"));
+      await(() -> ofSecond.answer(HOT), AlertmanagerTest::awaitsTheSilentServer);
+
+      alertmanager.restart();
+
+      await(() -> ofSecond.answer(HOT), answer -> answer.alert() == Alert.CLEAR);
+      assertThat(client.answer(HOT).alert()).isEqualTo(Alert.UNKNOWN);
+    }
+  }
+
   private static boolean awaitsTheSilentServer(Answer answer) {
     return answer.missing() == 2 && answer.actOn() != null && answer.alert() == Alert.UNKNOWN;
   }

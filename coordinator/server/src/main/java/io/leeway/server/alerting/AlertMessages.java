@@ -6,7 +6,6 @@ import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.protocol.number.Range;
 import io.leeway.server.series.ExportedLabels;
-import io.leeway.server.series.Series;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
@@ -28,6 +27,7 @@ final class AlertMessages {
   private static final String COORDINATOR_CANNOT_DECIDE = "LeewayCoordinatorCannotDecide";
   private static final String EXPRESSION = "expression";
   private static final String MISSING = "missing";
+  private static final String MORE = "...";
   private static final int DIGITS = 4;
   private static final int MAX_MISSING_NAMED = 20;
 
@@ -58,11 +58,9 @@ final class AlertMessages {
     return labels;
   }
 
-  /** Those of an alert's labels that come from its group, and that no other label hides. */
+  /** Those of an alert's labels that come from its group. */
   Map<String, String> groupLabels(StandingQuery query, Map<String, String> group) {
-    Map<String, String> labels = new TreeMap<>(Series.trackOf(query.id(), group));
-    labels.keySet().removeAll(labels(query, Map.of()).keySet());
-    return labels;
+    return ExportedLabels.of(group, labels(query, Map.of()).keySet());
   }
 
   /** Whether an alert says that something cannot be decided, and not that a condition holds. */
@@ -89,6 +87,16 @@ final class AlertMessages {
   static Set<String> missingOf(AlertmanagerAlert alert) {
     String missing = alert.annotations().getOrDefault(MISSING, "");
     return Set.copyOf(List.of(missing.replaceFirst("^\\d+ of \\d+: ", "").split(", ")));
+  }
+
+  /**
+   * Those that have gone missing since an alert was last found firing, if it shows who they are.
+   */
+  static List<String> missingSince(AlertmanagerAlert alert, StandingQuery query, Result result) {
+    Set<String> before = missingOf(alert);
+    return before.contains(MORE) || query.metadata().annotations().containsKey(MISSING)
+        ? List.of()
+        : result.missingSources().stream().filter(id -> !before.contains(id)).toList();
   }
 
   /** It keeps the query's labels, so that it reaches the same people. */
@@ -151,7 +159,7 @@ final class AlertMessages {
     }
     if (result.missing() > 0) {
       List<String> named = result.missingSources().stream().limit(MAX_MISSING_NAMED).toList();
-      String more = named.size() < result.missing() ? ", ..." : "";
+      String more = named.size() < result.missing() ? ", " + MORE : "";
       facts.put(
           MISSING,
           "%d of %d: %s%s"

@@ -3,6 +3,7 @@ package io.leeway.server.alerting;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.model.roster.Roster;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
@@ -22,7 +23,8 @@ public record AlertSnapshot(
     @Nullable String problem,
     Instant now,
     Map<String, Entry> alerts,
-    Map<String, Entry> rankings) {
+    Map<String, Entry> rankings,
+    Roster roster) {
 
   public record Entry(StandingQuery query, Answer answer) {}
 
@@ -37,7 +39,15 @@ public record AlertSnapshot(
         rankings.put(query.id(), new Entry(query, api.latest(query)));
       }
     }
-    return new AlertSnapshot(api.id(), api.problem(), instantOf(api.nowUs()), alerts, rankings);
+    Roster roster = api.catalog().rosters().latest();
+    return new AlertSnapshot(
+        api.id(), api.problem(), instantOf(api.nowUs()), alerts, rankings, roster);
+  }
+
+  /** False of a server that has been retired, or is in maintenance. */
+  boolean isMember(String server) {
+    return roster.zones().stream()
+        .anyMatch(zone -> zone.positionOf(server) >= 0 && !zone.maintenance().containsKey(server));
   }
 
   /** Alertmanager gives times back in whole milliseconds. */

@@ -1,6 +1,8 @@
 package io.leeway.server.alerting;
 
 import io.leeway.coordinator.answer.AlertState;
+import io.leeway.model.roster.Roster;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,6 +17,9 @@ final class AlertStates {
   /** An alert's state at an instant. */
   record Verdict(AlertState state, Instant at) {}
 
+  /** A coordinator that has no problem knows every query that was registered this long ago. */
+  private static final Duration MAX_CATALOG_LAG = Duration.ofMinutes(5);
+
   private final AlertingOptions options;
   private final AlertMessages messages;
   private final Map<String, QueryAlerts> byQuery = new HashMap<>();
@@ -22,7 +27,8 @@ final class AlertStates {
   /** When each query was found to be gone, until its alerts would have ended by themselves. */
   private final Map<String, Instant> deletedAt = new HashMap<>();
 
-  private AlertSnapshot latest = new AlertSnapshot("", null, Instant.EPOCH, Map.of(), Map.of());
+  private AlertSnapshot latest =
+      new AlertSnapshot("", null, Instant.EPOCH, Map.of(), Map.of(), Roster.EMPTY);
 
   AlertStates(AlertingOptions options) {
     this.options = options;
@@ -43,7 +49,7 @@ final class AlertStates {
         .alerts()
         .forEach(
             (id, entry) ->
-                byQuery.put(id, QueryAlerts.following(byQuery.get(id), entry, messages, now)));
+                byQuery.put(id, new QueryAlerts(byQuery.get(id), entry, snapshot, messages)));
   }
 
   /**
@@ -54,7 +60,7 @@ final class AlertStates {
     Instant until = now.plus(Reconciler.VALIDITY);
     List<AlertmanagerAlert> firing = new ArrayList<>();
     for (QueryAlerts alerts : byQuery.values()) {
-      firing.addAll(alerts.firing(latest, active, now.plus(Reconciler.PAGE_VALIDITY)));
+      firing.addAll(alerts.firing(active, now.plus(Reconciler.PAGE_VALIDITY)));
     }
     List<QueryAlerts> undecided =
         byQuery.values().stream()
@@ -83,8 +89,19 @@ final class AlertStates {
     if (alerts != null) {
       return alerts.verdictOn(alert);
     }
+    if (id != null
+        && latest.problem() == null
+        && alert.startsAt().plus(MAX_CATALOG_LAG).isBefore(latest.now())) {
+      return new Verdict(AlertState.CLEAR, latest.now());
+    }
     Instant deleted = deletedAt.get(id);
     return deleted == null ? null : new Verdict(AlertState.CLEAR, deleted);
+  }
+
+  /** Whether one of {@link #firing} has fired without a break since before an instant. */
+  boolean hasFiredSince(AlertmanagerAlert alert, Instant instant) {
+    QueryAlerts alerts = byQuery.get(alert.labels().get(AlertmanagerAlert.QUERY_LABEL));
+    return alerts != null && alerts.hasFiredSince(alert, instant);
   }
 
   /** The missing servers that an active alert must wait for, and the latest answer does not. */

@@ -9,10 +9,6 @@ record AlertmanagerAlert(
   static final String NAME_LABEL = "alertname";
   static final String QUERY_LABEL = "query";
 
-  boolean hasLabels(Map<String, String> some) {
-    return labels.entrySet().containsAll(some.entrySet());
-  }
-
   AlertmanagerAlert endingAt(Instant end) {
     return new AlertmanagerAlert(labels, annotations, startsAt, end);
   }

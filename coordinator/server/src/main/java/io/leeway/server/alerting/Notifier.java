@@ -2,6 +2,7 @@ package io.leeway.server.alerting;
 
 import io.leeway.catalog.state.Command;
 import io.leeway.coordinator.CoordinatorApi;
+import io.leeway.server.alerting.PageVerdicts.Overlooked;
 import io.leeway.server.series.LabelOrder;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -10,8 +11,10 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +54,9 @@ public final class Notifier implements MeterBinder, AutoCloseable {
   private @Nullable Summary sent;
   private Instant resendAt = Instant.MIN;
   private volatile boolean failing;
+
+  /** By the labels of the page that showed them. */
+  private Map<Map<String, String>, Set<Overlooked>> recalled = LabelOrder.newMap();
 
   public Notifier(URI alertmanager, AlertingOptions options) {
     this.options = options;
@@ -96,10 +102,8 @@ public final class Notifier implements MeterBinder, AutoCloseable {
                 () -> api.submit(UUID.randomUUID().toString(), change, outcome -> {}));
           }
           states.update(snapshot);
-          for (PageVerdicts.Overlooked one : sendIfDue(states, snapshot.now())) {
-            coordinatorThread.execute(
-                () -> api.recallWitnesses(one.query(), one.group(), one.servers()));
-          }
+          sendIfDue(states, snapshot.now())
+              .ifPresent(active -> recallWitnesses(states, active, api, coordinatorThread));
         } catch (IOException | ExecutionException | RuntimeException e) {
           onFailure(e);
         }
@@ -109,12 +113,34 @@ public final class Notifier implements MeterBinder, AutoCloseable {
     }
   }
 
-  /** Returns what the active alerts show that the coordinator has overlooked. */
-  private List<PageVerdicts.Overlooked> sendIfDue(AlertStates states, Instant now)
+  /** Tells the coordinator whom the pages show that it has overlooked, and when those pages end. */
+  private void recallWitnesses(
+      AlertStates states,
+      List<AlertmanagerAlert> active,
+      CoordinatorApi api,
+      Executor coordinator) {
+    Map<Map<String, String>, Set<Overlooked>> ended = recalled;
+    recalled = LabelOrder.newMap();
+    for (AlertmanagerAlert page : active) {
+      Set<Overlooked> earlier = ended.remove(page.labels());
+      Set<Overlooked> all = earlier == null ? new HashSet<>() : earlier;
+      for (Overlooked one : states.overlookedIn(page).toList()) {
+        all.add(one);
+        coordinator.execute(() -> api.recallWitnesses(one.query(), one.group(), one.servers()));
+      }
+      recalled.put(page.labels(), all);
+    }
+    for (Overlooked one : ended.values().stream().flatMap(Set::stream).toList()) {
+      coordinator.execute(() -> api.releaseWitnesses(one.query(), one.group(), one.servers()));
+    }
+  }
+
+  /** Returns the alerts that were active, if it has looked. */
+  private Optional<List<AlertmanagerAlert>> sendIfDue(AlertStates states, Instant now)
       throws IOException, InterruptedException {
     Summary summary = Summary.of(states, now);
     if (summary.equals(sent) && now.isBefore(resendAt)) {
-      return List.of();
+      return Optional.empty();
     }
     List<AlertmanagerAlert> active = alertmanager.active(options.labels());
     alertmanager.post(Reconciler.changes(states, active, now));
@@ -124,7 +150,7 @@ public final class Notifier implements MeterBinder, AutoCloseable {
       failing = false;
       LOG.info("Alerts reach {} again", alertmanager);
     }
-    return active.stream().flatMap(states::overlookedIn).distinct().toList();
+    return Optional.of(active);
   }
 
   private void onFailure(Exception failure) {

@@ -33,8 +33,6 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class PageVerdicts {
-  private static final Set<Reason> NO_DATA = Set.of(Reason.NO_MEMBERS, Reason.NO_SERIES);
-
   /**
    * Missing servers that may have made a page fire, and that a group's tolerance has overlooked.
    */
@@ -54,7 +52,7 @@ final class PageVerdicts {
   private final Map<Map<String, String>, List<Candidate>> byLabels = LabelOrder.newMap();
 
   /** With the unlisted groups, by the labels that stay when an operator changes the query's own. */
-  private final Map<Map<String, String>, List<Candidate>> byGroupLabels = LabelOrder.newMap();
+  private final GroupIndex<Candidate> byGroupLabels = new GroupIndex<>();
 
   PageVerdicts(
       StandingQuery query, Answer answer, List<Answer.Group> listed, AlertMessages messages) {
@@ -63,14 +61,15 @@ final class PageVerdicts {
     for (List<Answer.Group> groups : List.of(listed, answer.unlisted().gone())) {
       for (Answer.Group group : groups) {
         Candidate candidate = new Candidate(group.labels(), group.result(), false);
-        add(byLabels, messages.labels(query, group.labels()), candidate);
-        add(byGroupLabels, messages.groupLabels(query, group.labels()), candidate);
+        byLabels
+            .computeIfAbsent(messages.labels(query, group.labels()), unused -> new ArrayList<>())
+            .add(candidate);
+        byGroupLabels.add(messages.groupLabels(query, group.labels()), candidate);
       }
     }
     boolean namesServers = !query.metadata().labels().containsKey(Schema.INSTANCE);
     for (UnlistedAlerts.Others others : answer.unlisted().others()) {
-      add(
-          byGroupLabels,
+      byGroupLabels.add(
           messages.groupLabels(query, others.labels()),
           new Candidate(others.labels(), others.result(), namesServers && others.onlyOfMissing()));
     }
@@ -82,7 +81,7 @@ final class PageVerdicts {
     boolean hidesGroups =
         whole.status() == Status.UNAVAILABLE || whole.reason() == Reason.CATALOG_UNCONFIRMED;
     if (hidesGroups && !byLabels.containsKey(page.labels())) {
-      return whole.missing() == 0 && NO_DATA.contains(whole.reason());
+      return false;
     }
     return candidatesFor(page).allMatch(candidate -> ends(page, candidate));
   }
@@ -96,17 +95,14 @@ final class PageVerdicts {
 
   private Stream<Candidate> candidatesFor(AlertmanagerAlert page) {
     List<Candidate> own = byLabels.get(page.labels());
-    return own != null
-        ? own.stream()
-        : byGroupLabels.entrySet().stream()
-            .filter(groups -> page.hasLabels(groups.getKey()))
-            .flatMap(groups -> groups.getValue().stream());
+    return own != null ? own.stream() : byGroupLabels.matching(page.labels());
   }
 
   private boolean ends(AlertmanagerAlert page, Candidate group) {
     String server = serverOf(page, group);
     if (server != null) {
-      return !group.result().coverage().missing().mayInclude(server);
+      return AlertMessages.isOfAnotherText(page, query)
+          || !group.result().coverage().missing().mayInclude(server);
     }
     AlertDecision.Failure failure = failureOf(group);
     if (failure == null) {
@@ -152,10 +148,5 @@ final class PageVerdicts {
 
   private static boolean isDuring(AlertmanagerAlert page, long instantUs) {
     return !AlertSnapshot.instantOf(instantUs).isBefore(page.startsAt());
-  }
-
-  private static void add(
-      Map<Map<String, String>, List<Candidate>> index, Map<String, String> key, Candidate group) {
-    index.computeIfAbsent(key, unused -> new ArrayList<>()).add(group);
   }
 }

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Works out what to post so that an Alertmanager agrees with what this coordinator knows. An alert
@@ -24,10 +26,18 @@ final class Reconciler {
   static final Duration PAGE_VALIDITY = Duration.ofDays(1);
 
   /**
-   * A query starts no more pages about a server that has this many undecided. The server could
-   * otherwise fill Alertmanager with groups that it reports once each.
+   * Once a query has this many undecided pages about one server, or about none, a new one must
+   * first fire for {@link #DELAY}. A server could otherwise fill Alertmanager with groups that it
+   * reports once each.
    */
-  private static final int MAX_UNDECIDED = 1_000;
+  private static final int MANY_UNDECIDED = 1_000;
+
+  private static final Duration DELAY = Duration.ofSeconds(30);
+
+  /** With this many, no new one starts. */
+  private static final int MAX_UNDECIDED = 10_000;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Reconciler.class);
 
   private Reconciler() {}
 
@@ -58,11 +68,20 @@ final class Reconciler {
         changes.add(alert.endingAt(now.plus(validity)));
       }
     }
+    int withheld = 0;
     for (AlertmanagerAlert alert : firing.values()) {
-      if (activeByLabels.containsKey(alert.labels())
-          || undecided.getOrDefault(originOf(alert), 0) < MAX_UNDECIDED) {
+      int pages = undecided.getOrDefault(originOf(alert), 0);
+      if (activeByLabels.containsKey(alert.labels()) || pages < MANY_UNDECIDED) {
+        changes.add(alert);
+      } else if (pages >= MAX_UNDECIDED) {
+        withheld++;
+      } else if (known.hasFiredSince(alert, now.minus(DELAY))) {
         changes.add(alert);
       }
+    }
+    if (withheld > 0) {
+      LOG.warn(
+          "{} alerts are not sent, as their queries have too many that are undecided", withheld);
     }
     return changes;
   }

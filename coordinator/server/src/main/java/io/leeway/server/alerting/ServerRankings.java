@@ -72,8 +72,9 @@ final class ServerRankings {
   }
 
   /**
-   * The worst first, and none until the ranking has an answer. A server that was named before and
-   * is now missing comes last, since nothing shows that it is no longer at fault.
+   * The worst first, and none until the ranking has an answer. If some are beyond the threshold by
+   * themselves, the others are left out. A server that was named before and is now missing comes
+   * last, since nothing shows that it is no longer at fault.
    */
   static List<String> serversOf(
       StandingQuery alert, Answer.Group group, AlertSnapshot snapshot, List<String> namedBefore) {
@@ -84,18 +85,24 @@ final class ServerRankings {
     AlertSnapshot.Entry ranking = snapshot.rankings().get(idOf(alert));
     Optional<Result> ranked =
         ranking == null ? Optional.empty() : resultFor(group, ranking.answer());
-    Stream<String> heard =
+    List<Ranked> leaders =
         ranked.stream()
             .flatMap(result -> result.ranking().stream())
             .filter(leader -> ServerRanking.isAtFault(alert.query(), leader.range()))
-            .map(ServerRankings::serverOf);
+            .toList();
+    List<Ranked> beyond =
+        leaders.stream()
+            .filter(leader -> ServerRanking.mayPassAlone(alert.query(), leader.range()))
+            .toList();
+    Stream<String> heard =
+        (beyond.isEmpty() ? leaders : beyond).stream().map(ServerRankings::serverOf);
     // The two answers may be of different beats, and a ranking without a value has heard nobody.
     Predicate<String> isUnheard =
         named ->
             lacks(group.result(), named)
                 || ranked
                     .map(result -> result.range() == null || lacks(result, named))
-                    .orElse(true);
+                    .orElse(false);
     return Stream.concat(heard, namedBefore.stream().filter(isUnheard))
         .distinct()
         .limit(MAX_SERVERS_NAMED)

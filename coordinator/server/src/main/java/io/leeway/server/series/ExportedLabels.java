@@ -28,6 +28,15 @@ public final class ExportedLabels {
     return exported;
   }
 
+  /** An exported name, as it would be spelt if no name were reserved and none had the prefix. */
+  public static String withoutPrefixes(String name) {
+    int start = 0;
+    while (name.startsWith(EXPORTED, start)) {
+      start += EXPORTED.length();
+    }
+    return name.substring(start);
+  }
+
   private static String nameOf(String name, Set<String> reserved) {
     String moved = mustMakeWay(name, reserved) ? EXPORTED + name : name;
     return PLAIN_NAME.matcher(name).matches() && !reserved.contains(moved) ? moved : escape(name);

@@ -93,7 +93,7 @@ class ReconcilerTest {
 
   @Test
   void theAlertOfAQueryThatItHasNeverSeenIsLeftAlone() {
-    states.update(new AlertSnapshot("c1", null, at(300), Map.of(), Map.of()));
+    states.update(new AlertSnapshot("c1", null, at(300), Map.of(), Map.of(), Roster.EMPTY));
 
     assertThat(changes(300)).isEmpty();
   }
@@ -176,9 +176,11 @@ class ReconcilerTest {
 
   @Test
   void aServerAtFaultStaysNamedWhileItIsMissing() {
-    see(102, answer(102, "ams", AlertState.FIRING), null);
+    AlertDecision firing = new AlertDecision(AlertState.FIRING, Basis.ALL);
+    see(102, answer(102, "ams", firing, lacking("b")), null);
     AlertmanagerAlert page =
-        new AlertmanagerAlert(LABELS, Map.of("servers", "b"), at(100), at(100_000));
+        new AlertmanagerAlert(
+            LABELS, Map.of("servers", "b", "missing", "1 of 3: b"), at(100), at(100_000));
 
     assertThat(Reconciler.changes(states, List.of(page), at(102)))
         .singleElement()
@@ -229,7 +231,7 @@ class ReconcilerTest {
 
   private void see(int second, Answer answer, @Nullable String problem) {
     Map<String, AlertSnapshot.Entry> alerts = Map.of("Hot", new AlertSnapshot.Entry(QUERY, answer));
-    states.update(new AlertSnapshot("c1", problem, at(second), alerts, Map.of()));
+    states.update(new AlertSnapshot("c1", problem, at(second), alerts, Map.of(), Roster.EMPTY));
   }
 
   private List<AlertmanagerAlert> changes(int second) {
@@ -250,12 +252,17 @@ class ReconcilerTest {
   }
 
   private static Answer answer(int second, String site, AlertDecision decision) {
+    return answer(second, site, decision, MissingMembers.NONE);
+  }
+
+  private static Answer answer(
+      int second, String site, AlertDecision decision, MissingMembers missing) {
     Result result =
         new Result(
             Status.BOUNDED,
             new Range(1, 2),
             1,
-            new Coverage(1, MissingMembers.NONE, true, 0),
+            new Coverage(1, missing, true, 0),
             null,
             null,
             true,
