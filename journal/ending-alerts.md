@@ -27,9 +27,12 @@ servers that take turns to be silent are each under the threshold with the rest.
 ### Two servers at fault
 
 At first only the ranking remembered a server at fault that died while another kept the alert firing. So `max by (app) (...) > x`, which has no ranking, ended when the
-second recovered. Now, where one member is enough, only those that have been missing ever since the alert fired are overlooked. That is the table's second row, and it has
+second recovered. Now, where one member is enough and there is no ranking, only those that have been missing ever since the alert fired are overlooked. That is the table's second row, and it has
 that row's price: an unrelated server that dies for good during an incident holds the page until it is retired. A coordinator cannot tell it from a second culprit. The page names
 such servers, for coordinators that start later. A pending `for` does not collect witnesses in this way, or a dead bystander would turn its failures into skipped beats.
+
+That rule was first built for every max, ranked or not. But in a large fleet some server dies during most incidents, so most pages would have waited for an operator. Ending the pages of queries that
+a coordinator has never seen was built too, for those deleted just before a restart. It was taken out again, because a shared Alertmanager may hold another system's alerts with the same labels.
 
 A sum's page waited for any of its ten greatest contributors, however small. To let no named server hold it would end the page of two servers at 900, over a threshold of 500, when one
 dies and the other recovers. So names still hold a page, but if some servers are beyond the threshold by themselves, only they are named.

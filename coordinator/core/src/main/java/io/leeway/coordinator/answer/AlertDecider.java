@@ -89,8 +89,11 @@ final class AlertDecider {
 
   /** What the tolerance makes of the condition. A failure that lacks a witness is unknown. */
   private Truth weigh(Query query, Condition condition, MissingMembers missing, long instantUs) {
+    witnesses.beforeWeighing(instantUs);
     if (condition.overTolerated() == Truth.TRUE) {
-      witnesses.onHeld(missing, query.isMetByOneMember(), instantUs);
+      // Groups of series have no ranking that would show which of their servers are at fault.
+      boolean hasGroupsOfSeries = !query.expression().formula().labels().isEmpty();
+      witnesses.onHeld(missing, query.isMetByOneMember(), hasGroupsOfSeries, instantUs);
     } else if (condition.overAll() == Truth.FALSE) {
       witnesses.onFailedOverAll(instantUs);
       latestFailure = new Failure(instantUs, witnesses.heldAtUs(), MissingMembers.NONE);

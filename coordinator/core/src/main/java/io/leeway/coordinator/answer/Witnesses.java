@@ -6,7 +6,8 @@ import java.util.Set;
 /**
  * The members that reported when an alert's condition last held. A tolerance lets an alert overlook
  * missing members, but never one of these, since the condition may have held because of it. If one
- * member is enough to make it hold, those that have gone missing since it fired are witnesses too.
+ * member is enough to make it hold, and nothing shows which, those that have gone missing since it
+ * fired are witnesses too.
  *
  * <pre>
  * any     to HEARD   when the condition holds; those that report are the new witnesses
@@ -38,6 +39,9 @@ final class Witnesses {
   /** The members that are not witnesses, which are far fewer than those that are. */
   private MissingMembers missingWhenHeld = MissingMembers.NONE;
 
+  /** The same, as of the instant before the latest at which the condition held. */
+  private MissingMembers missingWhenHeldBefore = MissingMembers.NONE;
+
   /** In the state SILENT, the witnesses that were missing at the latest failure. */
   private Set<String> silent = Set.of();
 
@@ -60,10 +64,28 @@ final class Witnesses {
     return state != State.NONE && (!missing.areAllListed() || !unheard(missing, false).isEmpty());
   }
 
-  void onHeld(MissingMembers missing, boolean eachByItself, long instantUs) {
+  /**
+   * Takes back what an earlier evaluation of this instant showed. With fewer reports in, the
+   * condition may have held without a witness that it does need.
+   */
+  void beforeWeighing(long instantUs) {
+    if (instantUs == heldAtUs) {
+      missingWhenHeld = missingWhenHeldBefore;
+    }
+  }
+
+  /**
+   * Notes that the condition holds.
+   *
+   * @param keepsTheLost whether a member that has gone missing since the alert fired stays a
+   *     witness
+   */
+  void onHeld(MissingMembers missing, boolean eachByItself, boolean keepsTheLost, long instantUs) {
+    MissingMembers before = state == State.NONE ? missing : missingWhenHeld;
     if (transitionTo(State.HEARD, instantUs)) {
       heldAtUs = instantUs;
-      missingWhenHeld = eachByItself && hasFired ? missingWhenHeld.alsoIn(missing) : missing;
+      missingWhenHeldBefore = before;
+      missingWhenHeld = eachByItself && keepsTheLost && hasFired ? before.alsoIn(missing) : missing;
       recalled.removeIf(source -> !eachByItself || !missing.mayInclude(source));
     }
   }

@@ -2,7 +2,6 @@ package io.leeway.server.alerting;
 
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.model.roster.Roster;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 final class AlertStates {
   /** An alert's state at an instant. */
   record Verdict(AlertState state, Instant at) {}
-
-  /** A coordinator that has no problem knows every query that was registered this long ago. */
-  private static final Duration MAX_CATALOG_LAG = Duration.ofMinutes(5);
 
   private final AlertingOptions options;
   private final AlertMessages messages;
@@ -88,11 +84,6 @@ final class AlertStates {
     QueryAlerts alerts = byQuery.get(id);
     if (alerts != null) {
       return alerts.verdictOn(alert);
-    }
-    if (id != null
-        && latest.problem() == null
-        && alert.startsAt().plus(MAX_CATALOG_LAG).isBefore(latest.now())) {
-      return new Verdict(AlertState.CLEAR, latest.now());
     }
     Instant deleted = deletedAt.get(id);
     return deleted == null ? null : new Verdict(AlertState.CLEAR, deleted);

@@ -85,12 +85,13 @@ final class QueryAlerts {
   }
 
   /**
-   * The servers that a page names. If one member is enough to make it fire, any that has gone
-   * missing may be at fault too, and a coordinator that starts later can learn that only from here.
+   * The servers that a page names. If one member is enough to make it fire and no ranking shows
+   * which did, any that has gone missing may be at fault too, and a coordinator that starts later
+   * can learn that only from here.
    */
   private List<String> suspectsOf(AlertmanagerAlert page, Answer.Group group) {
     List<String> suspects = new ArrayList<>(namedBy(page));
-    if (query.query().isMetByOneMember()) {
+    if (query.query().isMetByOneMember() && !ServerRankings.hasRanking(query, snapshot)) {
       suspects.addAll(AlertMessages.missingSince(page, query, group.result()));
     }
     return suspects;

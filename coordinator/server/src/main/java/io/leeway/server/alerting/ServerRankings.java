@@ -49,6 +49,10 @@ final class ServerRankings {
     return query.owner().equals(OWNER);
   }
 
+  static boolean hasRanking(StandingQuery alert, AlertSnapshot snapshot) {
+    return snapshot.rankings().containsKey(idOf(alert));
+  }
+
   /** The writes that give each firing alert its ranking, and remove those no longer needed. */
   List<Command> changes(AlertSnapshot snapshot) {
     Instant now = snapshot.now();

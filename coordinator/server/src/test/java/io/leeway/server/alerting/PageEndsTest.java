@@ -72,10 +72,13 @@ class PageEndsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"max(load) > 90, 'a, b'", "sum(load) > 90, a"})
-  void aServerThatGoesMissingWhileAMaxFiresIsNamedForOtherCoordinators(String text, String named) {
+  @CsvSource({"max(load) > 90, false, b", "max(load) > 90, true, a", "sum(load) > 90, true, a"})
+  void aServerThatGoesMissingWhileAMaxFiresIsNamedUnlessARankingShowsWhoIsAtFault(
+      String text, boolean isRanked, String named) {
     StandingQuery query = query(text, Map.of());
-    rank(new Ranked("a", Range.exactly(900), 1, 1));
+    if (isRanked) {
+      rank(new Ranked("a", Range.exactly(900), 1, 1));
+    }
     see(query, result(FIRING, "b", "c"), List.of(), List.of());
 
     assertThat(changes(page(query, Map.of(), Map.of("missing", "1 of 3: c"))))
@@ -142,18 +145,14 @@ class PageEndsTest {
     assertThat(changes(page)).hasSize(ends ? 1 : 0);
   }
 
-  @ParameterizedTest
-  @CsvSource({", 1", "it is cut off, 0"})
-  void aSoundCoordinatorEndsTheOldPageOfAQueryThatItHasNeverSeen(
-      @Nullable String problem, int ended) {
+  @Test
+  void anAlertOfAQueryThatTheCoordinatorHasNeverSeenMayBeAnotherSystemsAndIsLeftAlone() {
     AlertmanagerAlert page = page(query("max(load) > 1", Map.of()), Map.of(), Map.of());
-    AlertmanagerAlert ofAnother =
-        new AlertmanagerAlert(messages.coordinatorLabels("c2"), Map.of(), at(100), at(100_000));
     now = 1_000;
 
-    states.update(new AlertSnapshot("c1", problem, at(now), Map.of(), Map.of(), roster));
+    states.update(new AlertSnapshot("c1", null, at(now), Map.of(), Map.of(), roster));
 
-    assertThat(changes(page, ofAnother)).hasSize(ended).isSubsetOf(page.endingAt(at(now)));
+    assertThat(changes(page)).isEmpty();
   }
 
   @Test
