@@ -54,6 +54,10 @@ public final class Failover {
   private int proposalsInFlight;
   private long proposeAtUs = Long.MIN_VALUE;
   private long polledAtUs;
+
+  /** When this coordinator last knew itself to be active. */
+  private long activeAtUs = Long.MIN_VALUE;
+
   private @Nullable Challenge challenge;
 
   public Failover(
@@ -84,6 +88,9 @@ public final class Failover {
   /** The peers' heartbeats keep this being called often enough. */
   public void poll(long nowUs) {
     polledAtUs = nowUs;
+    if (replica.catalog().placement().isActive(self)) {
+      activeAtUs = nowUs;
+    }
     if (!health.isLoaded() || proposalsInFlight > 0 || nowUs < proposeAtUs) {
       return;
     }
@@ -143,16 +150,20 @@ public final class Failover {
     return confirmed || (undisputed && peers.state(id, nowUs) == State.LOST);
   }
 
-  /** One that reaches only some of the active coordinators stays out. */
+  /**
+   * A coordinator that reaches only some of the active ones stays out. After an eviction each must
+   * show anew that it hears this one, since heartbeats from before it may still be arriving.
+   */
   private void tryToJoin(long nowUs) {
     List<CoordinatorEntry> active = otherActive();
     long sound =
         active.stream()
             .filter(other -> peers.isInTouch(other.id(), nowUs) && peers.isHealthy(other.id()))
             .count();
-    if (sound == active.size()) {
+    if (sound == active.size()
+        && active.stream().allMatch(other -> peers.hasHeardSince(other.id(), activeAtUs))) {
       challenge = null;
-      propose(new Activate(self), () -> {});
+      propose(new Activate(self), () -> activeAtUs = polledAtUs);
     } else if (sound > 0) {
       challenge = null;
     } else if (challenge == null) {

@@ -103,6 +103,12 @@ final class Peer {
     return echo != null && echo.time().earliestUs() >= instantUs;
   }
 
+  /** Whether its last heartbeat echoes one that was sent to it after this monotonic time. */
+  boolean hasHeardSince(long sinceUs) {
+    Echo echo = heartbeat == null ? null : heartbeat.echo();
+    return echo != null && echo.askedAtUs() > sinceUs;
+  }
+
   /** When it will count as silent, unless a frame comes from it first. */
   long silentAtUs(long nowUs) {
     return isHeard(nowUs) ? heardAtUs + suspectAfterUs() : Long.MAX_VALUE;

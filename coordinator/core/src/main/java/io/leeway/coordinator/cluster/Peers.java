@@ -139,6 +139,11 @@ public final class Peers {
     return peer(id).timeouts();
   }
 
+  /** Whether a peer has echoed a heartbeat that this coordinator sent after a monotonic time. */
+  boolean hasHeardSince(String id, long sinceUs) {
+    return peer(id).hasHeardSince(sinceUs);
+  }
+
   /** Whether a peer that is in touch says that it has lost touch with another. */
   boolean findsSilent(String id, String other, long nowUs) {
     return isInTouch(id, nowUs) && peer(id).findsSilent(other);

@@ -86,6 +86,33 @@ class RegressionsTest {
     }
   }
 
+  /** Heartbeats that were sent before the eviction go on arriving, and say that all is well. */
+  @Test
+  void anEvictedCoordinatorDoesNotJoinAgainOnHeartbeatsFromBeforeItsEviction() {
+    CoordinatorHost unheard = scene.world.coordinators().get(0);
+    CoordinatorHost other = scene.world.coordinators().get(1);
+    scene.world.coordinators().get(2).kill();
+    scene.run(2 * BEAT_US);
+    Conditions late = Conditions.delayed(400 * MILLISECOND_US, 0);
+    List<Runnable> mends =
+        List.of(
+            scene.world.network().impair((from, to) -> from == other && to == unheard, late),
+            scene
+                .world
+                .network()
+                .impair((from, to) -> from == unheard && to == other, Conditions.CUT));
+    long revision = scene.catalog().revision();
+
+    scene.run(1_500 * MILLISECOND_US);
+
+    assertThat(scene.catalog().revision() - revision).isBetween(1L, 5L);
+
+    mends.forEach(Runnable::run);
+    scene.run(10 * BEAT_US);
+
+    assertThat(Stream.of("a", "b", "c", "d").map(scene::ownerOf)).contains(unheard);
+  }
+
   /** The new relay cannot know when the silence began, and no coordinator kept the beat in it. */
   @Test
   void aLapseIsShownAlthoughRelaysWereReplacedAndEveryCoordinatorSleptThroughIt() {
