@@ -82,7 +82,7 @@ final class ExclusionFilters {
   /** From the least to the greatest of the recent results' middles; null if there are none. */
   private static @Nullable Interval lately(TermStatistics statistics) {
     LongSummaryStatistics middles =
-        statistics.recent().mapToLong(Interval::middle).summaryStatistics();
+        statistics.toKeepSharp().mapToLong(Interval::middle).summaryStatistics();
     return middles.getCount() == 0 ? null : new Interval(middles.getMin(), middles.getMax());
   }
 

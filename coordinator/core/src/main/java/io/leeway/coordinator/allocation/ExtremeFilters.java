@@ -90,7 +90,8 @@ final class ExtremeFilters {
 
   /** The least extreme of one point of each recent result. */
   private long leastRecent(ToLongFunction<Interval> point) {
-    LongSummaryStatistics points = term.statistics().recent().mapToLong(point).summaryStatistics();
+    LongSummaryStatistics points =
+        term.statistics().toKeepSharp().mapToLong(point).summaryStatistics();
     return extreme.direction() > 0 ? points.getMin() : points.getMax();
   }
 }

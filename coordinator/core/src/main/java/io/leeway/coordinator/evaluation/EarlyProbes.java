@@ -9,8 +9,10 @@ import io.leeway.coordinator.probe.ProbePlanner;
 import io.leeway.coordinator.probe.ProbePlanner.Pacing;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.model.metric.Interval;
+import io.leeway.model.reduction.Extreme;
 import io.leeway.model.reduction.Quantile;
 import io.leeway.model.reduction.Reduction;
+import io.leeway.model.reduction.TopK;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,7 +29,7 @@ import java.util.stream.Stream;
 final class EarlyProbes {
   private final RoundQueries queries;
   private final FailureListener failures;
-  private final Map<LiveTerm, Interval> ownSums = new LinkedHashMap<>();
+  private final Map<LiveTerm, Interval> ownParts = new LinkedHashMap<>();
   private final Set<LiveTerm> merged = new LinkedHashSet<>();
 
   EarlyProbes(RoundQueries queries, FailureListener failures) {
@@ -35,12 +37,25 @@ final class EarlyProbes {
     this.failures = failures;
   }
 
-  /** This coordinator has summarised the term over all its zones. */
-  void onOwnSummary(LiveTerm term, TermSummary summary) {
-    if (term.reduction() == Reduction.SUM
-        && summary.reporting() > 0
-        && summary.absences().stream().noneMatch(Absence::awaited)) {
-      ownSums.put(term, summary.value());
+  /**
+   * This coordinator has summarised the term over all its zones, and is short of time. Its own
+   * leaders must then be sharp, since it would learn too late that another's have fallen behind.
+   *
+   * @param areAllIn whether the other coordinators' members are accounted for too
+   */
+  void onOwnSummary(LiveTerm term, TermSummary summary, boolean areAllIn) {
+    if (summary.reporting() == 0) {
+      return;
+    }
+    boolean hasLeaders = term.reduction() instanceof Extreme || term.reduction() instanceof TopK;
+    if (hasLeaders) {
+      term.statistics().keepOwnPartSharp(queries.instantUs(), summary.value());
+    }
+    boolean isWholeSum =
+        term.reduction() == Reduction.SUM
+            && summary.absences().stream().noneMatch(Absence::awaited);
+    if (!areAllIn && (hasLeaders || isWholeSum)) {
+      ownParts.put(term, summary.value());
     }
   }
 
@@ -53,7 +68,7 @@ final class EarlyProbes {
   }
 
   boolean isEmpty() {
-    return ownSums.isEmpty() && merged.isEmpty();
+    return ownParts.isEmpty() && merged.isEmpty();
   }
 
   /** Looks at the terms that were added since the last call. */
@@ -61,9 +76,9 @@ final class EarlyProbes {
     for (LiveTerm term : merged) {
       isolate(term, () -> probeMerged(term, batch.resultOf(term), planner, pacing));
     }
-    ownSums.forEach((term, own) -> isolate(term, () -> probeOwn(term, own, planner, pacing)));
+    ownParts.forEach((term, own) -> isolate(term, () -> probeOwn(term, own, planner, pacing)));
     merged.clear();
-    ownSums.clear();
+    ownParts.clear();
   }
 
   private void probeMerged(LiveTerm term, TermResult result, ProbePlanner planner, Pacing pacing) {
@@ -100,7 +115,10 @@ final class EarlyProbes {
                 Shortfall.TOO_WIDE_BESIDE_MISSING.target(group, term, result, List.of(result)));
   }
 
-  /** A sum is at least as wide as any part. What its bound allows is judged by the last beat. */
+  /**
+   * A sum is at least as wide as any part, and any part may turn out to hold the leaders. What the
+   * bound allows is judged by the last beat.
+   */
   private void probeOwn(LiveTerm term, Interval own, ProbePlanner planner, Pacing pacing) {
     TermResult last = term.statistics().latest();
     if (last != null && own.width() > allowedTicks(term, last)) {

@@ -118,8 +118,8 @@ public final class QueryEvaluator {
   public void onOwnPartial(Partial partial) {
     for (Partial.Entry entry : partial.entries()) {
       LiveTerm term = registry.withKey(entry.term());
-      if (term != null && term.term().isOfGauge() && !members.areAllAccountedFor(term, roster)) {
-        earlyProbes.onOwnSummary(term, entry.summary());
+      if (term != null && term.term().isOfGauge()) {
+        earlyProbes.onOwnSummary(term, entry.summary(), members.areAllAccountedFor(term, roster));
       }
     }
   }

@@ -29,6 +29,8 @@ public final class TermStatistics {
 
   private long beats;
   private @Nullable TermResult latest;
+  private Interval ownPart = Interval.ZERO;
+  private long ownPartUs = Long.MIN_VALUE;
   private long measuredUs = Long.MIN_VALUE;
   private Width latestWidth = new Width(true, Double.NaN);
   private double trust = MOST_TRUST;
@@ -43,6 +45,21 @@ public final class TermStatistics {
   public Stream<Interval> recent() {
     return IntStream.range(0, (int) Math.min(beats, BEATS_KEPT))
         .mapToObj(slot -> new Interval(ends[2 * slot], ends[2 * slot + 1]));
+  }
+
+  /**
+   * The results that filters must keep sharp: the recent ones, and this coordinator's own part if
+   * that was given at the latest beat.
+   */
+  public Stream<Interval> toKeepSharp() {
+    boolean hasOwnPart = latest != null && ownPartUs >= latest.instantUs();
+    return hasOwnPart ? Stream.concat(recent(), Stream.of(ownPart)) : recent();
+  }
+
+  /** Has the next plan keep this coordinator's own leaders sharp, whoever is ahead of them. */
+  public void keepOwnPartSharp(long beatUs, Interval part) {
+    ownPartUs = beatUs;
+    ownPart = part;
   }
 
   public @Nullable TermResult latest() {

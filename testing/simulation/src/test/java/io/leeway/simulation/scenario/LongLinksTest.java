@@ -101,6 +101,25 @@ class LongLinksTest {
         .allMatch(LongLinksTest::isBounded);
   }
 
+  /** The next in line is another coordinator's, and has been left a filter that is open below. */
+  @ParameterizedTest
+  @ValueSource(strings = {"max(load{run=\"r1\"})", "topk(1, load{run=\"r1\"})"})
+  void aLeaderThatFallsBehindIsReplacedInTime(String expression) {
+    ScenarioCluster scene = farApart(380);
+    List.of("all", "a", "b", "c", "d").forEach(id -> scene.submit(new Command.DeleteQuery(id)));
+    scene.startRun("leader", "a", 1, 900);
+    List.of("b", "c", "d").forEach(site -> scene.startRun("next" + site, site, 1, 500));
+    scene.put("top", expression + " within 1");
+    scene.run(15 * BEAT_US);
+    scene.runPastBeat(BEAT_US - 500 * MS);
+
+    scene.set("leader", 100);
+    scene.runPastBeat(AnswerTimes.LATEST_DEADLINE_US);
+
+    assertThat(scene.world.coordinators())
+        .allSatisfy(host -> assertThat(scene.read(host, "top").status()).isEqualTo(Status.BOUNDED));
+  }
+
   /** A relay that has just taken over cannot know that a source is dead, and waits for it. */
   @Test
   void aProbeDoesNotWaitForAMemberThatWasMissingAtTheLastBeat() {
