@@ -96,7 +96,8 @@ final class HostFaults {
 
   /**
    * A declared error is an assumption, which round trips can refute only if it is grossly wrong. So
-   * a subtle step of such a clock is one that its process lives to see, and is soon put right.
+   * a subtle step of such a clock is one that its process lives to see, and is soon put right. So
+   * is any step of the only coordinator's clock, which has no peer to refute it.
    */
   private Runnable step(Host host) {
     if (!host.isAlive() || !clocksTampered.add(host)) {
@@ -125,7 +126,9 @@ final class HostFaults {
     if (!refutable) {
       repairsBeforeStart.put(host, repair);
     }
-    if (!refutable && !gross) {
+    boolean isOnlyCoordinator =
+        host instanceof CoordinatorHost && context.catalog().placement().coordinators().size() <= 1;
+    if (!refutable && (!gross || isOnlyCoordinator)) {
       context.timeline().after(LONGEST_UNREFUTED_US, repair);
     }
     return repair;
