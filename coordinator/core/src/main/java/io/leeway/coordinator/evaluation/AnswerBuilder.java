@@ -2,7 +2,6 @@ package io.leeway.coordinator.evaluation;
 
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.Answer;
-import io.leeway.coordinator.answer.Evaluation;
 import io.leeway.coordinator.answer.SeriesResult;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.evidence.Certifier;
@@ -61,8 +60,7 @@ final class AnswerBuilder {
       boolean groupSettled = terms.stream().allMatch(TermResult::isSettled);
       settled &= groupSettled;
       if (groupSettled && batch.isConfirmed()) {
-        Evaluation value = batch.evaluationOf(query, group, meter);
-        Set<Shortfall> shortfalls = noteShortfalls(query, group, value, terms);
+        Set<Shortfall> shortfalls = noteShortfalls(group, meter);
         narrowable |= !shortfalls.isEmpty();
         settled &= !Shortfall.areWorthWaitingFor(shortfalls, group, terms);
       }
@@ -100,14 +98,8 @@ final class AnswerBuilder {
     return termResults.computeIfAbsent(term, batch::resultOf);
   }
 
-  private Set<Shortfall> noteShortfalls(
-      Query query, LiveGroup group, Evaluation value, List<TermResult> terms) {
-    Set<Shortfall> shortfalls = Shortfall.of(query, group, value, terms);
-    for (Shortfall shortfall : shortfalls) {
-      for (LiveTerm term : group.terms()) {
-        targets.merge(term, shortfall.target(group, term, find(term), terms), ProbeTarget::and);
-      }
-    }
+  private Set<Shortfall> noteShortfalls(LiveGroup group, WorkMeter meter) {
+    Set<Shortfall> shortfalls = Shortfall.addTargets(group, batch, meter, targets);
     if (shortfalls.stream().anyMatch(shortfall -> shortfall != Shortfall.UNDECIDED)) {
       beyondBound.addAll(group.terms());
     }

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evaluation;
 
+import io.leeway.coordinator.admission.TimeBudget;
 import io.leeway.coordinator.answer.Absence;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
@@ -7,19 +8,21 @@ import io.leeway.coordinator.evidence.Certifier;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.probe.ProbePlanner;
 import io.leeway.coordinator.probe.ProbePlanner.Pacing;
+import io.leeway.coordinator.terms.LiveGroup;
+import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.model.metric.Interval;
 import io.leeway.model.reduction.Extreme;
-import io.leeway.model.reduction.Quantile;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.model.reduction.TopK;
+import io.leeway.model.roster.Roster;
+import io.leeway.model.work.WorkMeter;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Probes terms that are sure to be too wide before their answers can be built. Over long links
@@ -28,12 +31,15 @@ import java.util.stream.Stream;
  */
 final class EarlyProbes {
   private final RoundQueries queries;
+  private final TimeBudget time;
   private final FailureListener failures;
   private final Map<LiveTerm, Interval> ownParts = new LinkedHashMap<>();
   private final Set<LiveTerm> merged = new LinkedHashSet<>();
+  private final Map<LiveQuery, WorkMeter> meters = new HashMap<>();
 
-  EarlyProbes(RoundQueries queries, FailureListener failures) {
+  EarlyProbes(RoundQueries queries, TimeBudget time, FailureListener failures) {
     this.queries = queries;
+    this.time = time;
     this.failures = failures;
   }
 
@@ -72,24 +78,53 @@ final class EarlyProbes {
   }
 
   /** Looks at the terms that were added since the last call. */
-  void probeAll(Certifier.Batch batch, ProbePlanner planner, Pacing pacing) {
+  void probeAll(Certifier.Batch batch, Roster roster, ProbePlanner planner, Pacing pacing) {
+    Map<LiveTerm, ProbeTarget> targets = new LinkedHashMap<>();
     for (LiveTerm term : merged) {
-      isolate(term, () -> probeMerged(term, batch.resultOf(term), planner, pacing));
+      isolate(term, () -> findTargets(term, batch, roster, targets));
     }
+    targets.forEach(
+        (term, target) ->
+            isolate(
+                term, () -> planner.narrow(term, target.interval(), target.aim(pacing), pacing)));
     ownParts.forEach((term, own) -> isolate(term, () -> probeOwn(term, own, planner, pacing)));
     merged.clear();
     ownParts.clear();
   }
 
-  private void probeMerged(LiveTerm term, TermResult result, ProbePlanner planner, Pacing pacing) {
-    TermResult last = term.statistics().latest();
-    boolean isAllIn = result.isSettled() || (last != null && result.missing() <= last.missing());
-    if (!isAllIn || result.summary().reporting() == 0) {
+  private void findTargets(
+      LiveTerm term, Certifier.Batch batch, Roster roster, Map<LiveTerm, ProbeTarget> targets) {
+    TermResult result = batch.resultOf(term);
+    if (!isAllIn(term, result)) {
       return;
     }
-    Stream.concat(overReported(term, result).stream(), besideMissing(term, result))
-        .reduce(ProbeTarget::and)
-        .ifPresent(target -> planner.narrow(term, target.interval(), target.aim(pacing), pacing));
+    overReported(term, result).ifPresent(target -> targets.merge(term, target, ProbeTarget::and));
+    for (LiveGroup group : term.groups()) {
+      // Only missing members or a threshold can ask more of a term than its allowance does.
+      if ((result.missing() > 0 || group.query().standing().query().alert() != null)
+          && group.terms().stream()
+              .allMatch(
+                  each -> each.metricIn(roster) >= 0 && isAllIn(each, batch.resultOf(each)))) {
+        addShortfalls(group, batch, targets);
+      }
+    }
+  }
+
+  private void addShortfalls(
+      LiveGroup group, Certifier.Batch batch, Map<LiveTerm, ProbeTarget> targets) {
+    WorkMeter meter =
+        meters.computeIfAbsent(group.query(), query -> time.meterFor(query.standing()));
+    try {
+      Shortfall.addTargets(group, batch, meter, targets);
+    } catch (WorkMeter.Overrun e) {
+      // A query that is this slow goes without early probes, and is judged when it is answered.
+    }
+  }
+
+  private static boolean isAllIn(LiveTerm term, TermResult result) {
+    TermResult last = term.statistics().latest();
+    return result.summary().reporting() > 0
+        && (result.isSettled() || (last != null && result.missing() <= last.missing()));
   }
 
   private Optional<ProbeTarget> overReported(LiveTerm term, TermResult result) {
@@ -101,18 +136,6 @@ final class EarlyProbes {
       }
     }
     return Optional.empty();
-  }
-
-  /** The missing move a quantile to other members, which no plan has left room for. */
-  private static Stream<ProbeTarget> besideMissing(LiveTerm term, TermResult result) {
-    if (result.missing() == 0 || !(term.reduction() instanceof Quantile)) {
-      return Stream.empty();
-    }
-    return term.groups().stream()
-        .filter(group -> group.isTooWideBesideMissing(term, result))
-        .map(
-            group ->
-                Shortfall.TOO_WIDE_BESIDE_MISSING.target(group, term, result, List.of(result)));
   }
 
   /**

@@ -68,7 +68,7 @@ public final class QueryEvaluator {
     this.instantUs = queries.instantUs();
     this.queries = queries;
     this.members = new AwaitedMembers(merger);
-    this.earlyProbes = new EarlyProbes(queries, context);
+    this.earlyProbes = new EarlyProbes(queries, registry.time(), context);
     this.deadline = deadline;
     this.context = context;
     this.registry = registry;
@@ -196,7 +196,7 @@ public final class QueryEvaluator {
     if (mayAnswer && !earlyProbes.isEmpty()) {
       registry.admit(roster);
       earlyProbes.probeAll(
-          certifier.batch(roster, AbsentZones.AWAITED), tuner.probePlanner(), pacing);
+          certifier.batch(roster, AbsentZones.AWAITED), roster, tuner.probePlanner(), pacing);
       tuner.flush(nowUs);
     }
     boolean hasTurn = mayAnswer && (isConfirmed() || deadline.isEvidenceDue()) && !queue.isEmpty();

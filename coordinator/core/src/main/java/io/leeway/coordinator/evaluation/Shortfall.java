@@ -5,6 +5,7 @@ import io.leeway.coordinator.answer.Operand;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.TermResult;
+import io.leeway.coordinator.evidence.Certifier;
 import io.leeway.coordinator.terms.LiveGroup;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.model.formula.Formula;
@@ -15,9 +16,11 @@ import io.leeway.model.metric.Interval;
 import io.leeway.model.query.Query;
 import io.leeway.model.reduction.Quantile;
 import io.leeway.model.reduction.Reduction;
+import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.number.Range;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -35,8 +38,25 @@ enum Shortfall {
   /** It could be on either side of an alert's threshold. */
   UNDECIDED;
 
-  /** Those of a group's value. Its terms' results must be settled. */
-  static Set<Shortfall> of(
+  /**
+   * Finds the shortfalls of a group's value, and adds what each asks of probes to the targets of
+   * the group's terms. No more of their members must be expected.
+   */
+  static Set<Shortfall> addTargets(
+      LiveGroup group, Certifier.Batch batch, WorkMeter meter, Map<LiveTerm, ProbeTarget> targets) {
+    Query query = group.query().standing().query();
+    List<TermResult> terms = group.terms().stream().map(batch::resultOf).toList();
+    Set<Shortfall> found = of(query, group, batch.evaluationOf(query, group, meter), terms);
+    for (Shortfall shortfall : found) {
+      for (LiveTerm term : group.terms()) {
+        targets.merge(
+            term, shortfall.target(group, term, batch.resultOf(term), terms), ProbeTarget::and);
+      }
+    }
+    return found;
+  }
+
+  private static Set<Shortfall> of(
       Query query, LiveGroup group, Evaluation evaluation, List<TermResult> terms) {
     Result value = evaluation.result();
     Set<Shortfall> found = EnumSet.noneOf(Shortfall.class);
@@ -72,7 +92,8 @@ enum Shortfall {
         .anyMatch(summary -> summary.value().width() > (areSums ? summary.reporting() : 1));
   }
 
-  ProbeTarget target(LiveGroup group, LiveTerm term, TermResult result, List<TermResult> terms) {
+  private ProbeTarget target(
+      LiveGroup group, LiveTerm term, TermResult result, List<TermResult> terms) {
     Interval reported = result.summary().value();
     return switch (this) {
       case UNDECIDED -> new ProbeTarget(reported, 0);

@@ -99,13 +99,6 @@ public final class LiveGroup implements Certifier.Group {
                 result.summary().partial(), result.assumed(), result.metric());
   }
 
-  /** Whether the term's whole interval misses the bound, though the missing members leave room. */
-  public boolean isTooWideBesideMissing(LiveTerm term, TermResult result) {
-    Interval whole = result.whole(term.reduction());
-    return whole.width() > allowance(term, whole, result.metric(), result.members()).ticks()
-        && roomBesideMissing(term, result) >= 0;
-  }
-
   /**
    * The missing can move a quantile to a member whose filter reaches far down. A relative bound
    * would allow almost nothing there, though one probe would bring that end back.

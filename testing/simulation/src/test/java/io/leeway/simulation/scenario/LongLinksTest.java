@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Settings;
+import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.Timetable;
@@ -179,6 +181,34 @@ class LongLinksTest {
         .filteredOn(told -> isOf(told, "median"))
         .isNotEmpty()
         .allMatch(told -> told.answer().result().withinBound());
+  }
+
+  /** The new query is too late for a plan, and the catalog's confirmation too late for a probe. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sum(load{run=\"r1\"}) within 510",
+        "quantile(0, load{run=\"r1\"}) > 790 within 500 tolerate 1 missing"
+      })
+  void whateverAnAnswerWouldBeProbedForIsProbedBeforeTheCatalogIsConfirmed(String query) {
+    ScenarioCluster scene = farApart(340);
+    scene.world.log().impair((host, way) -> true, Conditions.delayed(200 * MS, 0));
+    List.of("all", "a", "b", "c", "d").forEach(id -> scene.submit(new Command.DeleteQuery(id)));
+    List.of(800, 900, 995).forEach(value -> scene.startRun("v" + value, "a", 1, value));
+    scene.put("q", query.replaceFirst("( > 790)? within \\d+", " within 2000"));
+    scene.run(10 * BEAT_US);
+    scene.source("v995").kill();
+    scene.run(5 * BEAT_US);
+    scene.runPastBeat(BEAT_US - 500 * MS);
+
+    scene.put("q", query);
+    scene.runPastBeat(AnswerTimes.LATEST_DEADLINE_US);
+
+    for (CoordinatorHost host : scene.world.coordinators()) {
+      Result result = scene.read(host, "q").result();
+      assertThat(result.withinBound()).isTrue();
+      assertThat(result.alert()).isNotEqualTo(AlertState.UNKNOWN);
+    }
   }
 
   @Test
