@@ -157,8 +157,27 @@ Three of 2,000 plain seeds failed at 96d8d71b, and about 10,000 more seeds in th
 
 For the first, widening the sampled result by the newer value lost by argument: a noisy gauge would seldom have been bounded. Other expressions over gauges are still sampled.
 
-**Not mended:** one plain seed in 4,000 failed `OwnershipSettles`. After a partition one coordinator took zones alone for ten beats, and the others then took
-some of them from it, also one at a beat. No answer was wrong.
+A second batch came from those runs and from 85,000 more seeds.
+
+| seed | invariant | cause | remedy |
+| --- | --- | --- | --- |
+| 2814103623 | `OwnershipSettles` | An evicted coordinator joined again at once, on heartbeats that had been sent before its eviction, and was evicted again every 6 ms. Each time doubled its wait for zones, so zones began to move once more three minutes after the faults. | It joins only when every active peer has echoed a heartbeat that it sent since it was last active. `RegressionsTest`, in which the fault cost 142 commits |
+| 1216 | `LivingWithMissing` | The dead played no part. A ranking's leader fell behind, and the next in line had an open filter at another coordinator. A partial, a probe and another partial took 1.12 s. | A coordinator that is short of time plans and probes a max, a min or a ranking for its own members, as it already probed a sum. `LongLinksTest` |
+| 3101008485 and 3101041767 `--series`, 3103045310 `--large --series` | `LivingWithMissing`, `Recovery` | `EarlyProbes` had its own short list of reasons to probe. For a sum beside missing members, or an undecided alert, the probe waited for a far catalog. The third seed, of a ratio, passes with the remedy, but its trace was not read. | It asks `Shortfall`, as an answer does. `LongLinksTest` |
+| 3100001902 and three more | `Order` | **The trial was wrong.** It left the only coordinator's clock minutes ahead for over 30 s, which [the guarantees](../docs/guarantees.md#what-is-assumed) say cannot be caught. | Such a step is put right after 29 s, as a subtle one already was. |
+
+Keeping its own leaders sharp costs reports only where links are long. In one replay each, with seed 1, reports into coordinators rose from 2.59% of streaming to 2.60%
+on `planet` with 3,000 sources, and from 1.62% to 1.86% on `kestrel` with 2,000 sources and every relay 380 ms away. Two options lost by argument. To probe
+its own part without planning for it would have sampled every member of a ranking, and to keep only the runner-up sharp fails when two fall together.
+
+For `Order`, a lone coordinator could stay down after a step until it is restarted. That lost by argument: a sleep and a correction of its clock look the same to it.
+
+**Not mended,** and none with a wrong answer:
+
+- 3100000868: a value was 0.00001 above a count's threshold, which is less than a tick, so its side could not be told.
+- 3102013229 `--large`: a bound was finer than a filter's floats, so every beat needed a probe. The probe went out at once, but over two
+  lopsided links its result reached one coordinator after 1.1 s.
+- A quantile can still need a probe that only a peer's partial shows, since a coordinator's own part says little about it.
 
 ## The cost of a seed
 
