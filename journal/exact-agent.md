@@ -31,10 +31,11 @@ let one disk at exactly 90% hide the others. So there is one unknown value, whic
 | --- | --- |
 | Rebase the running total now and then. | Every rise is lost from the wild sample until the rebase. |
 | Add up all 66 rows at each scrape, as `max_over_time` did. | It is right, but costs 66 interval additions for each series. |
-| **chosen:** two stacks, for every function | A sample costs about four merges, and nothing is subtracted. One class now serves all the functions. |
+| Two stacks, for every function (9b5a9e6a). | A sample costs about four merges, and nothing is subtracted. It was chosen first, and [took five times the time](#what-it-costs). It still serves `max_over_time` and its kin. |
+| **chosen** for `rate` and its kin: a running total of intervals, which starts again just before it would swallow a step | A sample costs two additions. Outward rounding makes it right, and starting again keeps it narrow. |
 
 Nobody saw when a series rose while it was off the page. Leaving that rise out, as Prometheus does, or spreading it evenly, is a guess. Doubting it for a whole window would make a series
-that flickers always wide. So its lower end is credited to the pane in which the gap began, and its upper end to the pane in which it ended. The rate is then exact until the window starts inside the gap.
+that flickers always wide. So its lower end is credited to the moment at which the gap began, and its upper end to the moment at which it ended. The rate is then exact until the window starts inside the gap.
 
 A series that has gone is remembered for five minutes, so that it is not taken to be new.
 A series that is new on a page still counts from its first sample, as in Prometheus. Doubting its whole first value would be stricter, but one old counter coming into view would then
@@ -59,9 +60,28 @@ Writing the rule down also found relatives of the listed faults by reading:
 
 `testing/tools/agent-cost.py` has 2,000 counters in 40 queries. These are one run each, side by side on a busy machine. All 40 answers were bounded in each.
 
-| input | at 96d8d71b | with intervals |
+| input | at 96d8d71b | two stacks |
 | --- | --- | --- |
 | a page | 82 MB, 0.67% of a core | 87 MB, **1.20%** |
 | OTLP's JSON every 5 s | 93 MB, 0.87% | 97 MB, 0.97% |
 
-So the evaluator takes nearly twice the time, and both stay under the aims of 100 MB and 2%. Each operation now makes a small object, which the agent's quick compiler does not remove.
+Both stay under the aims of 100 MB and 2%, and that misled us: a daemon spends most of its time parsing. The bench has no parsing, and 6,000 agents in four processes
+(`./leeway bench --series --sources 6000 --queries 2500 --seconds 80 --seed 23571`, three runs each, alternately).
+
+| | at 96d8d71b | two stacks (9b5a9e6a) |
+| --- | --- | --- |
+| the fleet's cores | 1.61, 1.89, 1.80 | **9.27, 7.54, 8.70** |
+| replay lag, in seconds (the limit is 0.5) | 0.45, 0.41, 0.21 | **0.65, 0.59, 0.77** |
+| offences | 0 | 0 |
+
+A loop over 3,000 stores of 200 series each, on a busy machine, then showed where the time went.
+
+| evaluator | a scrape | garbage | a store |
+| --- | --- | --- | --- |
+| at 96d8d71b, in plain doubles | 11 to 18 µs | 24 bytes | 75 KB |
+| two stacks, with an object for each operation | 76 µs | 42 KB | 156 KB |
+| two stacks, in place | 51 µs | | |
+| **chosen:** running totals, in place | 40 to 49 µs | under 1 KB | 131 to 151 KB |
+| the same, rounding without a branch | 43 µs | under 1 KB | 151 KB |
+
+We guessed that mispredicted branches in the rounding were the rest, and the last row shows that they are not. The profile is flat. Being right costs twice the memory and about three times the time.

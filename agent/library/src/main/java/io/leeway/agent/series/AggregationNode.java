@@ -49,7 +49,7 @@ final class AggregationNode extends Node {
     values.clear();
     for (int i = 0; i < groupOf.length; i++) {
       if (operand.values.isPresent(i)) {
-        add(groupOf[i], operand.values.get(i));
+        add(groupOf[i], i);
       }
     }
     if (aggregation.function() == Aggregation.Function.STDDEV
@@ -69,18 +69,21 @@ final class AggregationNode extends Node {
     }
   }
 
-  private void add(int group, Range value) {
-    values.set(group, counts[group] == 0 ? value : combine(values.get(group), value));
-    counts[group]++;
-  }
-
-  private Range combine(Range sofar, Range value) {
-    return switch (aggregation.function()) {
-      case SUM, AVG, STDDEV, STDVAR -> Arithmetic.plus(sofar, value);
-      case MIN -> Arithmetic.min(sofar, value);
-      case MAX -> Arithmetic.max(sofar, value);
-      case COUNT, GROUP -> Arithmetic.isUnknown(value) ? value : sofar;
-    };
+  private void add(int group, int index) {
+    if (counts[group]++ == 0) {
+      values.set(group, operand.values.get(index));
+      return;
+    }
+    switch (aggregation.function()) {
+      case SUM, AVG, STDDEV, STDVAR -> values.add(group, operand.values, index);
+      case MIN -> values.set(group, Arithmetic.min(values.get(group), operand.values.get(index)));
+      case MAX -> values.set(group, Arithmetic.max(values.get(group), operand.values.get(index)));
+      case COUNT, GROUP -> {
+        if (Arithmetic.isUnknown(operand.values.get(index))) {
+          values.set(group, Arithmetic.UNKNOWN);
+        }
+      }
+    }
   }
 
   /** A bucket that only some of the added histograms have lacks the others' observations. */

@@ -103,15 +103,6 @@ final class Checkpoints {
     return nowUs - timeUs(row);
   }
 
-  /** Returns the oldest row that is not older than a time. There must be one. */
-  int firstRowFrom(long timeUs) {
-    int row = 0;
-    while (timeUs(row) < timeUs) {
-      row++;
-    }
-    return row;
-  }
-
   private int slot(int row) {
     int slot = first + row;
     return slot < timesUs.length ? slot : slot - timesUs.length;

@@ -42,16 +42,14 @@ final class ResultLog {
     this.clock = clock;
   }
 
-  /** Adds a result, in which each key has the value at its index. */
-  synchronized void add(Key[] keys, Values values, int[] indexes, long freshUntilUs) {
+  /** Adds a result, in which the keys are those of the values that are present. */
+  synchronized void add(Key[] keys, Values values, long freshUntilUs) {
     Result result = append(null, freshUntilUs);
     result.keys = keys;
     if (result.values.size() != keys.length) {
       result.values = new Values(keys.length);
     }
-    for (int i = 0; i < keys.length; i++) {
-      result.values.copy(i, values, indexes[i], 1);
-    }
+    result.values.copyPresent(values);
   }
 
   synchronized void addUnknown(Unknown problem) {

@@ -89,30 +89,39 @@ final class Root {
 
   /** Logs only the series that are present, so that the log holds no more than a report can. */
   private void logValues(Node top) {
-    int[] indexes = IntStream.range(0, top.series.length).filter(top.values::isPresent).toArray();
-    if (indexes.length > ExpressionReading.MAX_KEYS) {
+    int count = 0;
+    for (int i = 0; i < top.series.length; i++) {
+      count += top.values.isPresent(i) ? 1 : 0;
+    }
+    if (count > ExpressionReading.MAX_KEYS) {
       log.addUnknown(Unknown.TOO_MANY_KEYS);
-    } else if (!findKeys(top, indexes)) {
+    } else if (!findKeys(top, count)) {
       log.addUnknown(Unknown.AMBIGUOUS);
     } else {
-      log.add(keys, top.values, indexes, top.freshUntilUs);
+      log.add(keys, top.values, top.freshUntilUs);
       hasHadAValue = true;
     }
   }
 
   /** Brings the keys up to date, and returns false if two series have the same. */
-  private boolean findKeys(Node top, int[] indexes) {
-    Labels[] labels = new Labels[indexes.length];
-    Arrays.setAll(labels, i -> top.series[indexes[i]]);
+  private boolean findKeys(Node top, int count) {
+    Labels[] labels = count == top.series.length ? top.series : presentSeries(top);
     if (!Arrays.equals(labels, present)) {
       Key[] next = Arrays.stream(labels).map(this::keyOf).distinct().toArray(Key[]::new);
       if (next.length < labels.length) {
         return false;
       }
-      present = labels;
       keys = next;
     }
+    present = labels;
     return true;
+  }
+
+  private static Labels[] presentSeries(Node top) {
+    return IntStream.range(0, top.series.length)
+        .filter(top.values::isPresent)
+        .mapToObj(index -> top.series[index])
+        .toArray(Labels[]::new);
   }
 
   private Key keyOf(Labels labels) {

@@ -1,7 +1,6 @@
 package io.leeway.agent.series;
 
 import io.leeway.protocol.expression.Unknown;
-import io.leeway.protocol.number.Range;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +32,7 @@ final class SlidingWindow implements Stage {
 
   private final Values scratch;
 
-  /** Makes a window with no series. One of no length has only the latest sample. */
+  /** Makes a window with no series. */
   SlidingWindow(long lengthUs, Summary summary) {
     this.summary = summary;
     this.fields = summary.fields();
@@ -47,7 +46,8 @@ final class SlidingWindow implements Stage {
     Unknown problem = advanceTo(atUs);
     for (int i = 0; i < values.size(); i++) {
       if (values.isPresent(i)) {
-        add(i, values.get(i), atUs);
+        summary.describe(atUs - originUs, values.get(i), scratch);
+        merge(open, i * fields, scratch, 0);
       }
     }
     finish(values, atUs);
@@ -67,7 +67,7 @@ final class SlidingWindow implements Stage {
   }
 
   /** Moves the window's end. Returns why the panes do not cover it, or null if they do. */
-  @Nullable Unknown advanceTo(long atUs) {
+  private @Nullable Unknown advanceTo(long atUs) {
     if (panes.size() == 0) {
       originUs = atUs;
     }
@@ -78,26 +78,8 @@ final class SlidingWindow implements Stage {
     return problem;
   }
 
-  /**
-   * Adds a value to the pane that a time is in, unless that has left the window. A pane that has
-   * ended takes it out of order, so the summary must not depend on order.
-   */
-  void add(int series, Range value, long timeUs) {
-    summary.describe(timeUs - originUs, value, scratch);
-    if (!hasEndedAPaneSince(timeUs)) {
-      merge(open, series * fields, scratch, 0);
-    } else if (timeUs > panes.timeUs(0)) {
-      addToEndedPane(series, panes.firstRowFrom(timeUs));
-    }
-  }
-
-  /** Whether a time is in a pane that has ended, or is before the window. */
-  boolean hasEndedAPaneSince(long timeUs) {
-    return panes.size() > 0 && timeUs <= panes.timeUs(panes.size() - 1);
-  }
-
   /** Writes each series' result, and ends the open pane if that is long enough. */
-  void finish(Values results, long atUs) {
+  private void finish(Values results, long atUs) {
     for (int i = 0; i < results.size(); i++) {
       scratch.set(0, null);
       if (panes.size() > 1) {
@@ -110,22 +92,6 @@ final class SlidingWindow implements Stage {
     if (panes.offer(open)) {
       mergeRow(back, 0, open, 0);
       open.clear();
-    }
-  }
-
-  /** Returns the time from the window's start to its end. */
-  long coveredUs() {
-    return panes.ageUs(0);
-  }
-
-  private void addToEndedPane(int series, int row) {
-    merge(panes.cells(), panes.indexOf(row, series), scratch, 0);
-    if (panes.timeUs(row) > frontEndUs) {
-      merge(back, series * fields, scratch, 0);
-      return;
-    }
-    for (int older = 1; older < row; older++) {
-      merge(panes.cells(), panes.indexOf(older, series), scratch, 0);
     }
   }
 

@@ -13,6 +13,12 @@ import org.jspecify.annotations.Nullable;
  * A function that adds up something about each step from one sample of a series to its next, as
  * {@code rate} adds up rises.
  *
+ * <p>Each series has a running total, and each checkpoint has the amount which, added to that
+ * total, gives the sum of the steps since. Each end of a range is added apart and rounded outwards,
+ * so that holds even for an amount whose lower end is above its upper. Before a total can swallow a
+ * far smaller step, it is moved into the checkpoints and starts again from zero. So a wild sample
+ * leaves no trace once it has left the window.
+ *
  * <p>A series that was left out of some scrapes takes one long step. Nobody saw when in that gap it
  * moved. So the step counts in full while the whole gap is in the window, and as anything from none
  * to all of it while the window starts inside the gap.
@@ -23,11 +29,17 @@ final class StepWindow implements Stage {
     Range between(double before, double after);
   }
 
+  private static final long NEVER = Long.MIN_VALUE;
+
+  /** A step that is so many times smaller than its total would lose 16 of its 53 bits to it. */
+  private static final double DWARFED = 0x1p16;
+
   private final Step step;
   private final boolean isOfCounters;
   private final LongFunction<Range> scale;
-  private final SlidingWindow steps;
-  private Values lastValues = Values.NONE;
+  private final Checkpoints past;
+  private Values totals = Values.NONE;
+  private double[] lastValues = {};
   private long[] lastSeenUs = {};
   private long lastAtUs;
 
@@ -42,71 +54,97 @@ final class StepWindow implements Stage {
     this.step = step;
     this.isOfCounters = isOfCounters;
     this.scale = scale;
-    this.steps = new SlidingWindow(lengthUs, Summary.Fold.of(Arithmetic::plus));
+    this.past = new Checkpoints(lengthUs, 1);
   }
 
   @Override
   public @Nullable Unknown apply(Values values, ScrapeContext scrape) {
-    long atUs = scrape.atUs();
-    Unknown problem = steps.advanceTo(atUs);
+    Unknown problem = past.advanceTo(scrape.atUs());
     NewCounters newSeries = isOfCounters ? scrape.newCounters() : NewCounters.START_AT_FIRST_VALUE;
     for (int i = 0; i < values.size(); i++) {
       if (values.isPresent(i)) {
-        addStep(i, values.get(i).lo(), newSeries, atUs);
-        lastValues.copy(i, values, i, 1);
-        lastSeenUs[i] = atUs;
+        double value = values.get(i).lo();
+        addStep(i, value, newSeries);
+        lastValues[i] = value;
+        lastSeenUs[i] = scrape.atUs();
       }
     }
-    lastAtUs = atUs;
-    steps.finish(values, atUs);
-    Range divisor = scale.apply(steps.coveredUs());
-    for (int i = 0; i < values.size(); i++) {
-      if (values.isPresent(i)) {
-        values.set(i, Arithmetic.dividedBy(values.get(i), divisor));
-      }
+    lastAtUs = scrape.atUs();
+    if (past.offer(totals)) {
+      past.cells().negateEnds(past.indexOf(past.size() - 1, 0), totals.size());
+    }
+    if (problem == null) {
+      writeResults(values);
     }
     return problem;
   }
 
   @Override
   public void rearrange(int[] origins) {
-    steps.rearrange(origins);
-    lastValues = lastValues.rearranged(origins, 1);
-    long[] before = lastSeenUs;
-    lastSeenUs = Arrays.stream(origins).mapToLong(old -> old < 0 ? 0 : before[old]).toArray();
+    past.rearrange(origins);
+    totals = totals.rearranged(origins, 1);
+    double[] values = lastValues;
+    long[] timesUs = lastSeenUs;
+    lastValues = Arrays.stream(origins).mapToDouble(old -> old < 0 ? 0 : values[old]).toArray();
+    lastSeenUs = Arrays.stream(origins).mapToLong(old -> old < 0 ? NEVER : timesUs[old]).toArray();
   }
 
   @Override
   public int cellsPerSeries() {
-    return steps.cellsPerSeries() + Values.CELLS + 1;
+    return (past.capacity() + 2) * Values.CELLS;
   }
 
-  private void addStep(int series, double value, NewCounters newSeries, long atUs) {
-    boolean isKnown = lastValues.isPresent(series);
-    boolean continues = isKnown && lastSeenUs[series] == lastAtUs;
-    if (newSeries == NewCounters.START_AT_ZERO && !continues) {
-      steps.add(series, step.between(0, value), atUs);
-    } else if (isKnown) {
-      addSince(lastSeenUs[series], series, step.between(lastValues.get(series).lo(), value), atUs);
+  private void addStep(int series, double value, NewCounters newSeries) {
+    if (lastSeenUs[series] == lastAtUs) {
+      add(series, step.between(lastValues[series], value));
+    } else if (newSeries == NewCounters.START_AT_ZERO) {
+      add(series, step.between(0, value));
+    } else if (lastSeenUs[series] != NEVER) {
+      Range amount = step.between(lastValues[series], value);
+      add(series, amount.hull(ZERO));
+      // A window that starts before the gap gets what each end of the hull lacks of the step.
+      Range rest = new Range(Math.max(amount.lo(), 0), Math.min(amount.hi(), 0));
+      addToCheckpoints(series, rest, lastSeenUs[series]);
     } else if (newSeries == NewCounters.MAY_BE_OLD) {
-      steps.add(series, step.between(0, value).hull(ZERO), atUs);
+      add(series, step.between(0, value).hull(ZERO));
     } else {
-      steps.add(series, step.between(value, value), atUs);
+      add(series, step.between(value, value));
     }
   }
 
-  /**
-   * Adds a step that began at an earlier sample. If it spans panes, its last pane gets the hull of
-   * the step and zero. Its first pane gets the amount by which each end of that hull falls short of
-   * the step, so the two add up to the step until the first has left the window. That amount's
-   * lower end may be above its upper, which does no harm since a sum adds each end apart.
-   */
-  private void addSince(long beganUs, int series, Range amount, long atUs) {
-    if (steps.hasEndedAPaneSince(beganUs + 1)) {
-      steps.add(series, amount.hull(ZERO), atUs);
-      steps.add(series, new Range(Math.max(amount.lo(), 0), Math.min(amount.hi(), 0)), beganUs + 1);
-    } else {
-      steps.add(series, amount, atUs);
+  private void add(int series, Range amount) {
+    double size = Math.max(-amount.lo(), amount.hi());
+    if (size > 0 && totals.magnitude(series) > DWARFED * size) {
+      restartTotal(series);
     }
+    totals.add(series, amount.lo(), amount.hi());
+    if (Double.isInfinite(totals.magnitude(series))) {
+      restartTotal(series);
+    }
+  }
+
+  private void restartTotal(int series) {
+    addToCheckpoints(series, totals.get(series), Long.MAX_VALUE);
+    totals.set(series, ZERO);
+  }
+
+  private void addToCheckpoints(int series, Range amount, long untilUs) {
+    for (int row = 0; row < past.size() && past.timeUs(row) <= untilUs; row++) {
+      past.cells().add(past.indexOf(row, series), amount.lo(), amount.hi());
+    }
+  }
+
+  private void writeResults(Values results) {
+    long startUs = past.timeUs(0);
+    int start = past.indexOf(0, 0);
+    results.copy(0, totals, 0, totals.size());
+    for (int i = 0; i < results.size(); i++) {
+      if (lastSeenUs[i] > startUs) {
+        results.add(i, past.cells(), start + i);
+      } else {
+        results.set(i, null);
+      }
+    }
+    results.divideAll(scale.apply(past.ageUs(0)));
   }
 }

@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An array of values, each of which is a range or is absent. {@link Arithmetic} says what the
- * ranges mean. They are kept as bare doubles, because thousands of agents may share a heap.
+ * ranges mean. They are kept as bare doubles, and the arithmetic that every rate needs is done in
+ * place, because thousands of agents may share a process.
  */
 final class Values {
   static final Values NONE = new Values(0);
@@ -65,6 +66,64 @@ final class Values {
     System.arraycopy(source.ends, from * CELLS, ends, at * CELLS, count * CELLS);
   }
 
+  /** Fills this array with the values that are present in another, in their order. */
+  void copyPresent(Values source) {
+    int at = 0;
+    for (int from = 0; from < source.size(); from++) {
+      if (source.isPresent(from)) {
+        ends[at++] = source.ends[from * CELLS];
+        ends[at++] = source.ends[from * CELLS + 1];
+      }
+    }
+  }
+
+  /** Adds a value of another array to one of this. An absent value adds nothing. */
+  void add(int at, Values other, int from) {
+    if (other.isPresent(from)) {
+      add(at, other.ends[from * CELLS], other.ends[from * CELLS + 1]);
+    }
+  }
+
+  /** Adds the range with these ends to a value, which counts as zero if it is absent. */
+  void add(int index, double lo, double hi) {
+    double least = Range.sumAtMost(ends[index * CELLS], lo);
+    double most = 0 - Range.sumAtMost(-ends[index * CELLS + 1], -hi);
+    if (!setIfFinite(index, least, most)) {
+      Range added = new Range(lo, hi);
+      set(index, isPresent(index) ? Arithmetic.plus(get(index), added) : added);
+    }
+  }
+
+  /** Returns how far from zero a value may be, or zero if it is absent. */
+  double magnitude(int index) {
+    return isPresent(index)
+        ? Math.max(Math.abs(ends[index * CELLS]), Math.abs(ends[index * CELLS + 1]))
+        : 0;
+  }
+
+  /** Changes the sign of each end of some values, without swapping the ends. */
+  void negateEnds(int from, int count) {
+    for (int i = from; i < from + count; i++) {
+      if (isPresent(i)) {
+        ends[i * CELLS] = 0 - ends[i * CELLS];
+        ends[i * CELLS + 1] = 0 - ends[i * CELLS + 1];
+      }
+    }
+  }
+
+  /** Divides every value that is present by a finite, positive divisor. */
+  void divideAll(Range divisor) {
+    for (int i = 0; i < size(); i++) {
+      double lo = ends[i * CELLS];
+      double hi = ends[i * CELLS + 1];
+      double least = Range.quotientAtMost(lo, lo < 0 ? divisor.lo() : divisor.hi());
+      double most = 0 - Range.quotientAtMost(-hi, hi < 0 ? divisor.hi() : divisor.lo());
+      if (!setIfFinite(i, least, most) && isPresent(i)) {
+        set(i, Arithmetic.dividedBy(get(i), divisor));
+      }
+    }
+  }
+
   /**
    * Lays the values out for a new list of series.
    *
@@ -79,5 +138,15 @@ final class Values {
       }
     }
     return next;
+  }
+
+  /** Any operand that is absent, unknown, infinite or NaN gives an end that is not finite. */
+  private boolean setIfFinite(int index, double lo, double hi) {
+    boolean isFinite = Double.isFinite(lo) && Double.isFinite(hi);
+    if (isFinite) {
+      ends[index * CELLS] = lo;
+      ends[index * CELLS + 1] = hi;
+    }
+    return isFinite;
   }
 }

@@ -69,7 +69,7 @@ final class Windows {
 
   private static Range difference(double before, double after) {
     return Arithmetic.finiteOrUnknown(
-        Arithmetic.minus(Range.exactly(after), Range.exactly(before)));
+        new Range(Range.sumAtMost(after, -before), 0 - Range.sumAtMost(before, -after)));
   }
 
   private static Range change(double before, double after) {

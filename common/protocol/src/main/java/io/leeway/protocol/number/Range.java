@@ -105,8 +105,8 @@ public record Range(double lo, double hi) {
         : atMost(product, Math.fma(a, b, -product));
   }
 
-  /** The divisor must be positive. */
-  private static double quotientAtMost(double dividend, double divisor) {
+  /** Rounds down, unless the quotient is exact. The divisor must be positive. */
+  public static double quotientAtMost(double dividend, double divisor) {
     double quotient = dividend / divisor;
     if (dividend == 0 || (Double.isInfinite(divisor) && dividend > 0)) {
       return 0;
