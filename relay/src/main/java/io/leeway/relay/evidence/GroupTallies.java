@@ -1,5 +1,8 @@
 package io.leeway.relay.evidence;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summingInt;
+
 import io.leeway.link.evidence.ExpressionDigest;
 import io.leeway.link.evidence.ExpressionDigest.Group;
 import io.leeway.link.evidence.ExpressionDigest.Question;
@@ -14,10 +17,13 @@ import io.leeway.protocol.keyed.ExpressionReading;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 
 /**
  * Makes one {@link ExpressionDigest}. Each member of a group is either absent, or listed as having
@@ -26,6 +32,11 @@ import java.util.function.LongFunction;
 public final class GroupTallies {
   /** Keeps a digest well inside what a coordinator takes from a zone. */
   private static final int MAX_WEIGHT = 4 << 20;
+
+  /** Limits the work that one source causes: its values count once for each tally that has them. */
+  private static final int MAX_VALUES_PER_SOURCE = 20_000;
+
+  private static final int UNLIMITED = Integer.MAX_VALUE;
 
   /** What a zone's sources reported for the instant, by their positions. */
   public interface Reports {
@@ -112,32 +123,56 @@ public final class GroupTallies {
     return encoder.encode(instantUs, groups).with(outliers.take());
   }
 
-  /** The most weight that any tally may have. Only the heaviest are cut, and all of them alike. */
+  /** The most weight that any tally may have. */
   private int shareOfWeight() {
-    int[] weights =
-        drafts.stream()
-            .flatMap(draft -> draft.tallies().stream())
-            .mapToInt(Running::weight)
-            .sorted()
-            .toArray();
-    int left = MAX_WEIGHT;
-    for (int i = 0; i < weights.length; i++) {
-      int share = left / (weights.length - i);
-      if (weights[i] > share) {
+    return fairShare(
+        drafts.stream().flatMap(draft -> draft.tallies().stream()).mapToInt(Running::weight),
+        MAX_WEIGHT);
+  }
+
+  /** The limit on each demand that keeps their sum within a total. Only the largest are cut. */
+  private static int fairShare(IntStream demands, int total) {
+    int[] rising = demands.sorted().toArray();
+    int left = total;
+    for (int i = 0; i < rising.length; i++) {
+      int share = left / (rising.length - i);
+      if (rising[i] > share) {
         return share;
       }
-      left -= weights[i];
+      left -= rising[i];
     }
-    return MAX_WEIGHT;
+    return total;
   }
 
   private void addSource(int source, List<Running> tallies) {
     String id = reports.idOf(source);
     LongFunction<ExpressionReading> readings = reports.readingsOf(source);
+    int share = shareOfValues(tallies, readings);
+    Map<Long, Integer> spent = new HashMap<>();
     for (Running tally : tallies) {
-      ExpressionReading reading = readings.apply(tally.question.expression());
+      long expression = tally.question.expression();
+      ExpressionReading reading = readings.apply(expression);
+      int values = reading.values().size();
+      if (share != UNLIMITED && spent.merge(expression, values, Integer::sum) - values > share) {
+        reading = ExpressionReading.unknown(Unknown.TOO_MUCH_WORK);
+      }
       tally.add(source, id, reading);
-      outliers.inspect(source, tally.question.expression(), reading.values());
+      outliers.inspect(source, expression, reading.values());
     }
+  }
+
+  /**
+   * How many values each expression may add, before the source is missing from its later tallies.
+   */
+  private static int shareOfValues(
+      List<Running> tallies, LongFunction<ExpressionReading> readings) {
+    ToIntFunction<Running> values =
+        tally -> readings.apply(tally.question.expression()).values().size();
+    if (tallies.stream().mapToInt(values).sum() <= MAX_VALUES_PER_SOURCE) {
+      return UNLIMITED;
+    }
+    Map<Long, Integer> demands =
+        tallies.stream().collect(groupingBy(one -> one.question.expression(), summingInt(values)));
+    return fairShare(demands.values().stream().mapToInt(Integer::intValue), MAX_VALUES_PER_SOURCE);
   }
 }
