@@ -1,10 +1,14 @@
 package io.leeway.server.series;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.server.series.Series.Sample;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Current answers in Prometheus's text format.
@@ -13,41 +17,64 @@ import java.util.stream.Collectors;
  * lacks it, but would go on showing a stamped one for five minutes.
  */
 public final class Exposition {
-  private Exposition() {}
+  /** The text is copied several times on its way out, and two scrapes may be made at once. */
+  private static final long MAX_CHARACTERS = Runtime.getRuntime().maxMemory() / 32;
 
+  /** The format wants the samples of one family together. */
+  private final Map<MetricFamily, StringBuilder> families = new LinkedHashMap<>();
+
+  private long charactersLeft;
+
+  private Exposition(long maxCharacters) {
+    charactersLeft = maxCharacters;
+    Stream.of(Series.values()).forEach(this::addHeader);
+    Stream.of(RankSeries.values()).forEach(this::addHeader);
+  }
+
+  /** Throws {@link IllegalArgumentException} if the text would take too much of the heap. */
   public static String of(List<Answer> answers, long nowUs) {
-    List<Sample> samples =
-        answers.stream().flatMap(answer -> Series.samplesOf(answer).stream()).toList();
-    StringBuilder text = new StringBuilder();
-    for (Series series : Series.values()) {
-      appendHeader(text, series);
-      for (Sample sample : samples) {
+    return of(answers, nowUs, MAX_CHARACTERS);
+  }
+
+  static String of(List<Answer> answers, long nowUs, long maxCharacters) {
+    Exposition exposition = new Exposition(maxCharacters);
+    answers.forEach(answer -> exposition.add(answer, nowUs));
+    return String.join("", exposition.families.values());
+  }
+
+  private void add(Answer answer, long nowUs) {
+    for (Sample sample : Series.samplesOf(answer)) {
+      String labels = format(sample.track());
+      for (Series series : Series.values()) {
         Double value = series.valueAt(nowUs, sample.point());
         if (value != null) {
-          appendSample(text, series, sample.track(), value);
+          addSample(series, labels, value);
         }
       }
     }
-    List<RankSeries.Entry> entries =
-        answers.stream()
-            .filter(answer -> nowUs < answer.expiresUs())
-            .flatMap(answer -> RankSeries.entriesOf(answer).stream())
-            .toList();
-    for (RankSeries series : RankSeries.values()) {
-      appendHeader(text, series);
-      entries.forEach(entry -> appendSample(text, series, entry.track(), series.read(entry)));
+    if (nowUs < answer.expiresUs()) {
+      for (RankSeries.Entry entry : RankSeries.entriesOf(answer)) {
+        for (RankSeries series : RankSeries.values()) {
+          addSample(series, format(entry.track()), series.read(entry));
+        }
+      }
     }
-    return text.toString();
   }
 
-  private static void appendHeader(StringBuilder text, MetricFamily family) {
+  private void addHeader(MetricFamily family) {
     String name = family.metricName();
-    text.append("# HELP " + name + " " + family.help() + "\n# TYPE " + name + " gauge\n");
+    String header = "# HELP " + name + " " + family.help() + "\n# TYPE " + name + " gauge\n";
+    families.put(family, new StringBuilder(header));
   }
 
-  private static void appendSample(
-      StringBuilder text, MetricFamily family, Map<String, String> labels, double value) {
-    text.append(family.metricName()).append(format(labels)).append(' ').append(value).append('\n');
+  private void addSample(MetricFamily family, String labels, double value) {
+    String line = family.metricName() + labels + " " + value + "\n";
+    charactersLeft -= line.length();
+    if (charactersLeft < 0) {
+      throw new IllegalArgumentException(
+          "these answers are too large for one scrape; name fewer, with the parameter query");
+    }
+    requireNonNull(families.get(family)).append(line);
   }
 
   private static String format(Map<String, String> labels) {

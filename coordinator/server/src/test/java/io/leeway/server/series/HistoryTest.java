@@ -1,6 +1,7 @@
 package io.leeway.server.series;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leeway.coordinator.answer.Answer;
@@ -15,6 +16,7 @@ import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -92,6 +94,15 @@ class HistoryTest {
     history.onDeleted("q");
 
     assertThat(values("leeway_query_status")).containsExactly("2=2", "3=2", "4=2");
+  }
+
+  @Test
+  void aScrapeThatWouldFillTheHeapIsRefused() {
+    List<Answer> endless = Collections.nCopies(Integer.MAX_VALUE, answer("q", 2, Status.BOUNDED));
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Exposition.of(endless, 3 * SECOND, 10_000))
+        .withMessageContaining("too large for one scrape");
   }
 
   @Test
