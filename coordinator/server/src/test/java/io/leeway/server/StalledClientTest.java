@@ -1,9 +1,12 @@
 package io.leeway.server;
 
+import static io.leeway.server.Cluster.await;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import io.leeway.client.LeewayClient;
+import io.leeway.relay.host.RelayHost;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -71,6 +74,46 @@ class StalledClientTest {
         socket.close();
       }
     }
+  }
+
+  @Test
+  void ofWatchersThatNeverReadSomeAreCutOff() throws Exception {
+    int watchers = 200;
+    byte[] request = "GET /v1/watch HTTP/1.1\r\nHost: a\r\n\r\n".getBytes(US_ASCII);
+    List<Socket> stalled = new ArrayList<>();
+    try (Cluster cluster = new Cluster(dir)) {
+      CoordinatorHost host = cluster.coordinator("c1");
+      RelayHost relay = cluster.builtInRelay("ams", host);
+      LeewayClient client = cluster.client(host);
+      client.putMetric(Cluster.LOAD);
+      for (int n = 0; n < 64; n++) {
+        cluster.agent("s" + n, relay.address(), 10);
+      }
+      Http http = new Http(host.httpAddress());
+      while (stalled.size() < watchers) {
+        stalled.add(connect(host.httpAddress()));
+        stalled.get(stalled.size() - 1).getOutputStream().write(request);
+      }
+      await(() -> watchesAt(http), count -> count == watchers);
+
+      // One answer has half a megabyte.
+      String large = "sum by (instance) (load * 1)";
+      for (int n = 0; n < 4; n++) {
+        large = "label_replace(%s, 'l%d', '%s', '', '')".formatted(large, n, "x".repeat(1_900));
+      }
+      client.putQuery("large", large + " within 1");
+
+      await(() -> watchesAt(http), count -> count < watchers);
+    } finally {
+      for (Socket socket : stalled) {
+        socket.close();
+      }
+    }
+  }
+
+  private static int watchesAt(Http http) throws Exception {
+    String text = http.get("/metrics").text();
+    return (int) Double.parseDouble(text.split("\nleeway_watches ", 2)[1].split("\n", 2)[0]);
   }
 
   private static Socket connect(URI address) throws IOException {

@@ -52,6 +52,12 @@ public final class ApiRequest {
     return bodyBytes;
   }
 
+  /** About the most of its body that is buffered while the request is paused. */
+  long expectedBodyBytes() {
+    boolean isChunked = header("Transfer-Encoding") != null;
+    return isChunked ? MAX_BODY_BYTES : Math.min(wholeHeader("Content-Length", 0), MAX_BODY_BYTES);
+  }
+
   /** Does work on the API's loop, and throws instead if the token has had its share of that. */
   public <T> T onLoop(Supplier<T> work) {
     return loop.spend(owner, work);
@@ -68,6 +74,14 @@ public final class ApiRequest {
 
   public HttpServerResponse response() {
     return context.response();
+  }
+
+  /** Writes part of a streamed response, which counts as memory held until the client takes it. */
+  public Future<Void> write(Buffer part) {
+    HttpConnection connection = http().connection();
+    int bytes = part.length();
+    connections.hold(connection, bytes);
+    return response().write(part).onComplete(sent -> connections.release(connection, bytes));
   }
 
   /** The {@code :id} of the path, which names a thing of the given kind. */

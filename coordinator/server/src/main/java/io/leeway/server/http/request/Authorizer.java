@@ -20,7 +20,7 @@ public final class Authorizer {
   private static final String BEARER = "Bearer ";
 
   /** The owner of requests that need no token. */
-  private static final String ANONYMOUS = "(anonymous)";
+  static final String ANONYMOUS = "(anonymous)";
 
   /** A load balancer's checks and the console's own files, which tell nothing of the fleet. */
   private static final Set<String> PUBLIC = Set.of("/healthz", "/readyz", "/");

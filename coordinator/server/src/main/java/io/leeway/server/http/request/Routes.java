@@ -16,7 +16,9 @@ import io.vertx.ext.web.handler.HttpException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +56,7 @@ public final class Routes {
   private final List<String> endpoints = new ArrayList<>();
   private final FairQueue workers;
   private final LoopShares loopShares = new LoopShares(Clock.SYSTEM);
+  private final RequestRates rates = new RequestRates(Clock.SYSTEM);
 
   public Routes(
       Vertx vertx,
@@ -89,7 +92,7 @@ public final class Routes {
             context ->
                 Future.succeededFuture(context)
                     .map(asked -> admit(method, path, asked))
-                    .compose(request -> endpoint.apply(request).mapEmpty())
+                    .compose(request -> inTurn(request, () -> endpoint.apply(request).mapEmpty()))
                     .onFailure(failure -> refuse(context, failure)));
   }
 
@@ -110,6 +113,27 @@ public final class Routes {
   private ApiRequest admit(HttpMethod method, String path, RoutingContext context) {
     String owner = authorizer == null ? "" : authorizer.admit(method, path, context.request());
     return new ApiRequest(context, owner, connections, loopShares);
+  }
+
+  private Future<Void> inTurn(ApiRequest request, Supplier<Future<Void>> endpoint) {
+    long delayMs = TimeUnit.MICROSECONDS.toMillis(rates.delayUs(request.owner()));
+    if (delayMs == 0) {
+      return endpoint.get();
+    }
+    long unreadBytes = request.expectedBodyBytes();
+    HttpServerRequest http = request.http().pause();
+    connections.hold(http.connection(), unreadBytes);
+    return vertx
+        .timer(delayMs)
+        .compose(
+            turn -> {
+              connections.release(http.connection(), unreadBytes);
+              try {
+                return endpoint.get();
+              } finally {
+                http.resume();
+              }
+            });
   }
 
   private void refuseWith(Code code, String message) {

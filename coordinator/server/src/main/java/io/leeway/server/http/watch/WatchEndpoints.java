@@ -114,7 +114,7 @@ public final class WatchEndpoints {
     if (response.closed()) {
       return false;
     }
-    WatchStream stream = new WatchStream(new ResponseSocket(response), clock, afterUs);
+    WatchStream stream = new WatchStream(new ResponseSocket(request), clock, afterUs);
     streams.add(request.owner(), stream, queries);
     response
         .setChunked(true)
@@ -133,15 +133,15 @@ public final class WatchEndpoints {
     return true;
   }
 
-  private record ResponseSocket(HttpServerResponse response) implements WatchStream.Socket {
+  private record ResponseSocket(ApiRequest request) implements WatchStream.Socket {
     @Override
     public Future<Void> write(Buffer bytes) {
-      return response.write(bytes);
+      return request.write(bytes);
     }
 
     @Override
     public void close() {
-      response.reset();
+      request.response().reset();
     }
   }
 }
