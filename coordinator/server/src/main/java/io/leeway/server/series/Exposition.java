@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  */
 public final class Exposition {
   /** The text is copied several times on its way out, and two scrapes may be made at once. */
-  private static final long MAX_CHARACTERS = Runtime.getRuntime().maxMemory() / 32;
+  static final long MAX_CHARACTERS = Runtime.getRuntime().maxMemory() / 32;
 
   /** The format wants the samples of one family together. */
   private final Map<MetricFamily, StringBuilder> families = new LinkedHashMap<>();

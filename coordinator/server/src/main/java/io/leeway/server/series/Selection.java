@@ -19,6 +19,7 @@ import java.util.function.ObjDoubleConsumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * A PromQL selector, and its value over the history. Functions and operators are left out on
@@ -30,6 +31,7 @@ public final class Selection {
   private static final int MAX_VALUES = 250_000;
 
   private static final int LOOKS_PER_STEP = 4;
+  private static final int MOST_BYTES_PER_CHARACTER = 3;
 
   /** As in Prometheus, a series ends this long after it was last heard of. */
   private static final long LOOKBACK_US = 300_000_000;
@@ -87,6 +89,18 @@ public final class Selection {
     }
     meter.charge(matchers.stream().mapToLong(Matcher::stepsToCompile).sum());
     return new Selection(matchers, meter);
+  }
+
+  /** Refuses series whose labels would make a reply that takes too much of the heap. */
+  public static void requireRoomFor(Stream<Match> matches) {
+    long characters =
+        matches
+            .flatMap(match -> match.track().entrySet().stream())
+            .mapToLong(label -> label.getKey().length() + label.getValue().length())
+            .sum();
+    if (characters > Exposition.MAX_CHARACTERS / MOST_BYTES_PER_CHARACTER) {
+      throw new IllegalArgumentException("those series are too large for one reply; select fewer");
+    }
   }
 
   public List<Match> matches(History history) {

@@ -106,6 +106,15 @@ class HistoryTest {
   }
 
   @Test
+  void seriesWhoseLabelsWouldFillTheHeapAreRefused() {
+    Selection.Match large = new Selection.Match(Series.LO, Map.of("k", "x".repeat(1 << 20)));
+    int copies = (int) (Runtime.getRuntime().maxMemory() >> 24);
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Selection.requireRoomFor(Collections.nCopies(copies, large).stream()));
+  }
+
+  @Test
   void aScrapeShowsNoBoundsOnceTheyHaveExpired() {
     List<Answer> answers = List.of(answer("q", 2, Status.BOUNDED));
 

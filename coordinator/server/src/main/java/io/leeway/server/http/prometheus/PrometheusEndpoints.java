@@ -116,6 +116,7 @@ public final class PrometheusEndpoints {
       Function<List<Value>, Object> format) {
     List<Result> results =
         Selection.parse(form.text("query"), new WorkMeter(MAX_STEPS)).evaluate(history, steps);
+    Selection.requireRoomFor(results.stream().map(Result::match));
     // Made one at a time as they are written, since all at once they would be ten times as large.
     Iterable<Object> items =
         () ->
@@ -130,6 +131,7 @@ public final class PrometheusEndpoints {
   /** The labels are made one series at a time, as they are written. */
   private Iterable<SortedMap<String, String>> series(PrometheusForm form) {
     List<Match> matches = matching(form).toList();
+    Selection.requireRoomFor(matches.stream());
     return () -> matches.stream().map(Match::labels).iterator();
   }
 
