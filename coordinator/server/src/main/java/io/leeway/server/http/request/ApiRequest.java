@@ -76,10 +76,16 @@ public final class ApiRequest {
     return context.response();
   }
 
+  /** Whether the token's share allows another {@link #write} now. */
+  public boolean mayWrite() {
+    return loop.mayStream(owner);
+  }
+
   /** Writes part of a streamed response, which counts as memory held until the client takes it. */
   public Future<Void> write(Buffer part) {
     HttpConnection connection = http().connection();
     int bytes = part.length();
+    loop.onStreamed(owner, bytes);
     connections.hold(connection, bytes);
     return response().write(part).onComplete(sent -> connections.release(connection, bytes));
   }

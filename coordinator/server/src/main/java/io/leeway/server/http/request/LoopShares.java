@@ -1,6 +1,7 @@
 package io.leeway.server.http.request;
 
 import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.time.TokenBucket;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -19,6 +20,12 @@ final class LoopShares {
   /** One piece of work that takes longer has probably met a pause, or cold code. */
   private static final long MOST_CHARGED_US = BURST_US / 2;
 
+  /** Sending is limited by its bytes. This is twice what the most watches of plain queries need. */
+  private static final int STREAMED_BYTES_PER_SECOND = 128 << 20;
+
+  private static final int STREAMED_BYTES_AT_ONCE = 32 << 20;
+
+  private final Map<String, TokenBucket> streamed = new HashMap<>();
   private final Clock clock;
   private final Map<String, Long> restedAtUs = new HashMap<>();
 
@@ -34,6 +41,15 @@ final class LoopShares {
     }
   }
 
+  /** Whether the token's watches may be sent more now. */
+  boolean mayStream(String owner) {
+    return owner.isEmpty() || streamedTo(owner).tryTake(0, clock.monotonicUs());
+  }
+
+  void onStreamed(String owner, int bytes) {
+    streamedTo(owner).take(bytes, clock.monotonicUs());
+  }
+
   <T> T spend(String owner, Supplier<T> work) {
     check(owner);
     long beganAtUs = clock.monotonicUs();
@@ -44,5 +60,13 @@ final class LoopShares {
       long fromUs = Math.max(beganAtUs, restedAtUs.getOrDefault(owner, beganAtUs));
       restedAtUs.put(owner, fromUs + SHARES * tookUs);
     }
+  }
+
+  private TokenBucket streamedTo(String owner) {
+    return streamed.computeIfAbsent(
+        owner,
+        first ->
+            new TokenBucket(
+                STREAMED_BYTES_AT_ONCE, STREAMED_BYTES_PER_SECOND, clock.monotonicUs()));
   }
 }

@@ -135,6 +135,11 @@ public final class WatchEndpoints {
 
   private record ResponseSocket(ApiRequest request) implements WatchStream.Socket {
     @Override
+    public boolean hasTurn() {
+      return request.mayWrite();
+    }
+
+    @Override
     public Future<Void> write(Buffer bytes) {
       return request.write(bytes);
     }

@@ -30,6 +30,9 @@ final class WatchStream {
 
   /** Where a stream's bytes go. */
   interface Socket {
+    /** If it has no turn, the stream tries again at the next heartbeat. */
+    boolean hasTurn();
+
     /** Completes when the operating system has taken all of them. */
     Future<Void> write(Buffer bytes);
 
@@ -97,7 +100,7 @@ final class WatchStream {
 
   /** Writes what was offered, as fast as the socket takes it. */
   void flush() {
-    while (!writing && !closed) {
+    while (!writing && !closed && socket.hasTurn()) {
       Buffer piece = nextPiece();
       if (piece.length() == 0) {
         return;

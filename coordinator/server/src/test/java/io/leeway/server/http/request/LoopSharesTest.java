@@ -28,6 +28,18 @@ class LoopSharesTest {
     assertThat(IntStream.range(0, 100)).allMatch(n -> spend("", 10_000));
   }
 
+  @Test
+  void theWatchesOfATokenThatWasSentTooMuchWait() {
+    shares.onStreamed("greedy", 40 << 20);
+    shares.onStreamed("", 40 << 20);
+    assertThat(shares.mayStream("greedy")).isFalse();
+    assertThat(shares.mayStream("another")).isTrue();
+    assertThat(shares.mayStream("")).isTrue();
+
+    clock.pass(100_000);
+    assertThat(shares.mayStream("greedy")).isTrue();
+  }
+
   private boolean spend(String owner, long workUs) {
     try {
       return shares.spend(

@@ -65,6 +65,19 @@ class WatchStreamsTest {
   }
 
   @Test
+  void aClientThatHadNoTurnGetsTheNewestAtTheNextHeartbeat() {
+    Client client = new Client(0);
+    client.hasTurn = false;
+    streams.onAnswers(List.of(bounded("a", 1)));
+    streams.onAnswers(List.of(bounded("a", 2)));
+    assertThat(client.writes).isEmpty();
+
+    client.hasTurn = true;
+    streams.onHeartbeat(Event.heartbeat(0, true));
+    assertThat(client.answers()).containsExactly("a@2");
+  }
+
+  @Test
   void dropsAnAnswerThatExpiredBehindASlowSocket() {
     Client slow = new Client(0).stall();
     streams.onHeartbeat(Event.heartbeat(0, true));
@@ -195,6 +208,7 @@ class WatchStreamsTest {
   }
 
   private final class Client implements WatchStream.Socket {
+    boolean hasTurn = true;
     final List<String> writes = new ArrayList<>();
     final WatchStream stream;
     Promise<Void> room = Promise.promise();
@@ -225,6 +239,11 @@ class WatchStreamsTest {
           .results()
           .map(answer -> answer.group(1) + "@" + answer.group(2))
           .toList();
+    }
+
+    @Override
+    public boolean hasTurn() {
+      return hasTurn;
     }
 
     @Override
