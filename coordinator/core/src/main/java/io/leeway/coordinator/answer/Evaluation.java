@@ -2,6 +2,7 @@ package io.leeway.coordinator.answer;
 
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Truth;
+import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.query.Aggregate;
 import io.leeway.model.query.Alert;
 import io.leeway.model.query.Expression;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A query's values for one group of its members, at one instant. */
 public final class Evaluation {
+  /** This pays for summarising and merging a key, and limits how many a token's queries hold. */
+  private static final long STEPS_PER_EXTRA_KEY = 16;
+
   private final List<Value> values;
   private final List<Value> gone;
   private final @Nullable Value rest;
@@ -60,7 +64,8 @@ public final class Evaluation {
     Expression expression = query.expression();
     List<Operand> operands = new ArrayList<>();
     for (int index = 0; index < terms.size(); index++) {
-      meter.charge(terms.get(index).overAll().listed().size());
+      KeyedSummary keys = terms.get(index).overAll();
+      meter.charge(keys.listed().size() + STEPS_PER_EXTRA_KEY * SeriesResult.extraKeysOf(keys));
       operands.add(Operand.of(terms.get(index), expression.terms().get(index), expression));
     }
     return new FormulaResult(query, operands, members, instantUs, meter).evaluation();

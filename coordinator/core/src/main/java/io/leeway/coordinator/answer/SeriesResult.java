@@ -21,6 +21,14 @@ public record SeriesResult(
     boolean isSettled,
     KeyedSummary overAll,
     KeyedSummary overReported) {
+  /** A term with no more keys than this is paid for by its query's memory. */
+  public static final int ORDINARY_KEYS = 200;
+
+  /** How many keys a summary lists beyond the ordinary. */
+  public static int extraKeysOf(KeyedSummary summary) {
+    return Math.max(0, summary.listed().size() - ORDINARY_KEYS);
+  }
+
   public int missing() {
     return missingMembers.count();
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElseGet;
 
 import io.leeway.coordinator.answer.Absence;
 import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.SeriesResult;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Partial.Covered;
 import io.leeway.coordinator.evidence.Partial.Entry;
@@ -49,6 +50,12 @@ public final class LocalEvidence {
    */
   public record Request(ResolvedTerm term, Interval focus, float demand) {}
 
+  /**
+   * The most keys beyond the {@linkplain SeriesResult#ORDINARY_KEYS ordinary} that one amendment
+   * makes. Queries that are within their time have fewer, but none has been measured after a start.
+   */
+  private static final int MAX_EXTRA_KEYS = 2_000_000;
+
   private final long instantUs;
   private final Roster roster;
   private final @Nullable ZoneEvidence[] byZone;
@@ -62,6 +69,7 @@ public final class LocalEvidence {
   private final Long2ObjectMap<Entry> entries = new Long2ObjectOpenHashMap<>();
   private final RunningSummaries running;
   private boolean published;
+  private int extraKeys;
 
   public LocalEvidence(long instantUs, Roster roster, TermsByZone index) {
     this.instantUs = instantUs;
@@ -162,6 +170,7 @@ public final class LocalEvidence {
         heardZones,
         progress);
     List<Entry> changed = new ArrayList<>();
+    extraKeys = 0;
     for (Request request : requests) {
       TermSummary summary = running.of(request.term());
       if (summary == null) {
@@ -217,14 +226,15 @@ public final class LocalEvidence {
       return term.term().isOfGauge() ? summariseGauge(request, heardZones) : summariseSeries(term);
     } catch (RuntimeException e) {
       failures.onFailure("summarising " + request.term().term(), e);
-      return TermSummary.ofAbsent(
-          request.term().resolveMembers(roster).slicesIn(heardZones).stream()
-              .map(
-                  slice ->
-                      new Absence(
-                          slice.zone().number(), slice.positions(), Reason.INTERNAL_ERROR, false))
-              .toList());
+      return giveUp(request.term(), Reason.INTERNAL_ERROR);
     }
+  }
+
+  private TermSummary giveUp(ResolvedTerm term, Reason reason) {
+    return TermSummary.ofAbsent(
+        term.resolveMembers(roster).slicesIn(heardZones).stream()
+            .map(slice -> new Absence(slice.zone().number(), slice.positions(), reason, false))
+            .toList());
   }
 
   /** Over some of the heard zones. It changes nothing but their own caches. */
@@ -256,6 +266,7 @@ public final class LocalEvidence {
   private TermSummary summariseSeries(ResolvedTerm term) {
     Question question = term.series().question();
     Combiner combiner = new Combiner(question.combination());
+    int keys = 0;
     int reporting = 0;
     List<Absence> absences = new ArrayList<>();
     for (Slice slice : term.resolveMembers(roster).slicesIn(heardZones)) {
@@ -266,12 +277,17 @@ public final class LocalEvidence {
         absences.add(inRoster(absence, session.zone(), slice.zone()));
       }
       reporting += found.reporting();
+      keys += found.summary().listed().size();
+      if (keys > SeriesResult.ORDINARY_KEYS && extraKeys > MAX_EXTRA_KEYS) {
+        return giveUp(term, Reason.OVER_LIMIT);
+      }
       combiner.add(found.summary());
     }
     if (reporting == 0) {
       return TermSummary.ofAbsent(List.copyOf(absences));
     }
     Keyed partial = new Keyed(question.combination(), combiner.summary(term.listing()));
+    extraKeys += SeriesResult.extraKeysOf(partial.summary());
     return new TermSummary(reporting, partial, List.copyOf(absences));
   }
 

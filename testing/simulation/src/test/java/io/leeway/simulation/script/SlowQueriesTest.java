@@ -93,6 +93,18 @@ class SlowQueriesTest {
     assertThat(states("slow")).containsOnly(BOUNDED);
   }
 
+  @Test
+  void termsThatDifferOnlyInTheirSelectorsEachPayForTheirKeys() {
+    setKeys(500);
+    List<String> terms =
+        IntStream.range(0, 16).mapToObj("max(sum by (k) (m{site!='%d'}))"::formatted).toList();
+    put("slow", String.join(" + ", terms) + " within 1% every 200ms", "greedy");
+    cluster.runBeats(4);
+
+    assertThat(states("slow")).containsOnly(SLOW);
+    assertThat(states("bystander")).containsOnly(BOUNDED);
+  }
+
   private void setKeys(int keys) {
     cluster.setPage(
         "a",
