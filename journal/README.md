@@ -121,6 +121,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [limits-at-the-receiver](limits-at-the-receiver.md) | Keys are limited and checked where they arrive, and a zone cannot enrol what the inventory expects elsewhere. |
 | [hostile-clients](hostile-clients.md) | Costly requests take turns by token. |
 | [time-budgets](time-budgets.md) | The work of queries is counted in steps and shared by token, and a query that overruns is suspended. |
+| [attacks-on-the-budgets](attacks-on-the-budgets.md) | Other attacks of one token got past the budgets, and keys, requests and watches are now limited too. |
 
 ## Testing and releasing
 
