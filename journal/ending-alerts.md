@@ -66,6 +66,11 @@ A beat is left out only if a witness is missing: with any missing server, a list
 - We took a beat to be decided once. A server that returns is first drafted as missing and then heard, so its first beat was skipped, and the alert fired a beat late.
   In seed 2813100245 a beat was skipped for a report that was only slow, and then stayed undecided with every report in.
   In seed 2813400181 `--large --series` a late report overturned a failure, and an alert that had fired was given up as if it were pending.
+- We let every evaluation in which the condition held replace the witnesses, and when seeds 3102033688 `--large` and 3100026232 failed we blamed the order of the drafts. Printing what the decider
+  saw showed otherwise. The condition had truly held without the server at fault, but no client was told that the alert fired: once between two beats, and once while a gap left its `for` unknown.
+  Replaying the instants in order would, by that trace, have mended neither. So an alert that has fired now releases a witness only when it fires without it at a beat, in the last evaluation of that beat and before
+  any of a later instant. Order mattered too, as `WitnessHistoryTest` showed, so `WitnessHistory` replays the last six instants over a settled state. It does not keep only each instant's latest
+  evaluation, since an earlier one may have been given as firing. To count only the answers that are given would be exact, but drafts would need deciders of their own. That lost by argument.
 - We let a coordinator end a page if it had seen the condition hold since the page began. A restarted one sees the server return still at fault, is clear while its own wait runs,
   and would have resolved the page. What counts is whether it saw the condition hold *before the failure* that it goes by.
 - The first `AlertsEndOnEvidence` failed 3 of about 3,000 seeds on right answers. In the two that we traced, a member had returned and made the condition fail.
@@ -73,6 +78,7 @@ A beat is left out only if a witness is missing: with any missing server, a list
 ## What is left
 
 - A server that dies in the very beat at which the one at fault recovers holds the page until it is heard or retired. The page of a ratio, or of a sum that no server passes alone, also waits for any of its ten greatest contributors.
+- A draft that fires at a beat, and is neither given nor evaluated again, still releases the witnesses that it lacks. No seed has shown this.
 - The ranking often shows that a server was innocent at its last beat, but nothing uses that to release the page of a max.
 - Of two servers at fault in a sum or a formula, one that dies first is remembered only by the ranking. So it is overlooked where there is none: without an Alertmanager, in groups by a series label, or beyond the tenth.
 - While one server has over 100 offending series, the page of another that has recovered stays open. A list of fewer than 100 servers does not prove that no other offends: a relay
@@ -80,4 +86,4 @@ A beat is left out only if a witness is missing: with any missing server, a list
 - A page names twenty of the missing. With more, a coordinator that never saw the condition hold cannot end it over those that report, and one that started after a second server at fault had died may overlook that server.
 - An Alertmanager that restarts forgets a page that is unknown, and it is not sent again until it fires.
 
-`alerts-end.test`, `series-alerts-end.test`, `two-at-fault.test`, `ReconcilerTest`, `PageEndsTest` and `AlertmanagerTest` pin these rules.
+`alerts-end.test`, `series-alerts-end.test`, `two-at-fault.test`, `WitnessHistoryTest`, `ReconcilerTest`, `PageEndsTest` and `AlertmanagerTest` pin these rules.

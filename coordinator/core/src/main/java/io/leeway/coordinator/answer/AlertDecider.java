@@ -6,6 +6,7 @@ import io.leeway.coordinator.answer.AlertDecision.Failure;
 import io.leeway.model.formula.Truth;
 import io.leeway.model.query.Query;
 import io.leeway.protocol.time.Timetable;
+import java.util.HashSet;
 import java.util.Set;
 
 /**
@@ -16,7 +17,11 @@ import java.util.Set;
 final class AlertDecider {
   private final AlertHistory overAll;
   private AlertHistory overTolerated;
-  private Witnesses witnesses = new Witnesses();
+  private WitnessHistory witnesses = new WitnessHistory();
+
+  /** The missing members that a page shows to be witnesses, for as long as that page lasts. */
+  private final Set<String> recalled = new HashSet<>();
+
   private Failure latestFailure =
       new Failure(Witnesses.NEVER, Witnesses.NEVER, MissingMembers.NONE);
 
@@ -33,22 +38,22 @@ final class AlertDecider {
   }
 
   boolean hasHeld() {
-    return witnesses.heldAtUs() != Witnesses.NEVER;
+    return witnesses.latest().heldAtUs() != Witnesses.NEVER;
   }
 
   /** Whether the condition has held, and nothing has shown since that it no longer does. */
   boolean mayStillHold() {
-    return witnesses.areAwaited();
+    return witnesses.latest().areAwaited() || !recalled.isEmpty();
   }
 
   /** The failures that it has seen lacked these witnesses, and so showed nothing. */
   void recall(Set<String> sources) {
-    witnesses.onRecalled(sources);
+    recalled.addAll(sources);
     overTolerated = new AlertHistory();
   }
 
   void release(Set<String> sources) {
-    witnesses.onReleased(sources);
+    recalled.removeAll(sources);
   }
 
   AlertDecision decide(Query query, Value value, long instantUs, Timetable timetable) {
@@ -56,7 +61,7 @@ final class AlertDecider {
     Coverage coverage = value.result().coverage();
     Condition condition = value.condition() == null ? Condition.UNKNOWN : value.condition();
     Truth holds = weigh(query, condition, coverage.missing(), instantUs);
-    if (holds == Truth.UNKNOWN && !witnesses.areAnyAmong(coverage.missing())) {
+    if (holds == Truth.UNKNOWN && !witnesses.asOf(instantUs).areAnyAmong(coverage.missing())) {
       overTolerated.keep(instantUs);
     } else if (holds == Truth.UNKNOWN && coverage.tolerated()) {
       overTolerated.skip(condition.overTolerated() == Truth.FALSE, instantUs, timetable);
@@ -67,17 +72,19 @@ final class AlertDecider {
     AlertState certain =
         overAll.observe(forUs, AlertState.of(condition.overAll()), instantUs, timetable);
     AlertState tolerant = overTolerated.observe(forUs, AlertState.of(holds), instantUs, timetable);
-    if (certain == AlertState.FIRING || tolerant == AlertState.FIRING) {
-      witnesses.onFired();
+    if (holds == Truth.TRUE) {
+      boolean fires = certain == AlertState.FIRING || tolerant == AlertState.FIRING;
+      witnesses.onHeld(query, instantUs, coverage.missing(), fires, timetable.isBeat(instantUs));
     }
     if (certain == AlertState.FIRING && tolerant != AlertState.FIRING) {
       // A late report has overturned a failure over those that had reported.
       overTolerated = overAll.copy();
     } else if (tolerant == AlertState.CLEAR
         && mayStillHold()
-        && instantUs - forUs > witnesses.heldAtUs()) {
+        && instantUs - forUs > witnesses.latest().heldAtUs()) {
       // The alert never fired, and its witnesses have been silent for the whole of its "for".
-      witnesses = new Witnesses();
+      witnesses = new WitnessHistory();
+      recalled.clear();
     }
     if (certain != AlertState.UNKNOWN) {
       return AlertDecision.of(certain, Basis.ALL);
@@ -89,20 +96,29 @@ final class AlertDecider {
 
   /** What the tolerance makes of the condition. A failure that lacks a witness is unknown. */
   private Truth weigh(Query query, Condition condition, MissingMembers missing, long instantUs) {
-    witnesses.beforeWeighing(instantUs);
-    if (condition.overTolerated() == Truth.TRUE) {
-      // Groups of series have no ranking that would show which of their servers are at fault.
-      boolean hasGroupsOfSeries = !query.expression().formula().labels().isEmpty();
-      witnesses.onHeld(missing, query.isMetByOneMember(), hasGroupsOfSeries, instantUs);
-    } else if (condition.overAll() == Truth.FALSE) {
-      witnesses.onFailedOverAll(instantUs);
-      latestFailure = new Failure(instantUs, witnesses.heldAtUs(), MissingMembers.NONE);
-    } else if (condition.overTolerated() == Truth.FALSE) {
-      if (!witnesses.onFailedOverReported(missing, query.isMetByOneMember(), instantUs)) {
-        return Truth.UNKNOWN;
-      }
-      latestFailure = new Failure(instantUs, witnesses.heldAtUs(), missing);
+    if (condition.overTolerated() == Truth.UNKNOWN) {
+      witnesses.onUndecided(query, instantUs);
+      return Truth.UNKNOWN;
+    } else if (condition.overTolerated() == Truth.TRUE) {
+      hearRecalled(query.isMetByOneMember() ? missing : MissingMembers.NONE, true, instantUs);
+      return Truth.TRUE;
     }
-    return condition.overTolerated();
+    MissingMembers overlooked = condition.overAll() == Truth.FALSE ? MissingMembers.NONE : missing;
+    hearRecalled(overlooked, query.isMetByOneMember(), instantUs);
+    witnesses.onFailed(query, instantUs, overlooked);
+    Witnesses after = witnesses.asOf(instantUs);
+    if (condition.overAll() != Truth.FALSE && (after.areAwaited() || !recalled.isEmpty())) {
+      return Truth.UNKNOWN;
+    }
+    latestFailure = new Failure(instantUs, after.heldAtUs(), overlooked);
+    return Truth.FALSE;
+  }
+
+  /** Stops waiting for the recalled witnesses that are not among these, singly or all at once. */
+  private void hearRecalled(MissingMembers missing, boolean eachByItself, long instantUs) {
+    if (!witnesses.isOvertaken(instantUs)
+        && (eachByItself || recalled.stream().noneMatch(missing::mayInclude))) {
+      recalled.removeIf(source -> !missing.mayInclude(source));
+    }
   }
 }

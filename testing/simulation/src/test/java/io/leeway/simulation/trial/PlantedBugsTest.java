@@ -341,7 +341,9 @@ class PlantedBugsTest {
     THE_DEATH_OF_THE_SERVER_AT_FAULT_ENDS_AN_ALERT(
         "AlertsEndOnEvidence",
         new Patch(
-            "coordinator.answer.Witnesses", "if (state == State.NONE) {", "if (instantUs > 0) {")),
+            "coordinator.answer.Witnesses",
+            "if (state == State.NONE) {",
+            "if (missing != null) {")),
 
     AN_ALERT_IS_DECIDED_BEYOND_ITS_TOLERANCE(
         "TrueAlerts", new Patch("coordinator.answer.Condition", "&& coverage.tolerated()", "")),
