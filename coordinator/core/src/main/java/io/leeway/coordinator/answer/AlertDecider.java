@@ -81,6 +81,8 @@ final class AlertDecider {
       overTolerated = overAll.copy();
     } else if (tolerant == AlertState.CLEAR
         && mayStillHold()
+        && !witnesses.latest().hasFired()
+        && !witnesses.isOvertaken(instantUs)
         && instantUs - forUs > witnesses.latest().heldAtUs()) {
       // The alert never fired, and its witnesses have been silent for the whole of its "for".
       witnesses = new WitnessHistory();

@@ -101,6 +101,18 @@ class WitnessHistoryTest {
   }
 
   @Test
+  void anAlertThatFiredIsNotGivenUpAsIfItWerePending() {
+    query = Query.parse("sum(balance) > 5 for " + BEAT_US / 1000 + "ms tolerate 2 missing");
+    holds(1, "b");
+    assertThat(holds(2, "b")).isEqualTo(FIRING);
+    fails(3, "b");
+    isUndecided(3);
+    fails(4, "a");
+
+    assertThat(fails(5, "a")).isEqualTo(UNKNOWN);
+  }
+
+  @Test
   void anAlertThatFiredKeepsItsWitnessesIfTheBeatIsThenUndecided() {
     holds(1, "b");
     isUndecided(1);
