@@ -25,6 +25,7 @@ final class AlertMessages {
 
   private static final String UNKNOWN = "LeewayAlertUnknown";
   private static final String COORDINATOR_CANNOT_DECIDE = "LeewayCoordinatorCannotDecide";
+  private static final String WITHHELD = "LeewayAlertsWithheld";
   private static final String EXPRESSION = "expression";
   private static final String MISSING = "missing";
   private static final String MORE = "...";
@@ -146,6 +147,17 @@ final class AlertMessages {
         Map.of("summary", summary),
         snapshot.now(),
         until);
+  }
+
+  /** No coordinator ends it, since one that knows less would. It lapses when none renews it. */
+  AlertmanagerAlert withheldAlert(String owner, long queries, Instant from, Instant until) {
+    Map<String, String> labels = new HashMap<>(clusterLabels);
+    labels.put(AlertmanagerAlert.NAME_LABEL, WITHHELD);
+    labels.put("token", owner.isEmpty() ? "(none)" : owner);
+    String summary =
+        "%d of this token's queries are firing and are not sent, because it has too many alerts"
+            .formatted(queries);
+    return new AlertmanagerAlert(labels, Map.of("summary", summary), from, until);
   }
 
   private static Map<String, String> factsOf(StandingQuery query, Result result) {

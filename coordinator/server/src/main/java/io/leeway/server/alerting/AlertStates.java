@@ -4,9 +4,12 @@ import io.leeway.coordinator.answer.AlertState;
 import io.leeway.model.roster.Roster;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,12 +19,18 @@ final class AlertStates {
   /** An alert's state at an instant. */
   record Verdict(AlertState state, Instant at) {}
 
+  /** One token's pages may have about this many characters, so that they hold up no other's. */
+  private static final long MAX_SIZE_PER_OWNER = 10_000_000;
+
   private final AlertingOptions options;
   private final AlertMessages messages;
   private final Map<String, QueryAlerts> byQuery = new HashMap<>();
 
   /** When each query was found to be gone, until its alerts would have ended by themselves. */
   private final Map<String, Instant> deletedAt = new HashMap<>();
+
+  /** The queries whose pages are neither started nor ended, since their owner has too many. */
+  private final Set<QueryAlerts> withheld = new HashSet<>();
 
   private AlertSnapshot latest =
       new AlertSnapshot("", null, Instant.EPOCH, Map.of(), Map.of(), Roster.EMPTY);
@@ -46,6 +55,29 @@ final class AlertStates {
         .forEach(
             (id, entry) ->
                 byQuery.put(id, new QueryAlerts(byQuery.get(id), entry, snapshot, messages)));
+    withholdTheLargest();
+  }
+
+  private void withholdTheLargest() {
+    withheld.clear();
+    Map<String, Long> sizes = new HashMap<>();
+    List<QueryAlerts> smallestFirst =
+        byQuery.values().stream()
+            .filter(alerts -> alerts.firingGroups() > 0)
+            .sorted(
+                Comparator.comparingInt(QueryAlerts::firingGroups)
+                    .thenComparing(alerts -> alerts.query().id()))
+            .toList();
+    for (QueryAlerts alerts : smallestFirst) {
+      String owner = alerts.query().owner();
+      if (sizes.getOrDefault(owner, 0L) >= MAX_SIZE_PER_OWNER) {
+        withheld.add(alerts);
+      } else {
+        alerts
+            .firing(Map.of(), latest.now())
+            .forEach(page -> sizes.merge(owner, page.size(), Long::sum));
+      }
+    }
   }
 
   /**
@@ -56,8 +88,13 @@ final class AlertStates {
     Instant until = now.plus(Reconciler.VALIDITY);
     List<AlertmanagerAlert> firing = new ArrayList<>();
     for (QueryAlerts alerts : byQuery.values()) {
-      firing.addAll(alerts.firing(active, now.plus(Reconciler.PAGE_VALIDITY)));
+      if (!withheld.contains(alerts)) {
+        firing.addAll(alerts.firing(active, now.plus(Reconciler.PAGE_VALIDITY)));
+      }
     }
+    withheld.stream()
+        .collect(Collectors.groupingBy(alerts -> alerts.query().owner(), Collectors.counting()))
+        .forEach((owner, count) -> firing.add(messages.withheldAlert(owner, count, now, until)));
     List<QueryAlerts> undecided =
         byQuery.values().stream()
             .filter(alerts -> alerts.hasStayedUnknown(options.unknownAfter(), latest.now()))
@@ -83,7 +120,9 @@ final class AlertStates {
     String id = labels.get(AlertmanagerAlert.QUERY_LABEL);
     QueryAlerts alerts = byQuery.get(id);
     if (alerts != null) {
-      return alerts.verdictOn(alert);
+      return withheld.contains(alerts) && !AlertMessages.isLeewaysOwn(alert)
+          ? new Verdict(AlertState.UNKNOWN, latest.now())
+          : alerts.verdictOn(alert);
     }
     Instant deleted = deletedAt.get(id);
     return deleted == null ? null : new Verdict(AlertState.CLEAR, deleted);

@@ -33,8 +33,11 @@ final class QueryAlerts {
   /** How many members the query had when it was last seen to have data, or else zero. */
   private final int membersWithData;
 
-  /** By the labels of each firing group's page. */
+  /** By the labels of each firing group. */
   private final Map<Map<String, String>, Instant> firingSince = LabelOrder.newMap();
+
+  /** The same by the labels of its page, which are costly to make and seldom needed. */
+  private final Map<Map<String, String>, Instant> pagesFiringSince = LabelOrder.newMap();
 
   /** Worked out only for a query that has active alerts. */
   private @Nullable PageVerdicts verdicts;
@@ -57,10 +60,18 @@ final class QueryAlerts {
     int membersBefore = earlier == null ? 0 : earlier.membersWithData;
     this.membersWithData = answer.status() == Status.UNAVAILABLE ? membersBefore : answer.members();
     for (Answer.Group group : groupsThatAre(AlertState.FIRING)) {
-      Map<String, String> labels = messages.labels(query, group.labels());
+      Map<String, String> labels = group.labels();
       firingSince.put(
           labels, earlier == null ? now : earlier.firingSince.getOrDefault(labels, now));
     }
+  }
+
+  StandingQuery query() {
+    return query;
+  }
+
+  int firingGroups() {
+    return firingSince.size();
   }
 
   /** What must be looked at again in Alertmanager when it changes, besides what is firing. */
@@ -103,7 +114,11 @@ final class QueryAlerts {
   }
 
   boolean hasFiredSince(AlertmanagerAlert page, Instant instant) {
-    return firingSince.getOrDefault(page.labels(), Instant.MAX).isBefore(instant);
+    if (pagesFiringSince.isEmpty()) {
+      firingSince.forEach(
+          (group, since) -> pagesFiringSince.put(messages.labels(query, group), since));
+    }
+    return pagesFiringSince.getOrDefault(page.labels(), Instant.MAX).isBefore(instant);
   }
 
   /** One missed beat leaves an alert unknown for its whole {@code for}, so that is allowed too. */

@@ -220,6 +220,50 @@ class ReconcilerTest {
     assertThat(Reconciler.changes(states, active, at(102))).hasSize(starts ? 1 : 0);
   }
 
+  @Test
+  void aTokenWithTooManyPagesHoldsUpNeitherItsSmallAlertsNorAnotherTokens() {
+    Map<String, AlertSnapshot.Entry> alerts = new TreeMap<>();
+    for (int query = 0; query < 20; query++) {
+      alerts.put("Flood" + query, firingIn(500, "Flood" + query, "mallory"));
+    }
+    alerts.put("Small", firingIn(1, "Small", "mallory"));
+    alerts.put("Other", firingIn(600, "Other", "alice"));
+    states.update(new AlertSnapshot("c1", null, at(102), alerts, Map.of(), Roster.EMPTY));
+
+    List<String> names = namesIn(Reconciler.changes(states, List.of(), at(102)));
+
+    assertThat(names).containsOnlyOnce("Small", "LeewayAlertsWithheld");
+    assertThat(names).filteredOn("Other"::equals).hasSize(600);
+    assertThat(names).filteredOn(name -> name.startsWith("Flood")).hasSizeBetween(500, 3_000);
+  }
+
+  @Test
+  void beingWithheldDoesNotEndAPage() {
+    AlertSnapshot.Entry hot = firingIn(1_000, "Hot", "mallory");
+    Map<String, AlertSnapshot.Entry> alerts = new TreeMap<>(Map.of("Hot", hot));
+    states.update(new AlertSnapshot("c1", null, at(100), alerts, Map.of(), Roster.EMPTY));
+    List<AlertmanagerAlert> active = Reconciler.changes(states, List.of(), at(100));
+    for (int query = 0; query < 20; query++) {
+      alerts.put("Flood" + query, firingIn(500, "Flood" + query, "mallory"));
+    }
+    states.update(new AlertSnapshot("c1", null, at(102), alerts, Map.of(), Roster.EMPTY));
+
+    assertThat(active).hasSize(1_000);
+    assertThat(namesIn(Reconciler.changes(states, active, at(102)))).doesNotContain("Hot");
+  }
+
+  private static AlertSnapshot.Entry firingIn(int sites, String id, String owner) {
+    Metadata metadata = Metadata.of(Map.of(), Map.of("runbook", "x".repeat(3_900)));
+    Result firing = answer(102, "ams", AlertState.FIRING).result();
+    List<Answer.Group> groups = new ArrayList<>();
+    for (int site = 0; site < sites; site++) {
+      groups.add(new Answer.Group(new TreeMap<>(Map.of("site", "s" + site)), firing));
+    }
+    return new AlertSnapshot.Entry(
+        new StandingQuery(id, QUERY.query(), 1, 0, owner, metadata),
+        new Answer(id, 1, 102_000_000, Long.MAX_VALUE, firing, groups));
+  }
+
   private static MissingMembers lacking(String server) {
     Member member = new Member(server, new TreeMap<>());
     Zone zone = Roster.EMPTY.withZone(1, 0, "ams", List.of(member)).zones().get(0);
