@@ -12,6 +12,7 @@ The program that made the attacks was not kept.
 | 2,000 connections of reads, or of deletes | Another token's reads took 0.3 s, and up to 2.8 s. | 2 ms, and up to 47 ms |
 | 8,000 watches of one answer of 150 KB, never read | Reads took up to 5.4 s, and a watch expired three times. | Up to 1.5 s, and none expired. |
 | many groups or long labels, and then a scrape or `/api/v1/series` | The request filled the heap. | It is refused. |
+| 500 alerts with 500 firing groups each | Another token's page did not arrive in 30 s, and reads timed out. | It arrived in 2 s. Reads took 8 ms, and up to 209 ms. |
 
 ## The choices
 
@@ -22,10 +23,11 @@ The program that made the attacks was not kept.
 ## Wrong guesses
 
 - **That counting unread watches as memory would end their stall.** It still took 4.8 s, since the time went into writing each of them once. So a token's bytes are limited too.
+- **That limiting a token's pages would let the others' through.** They still took 16 s, since the answers and witnesses of 250,000 groups filled the heap. So firing groups count against the token too.
 
 ## Left
 
-- A token's firing groups have no limit, and 250,000 of them kept another token's alert from Alertmanager.
+- Pages that are withheld stay in Alertmanager, so a token that keeps displacing its own alerts can still pile them up there.
 - Servers with many keys use up the share of the token whose queries select them. Its newer queries are then suspended, though they select other servers.
 - The relay's limit is for each server, so it protects a zone of hundreds less than one of ten.
 - A ranking of a ratio of two sums over 5,000 keys, asked for `every 225ms`, is now `too_slow`. It was served before keys paid for being summarised.

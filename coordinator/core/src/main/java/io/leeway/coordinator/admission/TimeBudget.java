@@ -29,6 +29,12 @@ public final class TimeBudget {
 
   private static final long SURCHARGE = 3;
 
+  /** A firing group is remembered and sent on, so a token may have only about 30,000 of them. */
+  private static final long STEPS_PER_FIRING_GROUP = 600;
+
+  /** An ordinary alert must not become suspendable at the moment when it fires. */
+  private static final int ORDINARY_FIRING_GROUPS = 5;
+
   /** Tokens that use less than this are not told apart when queries are put in order. */
   private static final long LIGHT_STEPS = 1_000_000;
 
@@ -47,6 +53,9 @@ public final class TimeBudget {
   /** Of one evaluation. */
   private final Map<String, Long> measured = new HashMap<>();
 
+  /** Of the queries that had more firing groups than the ordinary. */
+  private final Map<String, Long> extraFiringGroups = new HashMap<>();
+
   /** Once a token has spent its share, its queries may take no more than they lately did. */
   public WorkMeter meterFor(StandingQuery standing) {
     long forOne = STEPS_PER_QUERY / instantsOf(standing.query());
@@ -64,6 +73,15 @@ public final class TimeBudget {
     long steps = Math.max(meter.steps(), meter.hasOverrun() ? before : before - before / DECAY);
     if (steps != before) {
       measured.put(standing.id(), steps);
+      shares.update(standing, chargeOf(standing));
+    }
+  }
+
+  /** Takes in how many of an alert's groups fire, which counts against its token alone. */
+  public void recordFiring(StandingQuery standing, long groups) {
+    long extra = Math.max(0, groups - ORDINARY_FIRING_GROUPS);
+    if (extra != extraFiringGroups.getOrDefault(standing.id(), 0L)) {
+      extraFiringGroups.put(standing.id(), extra);
       shares.update(standing, chargeOf(standing));
     }
   }
@@ -99,6 +117,7 @@ public final class TimeBudget {
     for (List<StandingQuery> waiting : byOwner.values()) {
       StandingQuery next = waiting.get(Math.floorMod(beatNumber / BEATS_PER_RETRY, waiting.size()));
       measured.remove(next.id());
+      extraFiringGroups.remove(next.id());
       shares.update(next, chargeOf(next));
     }
   }
@@ -121,6 +140,7 @@ public final class TimeBudget {
   void remove(String id) {
     predicted.remove(id);
     measured.remove(id);
+    extraFiringGroups.remove(id);
     shares.remove(id);
   }
 
@@ -139,7 +159,8 @@ public final class TimeBudget {
 
   private long chargeOf(StandingQuery standing) {
     long once = predicted.getOrDefault(standing.id(), 0L) + stepsMeasured(standing.id());
-    return chargeFor(once * instantsOf(standing.query()));
+    return chargeFor(once * instantsOf(standing.query()))
+        + STEPS_PER_FIRING_GROUP * extraFiringGroups.getOrDefault(standing.id(), 0L);
   }
 
   private static long chargeFor(long steps) {

@@ -2,6 +2,7 @@ package io.leeway.coordinator.evaluation;
 
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.aggregation.LocalAggregator;
+import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
@@ -286,7 +287,17 @@ public final class QueryEvaluator {
       StandingQuery standing, List<LiveGroup> groups, AnswerBuilder builder) {
     WorkMeter meter = registry.time().meterFor(standing);
     try {
-      return builder.of(standing, groups, meter);
+      AnswerBuilder.Draft draft = builder.of(standing, groups, meter);
+      if (standing.query().alert() != null) {
+        registry
+            .time()
+            .recordFiring(
+                standing,
+                draft.answer().groups().stream()
+                    .filter(group -> group.result().alert() == AlertState.FIRING)
+                    .count());
+      }
+      return draft;
     } finally {
       registry.time().record(standing, meter);
     }

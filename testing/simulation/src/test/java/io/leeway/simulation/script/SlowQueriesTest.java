@@ -105,6 +105,20 @@ class SlowQueriesTest {
     assertThat(states("bystander")).containsOnly(BOUNDED);
   }
 
+  @Test
+  void aTokensFiringGroupsAreLimitedThoughEachAlertIsCheap() {
+    setKeys(500);
+    List<String> ids = IntStream.range(100, 170).mapToObj(n -> "q" + n).toList();
+    Query alert = Query.parse(BY_KEY + " > 0");
+    ids.forEach(id -> cluster.submit(new Command.PutQuery(id, alert, "greedy")));
+    cluster.submit(new Command.PutQuery("modest", alert, "another"));
+    cluster.runBeats(5);
+
+    assertThat(states("q169")).containsOnly(SLOW);
+    assertThat(List.of("q100", "q150", "modest", "bystander"))
+        .allSatisfy(id -> assertThat(states(id)).containsOnly(BOUNDED));
+  }
+
   private void setKeys(int keys) {
     cluster.setPage(
         "a",
