@@ -73,6 +73,16 @@ class Api:
                 answered += 1
         return answered
 
+    def time(self, coordinator, path):
+        """Makes one read, and records its status and its times but not its reply."""
+        read = dict(to=coordinator, path=path, status=0, sent_us=now_us())
+        with closing(self._connect(coordinator, 8)) as connection, suppress(*FAILURES):
+            connection.request("GET", path, headers=self._headers)
+            response = connection.getresponse()
+            response.read()
+            read["status"] = response.status
+        self._journal.note("timed read", **read)
+
     def unread(self, coordinator, path):
         """Sends a read, and leaves its reply in the socket until that is closed."""
         connection = self._connect(coordinator, 5)

@@ -1,6 +1,7 @@
 """The processes, each on a host of its own, with security on."""
 
 import ctypes
+import json
 import os
 import shutil
 import signal
@@ -85,7 +86,7 @@ class Cluster:
         with open(self._log(host), "a") as log:
             self._log_start[host] = log.tell()
             self._processes[host] = subprocess.Popen(
-                [*self.network.on(host), *self._java, *map(str, self._command(host))],
+                [*self._enter(host), *self._java, *map(str, self._command(host))],
                 stdin=subprocess.PIPE,
                 stdout=log,
                 stderr=log,
@@ -180,6 +181,9 @@ class Cluster:
     def catalog_leader(self):
         roles = {m: self._said(m).rpartition("up to date, and ")[2] for m in MEMBERS}
         return next((m for m in MEMBERS if roles[m].startswith("leading")), MEMBERS[0])
+
+    def _enter(self, host):
+        return self.network.on(host)
 
     def _running(self, host):
         process = self._processes[host]
@@ -281,3 +285,47 @@ class SeriesCluster(Cluster):
         command += [f"--web.listen-address=:{ALERTMANAGER_PORT}"]
         with open(self._log("alertmanager"), "w") as log:
             subprocess.Popen(command, stdout=log, stderr=log)
+
+
+class DaemonCluster(SeriesCluster):
+    """Each zone's host also runs agents that are processes of their own: daemons, and hogs."""
+
+    token_names = (*Cluster.token_names, "stolen-read", "stolen-write")
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self._agents = {}
+
+    def start_daemon(self, id, labels, inputs):
+        relays = [self._at([relay], RELAY_PORT) for relay in RELAYS[labels["site"]]]
+        settings = {"id": id, "relays": relays, "key_file": str(self._make_key(id))}
+        settings |= {f"labels.{name}": value for name, value in labels.items()}
+        lines = [f"{name} = {json.dumps(value)}" for name, value in settings.items()]
+        self.disk(f"{id}.toml").write_text("\n".join([*lines, inputs]))
+        self._agents[id] = ["io.leeway.cli.Leeway", "agent", "--config", self.disk(f"{id}.toml")]
+        self.start(id)
+
+    def order_file(self, daemon, order):
+        """The daemon's exporters and senders obey the order while this file exists."""
+        return self.disk(f"{daemon}.{order}")
+
+    @contextmanager
+    def hogs(self, zone, noises):
+        ids = [f"{zone}-loot{n}" for n in range(len(noises))]
+        relays = [self.network.address[relay] for relay in RELAYS[zone]]
+        for id, noise in zip(ids, noises):
+            self._agents[id] = ["Hog", id, zone, self._make_key(id), *noise, RELAY_PORT, *relays]
+            self.start(id)
+        yield
+        for id in ids:
+            self.kill(id)
+
+    def _make_key(self, id):
+        self.run_keys("source", id[:2], id)
+        return self.keys / "sources" / id[:2] / f"{id}.key"
+
+    def _enter(self, host):
+        return self.network.on(host[:2] if host in self._agents else host)
+
+    def _command(self, host):
+        return self._agents.get(host) or super()._command(host)

@@ -7,10 +7,12 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
-from . import absences, coincidences, drills, membership, refusals, series, storm, workload
+from . import absences, coincidences, daemons, drills, membership, refusals, senders, series
+from . import storm, workload
 from .clients import RANDOM_IDS, STEADY_IDS, TOLERANT_IDS, Actor, Load, cast_for
-from .cluster import MEMBERS, AttackedCluster, Cluster, SeriesCluster, wait_until
+from .cluster import MEMBERS, AttackedCluster, Cluster, DaemonCluster, SeriesCluster, wait_until
 from .drills import RECOVERY_S
+from .hogs import Hogs
 from .incidents import Incidents
 from .intruders import Intruders
 from .restarts import RollingRestart
@@ -68,11 +70,30 @@ def _with_series(repository, folder, seed, links, coordinators):
     _finish(operator, load, watched=watched, names=cluster.names_in_status())
 
 
+def _with_daemons(repository, folder, seed, links, coordinators):
+    cluster = DaemonCluster(repository, folder, seed, links, coordinators or 4)
+    cluster.start_alertmanager()
+    operator = _start(cluster, seed)
+    ask = partial(operator.api.insist, operator.dice)
+    ask("PUT", "/v1/metrics/fullest", daemons.FULLEST)
+    load = Load(cluster, seed, daemons.cast_for(cluster.coordinators))
+    for id, labels in workload.daemons().items():
+        cluster.start_daemon(id, labels, senders.inputs_of(id))
+    everyone = workload.servers() | workload.daemons()
+    wait_until(lambda: ask("GET", "/v1/status")["sources"] == len(everyone), "the daemons")
+    _put(operator, daemons.steady_queries(operator.dice))
+    time.sleep(RECOVERY_S)
+    daemons.Trouble(cluster, seed).run()
+    Hogs(cluster, seed).run()
+    _finish(operator, load, steady=daemons.GAUGE_IDS + daemons.CALM_IDS, calm=daemons.CALM_IDS)
+
+
 PARTS = {
     "drills": partial(_with_gauges, Cluster, _drills),
     "storm": partial(_with_gauges, Cluster, _storm),
     "series": _with_series,
     "attacks": partial(_with_gauges, AttackedCluster, _attacks),
+    "daemons": _with_daemons,
 }
 
 

@@ -12,6 +12,7 @@ from functools import partial
 from . import workload
 from .cluster import CATALOG_PORT, MEMBERS, RELAYS
 from .drills import BEAT_S, Drill
+from .journal import now_us
 
 # ZooKeeper's request for a new session: the version, a transaction, a timeout, a session and a
 # password.
@@ -31,6 +32,7 @@ class Thieves(Drill):
         self._steal_in_failures()
         self.settle()
         self._replace_stolen_key()
+        self._steal_the_expected()
 
     def _servers_of(self, zone):
         return self.dice.sample([id for id in workload.servers() if id.startswith(zone)], 12)
@@ -127,6 +129,24 @@ class Thieves(Drill):
         time.sleep(2.5)
         self._theft("revoked key", id, {"enrolled": False}, key=stolen, seconds=5)()
         self._join(id, self._join_token("--id", id))
+        time.sleep(3 * BEAT_S)
+
+    def _steal_the_expected(self):
+        """The inventory expects two servers in another zone. Later they start, and must count."""
+        spares = [id for id in workload.servers(spare=True) if id.startswith(self._other_zone)][:2]
+        inventory = [{"targets": [id], "labels": self.cluster.labels[id]} for id in spares]
+        sent_us = now_us()
+        self.api.insist(self.dice, "PUT", "/v1/inventory", inventory, timeout_s=8)
+        for id in spares:
+            self.journal.note("expected", id=id, sent_us=sent_us)
+        unheard, key = {"enrolled": False}, self._key_of(spares[1])
+        _at_once(
+            self._theft("token, expected elsewhere", spares[0], unheard, token=self._token),
+            self._theft("zone's key, expected elsewhere", spares[1], unheard, key=key),
+        )
+        for id in spares:
+            self.cluster.tell("start", id)
+            self.journal.note("joining", id=id)
         time.sleep(3 * BEAT_S)
 
     def _join(self, id, token):

@@ -55,6 +55,15 @@ def servers(spare=False):
     }
 
 
+def daemons():
+    """The labels of each real daemon. They have none of the gauges above."""
+    return {
+        f"{zone}-d{n}": {"site": zone, "rack": f"{zone}d", "pool": "daemons"}
+        for zone in ZONES
+        for n in range(2)
+    }
+
+
 def random_query(dice):
     kind = dice.choice(KINDS + ["sum", "max"])
     metric = "errors" if kind == "ratio" else dice.choice(list(_MIDDLE))

@@ -37,6 +37,7 @@ class Record:
         self.incidents, self.all_polls = of["incident"], of["alerts"]
         self.attacks, self.states, self.thefts = of["attack"], of["state"], of["theft"]
         self.joiners, self.heirs = of["joining"], of["heirs"]
+        self.notes = of
         self.deploys = [note["window"] for note in of["maintenance"] if "by_deploy" in note]
         self.truth = Truth(folder / "record", self.begin, of)
 
@@ -122,6 +123,23 @@ class AttackedRecord(Record):
         )
         self.calls = [call for call in self.calls if call["actor"] != "Intruders"]
         _unlist(self.calls, "loot")
+
+
+class DaemonRecord(Record):
+    """Its `claims` are those about gauges. Its alerts are judged at Alertmanager."""
+
+    def __init__(self, folder):
+        super().__init__(folder)
+        of = self.notes
+        self.page_polls, self.troubles, self.dues = of["pages"], of["trouble"], of["due"]
+        self.timed_reads, self.deletes = of["timed read"], of["delete"]
+        self.messes = defaultdict(list)
+        for note in sorted(of["mess"], key=lambda note: note["at_us"]):
+            self.messes[note["server"], note["mess"]].append(note["at_us"])
+        claims = [answer for answer in self.claims if not _is_loot(answer)]
+        queries = [(self.put_of(answer) or {}).get("query", {}) for answer in claims]
+        self.input_claims = [a for a, query in zip(claims, queries) if "input" in query]
+        self.claims = [a for a, query in zip(claims, queries) if "text" not in query]
 
 
 def _is_loot(event):

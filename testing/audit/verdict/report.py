@@ -6,8 +6,9 @@ import multiprocessing
 from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 
-from . import absences, alerts, catalog, forgeries, membership, reasons, restarts, security
-from . import security_forgeries, series, series_forgeries, speed, timing, values
+from . import absences, alerts, catalog, daemon_forgeries, endurance, forgeries, inputs, membership
+from . import reasons, restarts, security, security_forgeries, series, series_forgeries, speed
+from . import timing, values
 from .forgeries import (
     beside,
     claim,
@@ -16,7 +17,7 @@ from .forgeries import (
     every_answer_says,
     with_status,
 )
-from .record import AttackedRecord, Record, SeriesRecord
+from .record import AttackedRecord, DaemonRecord, Record, SeriesRecord
 
 WORKERS = 4
 
@@ -141,6 +142,22 @@ ATTACK_CHECKS = CHECKS | {
     security.thieves_get_only_their_due: security_forgeries.key_given_away,
     security.joiners_are_counted: security_forgeries.joiner_left_out,
 }
+_BESIDE_DAEMONS = [
+    *(values.bounded_is_true, values.widened_is_true, values.members_count_once),
+    *(timing.streams_keep_order, timing.nothing_expired_is_delivered, catalog.writes_survive),
+    *(timing.bystanders_stay_bounded, security.attacks_get_their_due_reply),
+]
+DAEMON_CHECKS = {check: ATTACK_CHECKS[check] for check in _BESIDE_DAEMONS} | {
+    inputs.bounded_inputs_are_true: daemon_forgeries.rate_stuck_at_zero,
+    inputs.widened_inputs_are_true: daemon_forgeries.missing_taken_as_zero,
+    inputs.reported_inputs_are_true: daemon_forgeries.one_of_two_kept,
+    inputs.matched_series_stay_apart: daemon_forgeries.series_merged,
+    inputs.calm_inputs_are_bounded: daemon_forgeries.one_input_stays_unknown,
+    endurance.pages_outlast_silence: daemon_forgeries.pages_restarted,
+    endurance.pages_come_and_go_in_time: daemon_forgeries.canary_never_sent,
+    endurance.others_reads_go_on: daemon_forgeries.reads_slowed,
+    endurance.deletes_always_work: daemon_forgeries.delete_unanswered,
+}
 
 
 def judge(parts):
@@ -168,6 +185,8 @@ def _judge_part(folder):
         record, checks = SeriesRecord(folder), SERIES_CHECKS
     elif folder.name == "attacks":
         record, checks = AttackedRecord(folder), ATTACK_CHECKS
+    elif folder.name == "daemons":
+        record, checks = DaemonRecord(folder), DAEMON_CHECKS
     else:
         record = Record(folder)
         checks = CHECKS if record.begin["links"] == "near" else CHECKS | FAR_CHECKS
@@ -200,7 +219,7 @@ def _inherit(record):
 def _try(check):
     results = list(check(_record))
     breaches = [evidence for kept, evidence in results if not kept]
-    forge = (FAR_CHECKS | SERIES_CHECKS | ATTACK_CHECKS)[check]
+    forge = (FAR_CHECKS | SERIES_CHECKS | ATTACK_CHECKS | DAEMON_CHECKS)[check]
     return len(results), breaches, _notices(check, forge, _record)
 
 
