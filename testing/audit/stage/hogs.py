@@ -21,19 +21,22 @@ def _nest(inside, depth, replacement, pattern):
     return "label_replace(" * depth + inside + f', "x", "{replacement}", "x", "{pattern}")' * depth
 
 
-def _nests(inside, outside="{} within 1"):
-    """A label that keeps growing, a long one under a costly pattern, and one under a nested one."""
-    short, long = (_nest(inside, 1, seed, "") for seed in ("a", "a" * 900))
-    nests = [_nest(short, depth, "$1" * (7000 // depth), "(.*)") for depth in (3, 40)]
-    nests += [_nest(long, depth, "$1", "(" + ".*" * 150 + ")") for depth in (4, 40)]
-    nests += [_nest(long, 40, "$1", "(" * 60 + "a?" + ")*" * 60)]
-    return [outside.format(nest) for nest in nests]
+def _nests(inside, outside, depths, length):
+    """A label that keeps growing, and a long one under costly patterns."""
+    short, long = (_nest(inside, 1, "a" * n, "") for n in (1, length // 16))
+    for depth in depths:
+        room = min(380, length // 2 // depth)
+        yield outside.format(_nest(short, depth, "$1" * (length // 3 // depth), "(.*)"))
+        yield outside.format(_nest(long, depth, "$1", "(" + ".*" * (room // 3) + ")"))
+        groups = room // 6
+        yield outside.format(_nest(long, depth, "$1", "(" * groups + "a?" + ")*" * groups))
 
 
+# A query may have 100 parts, and 1,000 characters inside an aggregate. One depth is beyond that.
 _NESTS = [
-    *_nests(f"sum by (instance) (load{{{_TEN_SERVERS}}})"),
-    *_nests("sum by (instance, customer) (sessions)", "count({}) > 0"),
-    *_nests(f"sessions{{{_TEN_SERVERS}}}", "sum by (x) ({}) within 1"),
+    *_nests(f"sum by (instance) (load{{{_TEN_SERVERS}}})", "{} within 1", (3, 17, 40), 15_000),
+    *_nests("sum by (instance, customer) (sessions)", "count({}) > 0", (3, 17), 15_000),
+    *_nests(f"sessions{{{_TEN_SERVERS}}}", "sum by (x) ({}) within 1", (2, 6), 700),
 ]
 # Each is cheap enough alone to be accepted, if any is.
 _SWARM = [
@@ -53,7 +56,7 @@ def _costly_reads():
             selector = ",".join(f'instance!~"{pattern}{n}"' for n in range(count))
             yield "POST", "/v1/explain", {"query": f"sum(load{{{selector}}}) within 1"}
         yield "GET", "/api/v1/query?query=" + quote(f'{{query!~"{pattern}",query=~".+"}}'), None
-    for nest in _NESTS[:5]:
+    for nest in _NESTS[:6]:
         yield "POST", "/v1/explain", {"query": nest}
 
 
