@@ -77,6 +77,7 @@ class Hogs(Drill):
         self.harmless(self._explain)
         self.harmless(self._report_labels)
         self.harmless(self._put_nests)
+        time.sleep(BEAT_S)  # So that the kill cannot fall on the last beat of that attack.
         self.kill(self.coordinators, seconds=0.5)
         self.settle()
         time.sleep(RECOVERY_S - BEAT_S)
