@@ -143,13 +143,57 @@ def alerts_over_reported_are_true(record):
             yield is_allowed and any(map(r.bears_out_alert, r.reporters)), r.evidence
 
 
+def _tolerant_alerts(record):
+    """By query and group, all that any client was told of it, in the order of delivery."""
+    told = defaultdict(list)
+    for r in results_in(record, record.answers, *ANY_STATUS):
+        if "alert_above" in r.query and "tolerate" in r.query:
+            told[_alert_of(r)].append(r)
+    return told
+
+
+def _alert_of(r):
+    return r.answer["data"]["query"], str(r.said.get("labels"))
+
+
+def _lacks_a_witness(r, told, coordinators):
+    """Whether the alert has fired since its coordinator last found it clear, and a member that
+    reported then is missing now. The Python client does not say which coordinator it asked."""
+    earlier = [each for each in told if each.at_us < r.at_us]
+    clear_us = dict.fromkeys([r.answer["to"]] if "to" in r.answer else coordinators, 0)
+    for each in earlier:
+        if each.said.get("alert") == "clear" and (to := each.answer.get("to")) in clear_us:
+            clear_us[to] = max(clear_us[to], each.at_us)
+    since = (each for each in earlier if each.at_us > min(clear_us.values()))
+    return any(each.said.get("alert") == "firing" and r.named - each.named for each in since)
+
+
+def no_witness_is_overlooked(record):
+    """On one stream, no tolerance clears an alert while one that reported when it fired is away."""
+    for told in _tolerant_alerts(record).values():
+        unheard, fired = {}, {}
+        for r in (r for r in told if r.answer["actor"].startswith("watcher")):
+            watch = r.answer["actor"], r.answer["stream"], r.answer["data"]["revision"]
+            if r.said.get("alert") == "firing":
+                fired[watch], unheard[watch] = r, None
+            elif watch in fired and r.at_us > fired[watch].at_us and fired[watch].names_all:
+                away = r.named - fired[watch].named
+                unheard[watch] = away if unheard[watch] is None else unheard[watch] & away
+                if unheard[watch] and r.said.get("alert_on") != "all":
+                    yield r.said.get("alert") != "clear", (r.evidence, fired[watch].answer)
+
+
 def tolerant_alerts_are_decided(record):
-    """Whenever the missing are tolerated, and `reported` is wholly on one side."""
+    """Whenever the missing are tolerated, and `reported` is wholly on one side. It is not clear
+    while a witness is missing, which the check above demands."""
+    told, coordinators = _tolerant_alerts(record), record.end["coordinators"]
     for r in results(record, "widened"):
         if "alert_above" in r.query and r.named and r.is_tolerated and not r.is_unconfirmed:
             reported, level = r.said.get("reported"), r.query["alert_above"]
             if reported and not reported["lo"] <= level < reported["hi"]:
-                yield r.said["alert"] != "unknown", r.evidence
+                may_wait = r.said["alert"] == "unknown" and reported["hi"] <= level
+                if not (may_wait and _lacks_a_witness(r, told[_alert_of(r)], coordinators)):
+                    yield r.said["alert"] != "unknown", r.evidence
 
 
 def empty_alerts_are_unknown(record):

@@ -35,6 +35,13 @@ def beside(interval):
     return {"lo": interval["hi"] + 0.1, "hi": interval["hi"] + 0.2}
 
 
+def silence_clears_alerts(record):
+    record.answers = [
+        saying(answer, alert="clear") if answer["data"].get("alert") == "unknown" else answer
+        for answer in record.answers
+    ]
+
+
 def peak_overstated(record):
     def is_of_max(answer):
         return "peak" in answer["data"] and record.put_of(answer)["query"]["kind"] == "max"

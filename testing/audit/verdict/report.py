@@ -47,6 +47,7 @@ CHECKS = {
     absences.tolerated_losses_stay_usable: every_answer_lacks("act_on"),
     absences.alerts_over_reported_are_true: forgeries.false_alarm_over_reported,
     absences.tolerant_alerts_are_decided: every_answer_says(alert="unknown"),
+    absences.no_witness_is_overlooked: forgeries.silence_clears_alerts,
     absences.empty_alerts_are_unknown: every_answer_says(alert="clear"),
     absences.unconfirmed_answers_are_open: forgeries.unconfirmed_but_closed,
     absences.no_quorum_is_not_blind: every_answer_lacks("reported"),
