@@ -7,6 +7,8 @@ from collections import defaultdict
 LONGEST_READ_US = 3_000_000
 # What SECURITY.md allows one search of a large roster to delay others by.
 USUAL_READ_US = 400_000
+# A read waits for the catalog, which takes a far coordinator so long even in a calm.
+ROUND_TRIP_US = {"near": 0, "far": 80_000, "lossy": 300_000}
 LONGEST_DELETE_US = 5_000_000
 
 
@@ -41,7 +43,8 @@ def others_reads_go_on(record):
                 yield read["status"] == 200 and took_us <= LONGEST_READ_US, (attack["name"], read)
         for coordinator in record.end["coordinators"]:
             usual_us = statistics.median(times_us[coordinator] or [LONGEST_READ_US])
-            yield usual_us <= USUAL_READ_US, (attack["name"], coordinator, usual_us)
+            delay_us = usual_us - ROUND_TRIP_US[record.begin["links"]]
+            yield delay_us <= USUAL_READ_US, (attack["name"], coordinator, usual_us)
 
 
 def deletes_always_work(record):
