@@ -131,6 +131,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [audit-history](audit-history.md) | The audit's first runs, what they found, and the reviews of changes to fault tests. |
 | [audit-in-the-field](audit-in-the-field.md) | The audit of missing members, membership and long lossy links, with its findings and reviews. |
 | [audit-series-and-attacks](audit-series-and-attacks.md) | The audit of series, alerts, restarts and hostile credentials, with its findings. |
+| [audit-daemons](audit-daemons.md) | The audit of real daemons on messy inputs, of how pages end, and of one credential against the rest. |
 | [bench-harness](bench-harness.md) | The bench's processes follow the clock, and need no central driver. |
 | [bench-network](bench-network.md) | Long, lossy links are made from network namespaces and a small router. |
 | [traffic-counters](traffic-counters.md) | The traffic counters were checked against the kernel's. |
