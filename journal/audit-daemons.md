@@ -25,12 +25,15 @@ These were made by argument, and the other options were not tried.
 
 ## Changes to fault tests
 
-Each followed a failure, so each needs a review by someone else.
+Each followed a failure, and was reviewed by someone else.
 
 1. `tolerant_alerts_are_decided` demanded `clear` while the servers that had made the alert fire were cut off (seed 52), which is now forbidden. It excuses only an `unknown` while
    such a witness is missing: 8 of 306 answers. The new `no_witness_is_overlooked` demands the opposite there. Its first draft also failed a true `clear` over all the members.
 2. The drill killed every coordinator 339 ms after the last beat of an attack, before two answers that were too wide were due (seed 52). It now waits a beat, as other drills do.
 3. Late pushes went on for 12 s after the mess had been ended, so the calm began 16 s after the last, and not 28 s (seed 53). They now end with it.
 4. The median read was allowed 0.4 s, of which a far coordinator needs 0.31 s even in a calm (seed 53). The 0.4 s is now beyond one round trip between the regions. That is looser on long links, and the same in one region.
+
+The review accepted the second, and found the others weaker than they need be. The first now counts only the latest firing at a beat, of the same revision. The fourth now allows a coordinator no more than its
+own fastest read. **The third was undone:** the test had been right and the system wrong, so the daemon now remembers 32 deltas and not eight.
 
 After seed 51 the nests were made shallower, since most had been refused for their size and never run.

@@ -31,7 +31,9 @@ second recovered. Now, where one member is enough and there is no ranking, only 
 that row's price: an unrelated server that dies for good during an incident holds the page until it is retired. A coordinator cannot tell it from a second culprit. The page names
 such servers, for coordinators that start later. A pending `for` does not collect witnesses in this way, or a dead bystander would turn its failures into skipped beats.
 
-That rule was first built for every max, ranked or not. But in a large fleet some server dies during most incidents, so most pages would have waited for an operator. Ending the pages of queries that
+That rule was first built for every max, ranked or not. But in a large fleet some server dies during most incidents, so most pages would have waited for an operator.
+Narrowing it also removed the case of a count of series from `two-at-fault.test`, which a review found to have been right. The case is back, and so is the rule for such a count.
+ Ending the pages of queries that
 a coordinator has never seen was built too, for those deleted just before a restart. It was taken out again, because a shared Alertmanager may hold another system's alerts with the same labels.
 
 A sum's page waited for any of its ten greatest contributors, however small. To let no named server hold it would end the page of two servers at 900, over a threshold of 500, when one
@@ -80,7 +82,7 @@ A beat is left out only if a witness is missing: with any missing server, a list
 - A server that dies in the very beat at which the one at fault recovers holds the page until it is heard or retired. The page of a ratio, or of a sum that no server passes alone, also waits for any of its ten greatest contributors.
 - A draft that fires at a beat, and is neither given nor evaluated again, still releases the witnesses that it lacks. No seed has shown this.
 - The ranking often shows that a server was innocent at its last beat, but nothing uses that to release the page of a max.
-- Of two servers at fault in a sum or a formula, one that dies first is remembered only by the ranking. So it is overlooked where there is none: without an Alertmanager, in groups by a series label, or beyond the tenth.
+- Of two servers at fault in a sum, a formula, a count of gauges or a max without groups of series, one that dies first is remembered only by the ranking. The page holds, but the answer is `clear` over those that report. So it is overlooked where there is none: without an Alertmanager, in groups by a series label, or beyond the tenth.
 - While one server has over 100 offending series, the page of another that has recovered stays open. A list of fewer than 100 servers does not prove that no other offends: a relay
   leaves out even a server's worst series if its summary is too large (`Combiner.summary`), and the coordinator is not told. A summary would have to say whether it names every server.
 - A page names twenty of the missing. With more, a coordinator that never saw the condition hold cannot end it over those that report, and one that started after a second server at fault had died may overlook that server.

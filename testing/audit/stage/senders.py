@@ -165,9 +165,7 @@ class _Senders:
                 late[n + _LATE_BY] = [self._actor.dice.choice([halves[0], sum(halves, [])])]
                 halves = [[m for m in half if m["name"] == "deltas"] for half in halves]
             requests = halves if self._makes("split") else [sum(halves, [])]
-            requests = requests + requests[:1] * self._makes("repeated")
-            # Once the mess is over, nothing comes late any more.
-            requests += late.pop(n, []) * self._is_told("mess")
+            requests = requests + requests[:1] * self._makes("repeated") + late.pop(n, [])
             for metrics in requests:
                 self._post(metrics)
                 time.sleep(0.2)

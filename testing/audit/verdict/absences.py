@@ -164,8 +164,17 @@ def _lacks_a_witness(r, told, coordinators):
     for each in earlier:
         if each.said.get("alert") == "clear" and (to := each.answer.get("to")) in clear_us:
             clear_us[to] = max(clear_us[to], each.at_us)
-    since = (each for each in earlier if each.at_us > min(clear_us.values()))
-    return any(each.said.get("alert") == "firing" and r.named - each.named for each in since)
+    firings = [
+        each
+        for each in earlier
+        if each.at_us > min(clear_us.values())
+        and each.said.get("alert") == "firing"
+        and each.answer["data"]["revision"] == r.answer["data"]["revision"]
+    ]
+    # Each firing at a beat replaces the witnesses of the coordinator that told of it.
+    own = (each for each in firings if each.answer.get("to") == r.answer.get("to", ""))
+    latest_us = max((each.at_us for each in own if each.at_us % BEAT_US == 0), default=0)
+    return any(r.named - each.named for each in firings if each.at_us >= latest_us)
 
 
 def no_witness_is_overlooked(record):

@@ -43,8 +43,15 @@ def others_reads_go_on(record):
                 yield read["status"] == 200 and took_us <= LONGEST_READ_US, (attack["name"], read)
         for coordinator in record.end["coordinators"]:
             usual_us = statistics.median(times_us[coordinator] or [LONGEST_READ_US])
-            delay_us = usual_us - ROUND_TRIP_US[record.begin["links"]]
+            delay_us = usual_us - _round_trip_us(record, coordinator)
             yield delay_us <= USUAL_READ_US, (attack["name"], coordinator, usual_us)
+
+
+def _round_trip_us(record, coordinator):
+    """No more than its fastest read took, so a coordinator near the catalog is allowed none."""
+    reads = (r for r in record.timed_reads if r["to"] == coordinator and r["status"] == 200)
+    fastest_us = min((read["at_us"] - read["sent_us"] for read in reads), default=0)
+    return min(ROUND_TRIP_US[record.begin["links"]], fastest_us)
 
 
 def deletes_always_work(record):

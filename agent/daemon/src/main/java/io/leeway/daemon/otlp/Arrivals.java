@@ -17,7 +17,7 @@ final class Arrivals {
   }
 
   /** So many times are remembered, to tell a data point that is out of order from a repeat. */
-  private static final int REMEMBERED = 8;
+  private static final int REMEMBERED = 32;
 
   private final Kind kind;
 

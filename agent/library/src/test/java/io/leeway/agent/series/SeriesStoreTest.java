@@ -213,6 +213,7 @@ class SeriesStoreTest extends StoreFixture {
       newest.add(read(large.get(9)));
     }
     assertThat(newest).containsOnly("WINDOW_FILLING", "TOO_MANY_SERIES");
+    // Each holds 4,000 series of about 66 intervals and their results: over a seventh of the limit.
     assertThat(large.subList(0, 6).stream().map(this::read)).containsOnly("4000.0");
     assertThat(large.subList(6, 10).stream().map(this::read))
         .isSubsetOf("WINDOW_FILLING", "TOO_MANY_SERIES");

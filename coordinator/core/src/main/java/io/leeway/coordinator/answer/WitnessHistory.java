@@ -1,5 +1,7 @@
 package io.leeway.coordinator.answer;
 
+import io.leeway.model.query.Aggregate;
+import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -98,9 +100,14 @@ final class WitnessHistory {
 
   /**
    * Whether a member that goes missing while the alert fires stays a witness. It does if one member
-   * is enough to be at fault, in groups of series, which have no ranking that would show which.
+   * is enough to be at fault, in groups of series, which have no ranking that would show which, and
+   * in a count of series.
    */
   private static boolean keepsTheLost(Query query) {
-    return query.isMetByOneMember() && !query.expression().formula().labels().isEmpty();
+    Expression expression = query.expression();
+    boolean countsSeries =
+        !expression.isOfGauges()
+            && expression.uses().stream().anyMatch(use -> use.aggregate() == Aggregate.COUNT);
+    return query.isMetByOneMember() && (countsSeries || !expression.formula().labels().isEmpty());
   }
 }
