@@ -62,9 +62,12 @@ final class Lease implements Invariant {
     return streak;
   }
 
-  /** Silences of more than two leases ago were checked with earlier answers of the streak. */
+  /**
+   * Silences of more than two leases ago were checked with earlier answers of the streak. An answer
+   * keeps the lease of its timestamp, even if a shorter one is set before it is first given out.
+   */
   private void checkNoLapseIsHidden(Claim claim, Streak streak) {
-    long leaseUs = leaseUs(streak.fromUs());
+    long leaseUs = leaseUs(Math.min(streak.fromUs(), claim.answer().timestampUs()));
     long dueUs = truth.nowUs() - leaseUs - FLAG_WITHIN_US;
     long fromUs = Math.max(streak.fromUs(), dueUs - 2 * leaseUs);
     for (String member : claim.possibleMembers().findFirst().orElseThrow()) {

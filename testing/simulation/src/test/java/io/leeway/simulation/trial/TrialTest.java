@@ -66,6 +66,13 @@ class TrialTest {
         .isEmpty();
   }
 
+  /** In these, an answer is first given out after its lease has been shortened. */
+  @ParameterizedTest
+  @ValueSource(longs = {3_300_200_145L, 3_300_100_988L})
+  void anAnswerIsHeldToTheLeaseOfItsTimestamp(long seed) throws InterruptedException {
+    assertThat(Campaign.run(seed, 1, 1, trial -> {}).failures()).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5})
   void aSeedAlwaysTellsTheSameStory(long seed) {
