@@ -13,7 +13,9 @@ import java.util.stream.Stream;
 public final class Values {
   /** The values of one server. NaN stands for none, and the largest double for infinity. */
   public static final class Series {
-    private final Map<String, NavigableMap<Long, Double>> byMetric = new HashMap<>();
+    /** Several values can be set in one microsecond. Each was held, and the last one stands. */
+    private final Map<String, NavigableMap<Long, List<Double>>> byMetric = new HashMap<>();
+
     private final NavigableMap<Long, Map<String, String>> labels = new TreeMap<>();
     private final long fromUs;
     private long untilUs = Long.MAX_VALUE;
@@ -24,7 +26,10 @@ public final class Values {
 
     public void add(String metric, long atUs, double value) {
       double finite = Math.max(-Double.MAX_VALUE, Math.min(Double.MAX_VALUE, value));
-      byMetric.computeIfAbsent(metric, name -> new TreeMap<>()).put(atUs, finite);
+      byMetric
+          .computeIfAbsent(metric, name -> new TreeMap<>())
+          .computeIfAbsent(atUs, at -> new ArrayList<>(1))
+          .add(finite);
     }
 
     /** Its agent has these labels from now on, whatever the roster says. */
@@ -41,12 +46,13 @@ public final class Values {
       if (lastUs < fromUs || firstUs > untilUs) {
         return;
       }
-      NavigableMap<Long, Double> values =
+      NavigableMap<Long, List<Double>> values =
           byMetric.getOrDefault(metric, Collections.emptyNavigableMap());
-      Map.Entry<Long, Double> standing = values.floorEntry(firstUs);
-      held.add(standing == null ? Double.NaN : standing.getValue());
+      Map.Entry<Long, List<Double>> latest = values.floorEntry(firstUs);
+      List<Double> set = latest == null ? List.of(Double.NaN) : latest.getValue();
+      held.add(set.get(set.size() - 1));
       if (firstUs < lastUs) {
-        values.subMap(firstUs, false, lastUs, true).values().forEach(held::add);
+        values.subMap(firstUs, false, lastUs, true).values().forEach(held::addAll);
       }
     }
   }
