@@ -127,7 +127,7 @@ final class HostFaults {
       repairsBeforeStart.put(host, repair);
     }
     boolean isOnlyCoordinator =
-        host instanceof CoordinatorHost && context.catalog().placement().coordinators().size() <= 1;
+        host instanceof CoordinatorHost && context.world().coordinators().size() == 1;
     if (!refutable && (!gross || isOnlyCoordinator)) {
       context.timeline().after(LONGEST_UNREFUTED_US, repair);
     }
