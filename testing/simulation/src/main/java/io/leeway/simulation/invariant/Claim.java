@@ -13,6 +13,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -79,39 +80,58 @@ record Claim(
   }
 
   /**
-   * An account without the members that are listed as missing. Two sums of one metric may lack
-   * different members, and the answer does not say where the first one's list ends. If some are not
-   * listed, one sum's list may stand for both.
+   * An account without the members that are listed as missing. The count of a ratio's missing stops
+   * at its members, so there it may leave out some that one sum lists and the other only counts.
    */
   Stream<MemberValues> overReported(MemberValues moment) {
+    Stream<MemberValues> lackingEachItsOwn = withListed(moment, MemberValues::without);
+    if (moment.denominator() == null
+        || answer.missing() < answer.members()
+        || listedAsMissing() == answer.missing()) {
+      return lackingEachItsOwn;
+    }
+    Set<String> listed = idsOf(missingParts().stream());
+    return Stream.concat(lackingEachItsOwn, Stream.of(moment.without(metric -> listed)));
+  }
+
+  /** An account in which each sum knows nothing of the members that it lists as missing. */
+  Stream<MemberValues> forgettingMissing(MemberValues moment) {
+    return withListed(moment, (sum, ids) -> sum.forgetting(metric -> ids));
+  }
+
+  /**
+   * Changes each sum by the members that it lists as missing. Two sums of one metric may lack
+   * different members, and the answer does not say where the first one's list ends.
+   */
+  private Stream<MemberValues> withListed(
+      MemberValues moment, BiFunction<MemberValues, Set<String>, MemberValues> change) {
+    MemberValues own = change.apply(moment, missingOf(moment.metric().name()));
     MemberValues denominator = moment.denominator();
-    if (denominator == null || !denominator.metric().equals(moment.metric())) {
-      return Stream.of(moment.without(this::missingOf));
+    if (denominator == null) {
+      return Stream.of(own);
+    } else if (!denominator.metric().equals(moment.metric())) {
+      return Stream.of(own.over(change.apply(denominator, missingOf(denominator.metric().name()))));
     }
     List<Part> parts = missingParts();
-    Stream<MemberValues> lackingAlike =
-        listedAsMissing() < answer.missing()
-            ? Stream.of(moment.without(this::missingOf))
-            : Stream.empty();
-    Stream<MemberValues> lackingEachItsOwn =
-        IntStream.rangeClosed(0, parts.size())
-            .filter(end -> namesEachOnce(parts.subList(0, end)))
-            .filter(end -> namesEachOnce(parts.subList(end, parts.size())))
-            .mapToObj(
-                end ->
-                    moment
-                        .without(idsOf(parts.stream().limit(end)))
-                        .over(denominator.without(idsOf(parts.stream().skip(end)))));
-    return Stream.concat(lackingAlike, lackingEachItsOwn);
+    return IntStream.rangeClosed(0, parts.size())
+        .filter(end -> couldBeListOf(moment, parts.subList(0, end)))
+        .filter(end -> couldBeListOf(denominator, parts.subList(end, parts.size())))
+        .mapToObj(
+            end ->
+                change
+                    .apply(moment, idsOf(parts.stream().limit(end)))
+                    .over(change.apply(denominator, idsOf(parts.stream().skip(end)))));
   }
 
   private List<Part> missingParts() {
     return answer.result().coverage().missing().parts();
   }
 
-  private static boolean namesEachOnce(List<Part> parts) {
-    return idsOf(parts.stream()).size()
-        == parts.stream().mapToInt(part -> part.sources().size()).sum();
+  /** A sum lists only its own members, and each of them once. */
+  private static boolean couldBeListOf(MemberValues sum, List<Part> parts) {
+    Set<String> ids = idsOf(parts.stream());
+    return sum.values().keySet().containsAll(ids)
+        && ids.size() == parts.stream().mapToInt(part -> part.sources().size()).sum();
   }
 
   private static Set<String> idsOf(Stream<Part> parts) {

@@ -30,7 +30,8 @@ final class OwnRanges implements Invariant {
     require(
         claim
             .matching()
-            .anyMatch(moment -> allowsForAll(range, moment.forgetting(claim::missingOf), claim)),
+            .flatMap(claim::forgettingMissing)
+            .anyMatch(unknown -> allowsForAll(range, unknown, claim)),
         "it does not allow for all that a missing member may hold",
         claim);
     for (Part part : claim.answer().result().coverage().missing().parts()) {

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  * are. An alert on it is never wrongly firing or clear.
  */
 final class TrueFormulas implements Invariant {
-  /** The truth here is worked out in floating point. */
+  /** The truth here is rounded to floating point. */
   private static final double ROUNDING = 1e-9;
 
   private final Truth truth;

@@ -3,11 +3,11 @@ package io.leeway.simulation.truth;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.number.Range;
+import java.math.BigDecimal;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
-import java.util.function.DoubleBinaryOperator;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
-import java.util.stream.DoubleStream;
 
 /**
  * Arithmetic between two aggregates of gauges, and its true value worked out by hand.
@@ -17,31 +17,44 @@ import java.util.stream.DoubleStream;
 public record GaugeFormula(String left, Operation operation, String right) {
   /** Each is at its extremes when its operands are. */
   public enum Operation {
-    SUM("%s + %s", (left, right) -> left + right),
-    DIFFERENCE("%s - %s", (left, right) -> left - right),
-    WEIGHTED_DIFFERENCE("(%s / 2 - %s) * -0.5", (left, right) -> (left / 2 - right) * -0.5),
-    PRODUCT("%s * %s", (left, right) -> left * right);
+    SUM("%s + %s", BigDecimal::add),
+    DIFFERENCE("%s - %s", BigDecimal::subtract),
+    WEIGHTED_DIFFERENCE(
+        "(%s / 2 - %s) * -0.5", (left, right) -> half(half(left).subtract(right)).negate()),
+    PRODUCT("%s * %s", BigDecimal::multiply);
 
     private final String format;
-    private final DoubleBinaryOperator function;
+    private final BinaryOperator<BigDecimal> function;
 
-    Operation(String format, DoubleBinaryOperator function) {
+    Operation(String format, BinaryOperator<BigDecimal> function) {
       this.format = format;
       this.function = function;
     }
 
-    /** From the least result to the greatest. One that overflows is the largest double. */
     public Range apply(Range left, Range right) {
+      return apply(ends(left), ends(right));
+    }
+
+    /**
+     * From the least result to the greatest. One that overflows is the largest double. The operands
+     * are exact, since two sums that both overflow may still have a small difference.
+     */
+    private Range apply(List<BigDecimal> left, List<BigDecimal> right) {
       DoubleSummaryStatistics results =
-          ends(left)
-              .flatMap(one -> ends(right).map(other -> function.applyAsDouble(one, other)))
+          left.stream()
+              .flatMap(one -> right.stream().map(other -> function.apply(one, other)))
+              .mapToDouble(BigDecimal::doubleValue)
               .map(result -> Math.max(-Double.MAX_VALUE, Math.min(result, Double.MAX_VALUE)))
               .summaryStatistics();
       return new Range(results.getMin(), results.getMax());
     }
 
-    private static DoubleStream ends(Range range) {
-      return DoubleStream.of(range.lo(), range.hi());
+    private static List<BigDecimal> ends(Range range) {
+      return List.of(new BigDecimal(range.lo()), new BigDecimal(range.hi()));
+    }
+
+    private static BigDecimal half(BigDecimal value) {
+      return value.multiply(new BigDecimal("0.5"));
     }
   }
 
@@ -57,8 +70,8 @@ public record GaugeFormula(String left, Operation operation, String right) {
    */
   public List<Range> spans(
       Truth truth, Roster roster, long instantUs, Predicate<String> mayBeMissing) {
-    List<Range> rights = spansOf(right, truth, roster, instantUs, mayBeMissing);
-    return spansOf(left, truth, roster, instantUs, mayBeMissing).stream()
+    List<List<BigDecimal>> rights = extremesOf(right, truth, roster, instantUs, mayBeMissing);
+    return extremesOf(left, truth, roster, instantUs, mayBeMissing).stream()
         .flatMap(one -> rights.stream().map(other -> operation.apply(one, other)))
         .toList();
   }
@@ -69,11 +82,12 @@ public record GaugeFormula(String left, Operation operation, String right) {
         || !TrueValue.hasMembers(queryOf(right), roster);
   }
 
-  private static List<Range> spansOf(
+  private static List<List<BigDecimal>> extremesOf(
       String side, Truth truth, Roster roster, long instantUs, Predicate<String> mayBeMissing) {
     return truth.moments(queryOf(side), instantUs, List.of(roster)).stream()
         .flatMap(moment -> moment.assumingRangeOf(mayBeMissing))
-        .flatMap(moment -> moment.span().stream())
+        .map(MemberValues::extremes)
+        .filter(extremes -> !extremes.isEmpty())
         .toList();
   }
 

@@ -229,7 +229,7 @@ public final class MemberValues {
     return changed;
   }
 
-  private List<BigDecimal> extremes() {
+  List<BigDecimal> extremes() {
     if (extremes == null) {
       extremes = findExtremes();
     }

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TrialTest {
@@ -71,6 +72,20 @@ class TrialTest {
   @ValueSource(longs = {3_300_200_145L, 3_300_100_988L})
   void anAnswerIsHeldToTheLeaseOfItsTimestamp(long seed) throws InterruptedException {
     assertThat(Campaign.run(seed, 1, 1, trial -> {}).failures()).isEmpty();
+  }
+
+  /** A ratio's sums lack different members, except in the last, where both operands overflow. */
+  @ParameterizedTest
+  @CsvSource({
+    "3303001054, GAUGES",
+    "3303401764, GAUGES",
+    "3304000265, GAUGES_AND_SERIES",
+    "3305600135, GAUGES_AND_SERIES"
+  })
+  void theChecksAcceptRareAnswersThatAreRight(long seed, Inputs inputs)
+      throws InterruptedException {
+    assertThat(Campaign.run(seed, 1, ClusterSize.LARGE, inputs, 1, trial -> {}).failures())
+        .isEmpty();
   }
 
   @ParameterizedTest
