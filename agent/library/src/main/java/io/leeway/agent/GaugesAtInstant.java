@@ -39,9 +39,7 @@ final class GaugesAtInstant {
 
   /** Whether this class evaluates the expression. It cannot look back, or tell the time. */
   boolean evaluates(ServerExpression expression) {
-    return !expression.metrics().isEmpty()
-        && config.gauges().containsAll(expression.metrics())
-        && expression.parts().stream().noneMatch(GaugesAtInstant::dependsOnTime);
+    return readsOnlyPresentGauges(expression) && !expression.metrics().isEmpty();
   }
 
   /** Takes all the source's expressions, and keeps those that it evaluates. */
@@ -70,6 +68,20 @@ final class GaugesAtInstant {
   /** Returns the result of the last evaluation. */
   ExpressionReading read(ServerExpression expression) {
     return store.read(expression, clock.nowUs + 1, clock.nowUs + 1);
+  }
+
+  /** It is asked of every expression at every order, so it stops at the first part that fails. */
+  private boolean readsOnlyPresentGauges(ServerExpression part) {
+    if (dependsOnTime(part)) {
+      return false;
+    }
+    for (ServerExpression operand : part.operands()) {
+      if (!readsOnlyPresentGauges(operand)) {
+        return false;
+      }
+    }
+    return !(part instanceof SeriesSelector selector)
+        || config.gauges().contains(selector.metric());
   }
 
   private static boolean dependsOnTime(ServerExpression part) {

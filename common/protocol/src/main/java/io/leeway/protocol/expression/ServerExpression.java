@@ -26,8 +26,7 @@ public sealed interface ServerExpression
   /** This expression and all those inside it, outermost first. */
   default List<ServerExpression> parts() {
     List<ServerExpression> parts = new ArrayList<>();
-    parts.add(this);
-    operands().forEach(operand -> parts.addAll(operand.parts()));
+    addPartsTo(parts);
     return parts;
   }
 
@@ -38,5 +37,12 @@ public sealed interface ServerExpression
         .map(part -> ((SeriesSelector) part).metric())
         .distinct()
         .toList();
+  }
+
+  private void addPartsTo(List<ServerExpression> parts) {
+    parts.add(this);
+    for (ServerExpression operand : operands()) {
+      operand.addPartsTo(parts);
+    }
   }
 }
