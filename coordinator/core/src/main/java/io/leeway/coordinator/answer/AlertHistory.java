@@ -21,7 +21,9 @@ final class AlertHistory {
   private long heldFromUs = NEVER;
 
   private long heldUntilUs = NEVER;
-  private long skippedAtUs = NEVER;
+
+  /** Has a bit set for each of those beats that was skipped. The lowest bit is the last beat's. */
+  private long skipped;
 
   AlertHistory copy() {
     AlertHistory copy = new AlertHistory();
@@ -29,7 +31,7 @@ final class AlertHistory {
     copy.failedAtUs = failedAtUs;
     copy.heldFromUs = heldFromUs;
     copy.heldUntilUs = heldUntilUs;
-    copy.skippedAtUs = skippedAtUs;
+    copy.skipped = skipped;
     return copy;
   }
 
@@ -65,16 +67,33 @@ final class AlertHistory {
     if (timetable.isBeat(instantUs) && heldUntilUs == instantUs - timetable.beatUs()) {
       moveStart(timetable.beatUs(), failsOverReported);
       heldUntilUs = instantUs;
-      skippedAtUs = instantUs;
+      skipped = skipped << 1 | 1;
     }
   }
 
   /** Takes a skipped beat back into the window, since it is undecided with every witness heard. */
   void keep(long instantUs) {
-    if (instantUs == skippedAtUs) {
-      heldUntilUs = NEVER;
-      skippedAtUs = NEVER;
+    long bit = bitIfSkipped(instantUs);
+    if (bit == 0) {
+      return;
     }
+    skipped &= bit - 1;
+    if (instantUs == heldUntilUs) {
+      heldUntilUs = NEVER;
+    } else {
+      // Later beats were evaluated first, so the wait starts again with those that held.
+      long restartUs = instantUs + (1 + Long.bitCount(skipped)) * timetable.beatUs();
+      heldFromUs = Math.max(heldFromUs, restartUs);
+    }
+  }
+
+  /** Returns an instant's bit in {@link #skipped}, or zero if it is not a skipped beat. */
+  private long bitIfSkipped(long instantUs) {
+    if (skipped == 0 || instantUs > heldUntilUs || !timetable.isBeat(instantUs)) {
+      return 0;
+    }
+    long age = (heldUntilUs - instantUs) / timetable.beatUs();
+    return age < Long.SIZE ? skipped & (1L << age) : 0;
   }
 
   private void moveStart(long byUs, boolean withFailure) {
@@ -90,7 +109,7 @@ final class AlertHistory {
       timetable = current;
       failedAtUs = NEVER;
       heldUntilUs = NEVER;
-      skippedAtUs = NEVER;
+      skipped = 0;
     }
   }
 
@@ -98,14 +117,15 @@ final class AlertHistory {
     if (state == AlertState.CLEAR) {
       failedAtUs = Math.max(failedAtUs, beatUs);
       heldFromUs = Math.max(heldFromUs, beatUs + timetable.beatUs());
-    } else if (state == AlertState.FIRING && beatUs == skippedAtUs && beatUs > failedAtUs) {
+    } else if (state == AlertState.FIRING && bitIfSkipped(beatUs) == 1 && beatUs > failedAtUs) {
       // A late report has decided the beat after all.
       moveStart(-timetable.beatUs(), true);
-      skippedAtUs = NEVER;
+      skipped &= ~1L;
     } else if (state == AlertState.FIRING && beatUs > heldUntilUs) {
-      heldFromUs = heldUntilUs == beatUs - timetable.beatUs() ? heldFromUs : beatUs;
+      boolean continues = heldUntilUs == beatUs - timetable.beatUs();
+      heldFromUs = continues ? heldFromUs : beatUs;
+      skipped = continues ? skipped << 1 : 0;
       heldUntilUs = beatUs;
-      skippedAtUs = NEVER;
     }
   }
 }

@@ -77,6 +77,23 @@ class AlertHistoryTest {
   }
 
   @Test
+  void aSkippedBeatBreaksTheWaitEvenIfItsLastReportComesAfterLaterBeats() {
+    AlertHistory history = new AlertHistory();
+    history.observe(2 * BEAT_US, HOLDS, 0, Timetable.DEFAULT);
+    history.observe(2 * BEAT_US, HOLDS, BEAT_US, Timetable.DEFAULT);
+    history.skip(false, 2 * BEAT_US, Timetable.DEFAULT);
+    history.observe(2 * BEAT_US, HOLDS, 3 * BEAT_US, Timetable.DEFAULT);
+    history.skip(false, 4 * BEAT_US, Timetable.DEFAULT);
+
+    history.keep(2 * BEAT_US);
+
+    assertThat(history.observe(2 * BEAT_US, HOLDS, 5 * BEAT_US, Timetable.DEFAULT))
+        .isEqualTo(AlertState.UNKNOWN);
+    assertThat(history.observe(2 * BEAT_US, HOLDS, 6 * BEAT_US, Timetable.DEFAULT))
+        .isEqualTo(AlertState.FIRING);
+  }
+
+  @Test
   void beatsOfAnotherLeaseProveNothing() {
     long forUs = 1_000_000;
     AlertHistory history = new AlertHistory();
