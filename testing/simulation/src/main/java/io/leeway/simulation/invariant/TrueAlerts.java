@@ -15,8 +15,12 @@ import io.leeway.simulation.truth.TrueValue;
 import io.leeway.simulation.truth.Truth;
 import java.math.BigDecimal;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -25,14 +29,38 @@ import java.util.stream.LongStream;
  * An alert is firing only if its condition held at every instant of its window, and clear only if
  * it failed at one. With no members it is neither. That is judged by what was so, and not by what
  * any coordinator saw. One that says it was decided over the members that reported is judged by
- * those, and must tolerate the rest. Its window may leave out undecided beats that lacked tolerated
- * members, but must then reach back over as many more.
+ * those, and must tolerate the rest. Its window may leave out undecided beats that lacked a witness
+ * within the tolerance, but must then reach back over as many more.
  */
 final class TrueAlerts implements Invariant {
   private final Truth truth;
 
-  /** By query and group, whether each instant's latest answer must count in a window. */
-  private final Map<List<Object>, Map<Long, Boolean>> countsAt = new HashMap<>();
+  /** What the answers for one instant have said, at any coordinator. */
+  private static final class Beat {
+    /** Whether the latest answer was undecided, and lacked only members that it tolerates. */
+    boolean isGap;
+
+    /** Whether some answer counted a missing member that it did not list. */
+    boolean hasUnlisted;
+
+    final Set<List<String>> everMissing = new HashSet<>();
+    final Set<List<String>> alwaysMissing;
+
+    Beat(Claim first) {
+      alwaysMissing = new HashSet<>(first.missingValues());
+    }
+
+    void add(Claim claim, Alert alert) {
+      Set<List<String>> missing = claim.missingValues();
+      isGap = !mayNotBeSkipped(claim, alert);
+      hasUnlisted |= claim.listedAsMissing() < claim.answer().missing();
+      everMissing.addAll(missing);
+      alwaysMissing.retainAll(missing);
+    }
+  }
+
+  /** By query and group. */
+  private final Map<List<Object>, NavigableMap<Long, Beat>> answered = new HashMap<>();
 
   TrueAlerts(Truth truth) {
     this.truth = truth;
@@ -43,11 +71,11 @@ final class TrueAlerts implements Invariant {
     Alert alert = claim.query().alert();
     AlertState state = claim.answer().result().alert();
     require((alert == null) == (state == null), "only an alert has a state, and each has", claim);
-    Map<Long, Boolean> counts =
-        countsAt.computeIfAbsent(
-            List.of(claim.answer().query(), claim.labels()), key -> new HashMap<>());
+    NavigableMap<Long, Beat> beats =
+        answered.computeIfAbsent(
+            List.of(claim.answer().query(), claim.labels()), key -> new TreeMap<>());
     if (alert != null && claim.answer().members() > 0) {
-      counts.put(claim.answer().timestampUs(), mayNotBeSkipped(claim, alert));
+      beats.computeIfAbsent(claim.answer().timestampUs(), at -> new Beat(claim)).add(claim, alert);
     }
     if (alert == null || state == AlertState.UNKNOWN) {
       return;
@@ -71,7 +99,7 @@ final class TrueAlerts implements Invariant {
                 || (overReported && isSoOverReported(claim, alert, instantUs, firing));
     require(
         isBorneOut(truth, alert, timestampUs, requireNonNull(state), bearsOut)
-            || (firing && overReported && hasHeldAroundGaps(alert, timestampUs, bearsOut, counts)),
+            || (firing && overReported && hasHeldAroundGaps(alert, timestampUs, bearsOut, beats)),
         "it is wrongly " + state,
         claim);
   }
@@ -99,8 +127,8 @@ final class TrueAlerts implements Invariant {
   }
 
   private boolean hasHeldAroundGaps(
-      Alert alert, long timestampUs, LongPredicate holds, Map<Long, Boolean> counts) {
-    long firstAnsweredUs = counts.keySet().stream().min(Long::compare).orElse(timestampUs);
+      Alert alert, long timestampUs, LongPredicate holds, NavigableMap<Long, Beat> beats) {
+    long firstAnsweredUs = beats.isEmpty() ? timestampUs : beats.firstKey();
     for (Timetable timetable : truth.catalogHistory().timetablesSince(timestampUs)) {
       long needed = window(alert, timestampUs, timetable).count();
       long atUs = timestampUs;
@@ -109,7 +137,7 @@ final class TrueAlerts implements Invariant {
           atUs = timetable.beatAtOrBefore(atUs - 1)) {
         if (holds.test(atUs)) {
           needed--;
-        } else if (atUs == timestampUs || counts.getOrDefault(atUs, false)) {
+        } else if (atUs == timestampUs || !lackedAWitness(atUs, holds, beats)) {
           break;
         }
       }
@@ -118,6 +146,22 @@ final class TrueAlerts implements Invariant {
       }
     }
     return false;
+  }
+
+  /**
+   * Whether an instant was answered as a gap, without a member that had reported at an earlier one
+   * at which the condition held. That may be before the window, since a witness of an alert that
+   * has fired stays one until the alert fires without it.
+   */
+  private static boolean lackedAWitness(
+      long atUs, LongPredicate holds, NavigableMap<Long, Beat> beats) {
+    Beat gap = beats.get(atUs);
+    return gap != null
+        && gap.isGap
+        && (gap.hasUnlisted
+            || beats.headMap(atUs, false).descendingMap().entrySet().stream()
+                .filter(earlier -> !earlier.getValue().alwaysMissing.containsAll(gap.everMissing))
+                .anyMatch(earlier -> holds.test(earlier.getKey())));
   }
 
   /** Who was missing at an earlier instant is not known here, so anyone may have been. */
