@@ -29,8 +29,11 @@ import java.util.stream.Stream;
 
 /** What a query means, worked out by brute force and with none of the system's arithmetic. */
 public final class TrueValue {
-  /** Holds any quotient that a double can equal, and tells every other one from a double. */
-  private static final MathContext QUOTIENTS = new MathContext(200);
+  /**
+   * Holds any quotient that a double can equal, and tells every other one from a double. A double
+   * has up to 767 significant digits, and a sum of doubles spans about 640 powers of ten.
+   */
+  private static final MathContext QUOTIENTS = new MathContext(1000);
 
   private TrueValue() {}
 
