@@ -9,6 +9,7 @@ import io.leeway.model.metric.Threshold;
 import io.leeway.simulation.truth.MemberValues;
 import io.leeway.simulation.truth.TrueValue;
 import io.leeway.simulation.truth.Truth;
+import io.leeway.simulation.world.Host;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,12 +25,14 @@ import java.util.function.Function;
  */
 final class AlertsEndOnEvidence implements Invariant {
   private final Truth truth;
+  private final Host coordinator;
 
   /** By query and group, the latest answer that was firing and the unknown ones since. */
   private final Map<List<Object>, List<Claim>> sinceFiring = new HashMap<>();
 
-  AlertsEndOnEvidence(Truth truth) {
+  AlertsEndOnEvidence(Truth truth, Host coordinator) {
     this.truth = truth;
+    this.coordinator = coordinator;
   }
 
   @Override
@@ -67,6 +70,7 @@ final class AlertsEndOnEvidence implements Invariant {
         };
     return fired.answer().revision() == cleared.answer().revision()
         && fired.answer().members() == cleared.answer().members()
+        && !failedAtARefresh(fired, cleared, neverHeard)
         && claims.stream()
             .flatMap(claim -> truth.moments(claim.query(), claim.answer().timestampUs()).stream())
             .allMatch(
@@ -74,6 +78,16 @@ final class AlertsEndOnEvidence implements Invariant {
                     moment.hasMembers(fired.answer().members())
                         && isCertain(moment.without(neverHeard), true)
                         && isCertain(moment.without(cleared::missingOf), false));
+  }
+
+  /** A refresh is evidence for the coordinator, even if no client reads its answer there. */
+  private boolean failedAtARefresh(
+      Claim fired, Claim cleared, Function<String, Set<String>> neverHeard) {
+    return truth.hearing().refreshesUs(coordinator, fired.answer().query()).stream()
+        .filter(
+            atUs -> fired.answer().timestampUs() < atUs && atUs < cleared.answer().timestampUs())
+        .flatMap(atUs -> truth.moments(fired.query(), atUs).stream())
+        .anyMatch(moment -> isCertain(moment.without(neverHeard), false));
   }
 
   private static boolean isCertain(MemberValues moment, boolean holds) {

@@ -68,7 +68,7 @@ public final class InvariantChecker implements AnswerListener {
             new TruePeaks(truth),
             new TrueRanking(),
             new TrueAlerts(truth),
-            new AlertsEndOnEvidence(truth),
+            new AlertsEndOnEvidence(truth, host),
             new Unconfirmed(),
             new Usable(truth),
             new OwnRanges(truth),

@@ -10,6 +10,7 @@ import io.leeway.protocol.time.TimeInterval;
 import io.leeway.simulation.truth.MemberValues;
 import io.leeway.simulation.truth.Truth;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -28,6 +29,9 @@ final class KnownOutliers implements Invariant {
   private final Truth truth;
   private final Map<Series, Observation> heardAbove = new HashMap<>();
 
+  /** By query and group, the latest answer that was checked. */
+  private final Map<List<Object>, Answer> checked = new HashMap<>();
+
   KnownOutliers(Truth truth) {
     this.truth = truth;
   }
@@ -38,17 +42,8 @@ final class KnownOutliers implements Invariant {
     if (claim.moments().size() != 1 || answer.reason() == Reason.CATALOG_UNCONFIRMED) {
       return;
     }
-    for (Part part : answer.result().coverage().missing().parts()) {
-      OfGauge assumed = (OfGauge) part.assumed();
-      for (int member = 0; member < part.sources().size(); member++) {
-        boolean open = assumed.values().value(member).hi() >= Ticks.LIMIT;
-        require(
-            open
-                || !isKnownAbove(
-                    new Series(part.id(member), assumed.metric()), answer.timestampUs()),
-            part.id(member) + " was last heard above its limit",
-            claim);
-      }
+    if (!isReadAgain(claim)) {
+      checkAssumptions(claim);
     }
     if (claim.namesAllMissing()) {
       claim
@@ -57,6 +52,30 @@ final class KnownOutliers implements Invariant {
           .without(claim::missingOf)
           .sums()
           .forEach(sum -> noteOutliers(sum, answer.timestampUs()));
+    }
+  }
+
+  /** An answer is held to what had been heard when it was first given. */
+  private boolean isReadAgain(Claim claim) {
+    Answer answer = claim.answer();
+    Answer last = checked.put(List.of(answer.query(), claim.labels()), answer);
+    return last != null
+        && last.timestampUs() == answer.timestampUs()
+        && last.result() == answer.result();
+  }
+
+  private void checkAssumptions(Claim claim) {
+    for (Part part : claim.answer().result().coverage().missing().parts()) {
+      OfGauge assumed = (OfGauge) part.assumed();
+      for (int member = 0; member < part.sources().size(); member++) {
+        boolean open = assumed.values().value(member).hi() >= Ticks.LIMIT;
+        require(
+            open
+                || !isKnownAbove(
+                    new Series(part.id(member), assumed.metric()), claim.answer().timestampUs()),
+            part.id(member) + " was last heard above its limit",
+            claim);
+      }
     }
   }
 

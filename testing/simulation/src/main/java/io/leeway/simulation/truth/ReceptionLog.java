@@ -1,5 +1,6 @@
 package io.leeway.simulation.truth;
 
+import io.leeway.coordinator.frame.Refresh;
 import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.MessageCodec;
@@ -9,12 +10,17 @@ import io.leeway.simulation.world.Timeline;
 import io.leeway.simulation.world.Wiretap;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
-/** When each source was heard by any relay, and which timetables it was sent. */
+/**
+ * When each source was heard by any relay, which timetables it was sent, and who was asked to
+ * refresh what.
+ */
 public final class ReceptionLog implements Wiretap {
   private static final long DEFAULT_BEAT_US = Timetable.DEFAULT.beatUs();
 
@@ -31,6 +37,9 @@ public final class ReceptionLog implements Wiretap {
   /** By source, host and time. Twins share an id, and each keeps to what it was told itself. */
   private final Map<String, Map<Host, TreeMap<Long, Long>>> beatsToldUs = new HashMap<>();
 
+  /** The refreshes that each coordinator has asked of its peers, or been asked for. */
+  private final Map<Host, Set<Refresh>> refreshes = new HashMap<>();
+
   ReceptionLog(Timeline timeline) {
     this.timeline = timeline;
   }
@@ -44,7 +53,18 @@ public final class ReceptionLog implements Wiretap {
           .computeIfAbsent(order.source(), id -> new HashMap<>())
           .computeIfAbsent(to, host -> new TreeMap<>(Map.of(Long.MIN_VALUE, DEFAULT_BEAT_US)))
           .merge(timeline.nowUs(), order.timetable().beatUs(), Math::max);
+    } else if (message instanceof Refresh refresh) {
+      refreshes.computeIfAbsent(from, host -> new HashSet<>()).add(refresh);
+      refreshes.computeIfAbsent(to, host -> new HashSet<>()).add(refresh);
     }
+  }
+
+  /** The instants between beats at which a coordinator was to evaluate a query. */
+  public List<Long> refreshesUs(Host coordinator, String query) {
+    return refreshes.getOrDefault(coordinator, Set.of()).stream()
+        .filter(refresh -> refresh.query().equals(query))
+        .map(Refresh::instantUs)
+        .toList();
   }
 
   /** The longest beat that a source can have been keeping to, from an instant until now. */
