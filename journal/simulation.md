@@ -179,6 +179,31 @@ For `Order`, a lone coordinator could stay down after a step until it is restart
   lopsided links its result reached one coordinator after 1.1 s.
 - A quantile can still need a probe that only a peer's partial shows, since a coordinator's own part says little about it.
 
+## Seeds from 3300000000
+
+At 4810f515, 50,000 new seeds were run in each mode. Of the 200,000, **43 failed:** 3 plain, 9 `--series`, 9 `--large` and 22 `--large --series`.
+Each change to a check below was reviewed by someone who had not written it.
+
+| seed | invariant | cause | remedy |
+| --- | --- | --- | --- |
+| 3304100504 | `TrueAlerts` | A beat was skipped for a missing witness, whose report came after the next beat had been evaluated. Only the latest skip could be taken back, so **an alert fired** across a beat that had to count. | `AlertHistory` remembers every skipped beat. The check now lets only an answered beat that lacked a witness be skipped. |
+| 3303200316 | `TruePeaks` | **The check was wrong.** Its truth kept only the last of two values that were set in one microsecond. | It keeps both. |
+| 3300200145 and three more | `Lease` | **The check was wrong.** It held an answer to a lease that was shortened after its timestamp. | It takes the longest lease since the timestamp. |
+| 3303001054 and four more, 3304000265 | `OwnRanges`, `Containment` | **The checks were wrong.** The two sums of a ratio lacked different members. | Each sum is held to its own list. |
+| 3305600135 | a crash of the check | Both sums of a formula overflowed the truth's doubles. | The truth is exact. |
+| 3302902264, 3304601365 | `GaugesAsSeries` | **The check was wrong.** It rounded a true average of -1e300 to 200 digits. | It keeps 1,000. |
+| 3302702599 | `AlertsEndOnEvidence` | **The check was wrong.** The condition had failed over all the members at a refresh that no client read. | It allows for a true failure at a refresh that the coordinator knew of. |
+| 3306001348 | `KnownOutliers` | **The check was wrong.** It judged an answer that was read a second time by news that came after it was first given. | A result is judged when it is first given. |
+
+**Not mended:**
+
+- 3302001291 `--series` **has a wrong interval.** A paused relay slept for 118 ms and had its wall clock set back by 126 ms, so both of its clocks seemed to have stood still. A source then reported a page from 0.6 ms
+  after the instant. That breaks the first assumption about clocks, and [the guarantees](../docs/guarantees.md#what-is-assumed) now name the case. Dropping the time after a long gap between readings would only narrow it.
+- Nine are a ranking of series that was too wide. They look like the limit above, that series have no probes, and were not traced one by one.
+- 3305400154: a maintenance window that was rounded up to a beat of a 60 s lease outlasted the check's wait, once the lease had been cut to 2 s.
+- 3300100715: ownership settled 3 s after the check's deadline, which does not allow for the 30 s in which a coordinator that has lost a zone takes none.
+- The other failures of `Recovery` and `LivingWithMissing` were not traced. In each, an answer was too wide, old or unavailable.
+
 ## The cost of a seed
 
 Processor time, on a crowded machine and with the compiler's share included:
