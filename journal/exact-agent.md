@@ -84,4 +84,7 @@ A loop over 3,000 stores of 200 series each, on a busy machine, then showed wher
 | **chosen:** running totals, in place | 40 to 49 µs | under 1 KB | 131 to 151 KB |
 | the same, rounding without a branch | 43 µs | under 1 KB | 151 KB |
 
+With running totals (459d83fb) the fleet took 3.04, 3.04 and 3.31 cores against 1.45, 1.37 and 1.51, and two runs of three still lagged too far. A profile showed stalls of the collector, and that two fifths
+of the garbage came from listing every expression's parts at every order.
+
 We guessed that mispredicted branches in the rounding were the rest, and the last row shows that they are not. The profile is flat. Being right costs twice the memory and about three times the time.

@@ -87,6 +87,7 @@ final class AlertsEndOnEvidence implements Invariant {
         .filter(
             atUs -> fired.answer().timestampUs() < atUs && atUs < cleared.answer().timestampUs())
         .flatMap(atUs -> truth.moments(fired.query(), atUs).stream())
+        .filter(moment -> moment.hasMembers(fired.answer().members()))
         .anyMatch(moment -> isCertain(moment.without(neverHeard), false));
   }
 

@@ -2,6 +2,7 @@ package io.leeway.simulation.truth;
 
 import io.leeway.coordinator.frame.Refresh;
 import io.leeway.protocol.datagram.Order;
+import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.world.Host;
@@ -55,7 +56,9 @@ public final class ReceptionLog implements Wiretap {
           .merge(timeline.nowUs(), order.timetable().beatUs(), Math::max);
     } else if (message instanceof Refresh refresh) {
       refreshes.computeIfAbsent(from, host -> new HashSet<>()).add(refresh);
-      refreshes.computeIfAbsent(to, host -> new HashSet<>()).add(refresh);
+      if (timeline.nowUs() < refresh.instantUs() + AnswerTimes.EXTRA_INSTANT_US) {
+        refreshes.computeIfAbsent(to, host -> new HashSet<>()).add(refresh);
+      }
     }
   }
 
