@@ -85,6 +85,16 @@ A loop over 3,000 stores of 200 series each, on a busy machine, then showed wher
 | the same, rounding without a branch | 43 µs | under 1 KB | 151 KB |
 
 With running totals (459d83fb) the fleet took 3.04, 3.04 and 3.31 cores against 1.45, 1.37 and 1.51, and two runs of three still lagged too far. A profile showed stalls of the collector, and that two fifths
-of the garbage came from listing every expression's parts at every order.
+of the garbage came from listing every expression's parts at every order. Removing that (1a0a6647) **did not help,** so the garbage was a wrong guess too.
+
+| three runs each, alternately | at 96d8d71b | at 1a0a6647 |
+| --- | --- | --- |
+| the fleet's cores | 1.65, 1.47, 1.49 | **3.25, 4.15, 3.03** |
+| replay lag, in seconds | 0.48, 0.36, 0.25 | **1.24, 0.61, 0.74** |
+| relays' and coordinators' cores | 2.09, 1.82, 1.83 | **2.50, 3.38, 2.47** |
+| bounded, without buckets that are too wide | 99.94, 99.95, 99.91% | 99.94, **68.72**, 99.94% |
+| offences | 0 | 0 |
+
+The second run of 1a0a6647 waited 599 s for its host's processors, and the others under a minute. **So this bench now fails its own limit on lag,** and the cause of the lag is not known.
 
 We guessed that mispredicted branches in the rounding were the rest, and the last row shows that they are not. The profile is flat. Being right costs twice the memory and about three times the time.
